@@ -1,0 +1,31 @@
+cmake_minimum_required(VERSION 3.25)
+project(Quorra VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+
+option(QUORRA_TESTS "Build the tests, benchmarks and experiments" ON)
+set(QUORRA_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
+
+include(GNUInstallDirs)
+include(cmake/Dependencies.cmake)
+include(cmake/Module.cmake)
+
+# Replay must give the same bits on every processor, so no fused multiply-adds.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+if(QUORRA_SANITIZE)
+  add_compile_options(-fsanitize=${QUORRA_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${QUORRA_SANITIZE})
+endif()
+
+quorra_add_subdirectories(src)
+if(QUORRA_TESTS)
+  enable_testing()
+  quorra_add_subdirectories(tests)
+endif()

@@ -1,0 +1,1 @@
+quorra_module(base fmt::fmt PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace quorra {
+
+using ByteView = std::span<const std::byte>;
+using MutableBytes = std::span<std::byte>;
+using Bytes = std::vector<std::byte>;
+
+inline ByteView bytes_of(std::string_view text) { return std::as_bytes(std::span(text)); }
+inline std::string_view text_of(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// XXH3, 64 bits. Finds accidents, not forgeries.
+uint64_t checksum(ByteView bytes, uint64_t seed = 0);
+
+// A shared view of pooled memory. Copies are cheap and keep the memory alive. Its creator fills it
+// before sharing it; from then on it is immutable, and any thread may read it.
+class Buffer {
+ public:
+  Buffer() = default;
+  // Uninitialised, and aligned to 64 bytes (to a page, from 64 KiB up).
+  static Buffer allocate(size_t size);
+  static Buffer copy_of(ByteView bytes);
+
+  std::byte* data() const { return data_.get(); }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  ByteView view() const { return {data(), size_}; }
+  MutableBytes writable() const { return {data(), size_}; }
+  Buffer slice(size_t offset, size_t size) const;
+
+ private:
+  std::shared_ptr<std::byte> data_;
+  size_t size_ = 0;
+};
+
+// Freed buffers are kept for reuse, because fresh pages fill several times more slowly. The pool
+// never grows the process beyond the most that was in use at once, nor keeps more than this.
+void limit_idle_buffers(size_t bytes);
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(estimator quorra_base)
