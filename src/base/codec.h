@@ -15,7 +15,7 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 
-#define QUORRA_FIELDS(...)                       \
+#define QUORRA_FIELDS(...)                      \
   auto tied() { return std::tie(__VA_ARGS__); } \
   auto tied() const { return std::tie(__VA_ARGS__); }
 

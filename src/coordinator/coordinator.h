@@ -1,0 +1,94 @@
+// The coordinator admits runs, orders commits and moves shards. Several may run; one leads.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "env/meta_store.h"
+#include "env/network.h"
+#include "ledger/state.h"
+#include "study/layout.h"
+#include "wire/messages.h"
+
+namespace quorra {
+
+// A number kept in the study's directory, apart from every rank and from etcd: the ledger has been
+// published at least this far. It exposes a cluster whose every disk has been rolled back.
+class Witness {
+ public:
+  virtual ~Witness() = default;
+  // 0 for a study that was created here and never founded: only then may a coordinator found it.
+  // Nothing if this host has no record.
+  virtual std::optional<uint64_t> read() = 0;
+  // Never lowers it. Best effort; called on a background thread, about once a second.
+  virtual void raise(uint64_t index) = 0;
+};
+
+struct CoordinatorConfig {
+  NodeCard card;
+  Layout layout;
+  uint32_t replicas = 2;
+  Settings settings;               // at founding; later changes are submitted
+  Duration rank_timeout = 3s;      // a rank that is silent for this long loses its shards
+  Duration silence_timeout = 30s;  // an attempt whose process is silent for this long is fenced
+  Duration step_timeout = 1h;      // as is one that is alive but sends nothing for this long
+  Duration pin_lifetime = 10min;
+};
+
+struct RankHealth {
+  enum class State : uint8_t { kUp, kCatchingUp, kSlow, kDown, kDraining, kRetired };
+  NodeCard card;
+  State state = State::kDown;
+  std::string problem;
+  uint32_t primaries = 0;
+  uint32_t backups = 0;
+  wire::RankStats stats;
+};
+
+// One coordinator's opinion at this moment. For display and pacing, never for answers.
+struct Health {
+  bool leading = false;
+  std::string waiting_for;  // why answers or commits are held up, and the remedy; or empty
+  std::optional<NodeCard> leader;
+  std::vector<NodeCard> coordinators;
+  // The rest is known only when leading.
+  bool serving = false;
+  Term term = 0;
+  Epoch epoch = 0;
+  uint32_t committed = 0;
+  bool fully_replicated = false;
+  std::vector<RankHealth> ranks;
+  std::map<RunId, uint32_t> slabs_sent;  // of each live attempt
+  uint32_t sealed = 0;                   // attempts that wait for their acknowledgment
+  double commit_capacity = 0;            // runs a second that commits could sustain; 0 if unknown
+};
+
+// Call it only on its loop.
+class Coordinator {
+ public:
+  // Gets the published ledger, valid during the call. It includes everything that was acknowledged
+  // or shown, by any leader, before the request. Null if that cannot be had within a few seconds:
+  // health() says why, and who leads.
+  using Reader = std::function<void(const LedgerState* published)>;
+
+  virtual ~Coordinator() = default;
+
+  virtual void read(Reader reader) = 0;
+  // Appends Claims, Fences, Drains or Settings, and then reads. After null they may yet take
+  // effect; repeating them is harmless.
+  virtual void submit(std::vector<Operation> operations, Reader reader) = 0;
+  // Asks the ranks to keep a published epoch readable for pin_lifetime from now. Sure to work from
+  // inside a Reader, for its epoch, and when renewed in time. Pins are bounded in number and in
+  // the disk that they hold; reads of an epoch that has been let go fail with Answer::kGone.
+  virtual void pin(Epoch epoch) = 0;
+  virtual Health health() const = 0;
+};
+
+std::unique_ptr<Coordinator> start_coordinator(Loop& loop, Network& network, MetaStore& store,
+                                               Witness& witness, CoordinatorConfig config);
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(env quorra_base)

@@ -1,0 +1,1 @@
+quorra_module(ledger quorra_study)

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "ledger/entry.h"
+
+namespace quorra {
+
+struct Attempt {
+  enum class State : uint8_t { kClaimed, kLive, kCommitted, kFenced };
+
+  RunId run = 0;
+  uint32_t number = 0;  // 0 for a token that was refused at the door
+  Token token = 0;      // 0 until a solver attaches
+  std::string owner;    // from the Claim, if there was one
+  State state = State::kClaimed;
+  bool pinned = false;
+  Epoch epoch = 0;      // when committed
+  std::string reason;   // when fenced
+  bool counts = false;  // when fenced: against max_attempts
+
+  bool open() const { return state == State::kClaimed || state == State::kLive; }
+};
+
+enum class RunState : uint8_t { kWaiting, kRunning, kCommitted, kFailed };
+
+struct Member {
+  NodeCard card;
+  uint64_t incarnation = 0;
+  bool draining = false;
+};
+
+struct EpochRecord {
+  ProposalId proposal = 0;
+  uint32_t runs = 0;  // the manifest's length at this epoch
+};
+
+// What the ledger's entries add up to. Pointers into it last until the next apply().
+class LedgerState {
+ public:
+  explicit LedgerState(uint32_t shards) : placement_(shards) {}
+  void apply(const Entry& entry);
+
+  // The number of entries applied.
+  uint64_t index() const { return index_; }
+  const Settings& settings() const { return settings_; }
+
+  Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
+  const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
+  // Whether `proposal` is the one that was decided as `epoch`.
+  bool decided(Epoch epoch, ProposalId proposal) const {
+    return epoch < epochs_.size() && epochs_[epoch].proposal == proposal;
+  }
+  std::span<const RunId> manifest(Epoch epoch) const { return {manifest_.data(), at(epoch).runs}; }
+
+  RunState state_of(RunId run) const;
+  // In order: the last is number size().
+  std::span<const Attempt> attempts_at(RunId run) const;
+  // The attempt with this token, or null.
+  const Attempt* find(Token token) const;
+  // The runs whose last attempt is open.
+  const std::set<RunId>& running() const { return running_; }
+  // Every (run, attempt number) that has been committed or fenced, in order. Only ever grows.
+  const std::vector<std::pair<RunId, uint32_t>>& ended() const { return ended_; }
+
+  const std::map<RankName, Member>& members() const { return members_; }
+  // The primary, then the backups. Empty only before the study is founded.
+  const std::vector<RankName>& holders(ShardId shard) const { return placement_[shard]; }
+  // The ranks that hold any shard, with the number that each holds. They vote on the ledger.
+  const std::map<RankName, uint32_t>& voters() const { return voters_; }
+  bool retired(const RankName& rank) const;
+  // The index of the last entry that changed a shard's holders or a rank's address.
+  uint64_t placement_version() const { return placement_version_; }
+
+ private:
+  void apply(const Enlist& enlist);
+  void apply(const Drain& drain);
+  void apply(const Place& place);
+  void apply(const Settings& settings);
+  void apply(const Claim& claim);
+  void apply(const Admit& admit);
+  void apply(const Fence& fence);
+  void apply(const Commit& commit);
+
+  std::string why_refused(const Admit& admit) const;
+  Attempt& open_attempt(RunId run);
+  void end(Attempt& attempt, Attempt::State state);
+
+  uint64_t index_ = 0;
+  Settings settings_;
+  std::vector<EpochRecord> epochs_{1};
+  std::vector<RunId> manifest_;
+  std::map<RunId, std::vector<Attempt>> attempts_;
+  std::map<Token, std::pair<RunId, uint32_t>> admitted_;
+  std::map<Token, Attempt> refused_;
+  std::set<RunId> running_;
+  std::vector<std::pair<RunId, uint32_t>> ended_;
+  std::map<RankName, Member> members_;
+  std::vector<std::vector<RankName>> placement_;
+  std::map<RankName, uint32_t> voters_;
+  uint64_t placement_version_ = 0;
+};
+
+}  // namespace quorra

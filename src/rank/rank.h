@@ -1,0 +1,38 @@
+// A server rank: it stages, folds and answers for its primary shards, and stores its backups.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "env/disk.h"
+#include "env/network.h"
+#include "ledger/entry.h"
+#include "study/layout.h"
+#include "wire/leader_link.h"
+
+namespace quorra {
+
+struct RankConfig {
+  NodeCard card;
+  uint64_t study_id = 0;
+  Layout layout;
+  uint64_t staging_bytes = 0;  // exceeded only if a single run's share is larger
+  // A shard is checkpointed when its log has grown to this multiple of its state.
+  double checkpoint_log_ratio = 2.5;
+  // Called once, when the rank has nothing more to do and its process should end. `failure` is
+  // empty if the rank has been drained; otherwise the process should be started again later.
+  std::function<void(const std::string& failure)> on_exit;
+};
+
+class Rank {
+ public:
+  virtual ~Rank() = default;
+};
+
+// Recovers from `disk` (blocking), then serves on `loop` until destroyed. Throws UserError if the
+// disk belongs to another study or rank, and DiskError. Stop the loop before destroying the rank.
+std::unique_ptr<Rank> start_rank(Loop& loop, Network& network, Disk& disk, Contacts& contacts,
+                                 RankConfig config);
+
+}  // namespace quorra

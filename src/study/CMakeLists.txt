@@ -1,0 +1,1 @@
+quorra_module(study quorra_estimator)

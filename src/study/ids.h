@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace quorra {
+
+using RunId = uint32_t;
+using Token = uint64_t;       // names one attempt at a run; random, never 0
+using Epoch = uint32_t;       // counts batches of committed runs; epoch 0 has none
+using ProposalId = uint64_t;  // names one try at an epoch; random, and 0 only for epoch 0
+using Term = uint64_t;        // names one spell of one leader; later spells have higher terms
+using ShardId = uint32_t;
+using SlabIndex = uint32_t;  // a (field, step) pair: see Layout::slab_index
+using RankName = std::string;
+using Address = std::string;  // host:port
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(wire quorra_ledger quorra_env)

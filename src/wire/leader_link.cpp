@@ -1,0 +1,66 @@
+#include "wire/leader_link.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kSilence = 2500ms;  // the leader speaks at least once a second
+constexpr Duration kFirstPause = 10ms;
+constexpr Duration kLongestPause = 400ms;
+
+}  // namespace
+
+LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers)
+    : loop_(loop),
+      network_(network),
+      contacts_(contacts),
+      handlers_(std::move(handlers)),
+      turn_(loop.random()),
+      watchdog_(loop, 500ms, [this] {
+        if (channel_ && loop_.now() - channel_->last_heard() > kSilence) hang_up("no answer");
+      }) {
+  loop_.after({}, lifetime_.guard([this] { dial(); }));
+}
+
+void LeaderLink::send(const wire::Message& message) {
+  if (channel_) channel_->send(message);
+}
+
+void LeaderLink::dial() {
+  address_ = std::exchange(suggested_, {});
+  if (address_.empty()) {
+    const std::vector<Address> known = contacts_.coordinators();
+    if (known.empty()) return hang_up("none is listed in the study's directory");
+    address_ = known[turn_++ % known.size()];
+  }
+  channel_.emplace(network_.connect(address_),
+                   Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
+                                     [this](const std::string& reason) { hang_up(reason); }});
+  Task(handlers_.on_connected)();
+}
+
+void LeaderLink::receive(wire::Message& message) {
+  if (const auto* redirect = std::get_if<wire::Redirect>(&message)) {
+    suggested_ = redirect->leader;
+    return hang_up("it does not lead");
+  }
+  failures_ = 0;
+  trouble_.clear();
+  if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
+    if (std::exchange(learnt_, list->addresses) != list->addresses) contacts_.learn(learnt_);
+    return;
+  }
+  const auto on_message = handlers_.on_message;  // a copy, because it may destroy this object
+  on_message(message);
+}
+
+void LeaderLink::hang_up(const std::string& reason) {
+  trouble_ = "coordinator " + address_ + ": " + reason;
+  channel_.reset();
+  const Duration pause = std::min(kLongestPause, kFirstPause * (1 << std::min(failures_++, 10u)));
+  const bool follow_at_once = !suggested_.empty() && failures_ == 1;
+  loop_.after(follow_at_once ? Duration{} : pause, lifetime_.guard([this] { dial(); }));
+}
+
+}  // namespace quorra

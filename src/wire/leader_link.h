@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/channel.h"
+
+namespace quorra {
+
+// Where the study's coordinators were last known to be. Outlives processes, in a real cluster.
+class Contacts {
+ public:
+  virtual ~Contacts() = default;
+  virtual std::vector<Address> coordinators() = 0;
+  // The leader's word on which coordinators there are now.
+  virtual void learn(const std::vector<Address>& coordinators) = 0;
+};
+
+// Keeps a channel to whichever coordinator leads: follows redirects, and moves on from one that
+// closes or goes silent. It never gives up. It may be destroyed from inside its handlers.
+class LeaderLink {
+ public:
+  struct Handlers {
+    // A new channel is open, and nothing sent earlier is known to have arrived: say it all again.
+    Task on_connected;
+    std::function<void(wire::Message& message)> on_message;
+  };
+
+  LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers);
+
+  // Dropped if there is no channel at the moment.
+  void send(const wire::Message& message);
+  // Why the last channel ended; empty once a leader has spoken on the present one.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  void dial();
+  void receive(wire::Message& message);
+  void hang_up(const std::string& reason);
+
+  Loop& loop_;
+  Network& network_;
+  Contacts& contacts_;
+  Handlers handlers_;
+  std::optional<Channel> channel_;
+  Address address_;
+  Address suggested_;
+  std::vector<Address> learnt_;
+  uint64_t turn_;
+  uint32_t failures_ = 0;
+  std::string trouble_ = "no coordinator has answered yet";
+  Ticker watchdog_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra
