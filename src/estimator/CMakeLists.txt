@@ -1,1 +1,1 @@
-quorra_module(estimator quorra_base)
+quorra_module(estimator quorra_base fmt::fmt)

@@ -1,0 +1,57 @@
+#include "estimator/accuracy.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace quorra {
+
+void ErrorTally::add(double error) {
+  merge({.count = 1, .billionths = static_cast<uint64_t>(error * 1e9 + 0.5), .worst = error});
+}
+
+void ErrorTally::merge(const ErrorTally& other) {
+  count += other.count;
+  billionths += other.billionths;
+  worst = std::max(worst, other.worst);
+}
+
+double ErrorTally::mean() const { return count == 0 ? 0 : 1e-9 * billionths / count; }
+
+void AccuracySummary::merge(const AccuracySummary& other) {
+  guaranteed = guaranteed && other.guaranteed;
+  series += other.series;
+  unresolved_series += other.unresolved_series;
+  broken_intervals += other.broken_intervals;
+  if (percentiles.empty()) {
+    percentiles = other.percentiles;
+    return;
+  }
+  if (other.percentiles.empty()) return;
+  if (other.percentiles.size() != percentiles.size()) {
+    throw CorruptData("accuracy summaries are about different percentiles");
+  }
+  for (size_t i = 0; i < percentiles.size(); ++i) {
+    percentiles[i].bound.merge(other.percentiles[i].bound);
+    percentiles[i].measured.merge(other.percentiles[i].measured);
+  }
+}
+
+uint32_t target_rank(double percentile, uint32_t runs) {
+  constexpr uint64_t kWhole = 100'000'000;
+  const auto share = static_cast<uint64_t>(percentile * 1e6 + 0.5);
+  return std::max<uint32_t>(1, (share * runs + kWhole - 1) / kWhole);
+}
+
+double exact_quantile(std::span<const double> sorted, double percentile) {
+  return sorted[target_rank(percentile, sorted.size()) - 1];
+}
+
+double rank_error(std::span<const double> sorted, double percentile, double estimate) {
+  const auto [first, end] = std::equal_range(sorted.begin(), sorted.end(), estimate);
+  const double runs = sorted.size();
+  const double level = percentile / 100;
+  return std::max(
+      {0.0, (first - sorted.begin()) / runs - level, level - (end - sorted.begin()) / runs});
+}
+
+}  // namespace quorra

@@ -1,0 +1,55 @@
+// The error statement: what is guaranteed, and what was measured (docs/accuracy.md).
+// Rank errors are fractions of the manifest: 0.01 is one percentile point.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace quorra {
+
+// Errors of many series. Sums are integers, so the order of merging changes nothing.
+struct ErrorTally {
+  uint64_t count = 0;
+  uint64_t billionths = 0;  // the sum
+  double worst = 0;
+  QUORRA_FIELDS(count, billionths, worst)
+
+  void add(double error);
+  void merge(const ErrorTally& other);
+  double mean() const;  // 0 if there are none
+};
+
+struct PercentileAccuracy {
+  double percentile = 0;
+  ErrorTally bound;     // the guaranteed rank error of the series examined
+  ErrorTally measured;  // the real rank error of the series that keep their values
+  QUORRA_FIELDS(percentile, bound, measured)
+};
+
+// The answer to an AccuracyQuestion. A default-constructed summary merges with any other.
+struct AccuracySummary {
+  bool guaranteed = true;  // false for the compact estimator, whose bounds are only its extremes
+  uint64_t series = 0;     // how many were examined
+  // Those that vary, but by so few float32 steps that the field needs precision = "float64".
+  uint64_t unresolved_series = 0;
+  uint64_t broken_intervals = 0;                // among the kept series; anything but 0 is a bug
+  std::vector<PercentileAccuracy> percentiles;  // the study's, in order
+  QUORRA_FIELDS(guaranteed, series, unresolved_series, broken_intervals, percentiles)
+
+  // Throws CorruptData if the two are about different percentiles.
+  void merge(const AccuracySummary& other);
+};
+
+// ceil(percentile / 100 * runs), and at least 1. Percentiles count to six decimal places.
+uint32_t target_rank(double percentile, uint32_t runs);
+
+// The target_rank()-th of `sorted`, which is ascending and not empty.
+double exact_quantile(std::span<const double> sorted, double percentile);
+
+// The distance from percentile / 100 to [share below `estimate`, share at or below it].
+double rank_error(std::span<const double> sorted, double percentile, double estimate);
+
+}  // namespace quorra

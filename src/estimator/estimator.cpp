@@ -1,0 +1,266 @@
+#include "estimator/estimator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "estimator/accuracy.h"
+#include "estimator/kept_series.h"
+#include "estimator/keys.h"
+#include "estimator/sketch.h"
+
+namespace quorra {
+namespace {
+
+// Fewer float32 steps than this between the extremes, and rounding alone can cost a percentile
+// point of rank error.
+constexpr int kFewestStepsToResolve = 256;
+
+void check(const Statistic& statistic) {
+  using enum Statistic::Kind;
+  const double argument = statistic.argument;
+  if (statistic.kind > kExceedance) throw UserError("the question names an unknown statistic.");
+  if (statistic.kind == kPercentile && !(argument >= 0 && argument <= 100)) {
+    throw UserError(fmt::format("there is no percentile {}. Ask for one from 0 to 100.", argument));
+  }
+  if (statistic.kind == kExceedance && !std::isfinite(argument)) {
+    throw UserError(fmt::format("{} is not a threshold. Ask about a finite value.", argument));
+  }
+}
+
+void check(const MapQuestion& question) {
+  for (const Statistic& statistic : question.statistics) check(statistic);
+  for (const Plane plane : question.planes) {
+    if (plane > Plane::kRankErrorBound) throw UserError("the question names an unknown plane.");
+  }
+  if (question.stride == 0) throw UserError("a stride of 0 selects no cells. Use 1 or more.");
+}
+
+// A slab's state is its tiles, then the kept values as [run][kept cell], then zeros up to a
+// multiple of 64 bytes. Its codes are the new kept values, then the sketch's codes.
+template <class Real>
+class SlabEstimator final : public Estimator {
+ public:
+  SlabEstimator(const EstimatorSpec& spec, Precision precision)
+      : spec_(spec),
+        sketch_(make_sketch<Real>(spec)),
+        tile_bytes_(sketch_->bytes_per_series() * kTileCells),
+        kept_(spec, precision, sketch_->bytes_per_series()) {}
+
+  uint32_t max_runs() const override { return sketch_->max_runs(); }
+
+  size_t state_bytes(const Slab& slab, uint32_t runs) const override {
+    return state_bytes(slab, runs, kept_.in(slab).size());
+  }
+
+  void fold(const Slab& slab, uint32_t runs_before, ByteView before,
+            std::span<const std::byte* const> values, MutableBytes after,
+            Bytes& codes) const override {
+    const std::vector<uint32_t> kept = kept_.in(slab);
+    const Advance advance = begin(slab, runs_before, before, values.size(), after, kept.size());
+    const MutableBytes fresh = carry_kept(advance, after, kept.size());
+    std::byte* next = fresh.data();
+    for (const std::byte* run : values) {
+      for (const uint32_t cell : kept) {
+        next = std::copy_n(run + cell * sizeof(Real), sizeof(Real), next);
+      }
+    }
+    codes.insert(codes.end(), fresh.begin(), fresh.end());
+    if (!after.empty()) sketch_->fold(advance, values.data(), codes);
+  }
+
+  void replay(const Slab& slab, uint32_t runs_before, ByteView before, uint32_t runs,
+              ByteView codes, MutableBytes after) const override {
+    const size_t kept = kept_.in(slab).size();
+    const Advance advance = begin(slab, runs_before, before, runs, after, kept);
+    const MutableBytes fresh = carry_kept(advance, after, kept);
+    if (codes.size() < fresh.size()) throw CorruptData("the kept values are cut short");
+    std::copy_n(codes.begin(), fresh.size(), fresh.begin());
+    if (!after.empty()) sketch_->replay(advance, codes.subspan(fresh.size()));
+  }
+
+  void answer(const Slab& slab, uint32_t runs, ByteView state, const Question& question,
+              Bytes& out) const override {
+    QUORRA_CHECK(state.size() == state_bytes(slab, runs));
+    std::visit([&](const auto& asked) { answer({slab, runs, state}, asked, out); }, question);
+  }
+
+ private:
+  struct State {
+    Slab slab;
+    uint32_t runs;
+    ByteView bytes;
+  };
+
+  size_t sketch_bytes(const Slab& slab) const { return tiles_in(slab) * tile_bytes_; }
+
+  size_t state_bytes(const Slab& slab, uint32_t runs, size_t kept) const {
+    return runs == 0 ? 0 : sketch_bytes(slab) + (kept * runs * sizeof(Real) + 63) / 64 * 64;
+  }
+
+  Advance begin(const Slab& slab, uint32_t runs_before, ByteView before, uint32_t runs,
+                MutableBytes after, size_t kept) const {
+    QUORRA_CHECK(slab.first_cell % kTileCells == 0);
+    QUORRA_CHECK(uint64_t{runs_before} + runs <= max_runs());
+    QUORRA_CHECK(before.size() == state_bytes(slab, runs_before, kept));
+    QUORRA_CHECK(after.size() == state_bytes(slab, runs_before + runs, kept));
+    return {slab, runs_before, runs, before.empty() ? nullptr : before.data(), after.data()};
+  }
+
+  // Copies the values that are already kept. Returns the place for the new ones.
+  MutableBytes carry_kept(const Advance& advance, MutableBytes after, size_t kept) const {
+    if (after.empty()) return {};
+    const size_t start = sketch_bytes(advance.slab);
+    const size_t old_bytes = kept * advance.runs_before * sizeof(Real);
+    const size_t new_bytes = kept * advance.runs * sizeof(Real);
+    if (old_bytes > 0) std::memmove(&after[start], advance.before + start, old_bytes);
+    std::ranges::fill(after.subspan(start + old_bytes + new_bytes), std::byte{0});
+    return after.subspan(start + old_bytes, new_bytes);
+  }
+
+  // With no runs, every plane of every statistic is NaN.
+  void read(const State& state, size_t tile, std::span<const Statistic> statistics,
+            std::span<TileReading<Real>> readings) const {
+    if (state.runs > 0) {
+      sketch_->read(&state.bytes[tile * tile_bytes_], state.runs, statistics, readings.data());
+      return;
+    }
+    for (TileReading<Real>& reading : readings) {
+      for (auto& plane : reading) plane.fill(std::numeric_limits<Real>::quiet_NaN());
+    }
+  }
+
+  void answer(const State& state, const MapQuestion& question, Bytes& out) const {
+    check(question);
+    const uint64_t stride = question.stride;
+    const uint64_t origin = state.slab.first_cell;
+    const uint64_t end = std::min(question.end_cell, origin + state.slab.cells);
+    uint64_t first = question.first_cell;
+    if (first < origin) first += (origin - first + stride - 1) / stride * stride;
+    if (first >= end) return;
+    const size_t count = (end - first + stride - 1) / stride;
+    const size_t start = out.size();
+    out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
+
+    std::vector<TileReading<Real>> readings(question.statistics.size());
+    for (size_t done = 0; done < count;) {
+      const size_t cell = first - origin + done * stride;
+      const size_t lane = cell % kTileCells;
+      const size_t taken = std::min(count - done, (kTileCells - lane + stride - 1) / stride);
+      read(state, cell / kTileCells, question.statistics, readings);
+      size_t offset = start + done * sizeof(Real);
+      for (const TileReading<Real>& reading : readings) {
+        for (const Plane plane : question.planes) {
+          copy_lanes(&reading[size_t(plane)][lane], taken, stride, &out[offset]);
+          offset += count * sizeof(Real);
+        }
+      }
+      done += taken;
+    }
+  }
+
+  static void copy_lanes(const Real* from, size_t count, size_t stride, std::byte* to) {
+    if (count == kTileCells) {
+      std::memcpy(to, from, kTileCells * sizeof(Real));
+      return;
+    }
+    for (size_t i = 0; i < count; ++i) {
+      std::memcpy(to + i * sizeof(Real), from + i * stride, sizeof(Real));
+    }
+  }
+
+  void answer(const State& state, const AccuracyQuestion& question, Bytes& out) const {
+    if (question.stride == 0) throw UserError("a stride of 0 selects no tiles. Use 1 or more.");
+    AccuracySummary summary{.guaranteed = spec_.kind != EstimatorKind::kCompact};
+    std::vector<Statistic> statistics;
+    for (const double percentile : spec_.percentiles) {
+      summary.percentiles.push_back({.percentile = percentile});
+      statistics.push_back({Statistic::Kind::kPercentile, percentile});
+    }
+    statistics.push_back({Statistic::Kind::kMinimum});
+    statistics.push_back({Statistic::Kind::kMaximum});
+    if (state.runs > 0) {
+      tally_bounds(state, statistics, question.stride, summary);
+      tally_measured(state, statistics, summary);
+    }
+    Encoder(out).put(summary);
+  }
+
+  void tally_bounds(const State& state, std::span<const Statistic> statistics, uint32_t stride,
+                    AccuracySummary& summary) const {
+    std::vector<TileReading<Real>> readings(statistics.size());
+    const auto& minimum = readings[statistics.size() - 2][size_t(Plane::kEstimate)];
+    const auto& maximum = readings[statistics.size() - 1][size_t(Plane::kEstimate)];
+    const size_t skipped = (stride - state.slab.first_cell / kTileCells % stride) % stride;
+    for (size_t tile = skipped; tile < tiles_in(state.slab); tile += stride) {
+      read(state, tile, statistics, readings);
+      const size_t cells = std::min<size_t>(kTileCells, state.slab.cells - tile * kTileCells);
+      summary.series += cells;
+      for (size_t lane = 0; lane < cells; ++lane) {
+        const auto low = to_key(minimum[lane]), high = to_key(maximum[lane]);
+        summary.unresolved_series +=
+            sizeof(Real) == 4 && low < high && high < low + kFewestStepsToResolve;
+        for (size_t i = 0; i < summary.percentiles.size(); ++i) {
+          summary.percentiles[i].bound.add(readings[i][size_t(Plane::kRankErrorBound)][lane]);
+        }
+      }
+    }
+  }
+
+  void tally_measured(const State& state, std::span<const Statistic> statistics,
+                      AccuracySummary& summary) const {
+    std::vector<TileReading<Real>> readings(statistics.size());
+    for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
+      std::ranges::sort(series.values);
+      const size_t cell = series.cell - state.slab.first_cell;
+      read(state, cell / kTileCells, statistics, readings);
+      for (size_t i = 0; i < summary.percentiles.size(); ++i) {
+        const auto plane = [&](Plane p) { return readings[i][size_t(p)][cell % kTileCells]; };
+        const double percentile = summary.percentiles[i].percentile;
+        const double exact = exact_quantile(series.values, percentile);
+        summary.broken_intervals += exact < plane(Plane::kLower) || exact > plane(Plane::kUpper);
+        summary.percentiles[i].measured.add(
+            rank_error(series.values, percentile, plane(Plane::kEstimate)));
+      }
+    }
+  }
+
+  void answer(const State& state, const KeptQuestion& question, Bytes& out) const {
+    Encoder(out).put(kept_series(state, question.first_cell, question.end_cell));
+  }
+
+  std::vector<KeptSeries> kept_series(const State& state, uint64_t first, uint64_t end) const {
+    const std::vector<uint32_t> kept = kept_.in(state.slab);
+    std::vector<KeptSeries> found;
+    for (size_t i = 0; i < kept.size(); ++i) {
+      const uint64_t cell = state.slab.first_cell + kept[i];
+      if (cell < first || cell >= end) continue;
+      KeptSeries& series = found.emplace_back(KeptSeries{.cell = cell});
+      for (size_t run = 0; run < state.runs; ++run) {
+        const size_t offset = sketch_bytes(state.slab) + (run * kept.size() + i) * sizeof(Real);
+        Real value;
+        std::memcpy(&value, &state.bytes[offset], sizeof value);
+        series.values.push_back(value);
+      }
+    }
+    return found;
+  }
+
+  EstimatorSpec spec_;
+  std::unique_ptr<const Sketch<Real>> sketch_;
+  size_t tile_bytes_;
+  KeptCells kept_;
+};
+
+}  // namespace
+
+std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision) {
+  if (precision == Precision::kFloat64) {
+    return std::make_unique<SlabEstimator<double>>(spec, precision);
+  }
+  return std::make_unique<SlabEstimator<float>>(spec, precision);
+}
+
+}  // namespace quorra

@@ -1,0 +1,35 @@
+#include "estimator/kept_series.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace quorra {
+
+KeptCells::KeptCells(const EstimatorSpec& spec, Precision precision, size_t bytes_per_series)
+    : seed_(spec.seed), gauges_(spec.gauges) {
+  constexpr uint32_t kFewestRunsToPlanFor = 100;
+  const double kept_bytes =
+      std::max(spec.planned_runs, kFewestRunsToPlanFor) * double(value_bytes(precision));
+  period_ = static_cast<uint64_t>(std::ceil(kept_bytes / (kSampleShare * bytes_per_series)));
+}
+
+std::vector<uint32_t> KeptCells::in(const Slab& slab) const {
+  const uint64_t end = slab.first_cell + slab.cells;
+  std::vector<uint32_t> cells;
+  for (uint64_t block = slab.first_cell / period_; block * period_ < end; ++block) {
+    const std::array<uint64_t, 2> place = {block, slab.step};
+    const uint64_t cell =
+        block * period_ + checksum(std::as_bytes(std::span(place)), seed_) % period_;
+    if (cell >= slab.first_cell && cell < end) cells.push_back(cell - slab.first_cell);
+  }
+  for (auto gauge = std::ranges::lower_bound(gauges_, slab.first_cell);
+       gauge != gauges_.end() && *gauge < end; ++gauge) {
+    cells.push_back(*gauge - slab.first_cell);
+  }
+  std::ranges::sort(cells);
+  cells.erase(std::unique(cells.begin(), cells.end()), cells.end());
+  return cells;
+}
+
+}  // namespace quorra

@@ -1,0 +1,28 @@
+// Which series keep all of their values: the gauges, and a random sample on which the real error
+// is measured.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "estimator/estimator.h"
+
+namespace quorra {
+
+// Of the estimator's state, once the planned runs are in. Gauges have the rest of 1%.
+constexpr double kSampleShare = 0.0075;
+
+class KeptCells {
+ public:
+  KeptCells(const EstimatorSpec& spec, Precision precision, size_t bytes_per_series);
+
+  // Ascending, and counted from the slab's first cell.
+  std::vector<uint32_t> in(const Slab& slab) const;
+
+ private:
+  uint64_t seed_;
+  uint64_t period_;  // at each step, one cell of every so many is sampled
+  std::vector<uint64_t> gauges_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,54 @@
+// The part of an estimator that differs between kinds: a fixed number of bytes for each series.
+// Estimator adds the kept series, checks its callers and shapes the answers.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+
+#include "estimator/estimator.h"
+
+namespace quorra {
+
+constexpr size_t kPlanes = 4;
+
+// One statistic of one series, indexed by Plane.
+template <class Real>
+using Reading = std::array<Real, kPlanes>;
+
+// One statistic of one tile, indexed by Plane and then by cell.
+template <class Real>
+using TileReading = std::array<std::array<Real, kTileCells>, kPlanes>;
+
+constexpr uint32_t tiles_in(const Slab& slab) { return (slab.cells + kTileCells - 1) / kTileCells; }
+
+// The next runs, and the tiles that they change. `before` is null before the first run.
+struct Advance {
+  Slab slab;
+  uint32_t runs_before = 0;
+  uint32_t runs = 0;
+  const std::byte* before = nullptr;
+  std::byte* after = nullptr;
+};
+
+template <class Real>
+class Sketch {
+ public:
+  virtual ~Sketch() = default;
+
+  virtual uint32_t max_runs() const = 0;
+  // A multiple of 4, so that tiles are aligned to 64 bytes.
+  virtual size_t bytes_per_series() const = 0;
+
+  virtual void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const = 0;
+  virtual void replay(const Advance& advance, ByteView codes) const = 0;
+
+  // Fills one reading for each statistic. `runs` is at least 1.
+  virtual void read(const std::byte* tile, uint32_t runs, std::span<const Statistic> statistics,
+                    TileReading<Real>* readings) const = 0;
+};
+
+template <class Real>
+std::unique_ptr<const Sketch<Real>> make_sketch(const EstimatorSpec& spec);
+
+}  // namespace quorra

@@ -1,0 +1,69 @@
+// The C entry points behind tests/support/reference.py.
+#include "estimator/narrow.h"
+#include "estimator/reference.h"
+
+namespace quorra {
+
+// Mirrored by _Request in reference.py.
+struct Request {
+  uint32_t kind;
+  uint32_t precision;
+  uint32_t planned_runs;
+  uint32_t runs;
+  uint64_t seed;
+  uint64_t series;
+  uint64_t percentile_count;
+  uint64_t statistic_count;
+  const double* percentiles;
+  const uint8_t* statistic_kinds;
+  const double* statistic_arguments;
+  const uint64_t* cells;
+  const uint32_t* steps;
+  const double* values;  // [series][run], as the solver sent them
+  void* readings;        // [series][statistic][plane], in the field's precision
+};
+
+namespace {
+
+EstimatorSpec spec_of(const Request& request) {
+  return {.kind = static_cast<EstimatorKind>(request.kind),
+          .percentiles = {request.percentiles, request.percentiles + request.percentile_count},
+          .planned_runs = request.planned_runs,
+          .seed = request.seed};
+}
+
+std::vector<Statistic> statistics_of(const Request& request) {
+  std::vector<Statistic> statistics;
+  for (size_t i = 0; i < request.statistic_count; ++i) {
+    statistics.push_back(
+        {static_cast<Statistic::Kind>(request.statistic_kinds[i]), request.statistic_arguments[i]});
+  }
+  return statistics;
+}
+
+template <class Real>
+void read_each_series(const Request& request) {
+  const EstimatorSpec spec = spec_of(request);
+  const std::vector<Statistic> statistics = statistics_of(request);
+  auto* out = static_cast<Reading<Real>*>(request.readings);
+  std::vector<Real> values(request.runs);
+  for (size_t series = 0; series < request.series; ++series) {
+    for (size_t run = 0; run < request.runs; ++run) {
+      const double sent = request.values[series * request.runs + run];
+      values[run] = sizeof(Real) == 4 ? narrow(sent) : sent;
+    }
+    const auto readings = reference_readings<Real>(spec, request.cells[series],
+                                                   request.steps[series], values, statistics);
+    out = std::copy(readings.begin(), readings.end(), out);
+  }
+}
+
+}  // namespace
+
+extern "C" [[gnu::visibility("default")]] void quorra_reference(const Request* request) {
+  static_cast<Precision>(request->precision) == Precision::kFloat64
+      ? read_each_series<double>(*request)
+      : read_each_series<float>(*request);
+}
+
+}  // namespace quorra

@@ -1,0 +1,167 @@
+// A slab that is folded and replayed side by side, and awkward values to feed it.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <random>
+
+#include "estimator/estimator.h"
+#include "estimator/sketch.h"
+
+namespace quorra {
+
+template <class Real>
+using Runs = std::vector<std::vector<Real>>;  // [run][cell]
+
+template <class Real>
+class FoldedSlab {
+ public:
+  FoldedSlab(const EstimatorSpec& spec, Slab slab)
+      : estimator_(
+            make_estimator(spec, sizeof(Real) == 4 ? Precision::kFloat32 : Precision::kFloat64)),
+        slab_(slab) {}
+
+  // Folds the next runs of `all`, and expects their codes to replay to the same bytes.
+  void fold(const Runs<Real>& all, size_t count) {
+    std::vector<const std::byte*> values;
+    for (size_t run = runs_; run < std::min(all.size(), runs_ + count); ++run) {
+      values.push_back(reinterpret_cast<const std::byte*>(all[run].data()));
+    }
+    const Buffer folded = dirty_state(values.size(), 0xAA);
+    codes_.clear();
+    estimator_->fold(slab_, runs_, state_.view(), values, folded.writable(), codes_);
+    const Buffer replayed = replay(codes_, values.size());
+    EXPECT_TRUE(std::ranges::equal(folded.view(), replayed.view())) << "after run " << runs_;
+    state_ = folded;
+    runs_ += values.size();
+    code_bytes_ += codes_.size();
+  }
+
+  void fold_all(const Runs<Real>& all, size_t batch) {
+    while (runs_ < all.size()) fold(all, batch);
+  }
+
+  Buffer replay(ByteView codes, uint32_t runs) const {
+    const Buffer replayed = dirty_state(runs, 0x55);
+    estimator_->replay(slab_, runs_, state_.view(), runs, codes, replayed.writable());
+    return replayed;
+  }
+
+  Bytes answer(const Question& question) const {
+    Bytes out;
+    estimator_->answer(slab_, runs_, state_.view(), question, out);
+    return out;
+  }
+
+  // As [cell][statistic].
+  std::vector<std::vector<Reading<Real>>> read(const std::vector<Statistic>& statistics) const {
+    using enum Plane;
+    const Bytes maps = answer(
+        MapQuestion{statistics, {kEstimate, kLower, kUpper, kRankErrorBound}, 0, UINT64_MAX});
+    std::vector readings(slab_.cells, std::vector<Reading<Real>>(statistics.size()));
+    for (size_t i = 0; i < maps.size() / sizeof(Real); ++i) {
+      const size_t map = i / slab_.cells;
+      std::memcpy(&readings[i % slab_.cells][map / kPlanes][map % kPlanes], &maps[i * sizeof(Real)],
+                  sizeof(Real));
+    }
+    return readings;
+  }
+
+  const Estimator& estimator() const { return *estimator_; }
+  uint32_t runs() const { return runs_; }
+  Bytes state() const { return {state_.view().begin(), state_.view().end()}; }
+  const Bytes& last_codes() const { return codes_; }
+  size_t code_bytes() const { return code_bytes_; }
+
+ private:
+  Buffer dirty_state(uint32_t more_runs, int dirt) const {
+    const Buffer state = Buffer::allocate(estimator_->state_bytes(slab_, runs_ + more_runs));
+    std::ranges::fill(state.writable(), std::byte(dirt));
+    return state;
+  }
+
+  std::unique_ptr<const Estimator> estimator_;
+  Slab slab_;
+  uint32_t runs_ = 0;
+  Buffer state_;
+  Bytes codes_;
+  size_t code_bytes_ = 0;
+};
+
+constexpr int kAwkwardShapes = 13;
+constexpr int kAwkwardOrders = 5;
+
+template <class Real>
+Real awkward_value(int shape, std::mt19937_64& random) {
+  using Limits = std::numeric_limits<Real>;
+  const Real z = std::normal_distribution<Real>()(random);
+  const Real u = std::uniform_real_distribution<Real>(-1, 1)(random);
+  const int die = random() % 6;
+  const Real choices[kAwkwardShapes] = {
+      z,
+      std::exp(3 * z),
+      z / (std::abs(u) + Limits::epsilon()),
+      z + (u < 0 ? -20 : 20),
+      u < Real(0.4) ? (die < 3 ? Real(0) : -Real(0)) : std::exp(z),
+      std::clamp<Real>(z + Real(0.5), 0, 1),
+      Real(3.7),
+      Real(die),
+      die < 2 ? Real(0.25) : z,
+      1 + die * Limits::epsilon(),
+      die == 0   ? Limits::max()
+      : die == 1 ? Limits::lowest()
+                 : u * Limits::max(),
+      std::round(20 * z) * Limits::denorm_min(),
+      std::ldexp(u, int(random() % (2 * Limits::max_exponent)) - Limits::max_exponent)};
+  return choices[shape];
+}
+
+// Random, ascending, descending, closing in on the middle, or one half after the other.
+template <class Real>
+void reorder(std::vector<Real>& values, int order, std::mt19937_64& random) {
+  if (order == 0) return;
+  std::ranges::sort(values);
+  if (order == 2) std::ranges::reverse(values);
+  if (order == 3) {
+    const std::vector<Real> sorted = values;
+    for (size_t i = 0; i < sorted.size(); ++i) {
+      values[i] = sorted[i % 2 ? sorted.size() - 1 - i / 2 : i / 2];
+    }
+  }
+  if (order == 4) {
+    std::shuffle(values.begin(), values.begin() + values.size() / 2, random);
+    std::shuffle(values.begin() + values.size() / 2, values.end(), random);
+  }
+}
+
+// Any 65 consecutive cells have every shape in every order.
+template <class Real>
+Runs<Real> awkward_runs(size_t runs, size_t cells, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Runs<Real> all(runs, std::vector<Real>(cells));
+  for (size_t cell = 0; cell < cells; ++cell) {
+    std::vector<Real> series(runs);
+    for (Real& value : series) value = awkward_value<Real>(cell % kAwkwardShapes, random);
+    reorder(series, cell % kAwkwardOrders, random);
+    for (size_t run = 0; run < runs; ++run) all[run][cell] = series[run];
+  }
+  return all;
+}
+
+template <class Out, class Real>
+std::vector<Out> series_of(const Runs<Real>& all, size_t cell, size_t runs) {
+  std::vector<Out> series;
+  for (size_t run = 0; run < runs; ++run) series.push_back(all[run][cell]);
+  return series;
+}
+
+inline std::vector<Statistic> percentile_statistics(const std::vector<double>& percentiles) {
+  std::vector<Statistic> statistics;
+  for (const double p : percentiles) statistics.push_back({Statistic::Kind::kPercentile, p});
+  return statistics;
+}
+
+}  // namespace quorra

@@ -1,0 +1,92 @@
+// The promises that hold for any values in any order, for every kind and precision.
+#include "estimator/accuracy.h"
+#include "estimator/reference.h"
+#include "unit/estimator/folded_slab.h"
+
+namespace quorra {
+namespace {
+
+template <class R, EstimatorKind kKind>
+struct Choice {
+  using Real = R;
+  static EstimatorSpec spec() { return {.kind = kKind, .planned_runs = 1500}; }
+};
+
+template <class>
+class AnyEstimator : public testing::Test {};
+using Choices = testing::Types<
+    Choice<float, EstimatorKind::kBracketed>, Choice<double, EstimatorKind::kBracketed>,
+    Choice<float, EstimatorKind::kBracketedWide>, Choice<double, EstimatorKind::kBracketedWide>,
+    Choice<float, EstimatorKind::kCompact>, Choice<double, EstimatorKind::kCompact>>;
+TYPED_TEST_SUITE(AnyEstimator, Choices);
+
+constexpr Slab kSlab{.first_cell = 4800, .cells = 263, .step = 7};
+const std::vector<double> kAsked = {0, 0.1, 1, 5, 25, 49.9, 50, 50.1, 95, 99, 100};
+
+TYPED_TEST(AnyEstimator, IntervalsAndRankBoundsHoldAtEveryEpoch) {
+  using Real = TypeParam::Real;
+  const auto all = awkward_runs<Real>(1500, kSlab.cells, 1);
+  FoldedSlab<Real> slab(TypeParam::spec(), kSlab);
+  while (slab.runs() < all.size()) {
+    slab.fold(all, 1 + slab.runs() / 12);
+    const auto readings = slab.read(percentile_statistics(kAsked));
+    for (size_t cell = 0; cell < kSlab.cells; ++cell) {
+      auto sorted = series_of<double>(all, cell, slab.runs());
+      std::ranges::sort(sorted);
+      SCOPED_TRACE(testing::Message() << "cell " << cell << " after " << slab.runs());
+      double previous = sorted.front();
+      for (size_t i = 0; i < kAsked.size(); ++i) {
+        const auto [estimate, lower, upper, bound] = readings[cell][i];
+        const double exact = exact_quantile(sorted, kAsked[i]);
+        ASSERT_TRUE(lower <= exact && exact <= upper) << kAsked[i];
+        ASSERT_TRUE(lower <= estimate && estimate <= upper) << kAsked[i];
+        ASSERT_TRUE(previous <= estimate && estimate <= sorted.back()) << kAsked[i];
+        ASSERT_LE(rank_error(sorted, kAsked[i], estimate), bound + 1e-15) << kAsked[i];
+        previous = estimate;
+      }
+    }
+  }
+}
+
+TYPED_TEST(AnyEstimator, ExceedanceBoundsHoldAndExtremesAreExact) {
+  using Real = TypeParam::Real;
+  std::vector<Statistic> statistics = {{Statistic::Kind::kMinimum}, {Statistic::Kind::kMaximum}};
+  for (const double threshold : {-1e300, -20.0, -1e-60, 0.0, 0.25, 1.0, 3.0, 3.7, 1e300}) {
+    statistics.push_back({Statistic::Kind::kExceedance, threshold});
+  }
+  const auto all = awkward_runs<Real>(700, kSlab.cells, 2);
+  FoldedSlab<Real> slab(TypeParam::spec(), kSlab);
+  while (slab.runs() < all.size()) {
+    slab.fold(all, 1 + slab.runs());
+    const auto readings = slab.read(statistics);
+    for (size_t cell = 0; cell < kSlab.cells; ++cell) {
+      const auto values = series_of<double>(all, cell, slab.runs());
+      ASSERT_EQ(readings[cell][0][0], std::ranges::min(values));
+      ASSERT_EQ(readings[cell][1][0], std::ranges::max(values));
+      for (size_t i = 2; i < statistics.size(); ++i) {
+        const auto above = [&](double value) { return value > statistics[i].argument; };
+        const double exact = double(std::ranges::count_if(values, above)) / values.size();
+        const auto [estimate, lower, upper, bound] = readings[cell][i];
+        SCOPED_TRACE(testing::Message() << "cell " << cell << " above " << statistics[i].argument);
+        ASSERT_TRUE(0 <= lower && lower <= exact && exact <= upper && upper <= 1);
+        ASSERT_TRUE(lower <= estimate && estimate <= upper);
+        ASSERT_LE(std::abs(estimate - exact), bound + 1e-15);
+      }
+    }
+  }
+}
+
+TYPED_TEST(AnyEstimator, StateDoesNotDependOnBatching) {
+  using Real = TypeParam::Real;
+  const auto all = awkward_runs<Real>(600, kSlab.cells, 3);
+  FoldedSlab<Real> one_by_one(TypeParam::spec(), kSlab);
+  one_by_one.fold_all(all, 1);
+  for (const size_t batch : {7, 64, 600}) {
+    FoldedSlab<Real> batched(TypeParam::spec(), kSlab);
+    batched.fold_all(all, batch);
+    EXPECT_TRUE(batched.state() == one_by_one.state()) << "batches of " << batch;
+  }
+}
+
+}  // namespace
+}  // namespace quorra
