@@ -1,0 +1,1 @@
+quorra_module(etcd quorra_os nlohmann_json::nlohmann_json spdlog::spdlog)

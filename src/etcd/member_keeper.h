@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "env/network.h"
+#include "os/credentials.h"
+#include "os/os_loop.h"
+
+namespace quorra {
+
+// Every keeper that the study should have now, running or not, this one included: its name, and
+// the address of its Network (empty if it is not known yet).
+using Roster = std::map<std::string, std::string>;
+
+struct KeeperOptions {
+  std::string name;
+  std::filesystem::path directory;  // this keeper's alone; etcd's log is etcd.log there
+  std::string host = "127.0.0.1";   // etcd listens only here, on ports that the kernel chooses
+  Credentials credentials;
+  // Called on the loop a few times a second; it must not throw. Changing it is all that it takes
+  // to add, move, replace or remove a member. While it is empty, the last one stands.
+  std::function<Roster()> roster;
+  std::string program = "etcd";  // looked up in PATH
+};
+
+// Keeps one etcd member running, as a child process that dies with the keeper, and agrees with the
+// other keepers on who may vote (docs/protocol.md). It calls listen() on `network`, and must be
+// destroyed before the network and the loop. Throws UserError if etcd is not installed, or the
+// directory or the host cannot be used.
+class MemberKeeper {
+ public:
+  MemberKeeper(OsLoop& loop, Network& network, KeeperOptions options);
+  ~MemberKeeper();
+
+  // For EtcdOptions::endpoints. It is fixed from construction on.
+  std::string client_url() const;
+  // Whether the member is running and has a leader.
+  bool serving() const;
+  // 0 while there is no child.
+  pid_t member_pid() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(os quorra_env OpenSSL::SSL)
