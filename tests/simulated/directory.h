@@ -1,0 +1,26 @@
+// The two things that nodes share through the study's directory.
+#pragma once
+
+#include <algorithm>
+
+#include "coordinator/coordinator.h"
+#include "wire/leader_link.h"
+
+namespace quorra::simulated {
+
+struct SimulatedContacts final : Contacts {
+  explicit SimulatedContacts(std::vector<Address> known = {}) : addresses(std::move(known)) {}
+  std::vector<Address> coordinators() override { return addresses; }
+  void learn(const std::vector<Address>& coordinators) override { addresses = coordinators; }
+
+  std::vector<Address> addresses;
+};
+
+struct SimulatedWitness final : Witness {
+  std::optional<uint64_t> read() override { return index; }
+  void raise(uint64_t published) override { index = std::max(index.value_or(0), published); }
+
+  std::optional<uint64_t> index = 0;
+};
+
+}  // namespace quorra::simulated

@@ -1,0 +1,201 @@
+#include "simulated/disk.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace quorra::simulated {
+
+class SimulatedDisk::Handle final : public File {
+ public:
+  Handle(SimulatedDisk& disk, std::shared_ptr<Inode> inode)
+      : disk_(disk), inode_(std::move(inode)) {}
+
+  uint64_t size() const override { return inode_->data.size(); }
+
+  void read(uint64_t offset, MutableBytes out) const override {
+    if (offset > size() || out.size() > size() - offset) throw CorruptData("a file ends too soon");
+    std::copy_n(inode_->data.begin() + offset, out.size(), out.begin());
+  }
+
+  void append(std::span<const ByteView> pieces) override {
+    Bytes joined;
+    for (const ByteView piece : pieces) joined.insert(joined.end(), piece.begin(), piece.end());
+    const uint64_t room = disk_.capacity - std::min(disk_.capacity, disk_.used_bytes());
+    const auto end = joined.begin() + std::min<uint64_t>(joined.size(), room);
+    const auto middle = joined.begin() + (end - joined.begin()) / 2;
+    inode_->data.insert(inode_->data.end(), joined.begin(), middle);
+    disk_.count_change();
+    inode_->data.insert(inode_->data.end(), middle, end);
+    if (end != joined.end()) throw DiskError("no space left on device");
+  }
+
+  void sync() override {
+    disk_.count_change();
+    failed_ |= disk_.failing_syncs;
+    if (failed_) inode_->never_stored.emplace_back(inode_->synced, size());
+    inode_->synced = size();
+    if (failed_) throw DiskError("input/output error");
+  }
+
+  void drop_cache() override { inode_->drop_cache(); }
+
+ private:
+  SimulatedDisk& disk_;
+  std::shared_ptr<Inode> inode_;
+  bool failed_ = false;
+};
+
+void SimulatedDisk::Inode::drop_cache() {
+  for (const auto& [first, end] : std::exchange(never_stored, {})) {
+    std::fill(data.begin() + first, data.begin() + end, std::byte{0});
+  }
+}
+
+void SimulatedDisk::cut_power() {
+  reopen();
+  for (const Names& change : state_.unsynced) {
+    if (world_.chance(0.5)) apply(change, state_.durable_names);
+  }
+  state_.unsynced.clear();
+  state_.names = state_.durable_names;
+  for (const auto& [name, inode] : state_.names) tear(*inode);
+}
+
+void SimulatedDisk::tear(Inode& inode) {
+  inode.drop_cache();
+  const size_t point = inode.synced + world_.below(inode.data.size() - inode.synced + 1);
+  switch (world_.below(5)) {
+    case 0:
+      break;
+    case 1:
+      inode.data.resize(point);
+      break;
+    case 2:
+      std::fill_n(inode.data.begin() + point, (inode.data.size() - point + 1) / 2, std::byte{0});
+      break;
+    default:
+      inode.data.resize(inode.synced);
+  }
+  inode.synced = inode.data.size();
+}
+
+SimulatedDisk::Image SimulatedDisk::image() const {
+  Image image;
+  for (const auto& [name, inode] : (at_crash_ ? *at_crash_ : state_).names)
+    image[name] = inode->data;
+  return image;
+}
+
+SimulatedDisk::Image SimulatedDisk::durable_image() const {
+  Image image;
+  for (const auto& [name, inode] : (at_crash_ ? *at_crash_ : state_).durable_names) {
+    Inode stored = *inode;
+    stored.drop_cache();
+    stored.data.resize(stored.synced);
+    image[name] = std::move(stored.data);
+  }
+  return image;
+}
+
+void SimulatedDisk::restore(const Image& image) {
+  reopen();
+  state_ = {};
+  for (const auto& [name, data] : image) {
+    state_.names[name] = std::make_shared<Inode>(Inode{data, data.size()});
+  }
+  state_.durable_names = state_.names;
+}
+
+bool SimulatedDisk::flip_bit(const std::string& name) {
+  const auto found = state_.names.find(name);
+  if (found == state_.names.end() || found->second->data.empty()) return false;
+  const auto bit = static_cast<std::byte>(1 << world_.below(8));
+  world_.pick(found->second->data) ^= bit;
+  return true;
+}
+
+uint64_t SimulatedDisk::used_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [name, inode] : state_.names) total += inode->data.size();
+  return total;
+}
+
+void SimulatedDisk::crash_after(uint32_t changes, Task crash) {
+  changes_left_ = changes;
+  crash_ = std::move(crash);
+}
+
+void SimulatedDisk::reopen() {
+  crash_ = nullptr;
+  if (at_crash_) state_ = *std::exchange(at_crash_, std::nullopt);
+}
+
+void SimulatedDisk::count_change() {
+  if (!crash_ || at_crash_ || changes_left_-- > 0) return;
+  at_crash_ = copy_of_state();
+  std::exchange(crash_, nullptr)();
+}
+
+SimulatedDisk::State SimulatedDisk::copy_of_state() const {
+  State copy = state_;
+  std::map<const Inode*, std::shared_ptr<Inode>> copies;
+  const auto detach = [&](Names& names) {
+    for (auto& [name, inode] : names) {
+      if (inode)
+        inode = copies.try_emplace(inode.get(), std::make_shared<Inode>(*inode)).first->second;
+    }
+  };
+  detach(copy.names);
+  detach(copy.durable_names);
+  for (Names& change : copy.unsynced) detach(change);
+  return copy;
+}
+
+std::vector<std::string> SimulatedDisk::list() const {
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : state_.names) names.push_back(name);
+  for (size_t i = names.size(); i > 1; --i) std::swap(names[i - 1], names[world_.below(i)]);
+  return names;
+}
+
+std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
+  const auto found = state_.names.find(name);
+  if (found == state_.names.end()) throw CorruptData("there is no file " + name);
+  return std::make_shared<Handle>(*this, found->second);
+}
+
+std::shared_ptr<File> SimulatedDisk::create(const std::string& name) {
+  change_names({{name, std::make_shared<Inode>()}});
+  return open(name);
+}
+
+void SimulatedDisk::rename(const std::string& from, const std::string& to) {
+  const auto found = state_.names.find(from);
+  if (found == state_.names.end()) throw DiskError("cannot rename " + from + ": no such file");
+  change_names({{to, found->second}, {from, nullptr}});
+}
+
+void SimulatedDisk::remove(const std::string& name) { change_names({{name, nullptr}}); }
+
+void SimulatedDisk::sync_names() {
+  count_change();
+  if (failing_syncs) throw DiskError("input/output error");
+  state_.durable_names = state_.names;
+  state_.unsynced.clear();
+}
+
+void SimulatedDisk::change_names(Names change) {
+  count_change();
+  apply(change, state_.names);
+  state_.unsynced.push_back(std::move(change));
+}
+
+void SimulatedDisk::apply(const Names& change, Names& names) {
+  for (const auto& [name, inode] : change) {
+    names.erase(name);
+    if (inode) names[name] = inode;
+  }
+}
+
+}  // namespace quorra::simulated

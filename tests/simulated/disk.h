@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "env/disk.h"
+#include "simulated/world.h"
+
+namespace quorra::simulated {
+
+// A directory in memory that promises no more than Disk does. Killing a process leaves it as it is.
+class SimulatedDisk final : public Disk {
+ public:
+  // Every file's name and contents.
+  using Image = std::map<std::string, Bytes>;
+
+  explicit SimulatedDisk(World& world) : world_(world) {}
+
+  // Each unsynced creation, rename and removal may or may not have happened. The unsynced end of
+  // each file is kept, dropped, cut short or left with a hole.
+  void cut_power();
+  // What a reader would see now.
+  Image image() const;
+  // What is certain to survive a power cut.
+  Image durable_image() const;
+  // An old disk, or with {} an empty one.
+  void restore(const Image& image);
+  // False if there is no such file, or it is empty.
+  bool flip_bit(const std::string& name);
+  uint64_t used_bytes() const;
+
+  // Appends beyond this write what fits and throw.
+  uint64_t capacity = UINT64_MAX;
+  // While set, syncs throw. What they should have stored stays readable until drop_cache() or a
+  // power cut, even if a later sync through another handle succeeds.
+  bool failing_syncs = false;
+
+  // Calls `crash` after `changes` more changes, halfway through the next. It should end the
+  // process. Whatever is then still done to the disk is undone by reopen() or cut_power().
+  void crash_after(uint32_t changes, Task crash);
+  // Call between one process and the next. Also calls off a crash that has not come.
+  void reopen();
+
+  std::vector<std::string> list() const override;
+  std::shared_ptr<File> open(const std::string& name) override;
+  std::shared_ptr<File> create(const std::string& name) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  void sync_names() override;
+
+ private:
+  class Handle;
+  struct Inode {
+    Bytes data;
+    size_t synced = 0;
+    std::vector<std::pair<size_t, size_t>> never_stored;  // ranges whose sync failed
+    void drop_cache();
+  };
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+  struct State {
+    Names names;
+    Names durable_names;
+    std::vector<Names> unsynced;  // each one atomic; a null inode removes the name
+  };
+
+  static void apply(const Names& change, Names& names);
+  void change_names(Names change);
+  void count_change();
+  State copy_of_state() const;
+  void tear(Inode& inode);
+
+  World& world_;
+  State state_;
+  std::optional<State> at_crash_;
+  uint32_t changes_left_ = 0;
+  Task crash_;
+};
+
+}  // namespace quorra::simulated

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "env/meta_store.h"
+#include "simulated/node.h"
+
+namespace quorra::simulated {
+
+// An etcd cluster as its clients see it. To cut a node off from it, cut that node from kAddress.
+class Etcd {
+ public:
+  static constexpr char kAddress[] = "etcd";
+
+  explicit Etcd(World& world) : world_(world) {}
+
+  // For any process of `node`. Don't run the world once it is gone.
+  std::unique_ptr<MetaStore> client(Node& node);
+
+  Duration latency = 1ms;
+  // That a request gets no answer. It is then lost, or applied at once, or applied seconds later.
+  double unknown_chance = 0;
+  // While unavailable it answers nothing. Afterwards every lease starts afresh.
+  void set_available(bool available);
+  // Undoes the last `changes` transactions or expiries, like a quorum that lacks them.
+  void forget(size_t changes);
+  // Like a new cluster.
+  void forget_everything();
+
+ private:
+  class Client;
+  struct Value {
+    std::string bytes;
+    MetaStore::Lease lease = 0;
+  };
+  struct Term {
+    Duration lifetime;
+    Time ends;
+    bool lapsed = false;
+  };
+  // The values that keys had before one change.
+  using Undo = std::map<std::string, std::optional<Value>>;
+
+  std::optional<MetaStore::Result> transact(const MetaStore::Transaction& transaction);
+  MetaStore::Lease grant(Duration lifetime);
+  bool renew(MetaStore::Lease lease);
+  bool alive(MetaStore::Lease lease) const;
+  void expire_leases();
+  void set(const std::string& key, std::optional<Value> value, Undo& undo);
+  std::vector<std::string> keys_under(const std::string& prefix) const;
+
+  World& world_;
+  bool available_ = true;
+  std::map<std::string, Value> values_;
+  std::map<MetaStore::Lease, Term> leases_;
+  std::vector<Undo> history_;
+};
+
+}  // namespace quorra::simulated

@@ -1,0 +1,73 @@
+#include "simulated/node.h"
+
+namespace quorra::simulated {
+
+Node::Node(Fabric& fabric, std::string address) : fabric_(fabric), address_(std::move(address)) {
+  fabric_.plug_in(*this);
+}
+
+Node::~Node() {
+  kill();
+  program_.reset();
+  fabric_.unplug(*this);
+}
+
+void Node::start(const std::function<std::shared_ptr<void>()>& program) {
+  kill();
+  program_.reset();
+  held_.clear();
+  acceptor_ = nullptr;
+  running_ = powered_ = true;
+  ++process_;
+  fabric_.retry_stalled();
+  program_ = program();
+}
+
+void Node::kill() {
+  if (!std::exchange(running_, false)) return;
+  ++process_;
+  paused_ = false;
+  fabric_.end_links_of(*this);
+}
+
+void Node::cut_power() {
+  powered_ = false;
+  kill();
+}
+
+void Node::resume() {
+  if (!paused_) return;
+  // Stays paused until the held tasks run, so that nothing overtakes them.
+  world().after({}, [this, process = process_] {
+    if (process != process_) return;
+    paused_ = false;
+    for (Task& task : std::exchange(held_, {})) run_in(process, std::move(task));
+  });
+}
+
+void Node::run_in(uint64_t process, Task task) {
+  if (process != process_ || !running_) return;
+  if (paused_) return held_.push_back(std::move(task));
+  task();
+}
+
+void Node::after(Duration delay, Task task) {
+  world().after(delay, [this, process = process_, task = std::move(task)]() mutable {
+    run_in(process, std::move(task));
+  });
+}
+
+void Node::offload(Lane lane, Task work, Task done) {
+  const Duration typical = work_time * (lane == Lane::kBackground ? 10 : 1);
+  after(world().around(typical),
+        [this, typical, work = std::move(work), done = std::move(done)]() mutable {
+          std::exchange(work, nullptr)();
+          after(world().around(typical), std::move(done));
+        });
+}
+
+std::unique_ptr<Link> Node::connect(const std::string& address) {
+  return fabric_.connect(*this, address);
+}
+
+}  // namespace quorra::simulated

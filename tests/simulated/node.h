@@ -1,0 +1,59 @@
+#pragma once
+
+#include "simulated/fabric.h"
+
+namespace quorra::simulated {
+
+// One machine, which runs one process at a time. It is that process's Loop and Network. A new node
+// is already running, so a test may use it without start(). Don't run the world once it is gone.
+class Node final : public Loop, public Network {
+ public:
+  Node(Fabric& fabric, std::string address);
+  ~Node() override;
+
+  const std::string& address() const { return address_; }
+  World& world() const { return fabric_.world(); }
+  Fabric& fabric() const { return fabric_; }
+
+  // Begins a new process, in place of any other. It owns what `program` returns until it ends.
+  void start(const std::function<std::shared_ptr<void>()>& program);
+  // Ends the process, even from inside it: from this moment it does nothing that others can see.
+  // Its peers find their links closed.
+  void kill();
+  // Likewise, but its peers hear nothing until the next start().
+  void cut_power();
+  void pause() { paused_ = true; }
+  void resume();
+
+  bool running() const { return running_; }
+  bool powered() const { return powered_; }
+  bool paused() const { return paused_; }
+  // Changes whenever a process ends.
+  uint64_t process() const { return process_; }
+  // Runs `task` as part of that process: now, when it resumes, or never if it has ended.
+  void run_in(uint64_t process, Task task);
+
+  // How long offloaded work typically waits to run, and then again to report.
+  Duration work_time = 500us;
+
+  Time now() const override { return world().now(); }
+  uint64_t random() override { return world().random(); }
+  void after(Duration delay, Task task) override;
+  void offload(Lane lane, Task work, Task done) override;
+  std::unique_ptr<Link> connect(const std::string& address) override;
+  void listen(Acceptor accept) override { acceptor_ = std::move(accept); }
+  const Acceptor& acceptor() const { return acceptor_; }
+
+ private:
+  Fabric& fabric_;
+  std::string address_;
+  uint64_t process_ = 1;
+  bool running_ = true;
+  bool powered_ = true;
+  bool paused_ = false;
+  std::vector<Task> held_;
+  Acceptor acceptor_;
+  std::shared_ptr<void> program_;  // outlives a kill, which may come from inside it
+};
+
+}  // namespace quorra::simulated
