@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+namespace quorra {
+
+// The law of one uncertain input, restricted to [min, max].
+struct Distribution {
+  enum class Kind : uint8_t {
+    kUniform,       // min and max must be finite
+    kNormal,        // location is the mean, and scale the standard deviation
+    kLognormal,     // location is the median, and scale the standard deviation of the logarithm
+    kExtremeValue,  // generalised: shape 0 is Gumbel's, and a positive one has a heavy upper tail
+  };
+
+  Kind kind = Kind::kUniform;
+  double location = 0;
+  double scale = 1;
+  double shape = 0;
+  double min = -std::numeric_limits<double>::infinity();
+  double max = std::numeric_limits<double>::infinity();
+
+  // The probability that the unrestricted law gives to [min, max].
+  double mass() const;
+  // The value below which a share `p` of the draws fall. Needs 0 < p < 1, and some mass().
+  double quantile(double p) const;
+};
+
+}  // namespace quorra
