@@ -1,0 +1,32 @@
+# shellcheck shell=bash
+# Shared by the other scripts. Sets $root, the top of the source tree.
+set -euo pipefail
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+
+say() { printf '== %s\n' "$*" >&2; }
+
+# Installs whichever Debian packages of scripts/packages/$1.txt are missing.
+install_packages() {
+  local package missing=() as_root=()
+  if ! command -v dpkg-query >/dev/null; then
+    say "This is not Debian: install the equivalents of scripts/packages/$1.txt yourself"
+    return
+  fi
+  local installed
+  installed=$(dpkg-query -W -f '${db:Status-Status} ${Package}\n')
+  while read -r package; do
+    grep -qxF "installed $package" <<<"$installed" || missing+=("$package")
+  done <"$root/scripts/packages/$1.txt"
+  ((${#missing[@]})) || return 0
+
+  say "Installing missing packages: ${missing[*]}"
+  ((EUID == 0)) || as_root=(sudo)
+  local apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq
+    -o DPkg::Lock::Timeout=600)
+  "${apt[@]}" update >&2
+  "${apt[@]}" install -y --no-install-recommends "${missing[@]}" >&2 </dev/null
+  if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+    say "Stopping the etcd service that its package started: Quorra starts its own"
+    "${as_root[@]}" systemctl disable --now etcd >&2
+  fi
+}

@@ -1,0 +1,9 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(quorra_program ${sources})
+set_target_properties(quorra_program PROPERTIES OUTPUT_NAME quorra)
+target_compile_definitions(quorra_program PRIVATE QUORRA_VERSION="${PROJECT_VERSION}")
+target_link_libraries(quorra_program PRIVATE
+  CLI11::CLI11
+  quorra_config
+)
+install(TARGETS quorra_program)

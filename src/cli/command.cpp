@@ -1,0 +1,49 @@
+#include "cli/command.h"
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+
+namespace quorra {
+
+Command::Command(const std::string& name, std::string summary, Definition define)
+    : summary_(std::move(summary)), define_(std::move(define)) {
+  all()[name] = this;
+}
+
+std::map<std::string, const Command*>& Command::all() {
+  static std::map<std::string, const Command*> commands;
+  return commands;
+}
+
+int Command::main(int argc, char** argv) {
+  CLI::App app("Percentile maps from thousands of simulation runs, without storing the runs.",
+               "quorra");
+  app.set_version_flag("--version", QUORRA_VERSION);
+  app.require_subcommand(0, 1);
+  std::map<const CLI::App*, Action> actions;
+  for (const auto& [name, command] : all()) {
+    CLI::App* subcommand = app.add_subcommand(name, command->summary_);
+    if (command->summary_.empty()) subcommand->group("");
+    actions[subcommand] = command->define_(*subcommand);
+  }
+  try {
+    app.parse(argc, argv);
+    if (!app.get_subcommands().empty()) return actions.at(app.get_subcommands().front())();
+    fmt::print(stderr, "{}", app.help());
+  } catch (const CLI::ParseError& error) {
+    if (app.exit(error) == 0) return 0;
+  } catch (const std::exception& error) {
+    std::fflush(stdout);
+    fmt::print(stderr, "error: {}\n", error.what());
+  }
+  return kRefused;
+}
+
+std::shared_ptr<const std::string> add_directory_option(CLI::App& app) {
+  auto directory = std::make_shared<std::string>();
+  app.add_option("--dir", *directory, "The study's directory")->envname("QUORRA_DIR")->required();
+  return directory;
+}
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(config quorra_study quorra_directory tomlplusplus::tomlplusplus)

@@ -1,0 +1,1 @@
+quorra_module(directory quorra_wire quorra_study)

@@ -1,0 +1,123 @@
+#include "directory/directory.h"
+
+#include <fmt/format.h>
+#include <sys/random.h>
+
+#include <array>
+#include <cstring>
+
+#include "directory/files.h"
+#include "directory/witness.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kIdentityHeading = "quorra study, format 1\n";
+constexpr size_t kShortestSecret = 32;
+
+template <class T>
+T unguessable() {
+  T value;
+  QUORRA_CHECK(::getrandom(&value, sizeof value, 0) == sizeof value);
+  return value;
+}
+
+std::string must_read(const fs::path& file) {
+  if (auto contents = read_file(file)) return *contents;
+  throw UserError(
+      fmt::format("cannot read {}: {}.\n  The study cannot be used without it. Restore it, or copy "
+                  "it from another host of the study.",
+                  file.string(), std::strerror(errno)));
+}
+
+void write_identity(const fs::path& path, const Identity& identity) {
+  Bytes bytes = encode(identity);
+  Encoder(bytes).put(checksum(bytes));
+  replace_file(path / "identity", fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
+}
+
+Identity read_identity(const fs::path& path) {
+  const fs::path file = path / "identity";
+  std::error_code error;
+  if (!fs::exists(file, error) && !error) {
+    throw UserError(
+        fmt::format("there is no study in {}.\n  Name the directory that was given to `quorra run` "
+                    "or `quorra up` as --dir.",
+                    path.string()));
+  }
+  const std::string contents = must_read(file);
+  if (contents.starts_with(kIdentityHeading) &&
+      contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
+    const ByteView bytes = bytes_of(contents).subspan(kIdentityHeading.size());
+    const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
+    if (checksum(body) == decode<uint64_t>(bytes.last(sizeof(uint64_t)))) {
+      return decode<Identity>(body);
+    }
+  }
+  throw UserError(
+      fmt::format("{} is damaged, or from another version of Quorra.\n  The study cannot be used "
+                  "without it. Restore it, or copy it from another host of the study.",
+                  file.string()));
+}
+
+std::string read_secret(const fs::path& path) {
+  const fs::path file = path / "secret";
+  std::string secret = must_read(file);
+  if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none) {
+    throw UserError(
+        fmt::format("{0} is open to other users.\n  Whoever reads it can read and change the "
+                    "study, so it was not used.\n  Run: chmod 600 {0}",
+                    file.string()));
+  }
+  secret.erase(secret.find_last_not_of(" \r\n") + 1);
+  if (secret.size() < kShortestSecret) {
+    throw UserError(
+        fmt::format("{} is too short to be the study's secret.\n  Restore it.", file.string()));
+  }
+  return secret;
+}
+
+Identity revised(Identity identity, const Study& study) {
+  identity.home = study.home;
+  identity.client_memory = study.runs.client_memory;
+  return identity;
+}
+
+}  // namespace
+
+StudyDirectory::StudyDirectory(const fs::path& path)
+    : path_(fs::weakly_canonical(fs::absolute(path))),
+      identity_(read_identity(path_)),
+      secret_(read_secret(path_)) {}
+
+bool StudyDirectory::holds_study(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(path / "identity", error);
+}
+
+StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
+  const auto secret = unguessable<std::array<uint64_t, 4>>();
+  replace_file(path / "secret", fmt::format("{:016x}\n", fmt::join(secret, "")), 0600);
+  replace_file(path / "study.toml", study.text);
+  FileWitness::begin(path);
+  const Identity identity{.study_id = unguessable<uint64_t>(),
+                          .name = study.name,
+                          .layout = study.fresh_layout(),
+                          .tls = study.server.tls};
+  write_identity(path, revised(identity, study));
+  return StudyDirectory(path);
+}
+
+void StudyDirectory::revise(const Study& study) {
+  if (read_file(study_file()) != study.text) replace_file(study_file(), study.text);
+  const Identity identity = revised(identity_, study);
+  if (encode(identity) != encode(identity_)) write_identity(path_, identity);
+  identity_ = identity;
+}
+
+std::string StudyDirectory::study_text() const { return must_read(study_file()); }
+
+}  // namespace quorra

@@ -1,0 +1,63 @@
+// A study's directory: all that a process needs in order to find the study and be let in.
+//
+//   secret           64 hexadecimal digits and a newline; only its owner may read it
+//   identity         an Identity, encoded and checksummed; written last when a study is created
+//   study.toml       the study file, as last started
+//   coordinators/    a file for each: its address, then its HTTP URL, on one line (see contacts.h)
+//   witness/         see witness.h
+//   logs/NAME.log    each node's log
+//   nodes/NAME/      each node's own data, unless it was put on another disk. Only these may be
+//                    lost or rolled back.
+//
+// Hosts may share one directory, or each have a copy of its first four entries.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "study/study.h"
+
+namespace quorra {
+
+// What a solver needs to know of a study, without reading TOML.
+struct Identity {
+  uint64_t study_id = 0;  // random
+  std::string name;
+  std::string home;  // see Study
+  Layout layout;     // as when the study began
+  bool tls = false;
+  uint64_t client_memory = 0;
+  QUORRA_FIELDS(study_id, name, home, layout, tls, client_memory)
+};
+
+// Everything here throws UserError. Copies are cheap enough, and any thread may use one.
+class StudyDirectory {
+ public:
+  // Opens a study that exists.
+  explicit StudyDirectory(const std::filesystem::path& path);
+  static bool holds_study(const std::filesystem::path& path);
+  // Begins a new study, with a new id and secret. The caller keeps others from doing the same.
+  static StudyDirectory create(const std::filesystem::path& path, const Study& study);
+
+  // Records a newer version of the study's file. The layout stays as it is.
+  void revise(const Study& study);
+
+  // Absolute.
+  const std::filesystem::path& path() const { return path_; }
+  const Identity& identity() const { return identity_; }
+  const Layout& layout() const { return identity_.layout; }
+  // Without the newline. Never put it in a log or on a command line.
+  const std::string& secret() const { return secret_; }
+  std::filesystem::path study_file() const { return path_ / "study.toml"; }
+  std::string study_text() const;
+  std::filesystem::path log_file(const std::string& node) const {
+    return path_ / "logs" / (node + ".log");
+  }
+
+ private:
+  std::filesystem::path path_;
+  Identity identity_;
+  std::string secret_;
+};
+
+}  // namespace quorra

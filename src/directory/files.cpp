@@ -1,0 +1,138 @@
+#include "directory/files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <random>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void fail(std::string_view action, const fs::path& path, int error) {
+  throw UserError(
+      fmt::format("cannot {} {}: {}.\n  Check that its disk has room, and that you may "
+                  "write there.",
+                  action, path.string(), std::strerror(error)));
+}
+
+void make_folder_of(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(fs::absolute(path).parent_path(), error);
+  if (error) fail("create", path.parent_path(), error.value());
+}
+
+bool write_and_sync(int descriptor, std::string_view contents) {
+  while (!contents.empty()) {
+    const ssize_t written = ::write(descriptor, contents.data(), contents.size());
+    if (written < 0 && errno != EINTR) return false;
+    if (written > 0) contents.remove_prefix(written);
+  }
+  return ::fsync(descriptor) == 0;
+}
+
+struct flock whole_file() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+}
+
+}  // namespace
+
+std::optional<std::string> read_file(const fs::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  std::string contents;
+  char block[16384];
+  ssize_t size;
+  while ((size = TEMP_FAILURE_RETRY(::read(descriptor, block, sizeof block))) > 0) {
+    contents.append(block, size);
+  }
+  const int error = errno;
+  ::close(descriptor);
+  errno = error;
+  return size == 0 ? std::optional(contents) : std::nullopt;
+}
+
+std::map<std::string, std::string> read_folder(const fs::path& folder) {
+  std::map<std::string, std::string> files;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with('.')) continue;
+    if (auto contents = read_file(entry->path())) files[name] = std::move(*contents);
+  }
+  return files;
+}
+
+void replace_file(const fs::path& path, std::string_view contents, int mode) {
+  make_folder_of(path);
+  const fs::path folder = fs::absolute(path).parent_path();
+  const fs::path draft =
+      folder / fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
+  const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  if (descriptor < 0) fail("write", path, errno);
+  const bool done =
+      write_and_sync(descriptor, contents) && ::rename(draft.c_str(), path.c_str()) == 0;
+  const int error = errno;
+  ::close(descriptor);
+  if (!done) {
+    ::unlink(draft.c_str());
+    fail("write", path, error);
+  }
+  if (const int names = ::open(folder.c_str(), O_RDONLY | O_CLOEXEC); names >= 0) {
+    ::fsync(names);
+    ::close(names);
+  }
+}
+
+FileLock::FileLock(const fs::path& path) {
+  make_folder_of(path);
+  descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (descriptor_ < 0) fail("open", path, errno);
+}
+
+FileLock::FileLock(FileLock&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+
+FileLock& FileLock::operator=(FileLock other) noexcept {
+  std::swap(descriptor_, other.descriptor_);
+  return *this;
+}
+
+FileLock::~FileLock() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+bool FileLock::lock(const fs::path& path, int command) {
+  struct flock range = whole_file();
+  if (TEMP_FAILURE_RETRY(::fcntl(descriptor_, command, &range)) == 0) return true;
+  if (errno != EACCES && errno != EAGAIN) fail("lock", path, errno);
+  return false;
+}
+
+std::optional<FileLock> FileLock::try_take(const fs::path& path) {
+  FileLock lock(path);
+  return lock.lock(path, F_SETLK) ? std::optional(std::move(lock)) : std::nullopt;
+}
+
+FileLock FileLock::take(const fs::path& path) {
+  FileLock lock(path);
+  lock.lock(path, F_SETLKW);
+  return lock;
+}
+
+std::optional<int> FileLock::holder(const fs::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  struct flock range = whole_file();
+  const bool held = ::fcntl(descriptor, F_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+  ::close(descriptor);
+  return held ? std::optional(std::max(range.l_pid, 0)) : std::nullopt;
+}
+
+}  // namespace quorra

@@ -1,0 +1,43 @@
+// Small whole files that many processes share.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace quorra {
+
+// Nothing if it cannot be read; errno says why.
+std::optional<std::string> read_file(const std::filesystem::path& path);
+
+// The contents of each file in `folder`, by name, less those that replace_file() is still writing.
+std::map<std::string, std::string> read_folder(const std::filesystem::path& folder);
+
+// Readers see the old contents or the new, even after a power cut. Makes the folder if need be.
+// Throws UserError.
+void replace_file(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
+
+// A lock that lasts until it is destroyed or its process ends, however that happens. Its children
+// do not inherit it. A process must not ask for, or about, a lock that it holds.
+class FileLock {
+ public:
+  // Nothing if another process holds it. Throws UserError.
+  static std::optional<FileLock> try_take(const std::filesystem::path& path);
+  static FileLock take(const std::filesystem::path& path);
+  // The holder's process id, which is 0 if it cannot be seen from here; nothing if there is none.
+  static std::optional<int> holder(const std::filesystem::path& path);
+
+  FileLock(FileLock&& other) noexcept;
+  FileLock& operator=(FileLock other) noexcept;
+  ~FileLock();
+
+ private:
+  explicit FileLock(const std::filesystem::path& path);
+  bool lock(const std::filesystem::path& path, int command);
+
+  int descriptor_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,66 @@
+// What a study file says. docs/study-file.md describes each key; src/config reads them.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "study/layout.h"
+
+namespace quorra {
+
+struct FieldSpec {
+  std::string name;
+  std::string units;
+  Precision precision = Precision::kFloat32;
+};
+
+enum class SchedulerKind : uint8_t { kLocal, kSlurm };
+
+// [runs]
+struct RunsSpec {
+  uint32_t count = 0;
+  uint32_t concurrency = 0;
+  std::vector<std::string> command;  // empty if the runs are started elsewhere
+  SchedulerKind scheduler = SchedulerKind::kLocal;
+  uint32_t max_attempts = 5;
+  std::chrono::nanoseconds silence_timeout = std::chrono::seconds(30);
+  std::chrono::nanoseconds step_timeout = std::chrono::hours(1);
+  uint64_t client_memory = uint64_t{1} << 30;  // the most that one solver process keeps
+};
+
+// [server]
+struct ServerSpec {
+  uint32_t ranks = 2;
+  uint32_t replicas = 2;
+  uint32_t coordinators = 2;
+  uint32_t etcd_members = 1;      // started by Quorra; 0 if `etcd` is given
+  std::vector<std::string> etcd;  // the client URLs of an etcd that someone else runs
+  std::string host;               // where the first nodes listen; empty: loopback only
+  uint16_t base_port = 0;         // 0: any free ports
+  bool tls = false;
+  uint32_t threads = 0;         // folding threads of each rank; 0: a share of the host's cores
+  uint64_t staging_memory = 0;  // of each rank; 0: a share of the host's memory
+  double checkpoint_log_ratio = 2.5;
+  std::chrono::nanoseconds rank_timeout = std::chrono::seconds(3);
+  std::chrono::nanoseconds pin_lifetime = std::chrono::minutes(10);
+};
+
+struct Study {
+  std::string name;
+  std::filesystem::path home;  // absolute: the folder that the file's relative paths start from
+  std::string text;            // the file, as written
+  uint64_t cells = 0;
+  uint32_t steps = 0;
+  std::vector<FieldSpec> fields;  // sorted by name, as in the Layout
+  EstimatorSpec estimator;        // its seed is the study's `seed`
+  RunsSpec runs;
+  ServerSpec server;
+
+  // The layout that the study would get if it began now. One that has begun keeps the layout in
+  // its directory's Identity, whatever the run count and the number of ranks have become.
+  Layout fresh_layout() const;
+};
+
+}  // namespace quorra
