@@ -1,0 +1,109 @@
+"""Recomputes what the synthetic solvers in tools/synthetic send, bit for bit."""
+
+import ctypes
+import functools
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Iterator, Optional, Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+FAMILIES = (
+    "normal",
+    "lognormal",
+    "heavy-tailed",
+    "bimodal",
+    "mostly-dry",
+    "atoms",
+    "offset",
+    "spillway",
+)
+BUILD = Path(os.environ.get("QUORRA_BUILD", Path(__file__).resolve().parents[2] / "build"))
+
+Array = NDArray[Any]
+
+
+class _Ensemble(ctypes.Structure):
+    _fields_ = [
+        *((name, ctypes.c_uint32) for name in ("family", "steps")),
+        *((name, ctypes.c_uint64) for name in ("seed", "cells", "columns")),
+    ]
+
+
+@functools.cache
+def _library() -> ctypes.CDLL:
+    library = ctypes.CDLL(str(BUILD / "lib" / "libquorra_synthetic.so"))
+    u32, u64, ensemble = ctypes.c_uint32, ctypes.c_uint64, ctypes.POINTER(_Ensemble)
+    runs, ids, out = (np.ctypeslib.ndpointer(kind, flags="C") for kind in ("u4", "u8", "f8"))
+    library.synthetic_values.argtypes = [ensemble, runs, u64, u32, u32, ids, u64, out]
+    library.synthetic_quantiles.argtypes = [ensemble, ctypes.c_double, u32, ids, u64, out]
+    library.synthetic_default_columns.argtypes = [u64]
+    library.synthetic_default_columns.restype = u64
+    return library
+
+
+def _by_step(cells: ArrayLike, steps: ArrayLike) -> Iterator[tuple[int, Array, Array]]:
+    """Yields each step with its cell ids, and with their positions among all the pairs."""
+    all_cells, all_steps = (array.ravel() for array in np.broadcast_arrays(cells, steps))
+    for step in np.unique(all_steps):
+        positions = np.flatnonzero(all_steps == step)
+        yield int(step), all_cells[positions].astype(np.uint64), positions
+
+
+@dataclass(frozen=True)
+class Ensemble:
+    """In the methods, `cells` and `steps` broadcast against each other to name the series."""
+
+    family: str
+    cells: int
+    steps: int
+    seed: int = 0
+    columns: Optional[int] = None  # of the spillway's grid; by default about twice its rows
+
+    @functools.cached_property
+    def shape(self) -> tuple[int, int]:
+        """The grid's rows and columns. Water flows along the rows."""
+        columns = self.columns or _library().synthetic_default_columns(self.cells)
+        return -(-self.cells // columns), columns
+
+    def values(self, runs: ArrayLike, cells: ArrayLike, steps: ArrayLike, field: int = 0) -> Array:
+        """The doubles that `runs` send, as [run, *series]. `field` counts the solver's fields."""
+        run_ids = np.ascontiguousarray(runs, np.uint32)
+        series = np.broadcast(cells, steps)
+        table = np.empty((len(run_ids), series.size))
+        for step, ids, positions in _by_step(cells, steps):
+            part = np.empty((len(run_ids), len(ids)))
+            _library().synthetic_values(
+                self._native, run_ids, len(run_ids), field, step, ids, len(ids), part
+            )
+            table[:, positions] = part
+        return table.reshape(len(run_ids), *series.shape)
+
+    def quantiles(self, percentiles: Sequence[float], cells: ArrayLike, steps: ArrayLike) -> Array:
+        """The closed-form quantiles of the distributions, as [percentile, *series]."""
+        series = np.broadcast(cells, steps)
+        table = np.empty((len(percentiles), series.size))
+        for step, ids, positions in _by_step(cells, steps):
+            part = np.empty(len(ids))
+            for row, percentile in zip(table, percentiles):
+                p = percentile / 100
+                _library().synthetic_quantiles(self._native, p, step, ids, len(ids), part)
+                row[positions] = part
+        return table.reshape(len(percentiles), *series.shape)
+
+    def arguments(self) -> list[str]:
+        """The options that make either synthetic solver send this ensemble."""
+        return [
+            f"--family={self.family}",
+            f"--cells={self.cells}",
+            f"--steps={self.steps}",
+            f"--seed={self.seed}",
+            f"--columns={self.shape[1]}",
+        ]
+
+    @functools.cached_property
+    def _native(self) -> _Ensemble:
+        family = FAMILIES.index(self.family)
+        return _Ensemble(family, self.steps, self.seed, self.cells, self.shape[1])

@@ -1,0 +1,37 @@
+"""The synthetic ensembles are what the other tests take them to be."""
+
+import hashlib
+
+import numpy as np
+import pytest
+
+from support.synthetic import FAMILIES, Ensemble
+
+PERCENTILES = np.array([1, 5, 50, 95, 99])
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_values_follow_the_closed_form_quantiles(family: str) -> None:
+    ensemble = Ensemble(family, cells=20_000, steps=30, seed=3)
+    cells = np.arange(0, 20_000, 67)
+    steps = cells % 3 * 7
+    values = ensemble.values(range(20_000), cells, steps)
+
+    for p, quantile in zip(PERCENTILES / 100, ensemble.quantiles(PERCENTILES, cells, steps)):
+        tolerance = 5 * np.sqrt(p * (1 - p) / len(values))
+        assert np.all((values < quantile).mean(axis=0) <= p + tolerance)
+        assert np.all((values <= quantile).mean(axis=0) >= p - tolerance)
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_a_value_does_not_depend_on_the_cells_generated_with_it(family: str) -> None:
+    ensemble = Ensemble(family, cells=800, steps=10)
+    together = ensemble.values([5], np.arange(800), 4)[0]
+    assert [ensemble.values([5], cell, 4)[0] for cell in range(800)] == list(together)
+
+
+def test_every_processor_generates_the_same_bits() -> None:
+    digest = hashlib.sha256()
+    for family in FAMILIES:
+        digest.update(Ensemble(family, 5000, 10, seed=1).values(range(8), np.arange(5000), 4).data)
+    assert digest.hexdigest()[:16] == "60f572553f0fc738"
