@@ -40,6 +40,11 @@ class Loop {
   virtual void offload(Lane lane, Task work, Task done) = 0;
 };
 
+// Between half of `delay` and all of it, so that nodes that saw the same fault do not act in step.
+inline Duration jittered(Loop& loop, Duration delay) {
+  return delay / 2 + Duration(loop.random() % (delay.count() / 2 + 1));
+}
+
 // A member that silences an object's pending callbacks when the object is destroyed.
 class Lifetime {
  public:

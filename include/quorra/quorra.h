@@ -1,0 +1,129 @@
+/* The solver's interface to Quorra. docs/api.md is the guide; quorra_mpi.h adds MPI.
+ *
+ *   quorra_attach -> quorra_send_* for every step of every field -> quorra_finish -> quorra_detach
+ *
+ * A call marked "collective" is made by every rank of the run, and returns the same status and
+ * message on all of them. After any status but QUORRA_OK the attempt is over, and further calls
+ * repeat that status without communicating. A handle belongs to one thread at a time; different
+ * handles are independent. The library never exits, throws or touches signal handlers.
+ */
+#ifndef QUORRA_QUORRA_H
+#define QUORRA_QUORRA_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#define QUORRA_API __attribute__((visibility("default")))
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef enum quorra_status {
+  QUORRA_OK = 0,
+  QUORRA_BAD_INPUT = 1, /* a mistake in the calls or the values; the attempt will never count */
+  QUORRA_REFUSED = 2,   /* the study refused or gave up this attempt; it will never count */
+  QUORRA_ABANDONED = 3, /* a rank of the run gave the attempt up; it will never count */
+  QUORRA_UNKNOWN = 4,   /* the wait for the study ended unanswered; the manifest has the answer */
+  QUORRA_FAILED = 5     /* out of memory, or a collective failed; perhaps on this rank alone */
+} quorra_status;
+
+/* One rank's handle on one attempt at a run. */
+typedef struct quorra_run quorra_run;
+
+/* The part of a buffer that goes to, or comes from, one rank. In bytes. */
+typedef struct quorra_extent {
+  size_t offset;
+  size_t size;
+} quorra_extent;
+
+/* The ranks of one run: MPI processes, threads or anything else. The callbacks are collective,
+ * return 0 on success, and are called only from the thread that is inside a Quorra call, and only
+ * if size > 1. `minimum` and `broadcast` may wait for hours, so they should sleep, not spin. */
+typedef struct quorra_group {
+  int rank;
+  int size;
+  void* context;
+  /* Replaces each of at most 8 values by its minimum over the ranks. If timeout_s >= 0, it gives
+   * up and fails after that long; this rank then makes no other call but `release`. */
+  int (*minimum)(void* context, int64_t* values, size_t count, double timeout_s);
+  int (*broadcast)(void* context, void* bytes, size_t size, int root);
+  /* Like MPI_Alltoallv, with one extent for each rank. All sizes and offsets are multiples of 4. */
+  int (*exchange)(void* context, const void* out, const quorra_extent* out_extents, void* in,
+                  const quorra_extent* in_extents);
+  /* Optional. Called once, when Quorra is done with `context`, even if quorra_attach fails. */
+  void (*release)(void* context);
+} quorra_group;
+
+/* Start from QUORRA_OPTIONS_INIT, which leaves everything to the environment. The first rank's
+ * options hold for the whole run. */
+typedef struct quorra_options {
+  size_t struct_size;
+  /* The study's directory. NULL: $QUORRA_DIR. */
+  const char* dir;
+  /* The run's id. Negative: $QUORRA_RUN. */
+  int64_t run;
+  /* The attempt that a launcher claimed for this solver. 0: $QUORRA_CLAIM, if the run is
+   * $QUORRA_RUN; otherwise none. */
+  uint32_t claim;
+  /* How long to wait for a study that does not answer at all. 0: $QUORRA_PATIENCE_S, or an hour. */
+  double patience_s;
+  /* The most that one rank may keep for resending. 0: $QUORRA_MEMORY_MB, or 2 GiB. A run that needs
+   * more still works, but its sends may wait, and a server fault may cost the attempt. */
+  uint64_t memory_bytes;
+  /* Optional. Polled during long waits; a nonzero result ends the wait with QUORRA_UNKNOWN. */
+  int (*interrupted)(void* context);
+  void* interrupted_context;
+} quorra_options;
+
+#define QUORRA_OPTIONS_INIT \
+  { sizeof(quorra_options), NULL, -1, 0, 0.0, 0, NULL, NULL }
+
+/* Collective. Begins an attempt, waiting for as long as the study asks new runs to wait.
+ *
+ * `cell_ids` gives the global id, from 0, of each value that this rank will send, in any order.
+ * Over all ranks, every cell must appear exactly once. A negative id marks a ghost cell, whose
+ * values are never looked at. `count` may be 0. Nothing that is passed need outlive the call.
+ * `options` may be NULL; so may `group`, for a run of one rank. On failure, *run is NULL. */
+QUORRA_API quorra_status quorra_attach(const quorra_options* options, const quorra_group* group,
+                                       const int64_t* cell_ids, size_t count, quorra_run** run);
+
+/* Collective. Copies one step of one field, ordered like `cell_ids`, and returns without waiting
+ * for any server (but see memory_bytes). Each field's steps go 0, 1, 2, ...; fields may interleave
+ * in any way. Values must be finite. Either type suits a field of either precision. Success does
+ * not mean that the run counts. */
+QUORRA_API quorra_status quorra_send_f64(quorra_run* run, const char* field, int64_t step,
+                                         const double* values, size_t count);
+QUORRA_API quorra_status quorra_send_f32(quorra_run* run, const char* field, int64_t step,
+                                         const float* values, size_t count);
+
+/* Collective. Call after the last step of every field. Waits for the acknowledgment.
+ * QUORRA_OK: every cell reflects this run exactly once, from now on. */
+QUORRA_API quorra_status quorra_finish(quorra_run* run);
+
+/* Gives the attempt up, leaving no trace, and tells the launcher why. Any one rank may call it; the
+ * others get QUORRA_ABANDONED from their next call. Waits a few seconds at most. Does nothing if
+ * the attempt is already over. */
+QUORRA_API void quorra_abandon(quorra_run* run, const char* reason);
+
+/* Frees the handle, which may be NULL, first abandoning the attempt unless it is over. */
+QUORRA_API void quorra_detach(quorra_run* run);
+
+/* Explains this thread's last failed call. Valid until its next one. */
+QUORRA_API const char* quorra_error(void);
+
+QUORRA_API int64_t quorra_run_id(const quorra_run* run);
+/* 1, 2, ... */
+QUORRA_API int64_t quorra_attempt(const quorra_run* run);
+/* The epoch in which the run was counted; 0 until quorra_finish has succeeded. */
+QUORRA_API int64_t quorra_epoch(const quorra_run* run);
+QUORRA_API int64_t quorra_cell_count(const quorra_run* run);
+QUORRA_API int64_t quorra_step_count(const quorra_run* run);
+/* The study's fields, from index 0; NULL beyond the last. Valid until quorra_detach. */
+QUORRA_API const char* quorra_field_name(const quorra_run* run, size_t index);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

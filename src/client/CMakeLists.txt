@@ -1,0 +1,1 @@
+quorra_module(client quorra_wire)

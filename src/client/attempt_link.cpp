@@ -1,0 +1,59 @@
+#include "client/attempt_link.h"
+
+namespace quorra {
+
+AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, Admit attempt,
+                         Handlers handlers)
+    : loop_(loop),
+      attempt_(attempt),
+      handlers_(std::move(handlers)),
+      heartbeat_(loop, 1s, [this] { report(); }) {
+  leader_.emplace(loop, network, contacts,
+                  LeaderLink::Handlers{[this] { introduce(); },
+                                       [this](wire::Message& message) { receive(message); }});
+}
+
+void AttemptLink::seal() {
+  progress_.sealed = true;
+  report();
+}
+
+void AttemptLink::abandon(std::string reason, bool counts) {
+  if (abandon_) return;
+  abandon_ = {attempt_.token, std::move(reason), counts};
+  if (leader_) leader_->send(*abandon_);
+}
+
+void AttemptLink::introduce() {
+  ++introductions_;
+  if (!leader_) return;
+  leader_->send(wire::Attach{attempt_});
+  if (abandon_) leader_->send(*abandon_);
+  report();
+}
+
+void AttemptLink::report() {
+  if (leader_ && admitted_ && !abandon_) leader_->send(progress_);
+}
+
+void AttemptLink::receive(wire::Message& message) {
+  const Handlers handlers = handlers_;  // a copy, because they may destroy this object
+  if (const auto* admitted = std::get_if<wire::Admitted>(&message)) {
+    if (abandon_) return leader_->send(*abandon_);
+    const bool first = !std::exchange(admitted_, true);
+    report();
+    first ? handlers.on_admitted(*admitted) : handlers.on_routes(admitted->routes);
+  } else if (const auto* routes = std::get_if<wire::Routes>(&message)) {
+    if (admitted_) handlers.on_routes(*routes);
+  } else if (const auto* retry = std::get_if<wire::RetryLater>(&message)) {
+    loop_.after(std::chrono::milliseconds(retry->delay_ms),
+                lifetime_.guard([this, answered = introductions_] {
+                  if (answered == introductions_) introduce();
+                }));
+  } else if (const auto* outcome = std::get_if<wire::Outcome>(&message)) {
+    leader_.reset();
+    handlers.on_outcome(*outcome);
+  }
+}
+
+}  // namespace quorra
