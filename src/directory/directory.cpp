@@ -118,6 +118,10 @@ void StudyDirectory::revise(const Study& study) {
   identity_ = identity;
 }
 
+Credentials StudyDirectory::credentials() const {
+  return {fmt::format("{:016x}", identity_.study_id), secret_, identity_.tls};
+}
+
 std::string StudyDirectory::study_text() const { return must_read(study_file()); }
 
 }  // namespace quorra

@@ -15,6 +15,7 @@
 #include <filesystem>
 #include <string>
 
+#include "os/credentials.h"
 #include "study/study.h"
 
 namespace quorra {
@@ -48,6 +49,7 @@ class StudyDirectory {
   const Layout& layout() const { return identity_.layout; }
   // Without the newline. Never put it in a log or on a command line.
   const std::string& secret() const { return secret_; }
+  Credentials credentials() const;
   std::filesystem::path study_file() const { return path_ / "study.toml"; }
   std::string study_text() const;
   std::filesystem::path log_file(const std::string& node) const {
