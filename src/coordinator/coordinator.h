@@ -81,10 +81,11 @@ class Coordinator {
   // Appends Claims, Fences, Drains or Settings, and then reads. After null they may yet take
   // effect; repeating them is harmless.
   virtual void submit(std::vector<Operation> operations, Reader reader) = 0;
-  // Asks the ranks to keep a published epoch readable for pin_lifetime from now. Sure to work from
+  // Asks the ranks to keep a published epoch readable for `lifetime` from now. Sure to work from
   // inside a Reader, for its epoch, and when renewed in time. Pins are bounded in number and in
   // the disk that they hold; reads of an epoch that has been let go fail with Answer::kGone.
-  virtual void pin(Epoch epoch) = 0;
+  // Those that would last longest are let go last.
+  virtual void pin(Epoch epoch, Duration lifetime) = 0;
   virtual Health health() const = 0;
 };
 

@@ -92,7 +92,8 @@ using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fen
 struct Entry {
   Term term = 0;
   std::vector<Operation> operations;
-  QUORRA_FIELDS(term, operations)
+  uint64_t published = 0;  // how many entries were published when this one was made
+  QUORRA_FIELDS(term, operations, published)
 };
 
 // Names a ledger by its last entry. The hash covers every entry. The empty ledger is all zeros.

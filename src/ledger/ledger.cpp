@@ -1,5 +1,7 @@
 #include "ledger/ledger.h"
 
+#include <algorithm>
+
 namespace quorra {
 
 Head Ledger::next_head(const Head& previous, const Entry& entry) {
@@ -14,7 +16,21 @@ Excerpt Ledger::excerpt_after(const Head& head) const {
 void Ledger::append(Entry entry) {
   heads_.push_back(next_head(head(), entry));
   decided_.apply(entry);
+  if (decided_.placement_version() == head().index) {
+    std::vector<RankName> voters;
+    for (const auto& [name, shards] : decided_.voters()) voters.push_back(name);
+    if (!voters.empty() && (electorates_.empty() || electorates_.back().voters != voters)) {
+      electorates_.push_back({head().index, std::move(voters)});
+    }
+  }
+  publish_through(std::min(entry.published, head().index - 1));
   entries_.push_back(std::move(entry));
+}
+
+std::span<const Electorate> Ledger::electorates() const {
+  size_t first = electorates_.size();
+  while (first > 0 && electorates_[--first].from > published_.index()) continue;
+  return std::span(electorates_).subspan(first);
 }
 
 std::optional<uint64_t> Ledger::merge(const Excerpt& excerpt) {
@@ -40,6 +56,7 @@ void Ledger::publish_through(uint64_t index) {
 void Ledger::truncate(uint64_t length) {
   entries_.resize(length);
   heads_.resize(length + 1);
+  std::erase_if(electorates_, [&](const Electorate& later) { return later.from > length; });
   decided_ = LedgerState(shards_);
   for (const Entry& kept : entries_) decided_.apply(kept);
 }

@@ -7,6 +7,15 @@
 
 namespace quorra {
 
+// The ranks that vote on the entries from index `from` until the next electorate's.
+struct Electorate {
+  uint64_t from = 0;
+  std::vector<RankName> voters;
+
+  // Of two, one is enough: otherwise neither could ever be replaced.
+  size_t quorum() const { return voters.size() <= 2 ? 1 : voters.size() / 2 + 1; }
+};
+
 // A hash-chained list of entries in memory, with the state at its head and at its published prefix.
 // Entries beyond that prefix are decided, but a leader that never saw them may yet replace them.
 class Ledger {
@@ -27,7 +36,11 @@ class Ledger {
   const LedgerState& decided() const { return decided_; }
   const LedgerState& published() const { return published_; }
 
+  // The electorates of the last published entry and of all later ones, oldest first.
+  std::span<const Electorate> electorates() const;
+
   static Head next_head(const Head& previous, const Entry& entry);
+  // Also publishes as far as the entry says was published.
   void append(Entry entry);
   // Takes in the excerpt, replacing any entries that disagree with it. Returns the number of old
   // entries kept; or nothing, unchanged, if it does not attach or would replace published ones.
@@ -40,6 +53,7 @@ class Ledger {
   uint32_t shards_;
   std::vector<Entry> entries_;
   std::vector<Head> heads_{1};
+  std::vector<Electorate> electorates_;
   LedgerState decided_;
   LedgerState published_;
 };

@@ -35,6 +35,10 @@ const Attempt* LedgerState::find(Token token) const {
   return found == refused_.end() ? nullptr : &found->second;
 }
 
+bool LedgerState::holds(const RankName& rank, ShardId shard) const {
+  return std::ranges::find(placement_[shard], rank) != placement_[shard].end();
+}
+
 bool LedgerState::retired(const RankName& rank) const {
   const auto found = members_.find(rank);
   return found != members_.end() && found->second.draining && !voters_.contains(rank);
@@ -61,6 +65,7 @@ void LedgerState::apply(const Place& place) {
   for (const RankName& rank : placement_[place.shard]) {
     if (--voters_[rank] == 0) voters_.erase(rank);
   }
+  if (homes_[place.shard].empty()) homes_[place.shard] = place.holders.front();
   placement_[place.shard] = place.holders;
   for (const RankName& rank : place.holders) ++voters_[rank];
   placement_version_ = index_;

@@ -42,7 +42,7 @@ struct EpochRecord {
 // What the ledger's entries add up to. Pointers into it last until the next apply().
 class LedgerState {
  public:
-  explicit LedgerState(uint32_t shards) : placement_(shards) {}
+  explicit LedgerState(uint32_t shards) : placement_(shards), homes_(shards) {}
   void apply(const Entry& entry);
 
   // The number of entries applied.
@@ -70,6 +70,10 @@ class LedgerState {
   const std::map<RankName, Member>& members() const { return members_; }
   // The primary, then the backups. Empty only before the study is founded.
   const std::vector<RankName>& holders(ShardId shard) const { return placement_[shard]; }
+  bool holds(const RankName& rank, ShardId shard) const;
+  // Its first primary. Shards at home are contiguous, which keeps flows few.
+  const RankName& home(ShardId shard) const { return homes_[shard]; }
+  uint32_t shards() const { return static_cast<uint32_t>(placement_.size()); }
   // The ranks that hold any shard, with the number that each holds. They vote on the ledger.
   const std::map<RankName, uint32_t>& voters() const { return voters_; }
   bool retired(const RankName& rank) const;
@@ -101,6 +105,7 @@ class LedgerState {
   std::vector<std::pair<RunId, uint32_t>> ended_;
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;
+  std::vector<RankName> homes_;
   std::map<RankName, uint32_t> voters_;
   uint64_t placement_version_ = 0;
 };

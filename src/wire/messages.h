@@ -225,14 +225,15 @@ struct Report {
 
 // ---- Two ranks ----
 
-// The bulk is one epoch's log record for one shard. Pushed by the primary, or asked for.
+// The bulk is a shard's log record that was asked for, and perhaps some that follow it.
 struct Record {
   ShardId shard = 0;
   Epoch checkpoint = 0;  // the sender's newest
   QUORRA_FIELDS(shard, checkpoint)
 };
 
-// Answered by Record; or, if the log no longer reaches back so far, by NotHeld.
+// Answered by Record, as soon as a proposal's has been made; or by NotHeld if a decided one is not
+// in the log. A later request for the same shard replaces one that is still waiting.
 struct GetRecord {
   ShardId shard = 0;
   Epoch epoch = 0;
