@@ -25,6 +25,7 @@ if(QUORRA_SANITIZE)
 endif()
 
 quorra_add_subdirectories(src)
+quorra_add_subdirectories(bindings)
 if(QUORRA_TESTS)
   enable_testing()
   quorra_add_subdirectories(tests)

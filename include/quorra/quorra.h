@@ -68,8 +68,9 @@ typedef struct quorra_options {
   uint32_t claim;
   /* How long to wait for a study that does not answer at all. 0: $QUORRA_PATIENCE_S, or an hour. */
   double patience_s;
-  /* The most that one rank may keep for resending. 0: $QUORRA_MEMORY_MB, or 2 GiB. A run that needs
-   * more still works, but its sends may wait, and a server fault may cost the attempt. */
+  /* The most that one rank may keep for resending. 0: $QUORRA_MEMORY_MB, or the study's
+   * runs.client_memory. A run that needs more still works, but its sends may wait, and a server
+   * fault may cost the attempt. */
   uint64_t memory_bytes;
   /* Optional. Polled during long waits; a nonzero result ends the wait with QUORRA_UNKNOWN. */
   int (*interrupted)(void* context);

@@ -109,7 +109,7 @@ void Sender::give_up() {
       .token = options_.token,
       .reason =
           "a server lost values that the solver no longer kept. It will be run again; raise "
-          "QUORRA_MEMORY_MB to let runs survive server faults",
+          "runs.client_memory to let runs survive server faults",
       .counts = false};
   surrender_.emplace(loop_, network_, contacts_, abandon,
                      [this](const wire::Outcome&) { surrender_.reset(); });

@@ -34,6 +34,12 @@ uint32_t Layout::senders(uint32_t solver_ranks) const {
   return most <= home_ranks ? most : most / home_ranks * home_ranks;
 }
 
+size_t Layout::widest_value_bytes() const {
+  size_t widest = 0;
+  for (const Field& field : fields) widest = std::max(widest, value_bytes(field.precision));
+  return widest;
+}
+
 uint64_t Layout::run_bytes(ShardRange range) const {
   uint64_t per_cell = 0;
   for (const Field& field : fields) per_cell += value_bytes(field.precision) * steps;

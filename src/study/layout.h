@@ -58,6 +58,7 @@ struct Layout {
   size_t value_bytes_of(SlabIndex slab) const {
     return value_bytes(fields[field_of(slab)].precision);
   }
+  size_t widest_value_bytes() const;
   Slab slab(ShardId shard, SlabIndex index) const {
     return {first_cell(shard), static_cast<uint32_t>(cells_in({shard, shard + 1})), index % steps};
   }

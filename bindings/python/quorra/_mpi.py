@@ -1,0 +1,73 @@
+"""A run's collectives on mpi4py, so that libquorra works with whichever MPI that was built for."""
+
+import time
+from typing import Any
+
+import numpy as np
+from mpi4py import MPI
+
+from quorra import _native
+from quorra._callbacks import Relay
+
+# What MPI may still write to, after a reduction was given up.
+_unfinished: list[Any] = []
+
+
+def _wait(request: MPI.Request, timeout_s: float = -1) -> bool:
+    """Request.Wait spins. This naps for a fiftieth of the time waited so far, up to 5 ms."""
+    start = time.monotonic()
+    while not request.Test():
+        waited = time.monotonic() - start
+        if 0 <= timeout_s < waited:
+            return False
+        if waited > 1e-3:
+            time.sleep(min(waited / 50, 5e-3))
+    return True
+
+
+def _memory(address: int | None, size: int) -> Any:
+    return MPI.memory.fromaddress(address, size) if address else bytearray()
+
+
+class MpiGroup:
+    """Talks on a duplicate of `comm`, so that its messages never meet the solver's."""
+
+    def __init__(self, comm: MPI.Intracomm, relay: Relay) -> None:
+        self._comm = comm.Dup()
+        self._given_up = False
+        self.callbacks = _native.Group(
+            rank=comm.Get_rank(),
+            size=comm.Get_size(),
+            minimum=_native.Minimum(relay.catching(self._minimum)),
+            broadcast=_native.Broadcast(relay.catching(self._broadcast)),
+            exchange=_native.Exchange(relay.catching(self._exchange)),
+            release=_native.Release(relay.catching(self._release)),
+        )
+
+    def _minimum(self, _context: None, address: int, count: int, timeout_s: float) -> None:
+        if MPI.Is_finalized():
+            return  # Only a withdrawal comes this late, and nobody is left to hear it.
+        values = np.frombuffer(_memory(address, 8 * count), np.int64)
+        reduced = values.copy()
+        request = self._comm.Iallreduce(MPI.IN_PLACE, reduced, MPI.MIN)
+        if _wait(request, timeout_s):
+            values[:] = reduced
+        else:
+            self._given_up = True
+            _unfinished.append((request, reduced))
+
+    def _broadcast(self, _context: None, address: int, size: int, root: int) -> None:
+        _wait(self._comm.Ibcast([_memory(address, size), MPI.BYTE], root))
+
+    def _exchange(self, _context: None, out: int, out_parts: int, into: int, in_parts: int) -> None:
+        self._comm.Alltoallv(self._message(out, out_parts), self._message(into, in_parts))
+
+    def _message(self, address: int, extents_address: int) -> list[Any]:
+        extents = np.frombuffer(_memory(extents_address, 16 * self._comm.Get_size()), np.int64)
+        offsets, sizes = extents.reshape(-1, 2).T // 4
+        memory = _memory(address, 4 * int((offsets + sizes).max()))
+        return [memory, (sizes.tolist(), offsets.tolist()), MPI.UINT32_T]
+
+    def _release(self, _context: None) -> None:
+        if not self._given_up and not MPI.Is_finalized():
+            self._comm.Free()

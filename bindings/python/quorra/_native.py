@@ -1,0 +1,76 @@
+"""libquorra, as include/quorra/quorra.h declares it."""
+
+import ctypes
+import functools
+from ctypes import CFUNCTYPE, POINTER, c_char_p, c_double, c_int, c_int64, c_size_t, c_void_p
+from pathlib import Path
+
+from quorra.errors import Abandoned, BadInput, OutcomeUnknown, QuorraError, Refused
+
+ERRORS: dict[int, type[QuorraError]] = {1: BadInput, 2: Refused, 3: Abandoned, 4: OutcomeUnknown}
+
+Minimum = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_double)
+Broadcast = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_int)
+Exchange = CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p, c_void_p, c_void_p)
+Release = CFUNCTYPE(None, c_void_p)
+Interrupted = CFUNCTYPE(c_int, c_void_p)
+
+
+class Group(ctypes.Structure):
+    _fields_ = [
+        ("rank", c_int),
+        ("size", c_int),
+        ("context", c_void_p),
+        ("minimum", Minimum),
+        ("broadcast", Broadcast),
+        ("exchange", Exchange),
+        ("release", Release),
+    ]
+
+
+class Options(ctypes.Structure):
+    _fields_ = [
+        ("struct_size", c_size_t),
+        ("dir", c_char_p),
+        ("run", c_int64),
+        ("claim", ctypes.c_uint32),
+        ("patience_s", c_double),
+        ("memory_bytes", ctypes.c_uint64),
+        ("interrupted", Interrupted),
+        ("interrupted_context", c_void_p),
+    ]
+
+
+_SEND = (c_int, [c_void_p, c_char_p, c_int64, c_void_p, c_size_t])
+_SIGNATURES: dict[str, tuple[type | None, list]] = {
+    "attach": (c_int, [POINTER(Options), POINTER(Group), c_void_p, c_size_t, POINTER(c_void_p)]),
+    "send_f32": _SEND,
+    "send_f64": _SEND,
+    "finish": (c_int, [c_void_p]),
+    "abandon": (None, [c_void_p, c_char_p]),
+    "detach": (None, [c_void_p]),
+    "error": (c_char_p, []),
+    "run_id": (c_int64, [c_void_p]),
+    "attempt": (c_int64, [c_void_p]),
+    "epoch": (c_int64, [c_void_p]),
+    "cell_count": (c_int64, [c_void_p]),
+    "step_count": (c_int64, [c_void_p]),
+    "field_name": (c_char_p, [c_void_p, c_size_t]),
+}
+
+
+@functools.cache
+def library() -> ctypes.CDLL:
+    """The copy inside this package, or else the system's. Only solvers need it."""
+    bundled = Path(__file__).with_name("libquorra.so")
+    try:
+        loaded = ctypes.CDLL(str(bundled) if bundled.exists() else "libquorra.so.0")
+    except OSError as error:
+        raise QuorraError(
+            f"libquorra cannot be loaded, so no run can attach: {error}. "
+            "Run scripts/build, and put build/python on PYTHONPATH."
+        ) from error
+    for name, (result, arguments) in _SIGNATURES.items():
+        function = getattr(loaded, f"quorra_{name}")
+        function.restype, function.argtypes = result, arguments
+    return loaded

@@ -1,0 +1,21 @@
+"""What can go wrong. Each message gives the fact, the consequence and the remedy."""
+
+
+class QuorraError(RuntimeError):
+    """The base of all of Quorra's errors."""
+
+
+class BadInput(QuorraError, ValueError):
+    """A mistake in the solver's calls or values. The attempt will never count."""
+
+
+class Refused(QuorraError):
+    """The study refused this attempt, or gave it up. It will never count."""
+
+
+class Abandoned(QuorraError):
+    """A rank of the run gave the attempt up. It will never count."""
+
+
+class OutcomeUnknown(QuorraError):
+    """The study did not answer in time. Its manifest says whether the run counts."""

@@ -1,0 +1,66 @@
+#include "solver/background.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <mutex>
+
+#include "solver/failure.h"
+
+namespace quorra {
+namespace {
+
+constexpr size_t kMostThreads = 8;
+
+// Threads that begin while it lives inherit a full signal mask.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_;
+};
+
+struct Threads {
+  std::mutex mutex;
+  pid_t process = 0;
+  std::array<std::weak_ptr<Background>, kMostThreads> all;
+};
+
+}  // namespace
+
+std::shared_ptr<Background> Background::acquire() {
+  static auto* const threads = new Threads;  // Never destroyed: runs may outlive main().
+  const std::lock_guard lock(threads->mutex);
+  if (std::exchange(threads->process, getpid()) != getpid()) threads->all = {};  // after a fork
+  auto& idlest =
+      *std::ranges::min_element(threads->all, {}, [](const auto& one) { return one.use_count(); });
+  std::shared_ptr<Background> chosen = idlest.lock();
+  if (!chosen || chosen->faulted()) idlest = chosen = std::make_shared<Background>();
+  return chosen;
+}
+
+Background::Background() {
+  const SignalsBlocked blocked;
+  thread_ = std::thread([this] { serve(); });
+}
+
+Background::~Background() {
+  loop_.stop();
+  thread_.join();
+}
+
+void Background::serve() {
+  pthread_setname_np(pthread_self(), "quorra-send");
+  while (failure_of([this] { loop_.run(); })) faulted_ = true;
+}
+
+}  // namespace quorra

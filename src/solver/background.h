@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+
+#include "os/os_loop.h"
+
+namespace quorra {
+
+// A thread that runs a loop, for as long as someone holds it. It receives no signals.
+class Background {
+ public:
+  // A solver's process gets one thread. A process that hosts many ranks shares a few among them.
+  static std::shared_ptr<Background> acquire();
+
+  Background();
+  ~Background();
+
+  OsLoop& loop() { return loop_; }
+  // A task has thrown, as when memory runs out, so the loop's users may never make progress.
+  bool faulted() const { return faulted_; }
+
+ private:
+  void serve();
+
+  OsLoop loop_;
+  std::atomic<bool> faulted_ = false;
+  std::thread thread_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,41 @@
+// The one pass over a solver's values, which checks them and gives them their field's precision.
+#pragma once
+
+#include <cfenv>
+#include <cmath>
+#include <cstddef>
+#include <type_traits>
+
+#include "estimator/narrow.h"
+
+namespace quorra {
+
+// Whether a field of type To can hold `value`.
+template <class To>
+bool fits(double value) {
+  return std::is_same_v<To, float> ? fits_float32(value) : std::isfinite(value);
+}
+
+// Returns false, having written anything, unless every value fits. Into a float, the result is that
+// of narrow(). Call it under a DefaultArithmetic.
+bool convert(const double* in, float* out, size_t count);
+bool convert(const float* in, float* out, size_t count);
+bool convert(const double* in, double* out, size_t count);
+bool convert(const float* in, double* out, size_t count);
+
+// While it lives, this thread rounds to nearest, keeps subnormals and traps nothing. Many solvers
+// trap on NaN or flush to zero, and should get an error message and the same bits all the same.
+class DefaultArithmetic {
+ public:
+  DefaultArithmetic() {
+    std::fegetenv(&solvers_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  DefaultArithmetic(const DefaultArithmetic&) = delete;
+  ~DefaultArithmetic() { std::fesetenv(&solvers_); }
+
+ private:
+  std::fenv_t solvers_;
+};
+
+}  // namespace quorra

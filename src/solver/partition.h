@@ -1,0 +1,46 @@
+// How a solver's ranks share the mesh, and how that relates to the blocks that its senders keep.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "study/layout.h"
+
+namespace quorra {
+
+// Which ranks of a run send, and what. Senders are spread evenly, and the first rank is one.
+class Blocks {
+ public:
+  Blocks(const Layout& layout, int ranks);
+
+  // Empty for a rank that does not send.
+  ShardRange of(int rank) const { return blocks_[rank]; }
+  int rank_for(ShardId shard) const { return rank_for_[shard]; }
+
+ private:
+  std::vector<ShardRange> blocks_;
+  std::vector<int> rank_for_;
+};
+
+// Consecutive cells of one block.
+struct Piece {
+  uint32_t offset;  // from the block's first cell
+  uint32_t count;
+};
+
+// Consecutive values of one rank that make a piece.
+struct Stretch {
+  uint32_t index;  // of the first, among the rank's values
+  int sender;
+  Piece piece;
+};
+
+// Leaves ghost cells out. Throws UserError for an id beyond the mesh.
+std::vector<Stretch> cut_into_stretches(const Layout& layout, const Blocks& blocks, int rank,
+                                        std::span<const int64_t> cell_ids);
+
+// Throws UserError unless the ranks' pieces hold each cell of `block` exactly once.
+void check_cover(const Layout& layout, ShardRange block,
+                 std::span<const std::span<const Piece>> pieces_by_rank);
+
+}  // namespace quorra

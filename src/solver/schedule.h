@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string_view>
+
+#include "study/layout.h"
+
+namespace quorra {
+
+// Which slabs a run has sent, and which it may send next.
+class Schedule {
+ public:
+  // `layout` must outlive this object.
+  explicit Schedule(const Layout& layout) : layout_(layout), next_step_(layout.fields.size()) {}
+
+  // Throws UserError unless this is the next step of a field of the study.
+  SlabIndex check_next(std::string_view field, int64_t step) const;
+  void note_sent(SlabIndex slab) { ++next_step_[layout_.field_of(slab)]; }
+  // Throws UserError unless every slab has been sent.
+  void check_complete() const;
+
+  // Such as: step 3 of "depth".
+  std::string describe(SlabIndex slab) const;
+
+ private:
+  const Layout& layout_;
+  std::vector<uint32_t> next_step_;
+};
+
+}  // namespace quorra

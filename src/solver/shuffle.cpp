@@ -1,0 +1,122 @@
+#include "solver/shuffle.h"
+
+#include <utility>
+
+namespace quorra {
+namespace {
+
+using Extents = std::vector<quorra_extent>;
+
+// Lays the extents end to end, and returns their total size.
+size_t line_up(Extents& extents) {
+  size_t total = 0;
+  for (quorra_extent& extent : extents) extent.offset = std::exchange(total, total + extent.size);
+  return total;
+}
+
+// In bytes, and with nothing going from `self` to itself.
+Extents in_bytes(Extents extents, size_t item_bytes, int self) {
+  for (quorra_extent& extent : extents)
+    extent = {extent.offset * item_bytes, extent.size * item_bytes};
+  extents[self].size = 0;
+  return extents;
+}
+
+}  // namespace
+
+Shuffle::Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
+                 std::span<const int64_t> cell_ids)
+    : group_(group),
+      layout_(layout),
+      blocks_(blocks),
+      out_extents_(group.size()),
+      in_extents_(group.size()) {
+  const int self = group.rank();
+  Extents piece_extents(group.size());
+  std::vector<Piece> mine;
+  const std::optional<Failure> failure = failure_of([&] {
+    stretches_ = cut_into_stretches(layout, blocks, self, cell_ids);
+    mine = plan_outgoing(piece_extents);
+  });
+  exchanges_ = !group.agree(failure, 0, out_.empty()).ready;
+
+  const auto own = std::span(mine).subspan(piece_extents[self].offset, piece_extents[self].size);
+  const std::vector<Piece> theirs =
+      exchanges_ ? exchange_pieces(mine, piece_extents) : std::vector<Piece>();
+  group.agree(failure_of([&] {
+    std::vector<std::span<const Piece>> pieces_by_rank;
+    for (const auto& [offset, size] : piece_extents) {
+      pieces_by_rank.push_back(exchanges_ ? std::span(theirs).subspan(offset, size)
+                                          : std::span<const Piece>());
+    }
+    pieces_by_rank[self] = own;
+    check_cover(layout, blocks.of(self), pieces_by_rank);
+    pieces_by_rank[self] = {};
+    plan_incoming(pieces_by_rank);
+  }));
+}
+
+// Returns this rank's pieces, grouped by sender as `piece_extents` says.
+std::vector<Piece> Shuffle::plan_outgoing(Extents& piece_extents) {
+  for (const Stretch& stretch : stretches_) {
+    ++piece_extents[stretch.sender].size;
+    if (stretch.sender != group_.rank()) out_extents_[stretch.sender].size += stretch.piece.count;
+  }
+  std::vector<Piece> pieces(line_up(piece_extents));
+  out_ = Buffer::allocate(line_up(out_extents_) * layout_.widest_value_bytes());
+
+  Extents next_piece = piece_extents;
+  Extents next_value = out_extents_;
+  for (const auto& [index, sender, piece] : stretches_) {
+    pieces[next_piece[sender].offset++] = piece;
+    if (sender == group_.rank()) {
+      own_.add(index, piece.offset, piece.count);
+    } else {
+      outgoing_.add(index, static_cast<uint32_t>(next_value[sender].offset), piece.count);
+      next_value[sender].offset += piece.count;
+    }
+  }
+  return pieces;
+}
+
+// Returns the other ranks' pieces of this rank's block, and makes `piece_extents` describe those.
+std::vector<Piece> Shuffle::exchange_pieces(const std::vector<Piece>& pieces,
+                                            Extents& piece_extents) {
+  const int self = group_.rank();
+  Extents one_each(group_.size(), {.size = 1});
+  line_up(one_each);
+  one_each = in_bytes(one_each, sizeof(quorra_extent), self);
+  Extents arriving(group_.size());
+  group_.exchange(piece_extents.data(), one_each, arriving.data(), one_each);
+
+  std::vector<Piece> arrived(line_up(arriving));
+  group_.exchange(pieces.data(), in_bytes(piece_extents, sizeof(Piece), self), arrived.data(),
+                  in_bytes(arriving, sizeof(Piece), self));
+  piece_extents = arriving;
+  return arrived;
+}
+
+void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_rank) {
+  in_place_ = std::ranges::all_of(pieces_by_rank, [](auto pieces) { return pieces.size() <= 1; });
+  uint32_t received = 0;
+  for (size_t rank = 0; rank < pieces_by_rank.size(); ++rank) {
+    quorra_extent& extent = in_extents_[rank];
+    extent.offset = received;
+    for (const Piece& piece : pieces_by_rank[rank]) {
+      extent.size += piece.count;
+      if (in_place_) {
+        extent.offset = piece.offset;
+      } else {
+        incoming_.add(std::exchange(received, received + piece.count), piece.offset, piece.count);
+      }
+    }
+  }
+  in_ = Buffer::allocate(received * layout_.widest_value_bytes());
+}
+
+void Shuffle::exchange(size_t value_bytes, void* in) {
+  group_.exchange(out_.data(), in_bytes(out_extents_, value_bytes, group_.rank()), in,
+                  in_bytes(in_extents_, value_bytes, group_.rank()));
+}
+
+}  // namespace quorra
