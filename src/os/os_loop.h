@@ -43,6 +43,8 @@ class OsLoop final : public Loop {
   void after(Duration delay, Task task) override;
   void offload(Lane lane, Task work, Task done) override;
 
+  // Like offload(), in a lane of its own for name lookups, which may hang for many seconds.
+  void offload_lookup(Task work, Task done);
   // For sockets and signal sets that live on this loop.
   asio::io_context& context();
 

@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <random>
+
+#include "base/errors.h"
+#include "os/credentials.h"
+#include "os/os_disk.h"
+#include "unit/os/harness.h"
+
+namespace quorra {
+namespace {
+
+using testing::ElementsAre;
+
+void append(File& file, std::string_view text) { file.append(std::vector{bytes_of(text)}); }
+
+std::string contents(const File& file) {
+  Bytes bytes(file.size());
+  file.read(0, bytes);
+  return std::string(text_of(bytes));
+}
+
+class RealDisk : public testing::Test {
+ protected:
+  ScratchDirectory scratch;
+  std::unique_ptr<Disk> disk = open_disk(scratch.path / "a" / "b");
+};
+
+TEST_F(RealDisk, KeepsAppendsOfAnyShape) {
+  Bytes source(24 << 20);
+  fill_random(source);
+  std::mt19937 random(1);
+  auto file = disk->create("log");
+  for (ByteView rest = source; !rest.empty();) {
+    const bool tiny = random() % 4 == 0;
+    std::vector<ByteView> pieces(tiny ? 3000 : random() % 4);
+    for (ByteView& piece : pieces) {
+      piece = rest.first(std::min<size_t>(rest.size(), random() % (tiny ? 9 : 1 << random() % 23)));
+      rest = rest.subspan(piece.size());
+    }
+    file->append(pieces);
+    ASSERT_EQ(file->size(), source.size() - rest.size());
+    if (random() % 8 == 0) file = disk->open("log");
+  }
+  EXPECT_TRUE(contents(*file) == text_of(source));
+  file->sync();
+  file->drop_cache();
+  EXPECT_TRUE(contents(*disk->open("log")) == text_of(source));
+}
+
+TEST_F(RealDisk, AnOpenFileOutlivesItsReplacementAndRemoval) {
+  const auto old = disk->create("x");
+  append(*old, "old");
+  append(*disk->create("x"), "new");
+  disk->rename("x", "y");
+  disk->sync_names();
+  EXPECT_THAT(disk->list(), ElementsAre("y"));
+  const auto renamed = disk->open("y");
+  disk->remove("y");
+  disk->remove("y");
+  EXPECT_EQ(contents(*old) + contents(*renamed), "oldnew");
+}
+
+TEST_F(RealDisk, MissingBytesAreCorruptData) {
+  EXPECT_THROW(disk->open("absent"), CorruptData);
+  const auto file = disk->create("x");
+  append(*file, "abc");
+  Bytes out(2);
+  EXPECT_THROW(file->read(2, out), CorruptData);
+  EXPECT_THROW(file->read(UINT64_MAX, out), CorruptData);
+}
+
+TEST_F(RealDisk, RunningOutOfRoomIsADiskError) {
+  rlimit before;
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit small{100'000, before.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  EXPECT_THROW(append(*disk->create("x"), std::string(1 << 20, 'x')), DiskError);
+  setrlimit(RLIMIT_FSIZE, &before);
+}
+
+TEST_F(RealDisk, AdmitsOneUserAtATime) {
+  EXPECT_THAT([&] { open_disk(scratch.path / "a" / "b"); },
+              testing::ThrowsMessage<UserError>(testing::HasSubstr("another process")));
+  disk.reset();
+  EXPECT_NO_THROW(open_disk(scratch.path / "a" / "b"));
+}
+
+}  // namespace
+}  // namespace quorra

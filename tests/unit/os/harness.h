@@ -1,0 +1,39 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <functional>
+
+#include "os/os_loop.h"
+
+namespace quorra {
+
+// Runs the loop until `done`. False if that takes so long that it will surely never happen.
+[[nodiscard]] inline bool run_until(OsLoop& loop, const std::function<bool()>& done,
+                                    Duration patience = 90s) {
+  const Time deadline = loop.now() + patience;
+  while (!done()) {
+    if (loop.now() > deadline) return false;
+    loop.after(2ms, [&loop] { loop.stop(); });
+    loop.run();
+  }
+  return true;
+}
+
+inline void run_for(OsLoop& loop, Duration duration) {
+  std::ignore = run_until(
+      loop, [] { return false; }, duration);
+}
+
+struct ScratchDirectory {
+  ScratchDirectory() {
+    std::string pattern = testing::TempDir() + "quorra-XXXXXX";
+    path = mkdtemp(pattern.data());
+  }
+  ~ScratchDirectory() { std::filesystem::remove_all(path); }
+
+  std::filesystem::path path;
+};
+
+}  // namespace quorra
