@@ -26,6 +26,7 @@ endif()
 
 quorra_add_subdirectories(src)
 quorra_add_subdirectories(bindings)
+include(cmake/Package.cmake)
 if(QUORRA_TESTS)
   enable_testing()
   quorra_add_subdirectories(tests)

@@ -1,0 +1,178 @@
+! The solver's interface for Fortran 2008. Each procedure has the contract of its namesake in
+! quorra.h. Cell ids and steps count from 0, as in every other language. If `status` is left out,
+! a failure prints its message and stops the program, as Fortran's own statements do.
+module quorra
+  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: error_unit
+  implicit none
+  private
+  public :: quorra_error
+
+  integer, parameter, public :: quorra_ok = 0, quorra_bad_input = 1, quorra_refused = 2, &
+                                quorra_abandoned = 3, quorra_unknown = 4, quorra_failed = 5
+
+  type, public :: quorra_run
+    type(c_ptr), private :: handle = c_null_ptr
+    ! Set by attach, but for `epoch`, which is set by finish.
+    integer(c_int64_t) :: id = -1, attempt = 0, cells = 0, epoch = 0
+    integer :: steps = 0
+  contains
+    procedure, private :: attach_64, attach_32, send_64, send_32
+    generic :: attach => attach_64, attach_32
+    generic :: send => send_64, send_32
+    procedure :: finish, abandon, detach
+  end type
+
+  abstract interface
+    integer(c_int64_t) function c_getter(handle) bind(c)
+      import
+      type(c_ptr), value :: handle
+    end function
+    integer(c_int) function c_sender(handle, field, step, values, count) bind(c)
+      import
+      type(c_ptr), value :: handle, values
+      character(kind=c_char), intent(in) :: field(*)
+      integer(c_int64_t), value :: step
+      integer(c_size_t), value :: count
+    end function
+  end interface
+  procedure(c_getter), bind(c, name="quorra_run_id") :: c_run_id
+  procedure(c_getter), bind(c, name="quorra_attempt") :: c_attempt
+  procedure(c_getter), bind(c, name="quorra_epoch") :: c_epoch
+  procedure(c_getter), bind(c, name="quorra_cell_count") :: c_cell_count
+  procedure(c_getter), bind(c, name="quorra_step_count") :: c_step_count
+  procedure(c_sender), bind(c, name="quorra_send_f64") :: c_send_64
+  procedure(c_sender), bind(c, name="quorra_send_f32") :: c_send_32
+
+  interface
+    integer(c_int) function c_attach(comm, dir, run, cell_ids, count, handle) &
+      bind(c, name="quorra_fortran_attach")
+      import
+      type(c_ptr), value :: comm, dir
+      integer(c_int64_t), value :: run
+      integer(c_int64_t), intent(in) :: cell_ids(*)
+      integer(c_size_t), value :: count
+      type(c_ptr), intent(out) :: handle
+    end function
+    integer(c_int) function c_finish(handle) bind(c, name="quorra_finish")
+      import
+      type(c_ptr), value :: handle
+    end function
+    subroutine c_abandon(handle, reason) bind(c, name="quorra_abandon")
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: reason(*)
+    end subroutine
+    subroutine c_detach(handle) bind(c, name="quorra_detach")
+      import
+      type(c_ptr), value :: handle
+    end subroutine
+    type(c_ptr) function c_error() bind(c, name="quorra_error")
+      import
+    end function
+    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+
+contains
+
+  ! `comm` is an integer handle: with mpi_f08, pass comm%MPI_VAL. Without it, the run has one rank.
+  subroutine attach_64(self, cell_ids, comm, dir, run, status)
+    class(quorra_run), intent(inout) :: self
+    integer(c_int64_t), intent(in) :: cell_ids(:)
+    integer, intent(in), optional, target :: comm
+    character(*), intent(in), optional :: dir
+    integer, intent(in), optional :: run
+    integer, intent(out), optional :: status
+    character(:, c_char), allocatable, target :: dir_text
+    type(c_ptr) :: comm_pointer, dir_pointer
+
+    call self%detach()
+    comm_pointer = c_null_ptr
+    dir_pointer = c_null_ptr
+    self%id = -1
+    if (present(comm)) comm_pointer = c_loc(comm)
+    if (present(run)) self%id = run
+    if (present(dir)) then
+      dir_text = trim(dir)//c_null_char
+      dir_pointer = c_loc(dir_text)
+    end if
+    call settle(c_attach(comm_pointer, dir_pointer, self%id, cell_ids, &
+                         size(cell_ids, kind=c_size_t), self%handle), status)
+    if (.not. c_associated(self%handle)) return
+    self%id = c_run_id(self%handle)
+    self%attempt = c_attempt(self%handle)
+    self%cells = c_cell_count(self%handle)
+    self%steps = int(c_step_count(self%handle))
+    self%epoch = 0
+  end subroutine
+
+  subroutine attach_32(self, cell_ids, comm, dir, run, status)
+    class(quorra_run), intent(inout) :: self
+    integer(c_int32_t), intent(in) :: cell_ids(:)
+    integer, intent(in), optional :: comm, run
+    character(*), intent(in), optional :: dir
+    integer, intent(out), optional :: status
+    call attach_64(self, int(cell_ids, c_int64_t), comm, dir, run, status)
+  end subroutine
+
+  subroutine send_64(self, field, step, values, status)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    integer, intent(in) :: step
+    real(c_double), intent(in), contiguous, target :: values(:)
+    integer, intent(out), optional :: status
+    call settle(c_send_64(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
+                          c_loc(values), size(values, kind=c_size_t)), status)
+  end subroutine
+
+  subroutine send_32(self, field, step, values, status)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    integer, intent(in) :: step
+    real(c_float), intent(in), contiguous, target :: values(:)
+    integer, intent(out), optional :: status
+    call settle(c_send_32(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
+                          c_loc(values), size(values, kind=c_size_t)), status)
+  end subroutine
+
+  subroutine finish(self, status)
+    class(quorra_run), intent(inout) :: self
+    integer, intent(out), optional :: status
+    call settle(c_finish(self%handle), status)
+    if (c_associated(self%handle)) self%epoch = c_epoch(self%handle)
+  end subroutine
+
+  subroutine abandon(self, reason)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: reason
+    call c_abandon(self%handle, trim(reason)//c_null_char)
+  end subroutine
+
+  subroutine detach(self)
+    class(quorra_run), intent(inout) :: self
+    call c_detach(self%handle)
+    self%handle = c_null_ptr
+  end subroutine
+
+  function quorra_error() result(message)
+    character(:), allocatable :: message
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(c_error(), letters, [c_strlen(c_error())])
+    allocate (character(size(letters)) :: message)
+    message = transfer(letters, message)
+  end function
+
+  subroutine settle(outcome, status)
+    integer(c_int), intent(in) :: outcome
+    integer, intent(out), optional :: status
+    if (present(status)) then
+      status = outcome
+    else if (outcome /= quorra_ok) then
+      write (error_unit, "(2a)") "error: ", quorra_error()
+      error stop 1
+    end if
+  end subroutine
+end module
