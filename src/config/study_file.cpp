@@ -6,6 +6,7 @@
 #include <cstring>
 #include <thread>
 
+#include "config/design_keys.h"
 #include "config/section.h"
 #include "directory/files.h"
 
@@ -27,7 +28,7 @@ void sort_without_repeats(std::vector<T>& values) {
   values.erase(std::unique(values.begin(), values.end()), values.end());
 }
 
-bool is_identifier(const std::string& name) {
+bool is_field_name(const std::string& name) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '_' || c == '.'; };
   return !name.empty() && std::isalpha(static_cast<unsigned char>(name[0])) &&
          std::ranges::all_of(name, allowed);
@@ -40,7 +41,7 @@ std::vector<FieldSpec> read_fields(Section section) {
     const auto names_a_bound_of = [&](const std::string& other) {
       return name == other + "_lower" || name == other + "_upper";
     };
-    if (!is_identifier(name)) {
+    if (!is_field_name(name)) {
       section.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits, _ or .");
     }
     if (kReservedNames.contains(name) || std::ranges::any_of(names, names_a_bound_of)) {
@@ -70,12 +71,28 @@ void read_estimator(Section& top, EstimatorSpec& estimator) {
   sort_without_repeats(estimator.gauges);
 }
 
+SlurmSpec read_slurm(Section section) {
+  SlurmSpec slurm;
+  section.get("options", slurm.options);
+  section.get("poll_interval", slurm.poll_interval);
+  section.get("submit_interval", slurm.submit_interval);
+  section.finish();
+  return slurm;
+}
+
 RunsSpec read_runs(Section section) {
   RunsSpec runs{.concurrency = std::max(1u, std::thread::hardware_concurrency())};
   section.get("count", runs.count, 1, kMostRuns);
   section.get("concurrency", runs.concurrency, 1, kMostRuns);
   section.get("command", runs.command);
   section.get_choice("scheduler", runs.scheduler, {"local", "slurm"});
+  runs.slurm = read_slurm(section.section("slurm"));
+  Section environment = section.section("environment");
+  for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
+  section.get("templates", runs.templates);
+  section.get("links", runs.links);
+  section.get("stop_early", runs.stop_early);
+  section.get("exit_timeout", runs.exit_timeout);
   section.get("max_attempts", runs.max_attempts, 1, 1'000'000);
   section.get("silence_timeout", runs.silence_timeout);
   section.get("step_timeout", runs.step_timeout);
@@ -145,7 +162,7 @@ toml::table parse_toml(const std::string& text, const std::string& file) {
 }  // namespace
 
 Study parse_study(const std::string& text, const std::string& file,
-                  const std::filesystem::path& home) {
+                  const std::filesystem::path& home, const std::filesystem::path& table_copy) {
   const toml::table table = parse_toml(text, file);
   Section top(table, file);
   Study study{.home = home, .text = text};
@@ -155,11 +172,15 @@ Study parse_study(const std::string& text, const std::string& file,
   read_estimator(top, study.estimator);
   const Section fields = top.section("fields");
   const Section runs = top.section("runs");
+  const Section design = top.section("design");
+  const Section parameters = top.section("parameters");
   const Section server = top.section("server");
   top.finish({"name", "cells", "steps"});
 
   study.fields = read_fields(fields);
   study.runs = read_runs(runs);
+  read_design(design, parameters, table_copy, study);
+  check_placeholders(runs, study);
   study.server = read_server(server);
   study.estimator.planned_runs = study.runs.count;
   check_sizes(top, study);
@@ -176,7 +197,8 @@ Study read_study(const std::filesystem::path& file) {
 }
 
 Study read_study(const StudyDirectory& directory) {
-  return parse_study(directory.study_text(), directory.study_file(), directory.identity().home);
+  return parse_study(directory.study_text(), directory.study_file(), directory.identity().home,
+                     directory.table_file());
 }
 
 }  // namespace quorra

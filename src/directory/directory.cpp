@@ -101,6 +101,7 @@ bool StudyDirectory::holds_study(const fs::path& path) {
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
   const auto secret = unguessable<std::array<uint64_t, 4>>();
   replace_file(path / "secret", fmt::format("{:016x}\n", fmt::join(secret, "")), 0600);
+  if (!study.table_text.empty()) replace_file(path / "design.csv", study.table_text);
   replace_file(path / "study.toml", study.text);
   FileWitness::begin(path);
   const Identity identity{.study_id = unguessable<uint64_t>(),
@@ -112,6 +113,7 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) 
 }
 
 void StudyDirectory::revise(const Study& study) {
+  if (!study.table_text.empty()) replace_file(table_file(), study.table_text);
   if (read_file(study_file()) != study.text) replace_file(study_file(), study.text);
   const Identity identity = revised(identity_, study);
   if (encode(identity) != encode(identity_)) write_identity(path_, identity);

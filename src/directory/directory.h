@@ -3,13 +3,16 @@
 //   secret           64 hexadecimal digits and a newline; only its owner may read it
 //   identity         an Identity, encoded and checksummed; written last when a study is created
 //   study.toml       the study file, as last started
+//   design.csv       likewise the table of parameters that it names, if any
 //   coordinators/    a file for each: its address, then its HTTP URL, on one line (see contacts.h)
 //   witness/         see witness.h
+//   launcher/        see launcher/ending.h
+//   runs/RUN/N/      the work directory and log of a run's N-th attempt
 //   logs/NAME.log    each node's log
 //   nodes/NAME/      each node's own data, unless it was put on another disk. Only these may be
 //                    lost or rolled back.
 //
-// Hosts may share one directory, or each have a copy of its first four entries.
+// Hosts may share one directory, or each have a copy of its first five entries.
 #pragma once
 
 #include <filesystem>
@@ -51,6 +54,7 @@ class StudyDirectory {
   const std::string& secret() const { return secret_; }
   Credentials credentials() const;
   std::filesystem::path study_file() const { return path_ / "study.toml"; }
+  std::filesystem::path table_file() const { return path_ / "design.csv"; }
   std::string study_text() const;
   std::filesystem::path log_file(const std::string& node) const {
     return path_ / "logs" / (node + ".log");

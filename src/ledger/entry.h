@@ -87,7 +87,13 @@ struct Commit {
   QUORRA_FIELDS(epoch, proposal, tokens)
 };
 
-using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit>;
+// None of the attempts that the run has lost so far counts against max_attempts any longer.
+struct Pardon {
+  RunId run = 0;
+  QUORRA_FIELDS(run)
+};
+
+using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon>;
 
 struct Entry {
   Term term = 0;

@@ -151,6 +151,11 @@ void LedgerState::apply(const Commit& commit) {
   epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size())});
 }
 
+void LedgerState::apply(const Pardon& pardon) {
+  if (!attempts_.contains(pardon.run)) return;
+  for (Attempt& attempt : attempts_[pardon.run]) attempt.counts = false;
+}
+
 Attempt& LedgerState::open_attempt(RunId run) {
   std::vector<Attempt>& attempts = attempts_[run];
   running_.insert(run);

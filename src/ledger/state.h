@@ -89,6 +89,7 @@ class LedgerState {
   void apply(const Admit& admit);
   void apply(const Fence& fence);
   void apply(const Commit& commit);
+  void apply(const Pardon& pardon);
 
   std::string why_refused(const Admit& admit) const;
   Attempt& open_attempt(RunId run);

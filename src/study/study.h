@@ -3,9 +3,11 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "design/design.h"
 #include "study/layout.h"
 
 namespace quorra {
@@ -18,12 +20,25 @@ struct FieldSpec {
 
 enum class SchedulerKind : uint8_t { kLocal, kSlurm };
 
+// [runs.slurm]
+struct SlurmSpec {
+  std::vector<std::string> options;  // for sbatch
+  std::chrono::nanoseconds poll_interval = std::chrono::seconds(10);
+  std::chrono::nanoseconds submit_interval = std::chrono::milliseconds(100);
+};
+
 // [runs]
 struct RunsSpec {
   uint32_t count = 0;
   uint32_t concurrency = 0;
   std::vector<std::string> command;  // empty if the runs are started elsewhere
+  std::map<std::string, std::string> environment;
+  std::vector<std::string> templates;  // copied into each work directory, with placeholders filled
+  std::vector<std::string> links;      // linked into each work directory
   SchedulerKind scheduler = SchedulerKind::kLocal;
+  SlurmSpec slurm;
+  bool stop_early = true;  // when the solver fails on every run
+  std::chrono::nanoseconds exit_timeout = std::chrono::minutes(1);  // after the acknowledgment
   uint32_t max_attempts = 5;
   std::chrono::nanoseconds silence_timeout = std::chrono::seconds(30);
   std::chrono::nanoseconds step_timeout = std::chrono::hours(1);
@@ -51,10 +66,12 @@ struct Study {
   std::string name;
   std::filesystem::path home;  // absolute: the folder that the file's relative paths start from
   std::string text;            // the file, as written
+  std::string table_text;      // the CSV file that design.table names, or empty
   uint64_t cells = 0;
   uint32_t steps = 0;
   std::vector<FieldSpec> fields;  // sorted by name, as in the Layout
   EstimatorSpec estimator;        // its seed is the study's `seed`
+  Design design;                  // its seed is the same
   RunsSpec runs;
   ServerSpec server;
 

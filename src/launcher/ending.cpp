@@ -1,0 +1,46 @@
+#include "launcher/ending.h"
+
+#include <nlohmann/json.hpp>
+
+#include "directory/files.h"
+
+namespace quorra {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Ending::Outcome, {{Ending::Outcome::kBroken, "broken"},
+                                               {Ending::Outcome::kComplete, "complete"},
+                                               {Ending::Outcome::kSomeFailed, "some_failed"}})
+
+namespace {
+
+constexpr std::string_view kEndingFile = "launcher/ending.json";
+constexpr std::string_view kNoticeFile = "launcher/notice.txt";
+
+}  // namespace
+
+void write_ending(const std::filesystem::path& study_dir, const Ending& ending) {
+  const nlohmann::json json = {{"outcome", ending.outcome}, {"message", ending.message}};
+  replace_file(study_dir / kEndingFile,
+               json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
+  const std::optional<std::string> text = read_file(study_dir / kEndingFile);
+  if (!text) return std::nullopt;
+  const auto json = nlohmann::json::parse(*text);
+  return Ending{json.at("outcome"), json.at("message")};
+}
+
+void clear_ending(const std::filesystem::path& study_dir) {
+  std::filesystem::remove(study_dir / kEndingFile);
+  std::filesystem::remove(study_dir / kNoticeFile);
+}
+
+void write_notice(const std::filesystem::path& study_dir, const std::string& notice) {
+  replace_file(study_dir / kNoticeFile, notice);
+}
+
+std::string read_notice(const std::filesystem::path& study_dir) {
+  return read_file(study_dir / kNoticeFile).value_or("");
+}
+
+}  // namespace quorra

@@ -1,0 +1,29 @@
+// How the launcher tells `quorra run` what it has to say: two files in the study's directory.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+namespace quorra {
+
+struct Ending {
+  enum class Outcome : uint8_t {
+    kComplete,    // every run is in the manifest
+    kSomeFailed,  // the others have used up their attempts
+    kBroken,      // stopped early; the message says why, with the end of a log
+  };
+  Outcome outcome = Outcome::kComplete;
+  std::string message;
+};
+
+// The launcher writes it last of all. One that dies without having done so should be restarted.
+void write_ending(const std::filesystem::path& study_dir, const Ending& ending);
+std::optional<Ending> read_ending(const std::filesystem::path& study_dir);
+void clear_ending(const std::filesystem::path& study_dir);
+
+// Why runs are not starting, when the user would otherwise wonder; or empty.
+void write_notice(const std::filesystem::path& study_dir, const std::string& notice);
+std::string read_notice(const std::filesystem::path& study_dir);
+
+}  // namespace quorra

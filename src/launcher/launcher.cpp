@@ -1,0 +1,253 @@
+#include "launcher/launcher.h"
+
+#include <fmt/chrono.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+using namespace std::chrono_literals;
+using State = JobStatus::State;
+
+// Only one launcher runs at a time, so every attempt with this owner is ours or was left to us.
+constexpr std::string_view kOwner = "quorra launcher";
+
+constexpr auto kFollowInterval = 500ms;
+constexpr auto kOutageRetryInterval = 200ms;
+// The solver's library knows better why it failed, so its report goes first. And when everything
+// is being killed, we are killed too before we can blame the solver.
+constexpr auto kTimeToReportItself = 500ms;
+// A solver that has been fenced is usually busy printing why.
+constexpr auto kTimeForLastWords = 2s;
+constexpr LauncherClock::duration kShortestBackoff = 1s;
+constexpr LauncherClock::duration kLongestBackoff = 2min;
+constexpr size_t kLogLinesInReason = 6;
+constexpr size_t kLogLinesInEnding = 25;
+
+}  // namespace
+
+Launcher::Launcher(LauncherConfig config, Servers& servers, Scheduler& scheduler,
+                   Workspace& workspace)
+    : config_(std::move(config)),
+      servers_(servers),
+      scheduler_(scheduler),
+      workspace_(workspace),
+      book_(config_.seed),
+      pacer_(config_.expected_capacity) {}
+
+std::optional<Ending> Launcher::step(TimePoint now) {
+  now_ = now;
+  const Jobs* jobs = scheduler_.poll();
+  if (!jobs) return std::nullopt;
+  watch(*jobs);
+  if (now_ < resume_at_) return std::nullopt;
+  try {
+    if (now_ >= next_follow_) follow_the_ledger();
+    fence_attempts_without_jobs(*jobs);
+    end_jobs_without_attempts(*jobs);
+    start_runs();
+    return ending();
+  } catch (const ApiError& error) {
+    if (!error.temporary()) throw;
+    if (!std::exchange(in_outage_, true)) spdlog::warn("waiting for the servers: {}", error.what());
+    next_follow_ = resume_at_ = now_ + kOutageRetryInterval;
+    return std::nullopt;
+  }
+}
+
+void Launcher::stop() {
+  try {
+    book_.follow(servers_);
+    std::vector<Fence> fences;
+    for (const auto& [run, attempt] : book_.open()) {
+      if (attempt.owner != kOwner) continue;
+      fences.push_back({run, attempt.number, "the study was stopped", false});
+    }
+    if (!fences.empty()) servers_.fence(fences);
+  } catch (const ApiError& error) {
+    spdlog::warn("open attempts are left for the next launcher to give up: {}", error.what());
+  }
+  scheduler_.cancel_all();
+}
+
+std::string Launcher::notice() const {
+  if (refusal_)
+    return fmt::format("no run can start, and will be tried again: {}", refusal_->what());
+  if (trial_.suspects().empty()) return {};
+  return fmt::format("{} runs in a row have failed; no others start until one run succeeds",
+                     trial_.suspects().size());
+}
+
+void Launcher::watch(const Jobs& jobs) {
+  for (const auto& [id, status] : jobs) {
+    Watch& seen = watched_.try_emplace(id, Watch{.known = now_}).first->second;
+    if (status.state == State::kQueued) seen.running.reset();
+    if (status.state == State::kRunning && !seen.running) seen.running = now_;
+    if (status.state == State::kEnded && !seen.ended) {
+      seen.ended = now_;
+      next_follow_ = now_;
+    }
+  }
+}
+
+void Launcher::follow_the_ledger() {
+  book_.follow(servers_);
+  next_follow_ = now_ + kFollowInterval;
+  if (std::exchange(in_outage_, false)) {
+    spdlog::info("the servers are answering");
+    last_outage_ = now_;
+  }
+  if (config_.runs.stop_early) trial_.review(book_);
+}
+
+void Launcher::fence_attempts_without_jobs(const Jobs& jobs) {
+  std::vector<Fence> fences;
+  for (const auto& [run, attempt] : book_.open()) {
+    if (attempt.owner != kOwner) continue;
+    if (std::optional<Fence> fence = verdict_on(attempt, jobs)) fences.push_back(std::move(*fence));
+  }
+  if (fences.empty()) return;
+  servers_.fence(fences);
+  follow_the_ledger();
+}
+
+std::optional<Fence> Launcher::verdict_on(const Attempt& attempt, const Jobs& jobs) const {
+  const JobId id = {attempt.run, attempt.number};
+  const auto job = jobs.find(id);
+  if (job == jobs.end()) {
+    return Fence{id.run, id.attempt, "its job was lost while Quorra was down", false};
+  }
+  const Watch& seen = watched_.at(id);
+  const bool attached = attempt.state == Attempt::State::kLive;
+  std::string reason;
+  if (seen.ended && now_ - *seen.ended >= kTimeToReportItself) {
+    reason = fmt::format("the solver {} without {}.", job->second.how,
+                         attached ? "finishing its run" : "attaching to Quorra");
+  } else if (!attached && seen.running && now_ - *seen.running > config_.runs.step_timeout) {
+    reason = "the solver did not attach within runs.step_timeout.";
+  } else {
+    return std::nullopt;
+  }
+  const bool met_an_outage = last_outage_ && *last_outage_ > seen.running.value_or(seen.known);
+  return Fence{id.run, id.attempt, reason + workspace_.quote_log(id, kLogLinesInReason),
+               !job->second.blameless && !met_an_outage};
+}
+
+void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
+  for (auto entry = watched_.begin(); entry != watched_.end();) {
+    auto& [id, seen] = *entry;
+    if (book_.open_attempt(id)) {
+      ++entry;
+    } else if (seen.ended) {
+      if (!book_.committed(id)) {
+        spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
+      }
+      scheduler_.forget(id);
+      entry = watched_.erase(entry);
+    } else {
+      if (!seen.attempt_ended) seen.attempt_ended = now_;
+      const auto grace = book_.committed(id) ? config_.runs.exit_timeout : kTimeForLastWords;
+      if (now_ - *seen.attempt_ended >= grace) scheduler_.cancel(id);
+      ++entry;
+    }
+  }
+}
+
+void Launcher::start_runs() {
+  if (book_.settings().paused || now_ < next_start_) return;
+  const std::vector<Claim> claims = choose_runs();
+  if (claims.empty()) return;
+  const std::vector<Attempt> granted = servers_.claim(claims);
+  if (granted.size() < claims.size()) next_follow_ = now_;
+  for (const Attempt& attempt : granted) book_.claimed(attempt);
+  pacer_.spend(granted.size());
+  start(granted);
+}
+
+std::vector<Claim> Launcher::choose_runs() {
+  // A job holds its place until its last process has gone. Others' attempts hold places too.
+  const size_t taken = watched_.size() + std::ranges::count_if(book_.open(), [](const auto& open) {
+                         return open.second.owner != kOwner;
+                       });
+  const size_t places = book_.settings().concurrency;
+  const size_t wanted =
+      std::min({places - std::min(places, taken), scheduler_.room(),
+                pacer_.allowance(now_, book_.commit_capacity()), refusal_ ? size_t{1} : places});
+  const std::vector<RunId>& suspects = trial_.suspects();
+  std::vector<Claim> claims;
+  for (const RunBook::Turn& turn : book_.waiting()) {
+    if (claims.size() == wanted || (!suspects.empty() && turn.untroubled)) break;
+    if (!suspects.empty() && std::ranges::find(suspects, turn.run) == suspects.end()) continue;
+    const JobId last = {turn.run, book_[turn.run].attempts};
+    if (watched_.contains(last)) continue;
+    claims.push_back({turn.run, last.attempt + 1, std::string(kOwner)});
+  }
+  return claims;
+}
+
+void Launcher::start(const std::vector<Attempt>& granted) {
+  for (auto attempt = granted.begin(); attempt != granted.end(); ++attempt) {
+    const JobId id = {attempt->run, attempt->number};
+    try {
+      scheduler_.start(id, workspace_.prepare(id));
+    } catch (const StartRefused& refusal) {
+      refusal_ = refusal;
+      backoff_ = std::clamp(2 * backoff_, kShortestBackoff, kLongestBackoff);
+      next_start_ = now_ + backoff_;
+      spdlog::warn("run {} did not start, so none will for {}: {}", id.run,
+                   std::chrono::round<std::chrono::seconds>(backoff_), refusal.what());
+      std::vector<Fence> fences;
+      for (; attempt != granted.end(); ++attempt) {
+        fences.push_back({attempt->run, attempt->number, refusal.what(), false});
+      }
+      servers_.fence(fences);
+      return follow_the_ledger();
+    }
+    watched_[id] = {.known = now_};
+    if (book_[id.run].strikes == 0) trial_.started(id.run);
+    refusal_.reset();
+    backoff_ = {};
+  }
+}
+
+std::optional<Ending> Launcher::ending() {
+  if (!watched_.empty()) return std::nullopt;
+  if (refusal_ && refusal_->lasting) {
+    return Ending{Ending::Outcome::kBroken,
+                  fmt::format("the study was stopped, because no run can start: {}.\n  No run has "
+                              "been lost. Mend this, and run the study again.",
+                              refusal_->what())};
+  }
+  if (!book_.open().empty()) return std::nullopt;
+  const bool finished = book_.waiting().empty();
+  const bool none_succeeded = book_.committed_runs() == 0 && !trial_.unproven().empty();
+  if (config_.runs.stop_early && (finished ? none_succeeded : trial_.convicted(book_))) {
+    return give_up_on_the_solver();
+  }
+  if (!finished) return std::nullopt;
+  if (book_.failed_runs() == 0) return Ending{};
+  return Ending{Ending::Outcome::kSomeFailed,
+                fmt::format("{} of {} runs failed, which may bias the maps.", book_.failed_runs(),
+                            book_.settings().run_count)};
+}
+
+// The fault is the solver's and not the runs', so they keep their attempts for when it is mended.
+Ending Launcher::give_up_on_the_solver() {
+  const std::vector<RunId>& runs = trial_.unproven();
+  const RunId example = runs.front();
+  const std::string& reason = book_[example].last_reason;
+  const std::string message = fmt::format(
+      "the study was stopped, because the solver fails on every run: {} in a row have used up "
+      "their attempts.\n  Run {}{}: {}{}\n  Mend the solver and run the study again: these runs "
+      "will be tried afresh.\n  If failures are to be expected, set runs.stop_early = false.",
+      std::ranges::count_if(runs, [this](RunId run) { return book_.failed(run); }), example,
+      workspace_.describe_parameters(example), reason.substr(0, reason.find('\n')),
+      workspace_.quote_log({example, book_[example].attempts}, kLogLinesInEnding));
+  servers_.pardon(runs);
+  return {Ending::Outcome::kBroken, message};
+}
+
+}  // namespace quorra

@@ -1,0 +1,81 @@
+// The launcher starts runs, and starts them again until they are in the manifest.
+//
+// It keeps nothing that it cannot read back. The ledger says which attempts are open, the scheduler
+// says which jobs exist, and each step makes the two agree.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "launcher/ending.h"
+#include "launcher/pacer.h"
+#include "launcher/run_book.h"
+#include "launcher/scheduler.h"
+#include "launcher/servers.h"
+#include "launcher/trial.h"
+#include "launcher/workspace.h"
+#include "study/study.h"
+
+namespace quorra {
+
+struct LauncherConfig {
+  RunsSpec runs;  // count, concurrency and max_attempts are taken from the ledger instead
+  uint64_t seed = 0;
+  double expected_capacity = 0;  // see Pacer
+};
+
+class Launcher {
+ public:
+  using TimePoint = LauncherClock::time_point;
+
+  Launcher(LauncherConfig config, Servers& servers, Scheduler& scheduler, Workspace& workspace);
+
+  // Call it many times a second until it returns the study's ending. It waits out the servers'
+  // outages, and throws only if they refuse a request for good.
+  std::optional<Ending> step(TimePoint now);
+  // Gives up the open attempts, at no cost to their runs, and ends every job.
+  void stop();
+  // Why runs are not starting, if that is not plain; or empty.
+  std::string notice() const;
+
+ private:
+  // When we first saw each thing about a job.
+  struct Watch {
+    TimePoint known;
+    std::optional<TimePoint> running;
+    std::optional<TimePoint> ended;
+    std::optional<TimePoint> attempt_ended;
+  };
+  using Jobs = std::map<JobId, JobStatus>;
+
+  void watch(const Jobs& jobs);
+  void follow_the_ledger();
+  void fence_attempts_without_jobs(const Jobs& jobs);
+  std::optional<Fence> verdict_on(const Attempt& attempt, const Jobs& jobs) const;
+  void end_jobs_without_attempts(const Jobs& jobs);
+  void start_runs();
+  std::vector<Claim> choose_runs();
+  void start(const std::vector<Attempt>& granted);
+  std::optional<Ending> ending();
+  Ending give_up_on_the_solver();
+
+  LauncherConfig config_;
+  Servers& servers_;
+  Scheduler& scheduler_;
+  Workspace& workspace_;
+  RunBook book_;
+  Trial trial_;
+  Pacer pacer_;
+  std::map<JobId, Watch> watched_;
+  TimePoint now_;
+  TimePoint next_follow_;
+  TimePoint resume_at_;  // after the servers failed to answer
+  std::optional<TimePoint> last_outage_;
+  bool in_outage_ = false;
+  std::optional<StartRefused> refusal_;  // of the last start
+  LauncherClock::duration backoff_{};
+  TimePoint next_start_;
+};
+
+}  // namespace quorra

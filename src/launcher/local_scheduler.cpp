@@ -1,0 +1,184 @@
+#include "launcher/local_scheduler.h"
+
+#include <dirent.h>
+#include <fmt/core.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <memory>
+#include <thread>
+
+#include "directory/files.h"
+#include "launcher/process.h"
+
+namespace quorra {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kTimeToEndPolitely = 2s;
+constexpr auto kTimeToEndAll = 6s;
+constexpr auto kAdoptedSweepInterval = 250ms;
+// So that the first of many claimed jobs do not go unwatched while the last are started.
+constexpr size_t kMostStartsAtOnce = 128;
+
+// Leaves the child a zombie, so that no other process can be given its session's id meanwhile.
+bool has_exited(pid_t child) {
+  siginfo_t info = {};
+  return ::waitid(P_PID, child, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid != 0;
+}
+
+std::string proc_file(pid_t pid, std::string_view name) {
+  return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+}
+
+bool is_alive(pid_t pid) {
+  const std::string stat = proc_file(pid, "stat");
+  const size_t name_end = stat.rfind(") ");
+  return name_end != stat.npos && stat[name_end + 2] != 'Z';
+}
+
+// Those that one of `pids` leads, or that were known and still have one of them. Only while a
+// session has a process is its id sure not to be reused.
+std::set<pid_t> sessions_of(const std::vector<pid_t>& pids, const std::set<pid_t>& known) {
+  std::set<pid_t> sessions;
+  for (pid_t pid : pids) {
+    const pid_t session = ::getsid(pid);
+    if (session == pid || known.contains(session)) sessions.insert(session);
+  }
+  return sessions;
+}
+
+StartRefused refusal_for(const std::system_error& error) {
+  static const std::map<int, std::string_view> kRemedies = {
+      {ENOENT,
+       "Check runs.command, whose paths are relative to the study file, and a script's #! line"},
+      {EACCES, "Make it executable with chmod +x, or name its interpreter first in runs.command"},
+      {ENOEXEC, "Give the script a #! line, or name its interpreter first in runs.command"}};
+  const auto remedy = kRemedies.find(error.code().value());
+  const std::string fact = fmt::format("cannot run the solver {}", error.what());
+  if (remedy == kRemedies.end()) return {fact, false};
+  return {fmt::format("{}.\n  {}", fact, remedy->second), true};
+}
+
+}  // namespace
+
+LocalScheduler::LocalScheduler(uint64_t study_id)
+    : mark_prefix_(fmt::format("{:016x}:", study_id)) {
+  sweep();
+}
+
+size_t LocalScheduler::room() const { return kMostStartsAtOnce; }
+
+void LocalScheduler::start(JobId id, const JobSpec& spec) {
+  JobSpec whole = spec;
+  whole.environment.merge(own_environment());
+  whole.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", mark_prefix_, id.run, id.attempt);
+  // Each mpirun believes that it has the machine, and would bind its ranks to the same first cores.
+  whole.environment.emplace("OMPI_MCA_hwloc_base_binding_policy", "none");
+  try {
+    const pid_t root = spawn(whole);
+    trees_[id] = {.root = root, .sessions = {root}};
+  } catch (const std::system_error& error) {
+    throw refusal_for(error);
+  }
+  jobs_[id] = {JobStatus::State::kRunning};
+}
+
+const std::map<JobId, JobStatus>* LocalScheduler::poll() {
+  const bool adopted_are_due = LauncherClock::now() - swept_ > kAdoptedSweepInterval;
+  bool due = false;
+  for (auto& [id, tree] : trees_) {
+    if (tree.root != 0 && has_exited(tree.root)) tree.root_ended = true;
+    due |= tree.should_end() || (tree.root == 0 && adopted_are_due);
+  }
+  if (due) sweep();
+  return &jobs_;
+}
+
+void LocalScheduler::cancel(JobId id) {
+  if (trees_.contains(id)) trees_[id].cancelled = true;
+}
+
+void LocalScheduler::forget(JobId id) { jobs_.erase(id); }
+
+void LocalScheduler::cancel_all() {
+  const auto deadline = LauncherClock::now() + kTimeToEndAll;
+  sweep();
+  while (!trees_.empty() && LauncherClock::now() < deadline) {
+    for (auto& [id, tree] : trees_) tree.cancelled = true;
+    poll();
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+// Adopts unknown jobs, signals what is left of those that should end, and concludes the empty.
+void LocalScheduler::sweep() {
+  swept_ = LauncherClock::now();
+  std::map<JobId, std::vector<pid_t>> members = find_members();
+  for (const auto& [id, pids] : members) {
+    if (!jobs_.emplace(id, JobStatus{JobStatus::State::kRunning}).second) continue;
+    trees_.emplace(id, Tree{});
+  }
+  for (auto& [id, tree] : trees_) {
+    if (tree.root == 0) tree.sessions = sessions_of(members[id], tree.sessions);
+    if (members[id].empty() && (tree.root == 0 || tree.root_ended)) {
+      conclude(id, tree);
+    } else if (tree.should_end() && !tree.asked_to_end) {
+      tree.asked_to_end = swept_;
+      for (pid_t pid : members[id]) ::kill(pid, SIGTERM);
+    } else if (tree.should_end() && swept_ - *tree.asked_to_end > kTimeToEndPolitely) {
+      for (pid_t pid : members[id]) ::kill(pid, SIGKILL);
+    }
+  }
+  std::erase_if(trees_, [this](const auto& entry) {
+    return jobs_[entry.first].state == JobStatus::State::kEnded;
+  });
+}
+
+std::map<JobId, std::vector<pid_t>> LocalScheduler::find_members() {
+  std::map<pid_t, JobId> by_session;
+  for (const auto& [id, tree] : trees_) {
+    for (pid_t session : tree.sessions) by_session[session] = id;
+  }
+  std::map<JobId, std::vector<pid_t>> members;
+  std::set<Process> strangers;
+  const std::unique_ptr<DIR, int (*)(DIR*)> proc(::opendir("/proc"), ::closedir);
+  if (!proc) throw std::system_error(errno, std::generic_category(), "cannot list /proc");
+  while (const dirent* entry = ::readdir(proc.get())) {
+    const pid_t pid = std::atoi(entry->d_name);
+    const pid_t session = pid > 0 ? ::getsid(pid) : -1;
+    if (session < 0) continue;
+    if (const auto own = by_session.find(session); own != by_session.end()) {
+      if (trees_[own->second].needs_a_count() && is_alive(pid)) members[own->second].push_back(pid);
+    } else if (const Process process = {pid, entry->d_ino}; strangers_.contains(process)) {
+      strangers.insert(process);
+    } else if (const std::string environment = proc_file(pid, "environ");
+               const std::optional<JobId> id = mark_in(environment)) {
+      members[*id].push_back(pid);
+    } else if (!environment.empty() || session == 0) {  // it is empty for a moment during exec
+      strangers.insert(process);
+    }
+  }
+  strangers_ = std::move(strangers);
+  return members;
+}
+
+std::optional<JobId> LocalScheduler::mark_in(std::string_view environment) const {
+  const std::string start = "QUORRA_JOB=" + mark_prefix_;
+  const size_t found = environment.find(start);
+  if (found == environment.npos) return std::nullopt;
+  JobId id;
+  const std::string rest(environment.substr(found + start.size(), 32));
+  if (std::sscanf(rest.c_str(), "%u:%u", &id.run, &id.attempt) != 2) return std::nullopt;
+  return id;
+}
+
+void LocalScheduler::conclude(JobId id, const Tree& tree) {
+  int status = 0;
+  const bool ours = tree.root != 0 && ::waitpid(tree.root, &status, 0) == tree.root;
+  jobs_[id] = {JobStatus::State::kEnded, ours ? describe_exit(status) : "ended"};
+}
+
+}  // namespace quorra

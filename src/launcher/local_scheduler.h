@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+
+#include "launcher/scheduler.h"
+
+namespace quorra {
+
+// Runs jobs as processes on this machine.
+//
+// A job is every process in its session or with its mark, QUORRA_JOB, in the environment: MPI
+// launchers put ranks in groups or sessions of their own, but pass the environment on. So /proc
+// is the only record, and a new launcher finds there the jobs of the last.
+class LocalScheduler : public Scheduler {
+ public:
+  explicit LocalScheduler(uint64_t study_id);
+
+  size_t room() const override;
+  void start(JobId id, const JobSpec& spec) override;
+  const std::map<JobId, JobStatus>* poll() override;
+  void cancel(JobId id) override;
+  void forget(JobId id) override;
+  void cancel_all() override;
+
+ private:
+  struct Tree {
+    pid_t root = 0;  // our child; 0 if the job was adopted
+    std::set<pid_t> sessions;
+    bool root_ended = false;
+    bool cancelled = false;
+    std::optional<LauncherClock::time_point> asked_to_end;
+
+    bool should_end() const { return root_ended || cancelled; }
+    bool needs_a_count() const { return root == 0 || should_end(); }
+  };
+  using Process = std::pair<pid_t, ino_t>;  // the inode tells apart two owners of one id
+
+  void sweep();
+  std::map<JobId, std::vector<pid_t>> find_members();
+  std::optional<JobId> mark_in(std::string_view environment) const;
+  void conclude(JobId id, const Tree& tree);
+
+  std::string mark_prefix_;
+  std::map<JobId, JobStatus> jobs_;
+  std::map<JobId, Tree> trees_;  // of the jobs that have not ended
+  std::set<Process> strangers_;  // known to have no mark
+  LauncherClock::time_point swept_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,53 @@
+#include "launcher/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "launcher/launcher.h"
+#include "launcher/local_scheduler.h"
+#include "launcher/slurm_scheduler.h"
+#include "launcher/work_dirs.h"
+
+namespace quorra {
+namespace {
+
+constexpr auto kStepInterval = std::chrono::milliseconds(20);
+
+std::unique_ptr<Scheduler> make_scheduler(const RunsSpec& runs, uint64_t study_id) {
+  if (runs.scheduler == SchedulerKind::kLocal) return std::make_unique<LocalScheduler>(study_id);
+  return std::make_unique<SlurmScheduler>(study_id, runs.slurm);
+}
+
+std::optional<Ending> step_until_done(Launcher& launcher, const StudyDirectory& directory,
+                                      const std::atomic<bool>& stop) {
+  std::string notice = read_notice(directory.path());
+  while (!stop) {
+    if (std::optional<Ending> ending = launcher.step(LauncherClock::now())) return ending;
+    if (launcher.notice() != notice) write_notice(directory.path(), notice = launcher.notice());
+    std::this_thread::sleep_for(kStepInterval);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void run_launcher(const StudyDirectory& directory, const Study& study, ApiAccess access,
+                  const std::atomic<bool>& stop) {
+  std::signal(SIGCHLD, SIG_DFL);  // were it ignored, exit codes would be thrown away
+  const auto servers = servers_over_http(std::move(access), [&stop] { return stop.load(); });
+  const auto scheduler = make_scheduler(study.runs, directory.identity().study_id);
+  WorkDirs work_dirs(study, directory.path(), directory.layout().estimator.planned_runs);
+  Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout())},
+                    *servers, *scheduler, work_dirs);
+  if (const std::optional<Ending> ending = step_until_done(launcher, directory, stop)) {
+    spdlog::info("the study has ended. {}", ending->message);
+    write_ending(directory.path(), *ending);
+  } else {
+    spdlog::info("stopping, and ending every job");
+    launcher.stop();
+  }
+}
+
+}  // namespace quorra

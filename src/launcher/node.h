@@ -1,0 +1,18 @@
+#pragma once
+
+#include <atomic>
+
+#include "directory/directory.h"
+#include "http/api_client.h"
+#include "study/study.h"
+
+namespace quorra {
+
+// The launcher's process, of which a study may have only one at a time. Returns when the study has
+// ended, having written how (see ending.h); or within 15 s of `stop`, having ended every job. A
+// stop should come while the servers still run. If the process is killed instead, its jobs go on,
+// and the next launcher adopts them.
+void run_launcher(const StudyDirectory& directory, const Study& study, ApiAccess access,
+                  const std::atomic<bool>& stop);
+
+}  // namespace quorra

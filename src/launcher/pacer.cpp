@@ -1,0 +1,27 @@
+#include "launcher/pacer.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr double kBurstSeconds = 2;
+constexpr double kValuesPerRankSecond = 40e6;
+
+}  // namespace
+
+size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity) {
+  const double rate = measured_capacity > 0 ? measured_capacity : expected_;
+  spent_ = std::max(0.0, spent_ - rate * std::chrono::duration<double>(now - refilled_).count());
+  refilled_ = now;
+  // A small study's commits are all fixed cost, so its measured rate understates a burst's.
+  const double burst = std::max(1.0, kBurstSeconds * std::max(rate, expected_));
+  return static_cast<size_t>(std::max(0.0, burst - spent_));
+}
+
+double expected_commit_capacity(const Layout& layout) {
+  const double values_per_run = static_cast<double>(layout.cells) * layout.slabs();
+  return kValuesPerRankSecond * std::min(layout.home_ranks, layout.shards()) / values_per_run;
+}
+
+}  // namespace quorra

@@ -1,0 +1,90 @@
+#include "launcher/run_book.h"
+
+#include <algorithm>
+
+#include "design/design.h"
+
+namespace quorra {
+
+void RunBook::follow(Servers& servers) {
+  const AttemptNews news = servers.follow(cursor_);
+  apply(news);
+  if (waiting_.size() == news.waiting) return;
+  // Someone has pardoned failed runs, which changes attempts that we had already read.
+  const AttemptNews everything = servers.follow(0);
+  *this = RunBook(seed_);
+  apply(everything);
+}
+
+void RunBook::claimed(const Attempt& attempt) {
+  dequeue(attempt.run);
+  runs_[attempt.run].attempts = attempt.number;
+  open_[attempt.run] = attempt;
+}
+
+const Attempt* RunBook::open_attempt(JobId id) const {
+  const auto found = open_.find(id.run);
+  return found != open_.end() && found->second.number == id.attempt ? &found->second : nullptr;
+}
+
+bool RunBook::committed(JobId id) const {
+  return id.run < runs_.size() && runs_[id.run].committed && runs_[id.run].attempts == id.attempt;
+}
+
+bool RunBook::failed(RunId run) const {
+  return !runs_[run].committed && !open_.contains(run) &&
+         runs_[run].strikes >= settings_.max_attempts;
+}
+
+uint32_t RunBook::failed_runs() const {
+  return static_cast<uint32_t>(runs_.size() - committed_ - open_.size() - waiting_.size());
+}
+
+void RunBook::apply(const AttemptNews& news) {
+  cursor_ = news.cursor;
+  commit_capacity_ = news.commit_capacity;
+  change_settings(news.settings);
+  for (const Attempt& attempt : news.ended) record_end(attempt);
+  for (const Attempt& attempt : news.open) claimed(attempt);
+}
+
+void RunBook::change_settings(const Settings& settings) {
+  const bool changes_the_queue =
+      settings.run_count != settings_.run_count || settings.max_attempts != settings_.max_attempts;
+  settings_ = settings;
+  if (!changes_the_queue) return;
+  runs_.resize(settings.run_count);
+  waiting_.clear();
+  uint32_t position = 0;
+  for (RunId run : launch_order(seed_, settings.run_count)) {
+    runs_[run].position = position++;
+    enqueue_if_waiting(run);
+  }
+}
+
+void RunBook::record_end(const Attempt& attempt) {
+  dequeue(attempt.run);
+  open_.erase(attempt.run);
+  Run& run = runs_[attempt.run];
+  run.attempts = attempt.number;
+  if (attempt.state == Attempt::State::kCommitted) {
+    run.committed = true;
+    ++committed_;
+    most_strikes_survived_ = std::max(most_strikes_survived_, run.strikes);
+  } else if (attempt.counts) {
+    ++run.strikes;
+    run.last_reason = attempt.reason;
+  }
+  enqueue_if_waiting(attempt.run);
+}
+
+void RunBook::dequeue(RunId run) {
+  waiting_.erase({runs_[run].strikes == 0, runs_[run].position, run});
+}
+
+void RunBook::enqueue_if_waiting(RunId run) {
+  if (runs_[run].committed || open_.contains(run) || failed(run)) return;
+  waiting_.insert({runs_[run].strikes == 0, runs_[run].position, run});
+}
+
+}  // namespace quorra

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "launcher/scheduler.h"
+#include "launcher/servers.h"
+
+namespace quorra {
+
+// The launcher's copy of what the ledger says about each run. It is all read from the servers.
+class RunBook {
+ public:
+  struct Run {
+    uint32_t attempts = 0;
+    uint32_t strikes = 0;  // attempts that count against max_attempts
+    bool committed = false;
+    std::string last_reason;  // why the last attempt that counts was lost
+    uint32_t position = 0;    // in the launch order
+  };
+  // Runs that have failed come first, so that a hopeless one is known early. Then the launch order.
+  struct Turn {
+    bool untroubled;
+    uint32_t position;
+    RunId run;
+    auto operator<=>(const Turn&) const = default;
+  };
+
+  explicit RunBook(uint64_t seed) : seed_(seed) {}
+
+  // Brings the book up to date. Throws ApiError.
+  void follow(Servers& servers);
+  void claimed(const Attempt& attempt);
+
+  const Settings& settings() const { return settings_; }
+  double commit_capacity() const { return commit_capacity_; }
+  const Run& operator[](RunId run) const { return runs_.at(run); }
+  const std::set<Turn>& waiting() const { return waiting_; }
+  const std::map<RunId, Attempt>& open() const { return open_; }
+  // The job's attempt if it is open, or null.
+  const Attempt* open_attempt(JobId id) const;
+  bool committed(JobId id) const;
+  bool failed(RunId run) const;
+  uint32_t committed_runs() const { return committed_; }
+  uint32_t failed_runs() const;
+  // The most strikes that any run has had, and yet been committed.
+  uint32_t most_strikes_survived() const { return most_strikes_survived_; }
+
+ private:
+  void apply(const AttemptNews& news);
+  void change_settings(const Settings& settings);
+  void record_end(const Attempt& attempt);
+  void dequeue(RunId run);
+  void enqueue_if_waiting(RunId run);
+
+  uint64_t seed_;
+  uint64_t cursor_ = 0;
+  Settings settings_;
+  double commit_capacity_ = 0;
+  std::vector<Run> runs_;
+  std::set<Turn> waiting_;
+  std::map<RunId, Attempt> open_;
+  uint32_t committed_ = 0;
+  uint32_t most_strikes_survived_ = 0;
+};
+
+}  // namespace quorra

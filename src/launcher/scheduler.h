@@ -1,0 +1,70 @@
+// What the launcher needs from whatever runs its jobs.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <filesystem>
+#include <map>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "study/ids.h"
+
+namespace quorra {
+
+using LauncherClock = std::chrono::steady_clock;
+
+// A job is the processes of one attempt.
+struct JobId {
+  RunId run = 0;
+  uint32_t attempt = 0;
+  auto operator<=>(const JobId&) const = default;
+};
+
+using Environment = std::map<std::string, std::string>;
+
+struct JobSpec {
+  std::vector<std::string> command;
+  Environment environment;  // added to the launcher's own
+  std::filesystem::path work_dir;
+  std::filesystem::path log;
+};
+
+struct JobStatus {
+  enum class State : uint8_t { kQueued, kRunning, kEnded };
+
+  State state = State::kQueued;
+  std::string how;         // when ended; follows "the solver", as in "exited with code 3"
+  bool blameless = false;  // the machine or the scheduler ended it, not the solver
+};
+
+// A job was not started. If `lasting`, trying again will not help until the user acts.
+class StartRefused : public std::runtime_error {
+ public:
+  StartRefused(const std::string& message, bool lasting)
+      : std::runtime_error(message), lasting(lasting) {}
+
+  bool lasting;
+};
+
+// Finds its study's jobs by itself, including those that an earlier launcher started.
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+
+  // The most jobs that should be started just now.
+  virtual size_t room() const = 0;
+  // Throws StartRefused.
+  virtual void start(JobId id, const JobSpec& spec) = 0;
+  // Every job that has not been forgotten, or null until that is known. Cheap to call often.
+  virtual const std::map<JobId, JobStatus>* poll() = 0;
+  // Begins to end a job and all that it started. Cheap to repeat.
+  virtual void cancel(JobId id) = 0;
+  // For a job that has ended.
+  virtual void forget(JobId id) = 0;
+  // Ends every job, taking a few seconds at most.
+  virtual void cancel_all() = 0;
+};
+
+}  // namespace quorra

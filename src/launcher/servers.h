@@ -1,0 +1,37 @@
+// The launcher's view of the servers: the "Launching" routes of docs/http-api.md, and nothing else.
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+#include <vector>
+
+#include "http/api_client.h"
+#include "ledger/state.h"
+
+namespace quorra {
+
+struct AttemptNews {
+  uint64_t cursor = 0;
+  std::vector<Attempt> ended;  // since the cursor that was given
+  std::vector<Attempt> open;
+  Settings settings;
+  uint32_t waiting = 0;  // runs
+  double commit_capacity = 0;
+};
+
+// Each call is tried once, and throws ApiError. One that throws may yet take effect.
+class Servers {
+ public:
+  virtual ~Servers() = default;
+
+  virtual AttemptNews follow(uint64_t cursor) = 0;
+  // Returns the attempts that were granted.
+  virtual std::vector<Attempt> claim(const std::vector<Claim>& claims) = 0;
+  virtual void fence(const std::vector<Fence>& fences) = 0;
+  virtual void pardon(const std::vector<RunId>& runs) = 0;
+};
+
+// While `hurry` says so, calls give up after two seconds: frozen servers must not delay a stop.
+std::unique_ptr<Servers> servers_over_http(ApiAccess access, std::function<bool()> hurry);
+
+}  // namespace quorra

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "launcher/process.h"
+#include "launcher/scheduler.h"
+#include "study/study.h"
+
+namespace quorra {
+
+// Submits each attempt as a Slurm batch job, through sbatch, squeue and scancel.
+//
+// All of a study's jobs have one name, and each has its attempt in its comment. So one squeue
+// follows them all, and is also how a new launcher finds the jobs of the last.
+class SlurmScheduler : public Scheduler {
+ public:
+  SlurmScheduler(uint64_t study_id, SlurmSpec spec);
+
+  size_t room() const override;
+  void start(JobId id, const JobSpec& spec) override;
+  const std::map<JobId, JobStatus>* poll() override;
+  void cancel(JobId id) override;
+  void forget(JobId id) override;
+  void cancel_all() override;
+
+ private:
+  void send_cancellations();
+  void list_jobs();
+
+  SlurmSpec spec_;
+  std::string job_name_;
+  Environment environment_;
+  std::map<JobId, JobStatus> jobs_;
+  std::map<JobId, std::string> slurm_ids_;
+  std::set<JobId> unwanted_;
+  bool listed_ = false;
+  LauncherClock::time_point next_poll_;
+  LauncherClock::time_point next_submission_;
+};
+
+// What one line of squeue's state and exit code means.
+JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state, int wait_status);
+
+}  // namespace quorra

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "launcher/run_book.h"
+
+namespace quorra {
+
+// Tells a solver that fails on every run from one that fails on some (journal/stopping-early.md).
+//
+// Failures tend to end sooner than successes, so the order in which runs end proves nothing. The
+// order in which they start is random. The evidence is therefore a streak in that order, longer
+// than the study's own failure rate could explain.
+class Trial {
+ public:
+  // For a run that has not failed before.
+  void started(RunId run);
+  void review(const RunBook& book);
+
+  // Empty, or a streak of runs that have all been failing. No others should start until one of
+  // them succeeds, or any later run does.
+  const std::vector<RunId>& suspects() const { return suspects_; }
+  // Whether there are suspects, and all have used up their attempts.
+  bool convicted(const RunBook& book) const;
+  // The runs that were started after the last one that has succeeded.
+  const std::vector<RunId>& unproven() const { return unproven_; }
+
+ private:
+  size_t telling_streak(const RunBook& book) const;
+
+  std::vector<RunId> unproven_;
+  std::vector<RunId> suspects_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,186 @@
+#include "launcher/work_dirs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "base/errors.h"
+#include "directory/files.h"
+#include "launcher/process.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kLogName = "solver.log";
+constexpr size_t kBytesPerQuotedLine = 160;
+
+bool present(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(path, ignored);
+}
+
+// Where an input goes in the work directory: at the same relative path, if it has one.
+fs::path destination_of(const fs::path& input) {
+  fs::path path = input.lexically_normal();
+  if (!path.has_filename()) path = path.parent_path();
+  return path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
+}
+
+void copy_filled(const fs::path& from, const fs::path& to, const Placeholders& values) {
+  if (fs::is_directory(from)) {
+    fs::create_directories(to);
+    for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
+      copy_filled(entry.path(), to / entry.path().filename(), values);
+    }
+    return;
+  }
+  const std::optional<std::string> text = read_file(from);
+  if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
+  const bool binary = text->find('\0') != text->npos;
+  if (!(std::ofstream(to) << (binary ? *text : fill(*text, values)) << std::flush)) {
+    throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
+  }
+  fs::permissions(to, fs::status(from).permissions() | fs::perms::owner_write);
+}
+
+std::vector<std::string> last_lines(const fs::path& file, size_t count) {
+  std::ifstream input(file, std::ios::ate);
+  const std::streamoff budget = count * kBytesPerQuotedLine;
+  input.seekg(std::max<std::streamoff>(0, input.tellg() - budget));
+  std::string tail(budget, '\0');
+  tail.resize(input.read(tail.data(), budget).gcount());
+  std::vector<std::string> lines;
+  std::istringstream stream(tail);
+  for (std::string line; std::getline(stream, line);) {
+    std::ranges::replace_if(
+        line, [](unsigned char c) { return std::iscntrl(c); }, ' ');
+    if (line.find_first_not_of(" -") != line.npos) lines.push_back(line);
+  }
+  lines.erase(lines.begin(), lines.end() - std::min(count, lines.size()));
+  return lines;
+}
+
+}  // namespace
+
+WorkDirs::WorkDirs(Study study, fs::path study_dir, uint32_t planned_runs)
+    : study_(std::move(study)), study_dir_(std::move(study_dir)), planned_runs_(planned_runs) {}
+
+JobSpec WorkDirs::prepare(JobId id) try {
+  const Placeholders values = placeholders_for(id);
+  JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
+  fs::remove_all(spec.work_dir);
+  fs::create_directories(spec.work_dir);
+  place_inputs(spec.work_dir, values);
+  for (const std::string& argument : study_.runs.command) {
+    const std::string filled = fill(argument, values);
+    const bool program_on_path = spec.command.empty() && on_search_path(filled);
+    spec.command.push_back(program_on_path ? filled : anchored(filled, spec.work_dir));
+  }
+  if (std::string& program = spec.command.front();
+      program.find('/') == program.npos && is_executable(spec.work_dir / program)) {
+    program.insert(0, "./");
+  }
+  for (const std::string& argument : spec.command) link_paths_named_in(argument, spec.work_dir);
+  for (const auto& [name, value] : study_.runs.environment) {
+    spec.environment[name] = fill(value, values);
+  }
+  spec.environment["PWD"] = spec.work_dir;
+  spec.environment["QUORRA_DIR"] = study_dir_;
+  spec.environment["QUORRA_RUN"] = std::to_string(id.run);
+  spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
+  spec.environment["QUORRA_CLAIM"] = std::to_string(id.attempt);
+  return spec;
+} catch (const fs::filesystem_error& error) {
+  throw StartRefused(fmt::format("its work directory could not be prepared: {}", error.what()),
+                     error.code() != std::errc::no_space_on_device);
+} catch (const UserError& error) {
+  throw StartRefused(error.what(), true);
+}
+
+std::string WorkDirs::describe_parameters(RunId run) {
+  const std::string text = table_with(run).describe(run);
+  return text.empty() ? text : " (" + text + ")";
+}
+
+std::string WorkDirs::quote_log(JobId id, size_t lines) const {
+  const fs::path log = work_dir(id) / kLogName;
+  const std::vector<std::string> tail = last_lines(log, lines);
+  if (tail.empty()) return fmt::format("\n  Its log, {}, is empty.", log.string());
+  return fmt::format("\n  The end of {}:\n    {}", log.string(), fmt::join(tail, "\n    "));
+}
+
+const ParameterTable& WorkDirs::table_with(RunId run) {
+  if (run < table_.rows.size()) return table_;
+  // Twice as many as are needed, so that an extended study does not draw them all for each run.
+  size_t count = std::max<size_t>(study_.runs.count, 2 * size_t{run});
+  const ParameterTable& given = study_.design.given;
+  if (!given.names.empty()) count = std::max<size_t>(given.rows.size(), run + 1);
+  return table_ = draw_parameters(study_.design, planned_runs_, count);
+}
+
+Placeholders WorkDirs::placeholders_for(JobId id) {
+  Placeholders values = {{"run", std::to_string(id.run)},
+                         {"attempt", std::to_string(id.attempt)},
+                         {"home", study_.home}};
+  const ParameterTable& table = table_with(id.run);
+  for (size_t column = 0; column < table.names.size(); ++column) {
+    values[table.names[column]] = table.rows[id.run][column];
+  }
+  return values;
+}
+
+fs::path WorkDirs::work_dir(JobId id) const {
+  return study_dir_ / "runs" / std::to_string(id.run) / std::to_string(id.attempt);
+}
+
+void WorkDirs::place_inputs(const fs::path& work_dir, const Placeholders& values) const {
+  const auto place_for = [&](const std::string& input) {
+    const fs::path place = work_dir / destination_of(input);
+    fs::create_directories(place.parent_path());
+    return place;
+  };
+  for (const std::string& input : study_.runs.templates) {
+    copy_filled(study_.home / input, place_for(input), values);
+  }
+  for (const std::string& input : study_.runs.links) {
+    const std::string filled = fill(input, values);
+    fs::create_symlink(fs::canonical(study_.home / filled), place_for(filled));
+  }
+}
+
+// An argument that is the path of a file beside the study file becomes absolute, so that a script
+// can find its neighbours. So does the value in --option=path.
+std::string WorkDirs::anchored(const std::string& argument, const fs::path& work_dir) const {
+  const size_t start = argument.starts_with('-') ? argument.find('=') + 1 : 0;
+  const std::string path = argument.substr(start);
+  const bool outside = path.starts_with("../");
+  if (!outside && present(work_dir / path)) return argument;
+  std::error_code ignored;
+  const fs::path target = study_.home / path;
+  if (!(outside ? present(target) : fs::is_regular_file(target, ignored))) return argument;
+  return argument.substr(0, start) + (outside ? target : target.lexically_normal()).string();
+}
+
+// Whatever else an argument names beside the study file, such as a folder, or a program within a
+// line for the shell, is linked into the work directory under the same name.
+void WorkDirs::link_paths_named_in(const std::string& argument, const fs::path& work_dir) const {
+  std::string words = argument;
+  for (char& letter : words) {
+    if (std::string_view("=\"';&|()<").find(letter) != words.npos) letter = ' ';
+  }
+  std::istringstream stream(words);
+  for (std::string word, last; stream >> word; last = word) {
+    const fs::path path = fs::path(word).lexically_normal();
+    const fs::path name = *path.begin();
+    if (path.is_absolute() || name == "." || name == ".." || last.ends_with('>')) continue;
+    if (present(study_.home / path) && !present(work_dir / name) && name != kLogName) {
+      fs::create_symlink(study_.home / name, work_dir / name);
+    }
+  }
+}
+
+}  // namespace quorra

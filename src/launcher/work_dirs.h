@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+
+#include "design/placeholders.h"
+#include "launcher/workspace.h"
+#include "study/study.h"
+
+namespace quorra {
+
+// Gives each attempt the directory runs/RUN/ATTEMPT in the study's, with its log and input files.
+class WorkDirs : public Workspace {
+ public:
+  WorkDirs(Study study, std::filesystem::path study_dir, uint32_t planned_runs);
+
+  JobSpec prepare(JobId id) override;
+  std::string describe_parameters(RunId run) override;
+  std::string quote_log(JobId id, size_t lines) const override;
+
+ private:
+  const ParameterTable& table_with(RunId run);
+  Placeholders placeholders_for(JobId id);
+  std::filesystem::path work_dir(JobId id) const;
+  void place_inputs(const std::filesystem::path& work_dir, const Placeholders& values) const;
+  std::string anchored(const std::string& argument, const std::filesystem::path& work_dir) const;
+  void link_paths_named_in(const std::string& argument,
+                           const std::filesystem::path& work_dir) const;
+
+  Study study_;
+  std::filesystem::path study_dir_;
+  uint32_t planned_runs_;
+  ParameterTable table_;
+};
+
+}  // namespace quorra

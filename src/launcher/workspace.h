@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "launcher/scheduler.h"
+
+namespace quorra {
+
+// What each job is given, and what it leaves behind.
+class Workspace {
+ public:
+  virtual ~Workspace() = default;
+
+  // Makes the attempt's work directory. Throws StartRefused.
+  virtual JobSpec prepare(JobId id) = 0;
+  // The run's parameters, in brackets after a space; or nothing if it has none.
+  virtual std::string describe_parameters(RunId run) = 0;
+  // A paragraph that names the job's log and quotes its last lines, starting with a newline.
+  virtual std::string quote_log(JobId id, size_t lines) const = 0;
+};
+
+}  // namespace quorra

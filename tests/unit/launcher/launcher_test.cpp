@@ -1,0 +1,173 @@
+#include "launcher/launcher.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "unit/launcher/model_study.h"
+
+namespace quorra {
+namespace {
+
+using ::testing::HasSubstr;
+using Outcome = Ending::Outcome;
+
+const bool kQuiet = (spdlog::set_level(spdlog::level::off), true);
+
+Outcome outcome_of(ModelStudy& study) { return study.run_for().value().outcome; }
+
+TEST(Launcher, StartsEachRunOnceInTheSeededOrderWithinTheConcurrency) {
+  ModelStudy study({100, 7, 5});
+  study.config.seed = 3;
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  std::vector<RunId> order;
+  for (JobId id : study.started) order.push_back(id.run);
+  EXPECT_EQ(order, launch_order(3, 100));
+  EXPECT_EQ(study.most_jobs, 7);
+}
+
+TEST(Launcher, RunsThatNeverSucceedUseUpTheirAttemptsAndTheStudyStillEnds) {
+  ModelStudy study({30, 4, 3});
+  study.fate = [](JobId id) { return Fate{id.run % 10 == 0 ? Fate::kCrashes : Fate::kFinishes}; };
+  EXPECT_EQ(outcome_of(study), Outcome::kSomeFailed);
+  EXPECT_EQ(study.committed(), 27);
+  ASSERT_EQ(study.ledger.attempts_at(10).size(), 3);
+  EXPECT_EQ(study.ledger.attempts_at(10)[2].reason,
+            "the solver exited with code 1 without finishing its run.\nits last words");
+}
+
+TEST(Launcher, ARestartedLauncherAdoptsItsJobs) {
+  ModelStudy study({40, 8, 1});
+  while (!study.run_for(3700ms)) study.restart_launcher();
+  EXPECT_EQ(study.committed(), 40);
+  EXPECT_EQ(study.started.size(), 40);
+}
+
+TEST(Launcher, AttemptsLostToAStopACrashOrAnOutageDoNotCount) {
+  ModelStudy study({8, 4, 1});
+  study.run_for(2s);
+  study.stop();
+  EXPECT_EQ(study.jobs(), 0);
+  EXPECT_TRUE(study.ledger.running().empty());
+
+  study.restart_launcher();
+  study.run_for(2s);
+  study.lose_all_jobs();
+
+  study.restart_launcher();
+  study.loses_next_claim_answer = true;
+  study.fate = [](JobId) { return Fate{Fate::kCrashes, 5s}; };
+  study.run_for(2s);
+  study.fate = [](JobId) { return Fate{}; };
+  study.down = true;
+  study.run_for(10min);
+  study.down = false;
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_EQ(study.strikes(), 0);
+}
+
+TEST(Launcher, HungSolversAreEndedBeforeAttachingAndAfterFinishing) {
+  ModelStudy study({3, 2, 2});
+  study.fate = [](JobId id) {
+    return Fate{id.attempt == 1 ? Fate::kHangsBeforeAttaching : Fate::kHangsAfterFinishing};
+  };
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_THAT(study.ledger.attempts_at(0)[0].reason, HasSubstr("did not attach"));
+}
+
+TEST(Launcher, FollowsPausesConcurrencyExtensionsAndRetries) {
+  ModelStudy study({20, 2, 1, true});
+  study.fate = [](JobId id) { return Fate{id == JobId{5, 1} ? Fate::kCrashes : Fate::kFinishes}; };
+  EXPECT_FALSE(study.run_for(1min));
+  EXPECT_TRUE(study.started.empty());
+  study.submit(Settings{200, 9, 1});
+  while (study.ledger.state_of(5) != RunState::kFailed) ASSERT_FALSE(study.run_for(100ms));
+  study.submit(Pardon{5});
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_EQ(study.committed(), 200);
+  EXPECT_EQ(study.most_jobs, 9);
+}
+
+TEST(Launcher, LeavesAnotherLaunchersAttemptsAloneButWaitsForThem) {
+  ModelStudy study({5, 2, 1});
+  study.submit(Claim{3, 1, "the lab's own"});
+  EXPECT_FALSE(study.run_for(5h));
+  EXPECT_EQ(study.committed(), 4);
+  EXPECT_EQ(study.most_jobs, 1);
+}
+
+TEST(Launcher, BacksOffWhileStartsAreRefusedAndStopsIfThatWillLast) {
+  ModelStudy study({50, 10, 1});
+  study.refusal = StartRefused("too many jobs", false);
+  EXPECT_FALSE(study.run_for(10min));
+  EXPECT_LE(study.refused, 12);
+  study.refusal = StartRefused("no such solver", true);
+  EXPECT_THAT(study.run_for().value().message, HasSubstr("no such solver"));
+  study.refusal.reset();
+  study.restart_launcher();
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+}
+
+TEST(StoppingEarly, ASolverThatAlwaysFailsCostsFewJobsAndNoRun) {
+  ModelStudy study({4000, 300, 5});
+  study.fate = [](JobId) { return Fate{Fate::kCrashes}; };
+  const Ending ending = study.run_for().value();
+  EXPECT_EQ(ending.outcome, Outcome::kBroken);
+  EXPECT_THAT(ending.message, HasSubstr("its last words"));
+  EXPECT_LE(study.started.size(), 300 + 10 * 4);
+  study.fate = [](JobId) { return Fate{}; };
+  study.restart_launcher();
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+}
+
+TEST(StoppingEarly, ASolverThatBreaksHalfwayIsNoticed) {
+  ModelStudy study({4000, 20, 5});
+  study.run_for(10min);
+  const size_t before = study.started.size();
+  study.fate = [](JobId) { return Fate{Fate::kCrashes, 1s}; };
+  EXPECT_EQ(outcome_of(study), Outcome::kBroken);
+  EXPECT_LT(study.started.size() - before, 100);
+}
+
+TEST(StoppingEarly, NotWhenSomeRunsFailWhetherSoonerOrLaterThanTheRestSucceed) {
+  for (auto time_to_fail : {1s, 300s}) {
+    for (uint64_t seed = 0; seed < 5; ++seed) {
+      ModelStudy study({300, 60, 2});
+      study.config.seed = seed;
+      study.fate = [=](JobId id) {
+        return id.run % 2 ? Fate{Fate::kCrashes, time_to_fail} : Fate{};
+      };
+      EXPECT_EQ(outcome_of(study), Outcome::kSomeFailed);
+      EXPECT_EQ(study.committed(), 150);
+    }
+  }
+}
+
+TEST(StoppingEarly, NotWhenOnlyTheLastAttemptAtEachRunSucceeds) {
+  ModelStudy study({600, 100, 3});
+  study.fate = [](JobId id) { return Fate{id.attempt < 3 ? Fate::kCrashes : Fate::kFinishes}; };
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_LT(study.seconds(), 1.3 * 6 * 3 * 10);
+}
+
+double longest_wait(double expected_capacity) {
+  ModelStudy study({900, 300, 1});
+  study.capacity = 4;
+  study.config.expected_capacity = expected_capacity;
+  study.fate = [](JobId) { return Fate{.after = 300s}; };
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  return std::ranges::max(study.acknowledgment_waits);
+}
+
+TEST(Pacing, RunsOfEqualLengthDoNotFinishInAWave) {
+  EXPECT_GT(longest_wait(1e6), 70);
+  EXPECT_LT(longest_wait(2), 3);
+}
+
+TEST(Pacing, ASmallStudyIsNotSlowedByItsLowMeasuredRate) {
+  Layout layout = {.cells = 10'000, .steps = 10, .fields = {{"depth"}}};
+  layout.cut_into_shards(2);
+  EXPECT_GT(Pacer(expected_commit_capacity(layout)).allowance(LauncherClock::now(), 5), 1000);
+}
+
+}  // namespace
+}  // namespace quorra

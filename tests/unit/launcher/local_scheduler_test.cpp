@@ -1,0 +1,70 @@
+#include "launcher/local_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "directory/files.h"
+#include "unit/launcher/scratch.h"
+
+namespace quorra {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr JobId kJob = {7, 2};
+// Leaves three processes that ignore SIGTERM: in its session without the mark, in another session,
+// and an orphan there.
+constexpr char kUnrulyTree[] = R"(trap '' TERM
+  env -i sleep 100 & echo $! >> ids
+  setsid sleep 100 & echo $! >> ids
+  (setsid sleep 100 & echo $! >> ids)
+  mv ids pids)";
+
+class LocalJobs : public ScratchTest {
+ protected:
+  void start(const std::string& script) {
+    scheduler_.start(kJob, {{"sh", "-c", script}, {}, folder_, folder_ / "log"});
+  }
+  static JobStatus await_end(Scheduler& scheduler) {
+    while (scheduler.poll()->at(kJob).state != JobStatus::State::kEnded) {
+      std::this_thread::sleep_for(10ms);
+    }
+    return scheduler.poll()->at(kJob);
+  }
+  int survivors() const {
+    while (!std::filesystem::exists(folder_ / "pids")) std::this_thread::sleep_for(10ms);
+    std::ifstream pids(folder_ / "pids");
+    int alive = 0;
+    for (std::string pid; pids >> pid;) {
+      alive += read_file("/proc/" + pid + "/stat").value_or(") Z").find(") Z") == std::string::npos;
+    }
+    return alive;
+  }
+
+  const uint64_t study_id_ = std::random_device()();
+  LocalScheduler scheduler_{study_id_};
+};
+
+TEST_F(LocalJobs, AJobEndsOnlyWhenAllThatItStartedIsGone) {
+  start(std::string(kUnrulyTree) + "; exit 3");
+  EXPECT_EQ(await_end(scheduler_).how, "exited with code 3");
+  EXPECT_EQ(survivors(), 0);
+}
+
+TEST_F(LocalJobs, AnotherLauncherOfTheSameStudyAdoptsAJobAndCanEndIt) {
+  start(std::string(kUnrulyTree) + "; wait");
+  ASSERT_EQ(survivors(), 3);
+  EXPECT_TRUE(LocalScheduler(study_id_ + 1).poll()->empty());
+  LocalScheduler successor(study_id_);
+  EXPECT_EQ(successor.poll()->at(kJob).state, JobStatus::State::kRunning);
+  successor.cancel(kJob);
+  await_end(successor);
+  EXPECT_EQ(survivors(), 0);
+  EXPECT_THAT(await_end(scheduler_).how, ::testing::HasSubstr("signal 9"));
+}
+
+}  // namespace
+}  // namespace quorra

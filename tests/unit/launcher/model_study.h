@@ -1,0 +1,169 @@
+// The shipping launcher and ledger, between modelled jobs and servers, on a simulated clock.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "launcher/launcher.h"
+
+namespace quorra {
+
+using namespace std::chrono_literals;
+
+// What a modelled solver does with one attempt.
+struct Fate {
+  enum Kind { kFinishes, kCrashes, kHangsBeforeAttaching, kHangsAfterFinishing } kind = kFinishes;
+  std::chrono::milliseconds after = 10s;
+};
+
+class ModelStudy : Servers, Scheduler, Workspace {
+ public:
+  explicit ModelStudy(Settings settings) { submit(settings); }
+
+  // Returns the ending, unless `span` passes first.
+  std::optional<Ending> run_for(std::chrono::milliseconds span = 100h) {
+    if (!launcher_) restart_launcher();
+    for (const auto end = now_ + span; now_ < end; now_ += kTick) {
+      advance_jobs();
+      commit_sealed();
+      if (auto ending = launcher_->step(now_)) return ending;
+    }
+    return std::nullopt;
+  }
+  void restart_launcher() {
+    launcher_ = std::make_unique<Launcher>(config, servers(), scheduler(), workspace());
+  }
+  void stop() { launcher_->stop(); }
+  void lose_all_jobs() { jobs_.clear(); }
+  void submit(Operation operation) { ledger.apply({.operations = {std::move(operation)}}); }
+
+  size_t jobs() const { return jobs_.size(); }
+  size_t committed() const { return ledger.manifest(ledger.epoch()).size(); }
+  double seconds() const { return std::chrono::duration<double>(now_ - kStart).count(); }
+  size_t strikes() const {
+    return std::ranges::count_if(ledger.ended(), [this](const auto& ended) {
+      return ledger.attempts_at(ended.first)[ended.second - 1].counts;
+    });
+  }
+
+  LauncherConfig config = {.expected_capacity = 1e6};
+  std::function<Fate(JobId)> fate = [](JobId) { return Fate{}; };
+  double capacity = 1e6;  // runs a second that the servers commit
+  bool reveals_capacity = true;
+  bool down = false;
+  bool loses_next_claim_answer = false;
+  std::optional<StartRefused> refusal;
+
+  LedgerState ledger{1};
+  std::vector<JobId> started;
+  size_t refused = 0;
+  size_t most_jobs = 0;
+  std::vector<double> acknowledgment_waits;
+
+ private:
+  static constexpr auto kTick = 100ms;
+  static constexpr LauncherClock::time_point kStart{1h};
+
+  struct Solver {
+    Fate fate;
+    LauncherClock::time_point due;
+    bool sealed = false;
+  };
+
+  Servers& servers() { return *this; }
+  Scheduler& scheduler() { return *this; }
+  Workspace& workspace() { return *this; }
+  static Token token_of(JobId id) { return Token{id.run} << 32 | id.attempt; }
+  void require_servers() const {
+    if (down) throw ApiError(503, "no leader");
+  }
+
+  void advance_jobs() {
+    for (auto& [id, status] : jobs_) {
+      Solver& solver = solvers_[id];
+      if (status.state == JobStatus::State::kEnded || solver.sealed || now_ < solver.due) continue;
+      if (solver.fate.kind == Fate::kCrashes) {
+        status = {JobStatus::State::kEnded, "exited with code 1"};
+      } else if (solver.fate.kind != Fate::kHangsBeforeAttaching) {
+        solver.sealed = true;
+        sealed_.push_back(id);
+      }
+    }
+  }
+
+  void commit_sealed() {
+    credit_ = std::min(credit_, 1.0) + (down ? 0 : capacity * (kTick / 1.0s));
+    for (; !down && credit_ >= 1 && !sealed_.empty(); credit_ -= 1, sealed_.pop_front()) {
+      const JobId id = sealed_.front();
+      submit(Commit{ledger.epoch() + 1, 1, {token_of(id)}});
+      acknowledgment_waits.push_back((now_ - solvers_[id].due) / 1.0s);
+      if (solvers_[id].fate.kind == Fate::kFinishes) cancel(id);
+    }
+  }
+
+  AttemptNews follow(uint64_t cursor) override {
+    require_servers();
+    AttemptNews news = {.cursor = ledger.ended().size(), .settings = ledger.settings()};
+    for (size_t index = cursor; index < news.cursor; ++index) {
+      const auto [run, number] = ledger.ended()[index];
+      news.ended.push_back(ledger.attempts_at(run)[number - 1]);
+    }
+    for (RunId run : ledger.running()) news.open.push_back(ledger.attempts_at(run).back());
+    for (RunId run = 0; run < news.settings.run_count; ++run) {
+      news.waiting += ledger.state_of(run) == RunState::kWaiting;
+    }
+    news.commit_capacity = reveals_capacity && committed() > 0 ? capacity : 0;
+    return news;
+  }
+  std::vector<Attempt> claim(const std::vector<Claim>& claims) override {
+    require_servers();
+    std::vector<Attempt> granted;
+    for (const Claim& claim : claims) {
+      submit(claim);
+      if (ledger.running().contains(claim.run))
+        granted.push_back(ledger.attempts_at(claim.run).back());
+    }
+    if (std::exchange(loses_next_claim_answer, false)) throw ApiError(0, "no answer");
+    return granted;
+  }
+  void fence(const std::vector<Fence>& fences) override {
+    require_servers();
+    for (const Fence& fence : fences) submit(fence);
+  }
+  void pardon(const std::vector<RunId>& runs) override {
+    for (RunId run : runs) submit(Pardon{run});
+  }
+
+  size_t room() const override { return SIZE_MAX; }
+  void start(JobId id, const JobSpec&) override {
+    refused += refusal.has_value();
+    if (refusal) throw *refusal;
+    const Fate chosen = fate(id);
+    solvers_[id] = {chosen, now_ + chosen.after};
+    jobs_[id] = {JobStatus::State::kRunning};
+    started.push_back(id);
+    most_jobs = std::max(most_jobs, jobs_.size());
+    if (chosen.kind != Fate::kHangsBeforeAttaching) submit(Admit{id.run, token_of(id), id.attempt});
+  }
+  const std::map<JobId, JobStatus>* poll() override { return &jobs_; }
+  void cancel(JobId id) override {
+    if (jobs_.contains(id)) jobs_[id] = {JobStatus::State::kEnded, "exited with code 0"};
+  }
+  void forget(JobId id) override { jobs_.erase(id); }
+  void cancel_all() override { jobs_.clear(); }
+
+  JobSpec prepare(JobId) override { return {}; }
+  std::string describe_parameters(RunId) override { return {}; }
+  std::string quote_log(JobId, size_t) const override { return "\nits last words"; }
+
+  LauncherClock::time_point now_ = kStart;
+  std::unique_ptr<Launcher> launcher_;
+  std::map<JobId, JobStatus> jobs_;
+  std::map<JobId, Solver> solvers_;
+  std::deque<JobId> sealed_;
+  double credit_ = 0;
+};
+
+}  // namespace quorra
