@@ -1,0 +1,156 @@
+#include "synthetic/attempt.h"
+
+#include <unistd.h>
+
+#include <chrono>
+#include <cmath>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <thread>
+
+#include "synthetic/portable_math.h"
+
+namespace quorra::synthetic {
+namespace {
+
+constexpr double kPoison = 1e30;
+
+double seconds_on(clockid_t clock) {
+  timespec time;
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+void keep_slower(Call& call, const Call& other) {
+  if (other.seconds > call.seconds) call = other;
+}
+
+class Attempt {
+ public:
+  Attempt(const Scenario& scenario, const Rank& rank, uint32_t run)
+      : scenario_(scenario), rank_(rank), log_{.run = run} {
+    log_.solver_cpu_s = -seconds_on(CLOCK_THREAD_CPUTIME_ID);
+    ids_ = cells_of(scenario.partition, scenario.ensemble.cells,
+                    hash_of({scenario.ensemble.seed, run}), rank.group.rank, rank.group.size);
+    values_.resize(ids_.size());
+  }
+
+  AttemptLog play(const quorra_options& options) {
+    if (attach(options) && send_steps()) {
+      timed(log_.finish, [&] { return quorra_finish(handle_); });
+      log_.epoch = quorra_epoch(handle_);
+    }
+    log_.solver_cpu_s += seconds_on(CLOCK_THREAD_CPUTIME_ID);
+    quorra_detach(handle_);
+    return std::move(log_);
+  }
+
+ private:
+  bool timed(Call& call, auto quorra_call) {
+    rank_.barrier();
+    log_.solver_cpu_s += seconds_on(CLOCK_THREAD_CPUTIME_ID);
+    call.began = wall_clock();
+    log_.status = quorra_call();
+    call.seconds = wall_clock() - call.began;
+    log_.solver_cpu_s -= seconds_on(CLOCK_THREAD_CPUTIME_ID);
+    if (log_.status != QUORRA_OK) log_.error = quorra_error();
+    return log_.status == QUORRA_OK;
+  }
+
+  bool attach(const quorra_options& options) {
+    const auto* ids = reinterpret_cast<const int64_t*>(ids_.data());
+    const auto call = [&] {
+      return quorra_attach(&options, &rank_.group, ids, ids_.size(), &handle_);
+    };
+    if (!timed(log_.attach, call)) return false;
+    log_.attempt = quorra_attempt(handle_);
+    fields_ = scenario_.fields;
+    if (fields_.empty()) {
+      while (const char* name = quorra_field_name(handle_, fields_.size())) fields_.push_back(name);
+    }
+    return true;
+  }
+
+  bool send_steps() {
+    const std::optional<uint32_t> fatal_step = scenario_.fatal_step(log_.run, log_.attempt);
+    log_.poisoned = fatal_step.has_value();
+    for (uint32_t step = 0; step < scenario_.ensemble.steps; ++step) {
+      const double ready_at = time_to_send(step);
+      for (uint32_t field = 0; field < fields_.size(); ++field) {
+        compute(field, step);
+        if (rank_.group.rank == 0) sleep_until(ready_at);
+        const auto call = [&] {
+          return quorra_send_f64(handle_, fields_[field].c_str(), step, values_.data(),
+                                 ids_.size());
+        };
+        if (!timed(log_.sends.emplace_back(), call)) return false;
+      }
+      if (step == fatal_step && !survive_fault()) return false;
+    }
+    return true;
+  }
+
+  // Counted from now, so that time lost in Quorra lengthens the run, as it would a real one.
+  double time_to_send(uint32_t step) const {
+    const uint32_t steps = scenario_.ensemble.steps;
+    const double time = wall_clock() + scenario_.seconds_of(log_.run) / steps;
+    const double period = scenario_.wave_period;
+    return period > 0 && step + 1 == steps ? std::ceil(time / period) * period : time;
+  }
+
+  void compute(uint32_t field, uint32_t step) {
+    if (!log_.poisoned) {
+      return scenario_.ensemble.generate(log_.run, field, step, ids_, values_.data());
+    }
+    for (size_t i = 0; i < ids_.size(); ++i) values_[i] = ids_[i] % 2 ? kPoison : -kPoison;
+  }
+
+  bool survive_fault() {
+    if (!rank_.owns_process) {
+      log_.status = QUORRA_ABANDONED;
+      quorra_abandon(handle_, "the synthetic solver failed on purpose");
+      return false;
+    }
+    rank_.barrier();
+    if (scenario_.fault == Fault::kFreeze) return std::raise(SIGSTOP) == 0;
+    if (scenario_.fault == Fault::kDie) std::raise(SIGKILL);
+    for (;;) pause();
+  }
+
+  const Scenario& scenario_;
+  const Rank& rank_;
+  AttemptLog log_;
+  std::vector<uint64_t> ids_;
+  std::vector<double> values_;
+  std::vector<std::string> fields_;
+  quorra_run* handle_ = nullptr;
+};
+
+}  // namespace
+
+void AttemptLog::merge(const AttemptLog& other) {
+  keep_slower(attach, other.attach);
+  keep_slower(finish, other.finish);
+  sends.resize(std::max(sends.size(), other.sends.size()));
+  for (size_t i = 0; i < other.sends.size(); ++i) keep_slower(sends[i], other.sends[i]);
+  solver_cpu_s += other.solver_cpu_s;
+}
+
+AttemptLog play_attempt(const Scenario& scenario, const quorra_options& options, const Rank& rank) {
+  return Attempt(scenario, rank, static_cast<uint32_t>(options.run)).play(options);
+}
+
+uint32_t launched_run() {
+  if (const char* run = std::getenv("QUORRA_RUN")) return static_cast<uint32_t>(std::atol(run));
+  std::fputs("error: QUORRA_RUN is not set. Set it to a run's id, or use `quorra run`.\n", stderr);
+  std::exit(EXIT_FAILURE);
+}
+
+double wall_clock() { return seconds_on(CLOCK_REALTIME); }
+
+void sleep_until(double wall_time) {
+  std::this_thread::sleep_for(std::chrono::duration<double>(wall_time - wall_clock()));
+}
+
+}  // namespace quorra::synthetic
