@@ -1,0 +1,82 @@
+"""Checks served maps against values that are recomputed from scratch."""
+
+from collections import Counter
+from typing import Collection, Sequence
+
+import numpy as np
+
+from harness.api import Api
+from harness.workload import Figures, Workload, WrongAnswer
+from support.reference import PERCENTILES, exact_quantiles, reference_maps
+from support.synthetic import Array
+
+_VALUES_AT_ONCE = 20_000_000
+
+
+def check_manifest(manifest: Sequence[int], acknowledged: Collection[int]) -> None:
+    listed, expected = Counter(manifest), Counter(acknowledged)
+    if listed != expected or any(count > 1 for count in listed.values()):
+        raise WrongAnswer(
+            f"the manifest lacks the acknowledged runs {sorted(expected - listed)[:10]}, and has "
+            f"{sorted(listed - Counter(set(acknowledged)))[:10]} twice or unacknowledged"
+        )
+
+
+def check_series(
+    workload: Workload, manifest: Sequence[int], cells: Array, steps: Array, served: Array
+) -> Array:
+    """`served` is [estimate/lower/upper, percentile, series]. Returns the rank errors."""
+    values = workload.ensemble.values(manifest, cells, steps)
+    study = {"estimator": workload.estimator, "precision": workload.precision}
+    expected = np.array(reference_maps(values, cells, steps, planned_runs=workload.runs, **study))
+    bits = f"u{served.itemsize}"
+    exact = exact_quantiles(values)
+    problems = {
+        "differ from the scalar estimator": (served.view(bits) != expected.view(bits)).any(axis=0),
+        "miss the exact quantile": ~((served[1] <= exact) & (exact <= served[2])),
+    }
+    for problem, wrong in problems.items():
+        if wrong.any():
+            row, column = np.argwhere(wrong)[0]
+            raise WrongAnswer(
+                f"{wrong.sum()} of {wrong.size} readings {problem}: p{PERCENTILES[row]} of cell "
+                f"{cells[column]}, step {steps[column]} is {served[:, row, column]}; the reference "
+                f"is {expected[:, row, column]}, and the exact quantile {exact[row, column]}"
+            )
+    rounded = values.astype(served.dtype)
+    below = np.array([(rounded < estimate).mean(axis=0) for estimate in served[0]])
+    through = np.array([(rounded <= estimate).mean(axis=0) for estimate in served[0]])
+    wanted = np.array(PERCENTILES)[:, None] / 100
+    return np.maximum(np.maximum(below - wanted, wanted - through), 0)
+
+
+def check_answers(api: Api, workload: Workload, acknowledged: Collection[int]) -> Figures:
+    """Checks the manifest, and evenly spaced cells, which cover every shard, at several steps."""
+    steps = np.unique(np.linspace(0, workload.steps - 1, 5).astype(int))
+    stride = max(workload.cells * len(steps) // workload.checked_pairs - 1, 0) | 1
+    first = (workload.cells - 1) % stride
+    header, maps = api.maps(
+        planes="estimate,lower,upper",
+        steps=",".join(map(str, steps)),
+        cells=f"{first}:{workload.cells}:{stride}",
+    )
+    manifest = header["manifest"]
+    check_manifest(manifest, acknowledged)
+
+    grids = np.meshgrid(np.arange(first, workload.cells, stride), steps)
+    all_cells, all_steps = (grid.ravel() for grid in grids)
+    served = maps.swapaxes(0, 1).reshape(3, len(PERCENTILES), -1)
+    parts = np.array_split(
+        np.arange(all_cells.size), 1 + all_cells.size * len(manifest) // _VALUES_AT_ONCE
+    )
+    errors = np.hstack(
+        [
+            check_series(workload, manifest, all_cells[p], all_steps[p], served[..., p])
+            for p in parts
+        ]
+    )
+    return {
+        "checked_pairs": all_cells.size,
+        "rank_error_worst": float(errors.max()),
+        "rank_error_mean": float(errors.mean()),
+    }

@@ -1,0 +1,126 @@
+"""One study of a benchmark, on real processes, in a scratch folder."""
+
+import shutil
+import tempfile
+from math import inf
+from pathlib import Path
+from typing import Any, Iterable, Mapping, Optional
+
+from harness.answers import check_answers
+from harness.api import Api
+from harness.attempts import Attempts
+from harness.hosts import Hosts
+from harness.meter import Meter, Repeater
+from harness.workload import Figures, Workload, note
+from support.cluster import Cluster, merged
+
+_LONGEST_WAIT_S = 780
+
+
+def _study_file(workload: Workload) -> dict[str, Any]:
+    server: dict[str, Any] = {
+        "ranks": workload.ranks,
+        "replicas": min(workload.replicas, workload.ranks),
+    }
+    if workload.threads:
+        server["threads"] = workload.threads
+    if workload.staging_mb:
+        server["staging_memory"] = f"{workload.staging_mb} MB"
+    return {
+        "name": "bench",
+        "cells": workload.cells,
+        "steps": workload.steps,
+        "estimator": workload.estimator,
+        "fields": {"depth": {"units": "m", "precision": workload.precision}},
+        "runs": {"count": workload.runs, "concurrency": workload.concurrency},
+        "server": server,
+    }
+
+
+class Study:
+    """Use it in a `with`, which starts the cluster. `changes` amend the study file."""
+
+    def __init__(self, workload: Workload, changes: Mapping[str, Any] = {}) -> None:
+        self.workload = workload
+        self.home = Path(tempfile.mkdtemp(prefix="bench-", dir=workload.scratch))
+        self.cluster = Cluster(self.home, merged(_study_file(workload), changes))
+        self.environment = {**self.cluster.environment, "QUORRA_DIR": str(self.cluster.dir)}
+        self._hosts: list[Hosts] = []
+
+    def __enter__(self) -> "Study":
+        try:
+            self.cluster.up()
+            self.api = Api(self.cluster.wait_until_healthy()["url"], self.cluster.secret)
+            self.meter = Meter(self.cluster)
+        except BaseException:
+            self._close(failed=True)
+            raise
+        self._progress = Repeater(10, self._show_progress)
+        return self
+
+    def __exit__(self, error: Optional[type], *_: object) -> None:
+        try:
+            self._progress.stop()
+            self.meter.stop()
+        finally:
+            self._close(failed=error is not None)
+
+    def start_runs(
+        self,
+        runs: Optional[range] = None,
+        concurrency: Optional[int] = None,
+        rate: float = inf,
+        **options: Any,
+    ) -> Hosts:
+        """By default, all of the workload's runs, unpaced. `options` go to the solver hosts."""
+        hosts = Hosts(
+            self.workload,
+            self.environment,
+            self.home / f"attempts-{len(self._hosts)}.jsonl",
+            runs or range(self.workload.runs),
+            concurrency or self.workload.concurrency,
+            rate,
+            **options,
+        )
+        self._hosts.append(hosts)
+        return hosts
+
+    def wait_for(self, hosts: Hosts) -> Attempts:
+        hosts.wait(_LONGEST_WAIT_S)
+        attempts = Attempts.read(hosts.record)
+        for error, count in attempts.errors():
+            note(f"{count} attempts were lost: {error}")
+        return attempts
+
+    def play(self, *arguments: Any, **options: Any) -> Attempts:
+        """start_runs, then wait_for."""
+        return self.wait_for(self.start_runs(*arguments, **options))
+
+    def attempts(self) -> Attempts:
+        """All that have ended so far."""
+        return Attempts.read(*self.home.glob("attempts-*.jsonl"))
+
+    def rank_totals(self) -> dict[str, int]:
+        """The ranks' own counters, summed."""
+        stats = [node["stats"] for node in self.api.status()["nodes"] if node.get("stats")]
+        return {name: sum(rank[name] for rank in stats) for name in stats[0]} if stats else {}
+
+    def check(self, unrecorded: Iterable[int] = ()) -> Figures:
+        """Raises WrongAnswer unless the maps are those of exactly the acknowledged runs."""
+        recorded = [attempt["run"] for attempt in self.attempts().counted]
+        return check_answers(self.api, self.workload, [*recorded, *unrecorded])
+
+    def _show_progress(self) -> None:
+        status = self.cluster.status()
+        note(f"  epoch {status['epoch']}: {status['committed']} runs {status['waiting_for']}")
+
+    def _close(self, failed: bool) -> None:
+        for hosts in self._hosts:
+            hosts.kill()
+        if failed:
+            note(self.cluster.log_tails(8))
+        self.cluster.close()
+        if self.workload.keep:
+            note(f"Kept {self.home}")
+        else:
+            shutil.rmtree(self.home)
