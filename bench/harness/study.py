@@ -1,10 +1,14 @@
 """One study of a benchmark, on real processes, in a scratch folder."""
 
+import os
 import shutil
 import tempfile
+import time
 from math import inf
 from pathlib import Path
 from typing import Any, Iterable, Mapping, Optional
+
+import psutil
 
 from harness.answers import check_answers
 from harness.api import Api
@@ -12,7 +16,7 @@ from harness.attempts import Attempts
 from harness.hosts import Hosts
 from harness.meter import Meter, Repeater
 from harness.workload import Figures, Workload, note
-from support.cluster import Cluster, merged
+from support.cluster import Cluster, merged, wait_until
 
 _LONGEST_WAIT_S = 780
 
@@ -46,12 +50,15 @@ class Study:
         self.cluster = Cluster(self.home, merged(_study_file(workload), changes))
         self.environment = {**self.cluster.environment, "QUORRA_DIR": str(self.cluster.dir)}
         self._hosts: list[Hosts] = []
+        self._all_cores = os.sched_getaffinity(0)
 
     def __enter__(self) -> "Study":
         try:
             self.cluster.up()
             self.api = Api(self.cluster.wait_until_healthy()["url"], self.cluster.secret)
             self.meter = Meter(self.cluster)
+            if self.workload.pin:
+                self._give_ranks_their_own_cores()
         except BaseException:
             self._close(failed=True)
             raise
@@ -72,12 +79,13 @@ class Study:
         rate: float = inf,
         **options: Any,
     ) -> Hosts:
-        """By default, all of the workload's runs, unpaced. `options` go to the solver hosts."""
+        """By default, all the runs that are left, unpaced. `options` go to the solver hosts."""
+        first = max((attempt["run"] + 1 for attempt in self.attempts().all), default=0)
         hosts = Hosts(
             self.workload,
             self.environment,
             self.home / f"attempts-{len(self._hosts)}.jsonl",
-            runs or range(self.workload.runs),
+            runs or range(first, self.workload.runs),
             concurrency or self.workload.concurrency,
             rate,
             **options,
@@ -92,9 +100,21 @@ class Study:
             note(f"{count} attempts were lost: {error}")
         return attempts
 
+    def wait_for_committed(self, runs: int) -> None:
+        def reached() -> bool:
+            time.sleep(0.2)
+            return (self.api.status()["committed"] or 0) >= runs
+
+        wait_until(reached, f"{runs} runs to commit", _LONGEST_WAIT_S)
+
     def play(self, *arguments: Any, **options: Any) -> Attempts:
         """start_runs, then wait_for."""
         return self.wait_for(self.start_runs(*arguments, **options))
+
+    def throughput(self, seconds: float, **options: Any) -> float:
+        """Plays runs for that long. Returns the runs a second, after a third of it for settling."""
+        attempts = self.play(stop_after=seconds, **options)
+        return attempts.rate(attempts.began + seconds / 3, attempts.began + seconds)
 
     def attempts(self) -> Attempts:
         """All that have ended so far."""
@@ -110,11 +130,24 @@ class Study:
         recorded = [attempt["run"] for attempt in self.attempts().counted]
         return check_answers(self.api, self.workload, [*recorded, *unrecorded])
 
+    def _give_ranks_their_own_cores(self) -> None:
+        """As if each had a machine. Solvers, which start from this thread, get the other cores."""
+        cores, each = sorted(self._all_cores), self.workload.threads
+        if not 0 < each * self.workload.ranks < len(cores):
+            note("The ranks are not pinned: there are too few cores, or --threads is not given.")
+            return
+        for node in self.cluster.nodes("rank"):
+            own = [cores.pop() for _ in range(each)]
+            for thread in psutil.Process(node["pid"]).threads():
+                os.sched_setaffinity(thread.id, own)
+        os.sched_setaffinity(0, cores)
+
     def _show_progress(self) -> None:
         status = self.cluster.status()
         note(f"  epoch {status['epoch']}: {status['committed']} runs {status['waiting_for']}")
 
     def _close(self, failed: bool) -> None:
+        os.sched_setaffinity(0, self._all_cores)
         for hosts in self._hosts:
             hosts.kill()
         if failed:

@@ -34,6 +34,7 @@ class Workload:
     precision: str = "float32"
     estimator: str = "bracketed"
     threads: int = 0
+    pin: bool = False
     staging_mb: int = 0
     checked_pairs: int = 5000
     scratch: str = str(BUILD)

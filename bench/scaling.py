@@ -1,0 +1,103 @@
+"""How throughput grows with ranks and cores, and how the cost of a value changes with size."""
+
+from dataclasses import dataclass, replace
+
+from harness import Figures, Study, Workload, note, percentile, run_benchmark
+
+
+@dataclass(frozen=True)
+class Scaling(Workload):
+    """`cells` is one rank's share, and `ranks` the most."""
+
+    many_ranks: int = 480
+    parts: str = "ranks,cores,size,many"
+
+
+def trial(workload: Workload) -> Figures:
+    with Study(workload) as study:
+        before = study.meter.cpu_s_by_role()
+        attempts = study.play()
+        study.meter.stop()
+        study.check()
+    cpu_s = {role: total - before[role] for role, total in study.meter.cpu_s_by_role().items()}
+    values, wall_s = workload.runs * workload.values_per_run, attempts.ended - attempts.began
+    figures = {
+        "values_per_s": values / wall_s,
+        "ns_per_value": 1e9 * sum(cpu_s.values()) / values,
+        "cores_per_rank": cpu_s["rank"] / wall_s / workload.ranks,
+        "coordinator_cores": cpu_s["coordinator"] / wall_s,
+        "ack_p99_s": percentile(attempts.ack_times(), 99),
+    }
+    size = f"{workload.ranks} ranks x {workload.threads}, {workload.runs} runs x {workload.cells}"
+    note(f"{size}: " + ", ".join(f"{name} {value:.3g}" for name, value in figures.items()))
+    return figures
+
+
+def efficiency(trials: dict[int, Figures]) -> float:
+    """The largest trial's throughput for each unit, against the smallest's."""
+    few, many = min(trials), max(trials)
+    return trials[many]["values_per_s"] / many / (trials[few]["values_per_s"] / few)
+
+
+def over_ranks(base: Scaling) -> Figures:
+    """A lone rank has no backup, so only with one replica is each rank's work the same from 1 up."""
+
+    def series(counts: list[int], replicas: int) -> dict[int, Figures]:
+        return {
+            n: trial(replace(base, ranks=n, cells=n * base.cells, replicas=replicas))
+            for n in counts
+        }
+
+    doublings = [1 << power for power in range(base.ranks.bit_length())]
+    single, replicated = series(doublings, 1), series([2, base.ranks], 2)
+    return {
+        "scaling_efficiency": efficiency(single),
+        "replicated_efficiency": efficiency(replicated),
+        "by_ranks": single,
+        "by_ranks_replicated": replicated,
+    }
+
+
+def over_cores(base: Scaling) -> Figures:
+    trials = {n: trial(replace(base, ranks=1, threads=n, cells=n * base.cells)) for n in (1, 4)}
+    return {"core_efficiency": efficiency(trials), "by_cores": trials}
+
+
+def over_size(base: Scaling) -> Figures:
+    small = replace(
+        base, ranks=4, runs=base.runs // 2, threads=2, concurrency=base.concurrency // 2
+    )
+    cost = trial(small)["ns_per_value"]
+    more_runs = trial(replace(small, runs=10 * small.runs))["ns_per_value"]
+    more_cells = trial(replace(small, cells=10 * small.cells))["ns_per_value"]
+    return {"cost_ratio_10x_runs": more_runs / cost, "cost_ratio_10x_cells": more_cells / cost}
+
+
+def with_many_ranks(base: Scaling) -> Figures:
+    many = replace(base, ranks=base.many_ranks, cells=512 * base.many_ranks, runs=base.runs // 5)
+    figures = trial(replace(many, concurrency=24, staging_mb=20, pin=False))
+    return {"coordinator_cores": figures["coordinator_cores"], "many_ranks": figures}
+
+
+def measure(workload: Scaling) -> Figures:
+    parts = {"ranks": over_ranks, "cores": over_cores, "size": over_size, "many": with_many_ranks}
+    figures: Figures = {}
+    for name in workload.parts.split(","):
+        figures |= parts[name](workload)
+    return figures
+
+
+if __name__ == "__main__":
+    run_benchmark(
+        measure,
+        Scaling(
+            runs=2000,
+            cells=62_500,
+            steps=20,
+            ranks=8,
+            concurrency=200,
+            threads=1,
+            pin=True,
+            staging_mb=1500,
+        ),
+    )

@@ -1,0 +1,104 @@
+"""One rank at a tenth of its speed, and then one stopped, under a load of half the capacity."""
+
+import contextlib
+import signal
+import time
+from dataclasses import dataclass
+from typing import ContextManager, Iterator
+
+from harness import Attempts, Figures, Study, Viewers, Workload, note, percentile, run_benchmark
+from harness.meter import Repeater
+from support.cluster import send_signal
+
+
+@dataclass(frozen=True)
+class SlowRank(Workload):
+    phase_s: float = 30
+    seconds: float = 1  # of the median run
+
+
+@dataclass(frozen=True)
+class Phase:
+    start: float
+    end: float
+    primaries: dict[str, int]  # of each rank, at the end
+
+    def figures(self, attempts: Attempts) -> Figures:
+        acks = attempts.ending(self.start, self.end).ack_times()
+        return {
+            "runs_per_s": attempts.rate(self.start, self.end),
+            "send_p99_s": percentile(attempts.send_times(self.start, self.end), 99),
+            "ack_p99_s": percentile(acks, 99) if acks else None,
+            "primaries": list(self.primaries.values()),
+        }
+
+
+@contextlib.contextmanager
+def slowed(pid: int) -> Iterator[None]:
+    """Lets the process run for 10 ms in every 100."""
+
+    def hold() -> None:
+        send_signal(pid, signal.SIGSTOP)
+        time.sleep(0.09)
+        send_signal(pid, signal.SIGCONT)
+
+    brake = Repeater(0.01, hold)
+    try:
+        yield
+    finally:
+        brake.stop()
+
+
+def play_phases(study: Study, length: float) -> dict[str, Phase]:
+    phases = {}
+
+    def play(fault: ContextManager[None], *names: str) -> None:
+        with fault:
+            for name in names:
+                note(f"Phase: {name}")
+                start = time.time()
+                time.sleep(length)
+                ranks = study.cluster.nodes("rank")
+                primaries = {node["name"]: node.get("primaries", 0) for node in ranks}
+                phases[name] = Phase(start, time.time(), primaries)
+
+    play(contextlib.nullcontext(), "healthy")
+    play(slowed(study.cluster.node("rank-1")["pid"]), "slowed", "still_slow")
+    play(contextlib.nullcontext(), "well_again")
+    play(study.cluster.paused("rank-2"), "stopped")
+    play(contextlib.nullcontext(), "continued")
+    return phases
+
+
+def measure(workload: SlowRank) -> Figures:
+    length = workload.phase_s
+    with Study(workload) as study:
+        capacity = study.throughput(length, concurrency=workload.concurrency // 3)
+        hosts = study.start_runs(
+            rate=capacity / 2, seconds=workload.seconds, tail_index=2, stop_after=6.25 * length
+        )
+        viewers = Viewers(study, 4)
+        time.sleep(length / 6)
+        phases = play_phases(study, length)
+        attempts = study.wait_for(hosts)
+        figures = {**attempts.figures(), **viewers.stop(), **study.check()}
+
+    by_phase = {name: phase.figures(attempts) for name, phase in phases.items()}
+    healthy = by_phase["healthy"]
+    worst_send = max(by_phase[name]["send_p99_s"] for name in ("slowed", "still_slow", "stopped"))
+    return {
+        "send_p99_ratio": worst_send / healthy["send_p99_s"],
+        "recovered_throughput_share": by_phase["still_slow"]["runs_per_s"] / healthy["runs_per_s"],
+        "capacity_runs_per_s": capacity,
+        **figures,
+        "phases": by_phase,
+    }
+
+
+if __name__ == "__main__":
+    run_benchmark(
+        measure,
+        SlowRank(
+            runs=50_000, cells=250_000, steps=40, ranks=6, threads=1, pin=True, staging_mb=1000
+        ),
+    )
