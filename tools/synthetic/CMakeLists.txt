@@ -5,3 +5,16 @@ target_compile_options(quorra_ensemble PRIVATE -O3 -fno-math-errno -fno-trapping
 
 add_library(quorra_synthetic SHARED ensemble_abi.cpp)
 target_link_libraries(quorra_synthetic PRIVATE quorra_ensemble)
+
+# The solvers reach Quorra only as real ones do: through libquorra.
+add_library(quorra_scenario STATIC attempt.cpp partition.cpp scenario.cpp)
+target_link_libraries(quorra_scenario PUBLIC quorra_ensemble Quorra::quorra CLI11::CLI11)
+
+add_executable(quorra-synthetic-host host_main.cpp thread_group.cpp)
+target_link_libraries(quorra-synthetic-host PRIVATE quorra_scenario nlohmann_json::nlohmann_json
+                      Threads::Threads)
+
+set(MPI_CXX_SKIP_MPICXX ON)
+find_package(MPI REQUIRED COMPONENTS CXX)
+add_executable(quorra-synthetic-solver solver_main.cpp)
+target_link_libraries(quorra-synthetic-solver PRIVATE quorra_scenario MPI::MPI_CXX)
