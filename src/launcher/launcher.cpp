@@ -47,6 +47,7 @@ std::optional<Ending> Launcher::step(TimePoint now) {
   try {
     if (now_ >= next_follow_) follow_the_ledger();
     fence_attempts_without_jobs(*jobs);
+    excuse_the_blameless(*jobs);
     end_jobs_without_attempts(*jobs);
     start_runs();
     return ending();
@@ -131,9 +132,27 @@ std::optional<Fence> Launcher::verdict_on(const Attempt& attempt, const Jobs& jo
   } else {
     return std::nullopt;
   }
-  const bool met_an_outage = last_outage_ && *last_outage_ > seen.running.value_or(seen.known);
   return Fence{id.run, id.attempt, reason + workspace_.quote_log(id, kLogLinesInReason),
-               !job->second.blameless && !met_an_outage};
+               to_blame(id, job->second)};
+}
+
+bool Launcher::to_blame(JobId id, const JobStatus& status) const {
+  const Watch& seen = watched_.at(id);
+  const bool met_an_outage = last_outage_ && *last_outage_ > seen.running.value_or(seen.known);
+  return !status.blameless && !met_an_outage;
+}
+
+// The servers may have fenced an attempt before we learnt why its job had ended.
+void Launcher::excuse_the_blameless(const Jobs& jobs) {
+  std::vector<Fence> excuses;
+  for (const auto& [id, status] : jobs) {
+    if (status.state == State::kEnded && status.blameless && book_.struck(id)) {
+      excuses.push_back({id.run, id.attempt, "the solver " + status.how, false});
+    }
+  }
+  if (excuses.empty()) return;
+  servers_.fence(excuses);
+  book_.reread(servers_);
 }
 
 void Launcher::end_jobs_without_attempts(const Jobs& jobs) {

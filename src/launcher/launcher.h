@@ -53,6 +53,8 @@ class Launcher {
   void follow_the_ledger();
   void fence_attempts_without_jobs(const Jobs& jobs);
   std::optional<Fence> verdict_on(const Attempt& attempt, const Jobs& jobs) const;
+  bool to_blame(JobId id, const JobStatus& status) const;
+  void excuse_the_blameless(const Jobs& jobs);
   void end_jobs_without_attempts(const Jobs& jobs);
   void start_runs();
   std::vector<Claim> choose_runs();

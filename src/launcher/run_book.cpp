@@ -9,8 +9,10 @@ namespace quorra {
 void RunBook::follow(Servers& servers) {
   const AttemptNews news = servers.follow(cursor_);
   apply(news);
-  if (waiting_.size() == news.waiting) return;
-  // Someone has pardoned failed runs, which changes attempts that we had already read.
+  if (waiting_.size() != news.waiting) reread(servers);  // someone has pardoned failed runs
+}
+
+void RunBook::reread(Servers& servers) {
   const AttemptNews everything = servers.follow(0);
   *this = RunBook(seed_);
   apply(everything);
@@ -29,6 +31,10 @@ const Attempt* RunBook::open_attempt(JobId id) const {
 
 bool RunBook::committed(JobId id) const {
   return id.run < runs_.size() && runs_[id.run].committed && runs_[id.run].attempts == id.attempt;
+}
+
+bool RunBook::struck(JobId id) const {
+  return id.run < runs_.size() && runs_[id.run].last_strike == id.attempt;
 }
 
 bool RunBook::failed(RunId run) const {
@@ -73,6 +79,7 @@ void RunBook::record_end(const Attempt& attempt) {
     most_strikes_survived_ = std::max(most_strikes_survived_, run.strikes);
   } else if (attempt.counts) {
     ++run.strikes;
+    run.last_strike = attempt.number;
     run.last_reason = attempt.reason;
   }
   enqueue_if_waiting(attempt.run);

@@ -16,8 +16,9 @@ class RunBook {
     uint32_t attempts = 0;
     uint32_t strikes = 0;  // attempts that count against max_attempts
     bool committed = false;
-    std::string last_reason;  // why the last attempt that counts was lost
-    uint32_t position = 0;    // in the launch order
+    uint32_t last_strike = 0;  // the last such attempt
+    std::string last_reason;   // why that one was lost
+    uint32_t position = 0;     // in the launch order
   };
   // Runs that have failed come first, so that a hopeless one is known early. Then the launch order.
   struct Turn {
@@ -31,6 +32,8 @@ class RunBook {
 
   // Brings the book up to date. Throws ApiError.
   void follow(Servers& servers);
+  // Likewise, after a pardon, which changes attempts that have been read already.
+  void reread(Servers& servers);
   void claimed(const Attempt& attempt);
 
   const Settings& settings() const { return settings_; }
@@ -41,6 +44,8 @@ class RunBook {
   // The job's attempt if it is open, or null.
   const Attempt* open_attempt(JobId id) const;
   bool committed(JobId id) const;
+  // Whether the job's attempt has just been counted against its run.
+  bool struck(JobId id) const;
   bool failed(RunId run) const;
   uint32_t committed_runs() const { return committed_; }
   uint32_t failed_runs() const;

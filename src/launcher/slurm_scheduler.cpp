@@ -114,8 +114,8 @@ void SlurmScheduler::start(JobId id, const JobSpec& spec) {
 
 const std::map<JobId, JobStatus>* SlurmScheduler::poll() {
   if (LauncherClock::now() >= next_poll_) {
-    send_cancellations();
     list_jobs();
+    send_cancellations();
     next_poll_ = LauncherClock::now() + spec_.poll_interval;
   }
   return listed_ ? &jobs_ : nullptr;
@@ -127,6 +127,7 @@ void SlurmScheduler::forget(JobId id) {
   jobs_.erase(id);
   slurm_ids_.erase(id);
   unwanted_.erase(id);
+  cancelled_.erase(id);
 }
 
 void SlurmScheduler::cancel_all() {
@@ -145,7 +146,9 @@ void SlurmScheduler::cancel_all() {
 void SlurmScheduler::send_cancellations() {
   std::vector<std::string> command = {"scancel", "--quiet"};
   for (JobId id : unwanted_) {
-    if (jobs_.at(id).state != State::kEnded) command.push_back(slurm_ids_.at(id));
+    if (jobs_.at(id).state == State::kEnded) continue;
+    command.push_back(slurm_ids_.at(id));
+    cancelled_.insert(id);
   }
   if (command.size() > 2) run_tool(command, environment_, kToolLimit);
 }
@@ -168,7 +171,8 @@ void SlurmScheduler::list_jobs() {
     JobId id;
     std::istringstream(line) >> slurm_id >> state >> wait_status >> comment;
     if (std::sscanf(comment.c_str(), "run:%u:attempt:%u", &id.run, &id.attempt) != 2) continue;
-    const JobStatus status = slurm_job_status(slurm_id, state, wait_status);
+    JobStatus status = slurm_job_status(slurm_id, state, wait_status);
+    if (cancelled_.contains(id)) status.blameless = false;  // its attempt had failed already
     // Slurm lists ended jobs for some minutes: those that we do not know are history.
     if (status.state == State::kEnded && !jobs_.contains(id)) continue;
     seen.insert(id);

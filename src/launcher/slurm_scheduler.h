@@ -33,6 +33,7 @@ class SlurmScheduler : public Scheduler {
   std::map<JobId, JobStatus> jobs_;
   std::map<JobId, std::string> slurm_ids_;
   std::set<JobId> unwanted_;
+  std::set<JobId> cancelled_;  // those of them that were still there, and were sent scancel
   bool listed_ = false;
   LauncherClock::time_point next_poll_;
   LauncherClock::time_point next_submission_;

@@ -87,10 +87,11 @@ struct Commit {
   QUORRA_FIELDS(epoch, proposal, tokens)
 };
 
-// None of the attempts that the run has lost so far counts against max_attempts any longer.
+// An attempt that has been fenced no longer counts against max_attempts.
 struct Pardon {
   RunId run = 0;
-  QUORRA_FIELDS(run)
+  uint32_t attempt = 0;  // 0 for all that the run has had so far
+  QUORRA_FIELDS(run, attempt)
 };
 
 using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon>;

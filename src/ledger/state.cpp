@@ -153,7 +153,9 @@ void LedgerState::apply(const Commit& commit) {
 
 void LedgerState::apply(const Pardon& pardon) {
   if (!attempts_.contains(pardon.run)) return;
-  for (Attempt& attempt : attempts_[pardon.run]) attempt.counts = false;
+  for (Attempt& attempt : attempts_[pardon.run]) {
+    if (pardon.attempt == 0 || pardon.attempt == attempt.number) attempt.counts = false;
+  }
 }
 
 Attempt& LedgerState::open_attempt(RunId run) {

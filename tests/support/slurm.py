@@ -113,7 +113,9 @@ class Slurm:
         key.touch(0o600)
         key.write_bytes(os.urandom(128))
         files = [f"--{kind}-file={self.root}/munge.{kind}" for kind in ("key", "pid", "seed")]
-        self._start("munged", "--foreground", "--force", f"--socket={self.root}/munge.socket", *files)
+        self._start(
+            "munged", "--foreground", "--force", f"--socket={self.root}/munge.socket", *files
+        )
         wait_until((self.root / "munge.socket").exists, "munged")
 
     def _start(self, program: str, *arguments: str) -> None:

@@ -65,6 +65,17 @@ TEST(Launcher, AttemptsLostToAStopACrashOrAnOutageDoNotCount) {
   EXPECT_EQ(study.strikes(), 0);
 }
 
+TEST(Launcher, APreemptedAttemptDoesNotCountEvenIfTheServersNoticedFirst) {
+  ModelStudy study({2, 2, 1});
+  study.run_for(1s);
+  study.submit(Fence{0, 1, "it fell silent"});
+  study.run_for(1s);
+  study.preempt({0, 1});
+  study.preempt({1, 1});
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_EQ(study.strikes(), 0);
+}
+
 TEST(Launcher, HungSolversAreEndedBeforeAttachingAndAfterFinishing) {
   ModelStudy study({3, 2, 2});
   study.fate = [](JobId id) {

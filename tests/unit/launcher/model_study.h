@@ -37,6 +37,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   }
   void stop() { launcher_->stop(); }
   void lose_all_jobs() { jobs_.clear(); }
+  void preempt(JobId id) { jobs_[id] = {JobStatus::State::kEnded, "was pre-empted", true}; }
   void submit(Operation operation) { ledger.apply({.operations = {std::move(operation)}}); }
 
   size_t jobs() const { return jobs_.size(); }
@@ -130,7 +131,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
   }
   void fence(const std::vector<Fence>& fences) override {
     require_servers();
-    for (const Fence& fence : fences) submit(fence);
+    for (const Fence& fence : fences) {
+      submit(fence);
+      if (!fence.counts) submit(Pardon{fence.run, fence.attempt});
+    }
   }
   void pardon(const std::vector<RunId>& runs) override {
     for (RunId run : runs) submit(Pardon{run});
