@@ -12,3 +12,4 @@ foreach(module IN LISTS modules)
                         $<TARGET_NAME_IF_EXISTS:quorra_simulated>)
   add_test(NAME unit.${module} COMMAND ${module}_test)
 endforeach()
+target_link_libraries(solver_test PRIVATE quorra_scenario)  # for its ranks that are threads

@@ -7,10 +7,10 @@ add_library(quorra_synthetic SHARED ensemble_abi.cpp)
 target_link_libraries(quorra_synthetic PRIVATE quorra_ensemble)
 
 # The solvers reach Quorra only as real ones do: through libquorra.
-add_library(quorra_scenario STATIC attempt.cpp partition.cpp scenario.cpp)
+add_library(quorra_scenario STATIC attempt.cpp partition.cpp scenario.cpp thread_group.cpp)
 target_link_libraries(quorra_scenario PUBLIC quorra_ensemble Quorra::quorra CLI11::CLI11)
 
-add_executable(quorra-synthetic-host host_main.cpp thread_group.cpp)
+add_executable(quorra-synthetic-host host_main.cpp)
 target_link_libraries(quorra-synthetic-host PRIVATE quorra_scenario nlohmann_json::nlohmann_json
                       Threads::Threads)
 

@@ -1,0 +1,70 @@
+#include "solver/convert.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <cstring>
+#include <vector>
+
+namespace quorra {
+namespace {
+
+using Limits = std::numeric_limits<double>;
+constexpr size_t kCount = 300;  // a whole batch, a short one, and a tail
+
+// Tries `value` at every place among ordinary ones, on every instruction set.
+template <class From, class To>
+void expect_converted(From value, bool accepted) {
+  const To expected = std::is_same_v<To, float> && accepted ? narrow(value) : value;
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (size_t place = 0; place < kCount; ++place) {
+      std::vector<From> in(kCount, 1.5);
+      std::vector<To> out(kCount), wanted(kCount, 1.5);
+      in[place] = value;
+      wanted[place] = expected;
+      ASSERT_EQ(convert(in.data(), out.data(), kCount), accepted) << value << " at " << place;
+      ASSERT_TRUE(!accepted || std::memcmp(out.data(), wanted.data(), kCount * sizeof(To)) == 0)
+          << value << " at " << place << " on " << hwy::TargetName(target);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Convert, GivesTheBitsOfNarrow) {
+  for (const double value : {0.0, -0.0, 0.1, -1e-40, 1e-300, -Limits::denorm_min(), 3.4e38}) {
+    expect_converted<double, float>(value, true);
+    expect_converted<double, double>(value, true);
+    expect_converted<float, float>(static_cast<float>(value), true);
+    expect_converted<float, double>(static_cast<float>(value), true);
+  }
+}
+
+TEST(Convert, RejectsWhatTheFieldCannotHold) {
+  for (const double value : {Limits::quiet_NaN(), Limits::infinity(), -Limits::infinity()}) {
+    expect_converted<double, float>(value, false);
+    expect_converted<double, double>(value, false);
+    expect_converted<float, float>(static_cast<float>(value), false);
+    expect_converted<float, double>(static_cast<float>(value), false);
+  }
+  expect_converted<double, float>(-3.5e38, false);
+  expect_converted<double, double>(Limits::max(), true);
+}
+
+TEST(Convert, IgnoresAndPreservesTheSolversArithmetic) {
+  const DefaultArithmetic restore_after_test;
+  const std::vector<double> tenths(kCount, 0.1), huge(kCount, 1e300);
+  std::vector<float> out(kCount);
+  std::fesetround(FE_DOWNWARD);
+  feenableexcept(FE_OVERFLOW | FE_INVALID);
+  {
+    const DefaultArithmetic arithmetic;
+    EXPECT_FALSE(convert(huge.data(), out.data(), kCount));
+    EXPECT_TRUE(convert(tenths.data(), out.data(), kCount));
+  }
+  EXPECT_EQ(out[0], 0.1f);
+  EXPECT_EQ(std::fegetround(), FE_DOWNWARD);
+}
+
+}  // namespace
+}  // namespace quorra
