@@ -148,7 +148,7 @@ void LedgerState::apply(const Commit& commit) {
     manifest_.push_back(attempt.run);
     end(attempt, Attempt::State::kCommitted);
   }
-  epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size())});
+  epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size()), index_});
 }
 
 void LedgerState::apply(const Pardon& pardon) {

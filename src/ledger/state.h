@@ -36,7 +36,8 @@ struct Member {
 
 struct EpochRecord {
   ProposalId proposal = 0;
-  uint32_t runs = 0;  // the manifest's length at this epoch
+  uint32_t runs = 0;   // the manifest's length at this epoch
+  uint64_t index = 0;  // of the entry that decided it
 };
 
 // What the ledger's entries add up to. Pointers into it last until the next apply().

@@ -120,7 +120,7 @@ struct Values {
   QUORRA_FIELDS(shards, sequence, slab)
 };
 
-// From a rank, once a second, to senders and to ranks that fetch from it.
+// From a rank, once a second, to senders and to ranks that fetch from it, which open with one.
 struct Alive {
   QUORRA_FIELDS()
 };
@@ -189,7 +189,6 @@ struct Holding {
 // Totals since the rank's process began, and present levels.
 struct RankStats {
   uint64_t values_folded = 0;
-  uint64_t fold_ns = 0;  // from the start of each fold to its end, by the wall clock
   uint64_t syncs = 0;
   uint64_t sync_ns = 0;
   uint64_t bytes_received = 0;
@@ -201,7 +200,7 @@ struct RankStats {
   uint64_t staging_budget = 0;
   uint64_t stored_bytes = 0;
   uint64_t senders = 0;
-  QUORRA_FIELDS(values_folded, fold_ns, syncs, sync_ns, bytes_received, bytes_written, checkpoints,
+  QUORRA_FIELDS(values_folded, syncs, sync_ns, bytes_received, bytes_written, checkpoints,
                 evictions, repairs, staged_bytes, staging_budget, stored_bytes, senders)
 };
 
@@ -214,13 +213,22 @@ struct Report {
   bool vouched = false;   // this process has caught up with a published ledger, and forgot nothing
   std::vector<Holding> holdings;
   std::vector<Token> whole;  // sealed attempts that are fully staged for all its primary shards
+  ProposalId folded = 0;     // its primary shards have this proposal's record, synced
   ProposalId prepared = 0;   // every shard that it holds has this proposal's record, synced
   ProposalId refused = 0;
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
-  QUORRA_FIELDS(promised, sequence, head, marked, vouched, holdings, whole, prepared, refused,
-                unreachable, problem, stats)
+  QUORRA_FIELDS(promised, sequence, head, marked, vouched, holdings, whole, folded, prepared,
+                refused, unreachable, problem, stats)
+};
+
+// The rank computes on the ballast, syncs it to its disk, and sends the message back without it.
+// The time that this takes shows whether a rank that was slow has recovered.
+struct Probe {
+  uint64_t id = 0;
+  Bytes ballast;
+  QUORRA_FIELDS(id, ballast)
 };
 
 // ---- Two ranks ----
@@ -298,6 +306,6 @@ struct Answer {
 using Message = std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress,
                              Abandon, Outcome, GetRoutes, Offer, Grant, Values, Alive, Hello, Lead,
                              GetEntries, Entries, Directive, Report, Record, GetRecord,
-                             GetCheckpoint, CheckpointPart, NotHeld, Read, Answer>;
+                             GetCheckpoint, CheckpointPart, NotHeld, Read, Answer, Probe>;
 
 }  // namespace quorra::wire

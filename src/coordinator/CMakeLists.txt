@@ -1,0 +1,1 @@
+quorra_module(coordinator quorra_wire spdlog::spdlog)

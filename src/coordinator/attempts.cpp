@@ -1,0 +1,210 @@
+#include "coordinator/attempts.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "wire/routes.h"
+
+namespace quorra {
+namespace {
+
+constexpr uint32_t kRetryMilliseconds = 250;
+// Solvers speak once a second.
+constexpr Duration kOutOfTouch = 3s;
+// New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
+constexpr uint32_t kLeastBacklog = 64;
+constexpr size_t kLongestReason = 4000;
+
+}  // namespace
+
+void Attempts::receive(VisitorId visitor, const wire::Attach& attach) {
+  if (attach.attempt.token == 0) throw CorruptData("an attempt without a token");
+  Caller& caller = callers_[visitor];
+  if (caller.token != attach.attempt.token) {
+    caller = {.token = attach.attempt.token, .first_asked = reign_.now()};
+  }
+  caller.request = attach.attempt;
+  reign_.changed();
+}
+
+void Attempts::receive(VisitorId visitor, const wire::Abandon& abandon) {
+  Caller& caller = callers_[visitor];
+  caller.token = abandon.token;
+  caller.abandon = abandon;
+  reign_.changed();
+}
+
+void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
+  const auto caller = callers_.find(visitor);
+  if (caller == callers_.end()) return;
+  const auto found = watches_.find(caller->second.token);
+  if (found == watches_.end()) return;
+  Watch& watch = found->second;
+  watch.visitor = visitor;
+  watch.ever_heard = true;
+  watch.last_heard = watch.silent_since = reign_.now();
+  if (progress.slabs_sent > watch.slabs_sent) {
+    watch.slabs_sent = progress.slabs_sent;
+    watch.last_progress = reign_.now();
+  }
+  if (progress.sealed && !std::exchange(watch.sealed, true)) {
+    watch.last_progress = reign_.now();
+    sealed_.push_back(found->first);
+    ++seals_seen_;
+    reign_.changed();
+  }
+}
+
+void Attempts::forget(VisitorId visitor) { callers_.erase(visitor); }
+
+bool Attempts::in_touch(Token token) const {
+  const auto found = watches_.find(token);
+  return found != watches_.end() && callers_.contains(found->second.visitor) &&
+         reign_.now() - found->second.last_heard < kOutOfTouch;
+}
+
+void Attempts::follow_ledger() {
+  const LedgerState& ledger = reign_.decided();
+  if (std::exchange(followed_index_, ledger.index()) == ledger.index()) return;
+  const Time now = reign_.now();
+  for (RunId run : ledger.running()) {
+    if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
+      watches_.try_emplace(token,
+                           Watch{.last_heard = now, .silent_since = now, .last_progress = now});
+    }
+  }
+  std::erase_if(watches_, [&](const auto& watch) { return !ledger.find(watch.first)->open(); });
+  std::erase_if(sealed_, [&](Token token) { return !watches_.contains(token); });
+  std::erase_if(admitting_, [&](const auto& admit) { return ledger.find(admit.first); });
+}
+
+void Attempts::step() {
+  follow_ledger();
+  for (auto it = callers_.begin(); it != callers_.end();) {
+    it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
+  }
+}
+
+bool Attempts::serve(VisitorId visitor, Caller& caller) {
+  const auto watch = watches_.find(caller.token);
+  if (watch == watches_.end()) {
+    const Attempt* ended = reign_.published().find(caller.token);
+    if (ended && !ended->open()) {
+      reign_.visitors.send(visitor, wire::Outcome{ended->state == Attempt::State::kCommitted,
+                                                  ended->epoch, ended->reason});
+      return true;
+    }
+    if (caller.request && !admitting_.contains(caller.token) &&
+        !reign_.decided().find(caller.token)) {
+      consider(visitor, caller);
+    }
+    return false;
+  }
+  if (std::exchange(caller.request, std::nullopt)) {
+    watch->second.visitor = visitor;
+    watch->second.ever_heard = true;
+    watch->second.last_heard = watch->second.silent_since = reign_.now();
+    reign_.visitors.send(visitor, wire::Admitted{reign_.decided().find(caller.token)->number,
+                                                 routes_of(reign_.decided())});
+  }
+  if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
+    fence(caller.token, std::move(abandon->reason), abandon->counts);
+  }
+  return false;
+}
+
+void Attempts::consider(VisitorId visitor, Caller& caller) {
+  if (std::string reason = why_wait(caller); !reason.empty()) {
+    caller.request.reset();
+    reign_.visitors.send(visitor, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
+    return;
+  }
+  admitting_[caller.token] = *caller.request;
+  sequencer_.submit(*caller.request);
+}
+
+size_t Attempts::pinned() const {
+  return std::ranges::count_if(admitting_, [](const auto& admit) { return admit.second.pinned; }) +
+         std::ranges::count_if(watches_, [this](const auto& watch) {
+           return reign_.decided().find(watch.first)->pinned;
+         });
+}
+
+std::string Attempts::why_wait(const Caller& caller) {
+  const Admit& request = *caller.request;
+  const LedgerState& ledger = reign_.decided();
+  const std::span<const Attempt> earlier = ledger.attempts_at(request.run);
+  const auto rival = earlier.empty() ? watches_.end() : watches_.find(earlier.back().token);
+  // This is a duplicate only if its rival shows a sign of life. If the rival has died, it is a
+  // retry.
+  if (rival != watches_.end() && request.claim == 0 &&
+      rival->second.last_heard <= caller.first_asked) {
+    if (!callers_.contains(rival->second.visitor) &&
+        reign_.now() - rival->second.silent_since > kOutOfTouch) {
+      fence(rival->first, "its solver went away, and another has taken up the run", true);
+    }
+    return "an earlier attempt at this run may still be alive";
+  }
+  if (caller.abandon) return {};
+  if (sealed_.size() >= std::max(kLeastBacklog, ledger.settings().concurrency)) {
+    return "the servers are behind with finished runs";
+  }
+  if (request.pinned && pinned() >= std::max(1u, roster_.staging_slots() / 2)) {
+    return "this run is too big for its solver to keep, and the servers have no room for it yet";
+  }
+  return {};
+}
+
+void Attempts::fence(Token token, std::string reason, bool counts) {
+  if (std::exchange(watches_.at(token).fencing, true)) return;
+  const Attempt& attempt = *reign_.decided().find(token);
+  reason.resize(std::min(reason.size(), kLongestReason));
+  spdlog::info("fencing attempt {} at run {}: {}", attempt.number, attempt.run, reason);
+  sequencer_.submit(Fence{attempt.run, attempt.number, std::move(reason), counts});
+}
+
+void Attempts::fence_the_dead() {
+  follow_ledger();
+  const CoordinatorConfig& config = reign_.config;
+  for (const auto& [token, watch] : watches_) {
+    // A sealed attempt is waiting on the servers, so it gets longer.
+    const Duration stall =
+        std::max(config.step_timeout, watch.sealed ? 10 * config.silence_timeout : Duration{});
+    if (reign_.now() - watch.silent_since > config.silence_timeout) {
+      // One that this leader has never heard may have died of the outage that brought it to power.
+      fence(token,
+            fmt::format("its solver was silent for {:g} s, after {} of {} sends",
+                        seconds(config.silence_timeout), watch.slabs_sent, config.layout.slabs()),
+            watch.ever_heard);
+    } else if (reign_.now() - watch.last_progress > stall) {
+      fence(token,
+            fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
+                        "take that long, raise the step timeout",
+                        seconds(stall), watch.slabs_sent, config.layout.slabs()),
+            true);
+    }
+  }
+  std::ranges::stable_partition(sealed_, [this](Token token) { return in_touch(token); });
+}
+
+void Attempts::forgive_silence() {
+  for (auto& [token, watch] : watches_) watch.silent_since = watch.last_progress = reign_.now();
+}
+
+void Attempts::broadcast(const wire::Message& message) {
+  for (const auto& [visitor, caller] : callers_) reign_.visitors.send_if_idle(visitor, message);
+}
+
+void Attempts::rotate_sealed(size_t count) {
+  std::ranges::rotate(sealed_, sealed_.begin() + std::min<ptrdiff_t>(count, std::ssize(sealed_)));
+}
+
+std::map<RunId, uint32_t> Attempts::slabs_sent() const {
+  std::map<RunId, uint32_t> sent;
+  for (const auto& [token, watch] : watches_)
+    sent[reign_.decided().find(token)->run] = watch.slabs_sent;
+  return sent;
+}
+
+}  // namespace quorra

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/sequencer.h"
+
+namespace quorra {
+
+// The leader's side of the conversation with solvers: admits their attempts, keeps the sealed ones
+// in order, fences the dead ones, and tells each its outcome.
+class Attempts {
+ public:
+  Attempts(Reign& reign, const Roster& roster, Sequencer& sequencer)
+      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+
+  void receive(VisitorId visitor, const wire::Attach& attach);
+  void receive(VisitorId visitor, const wire::Progress& progress);
+  void receive(VisitorId visitor, const wire::Abandon& abandon);
+  void forget(VisitorId visitor);
+
+  // Only while serving.
+  void step();
+  void fence_the_dead();
+  // Silence does not count while the cluster or this process was out of order.
+  void forgive_silence();
+  void broadcast(const wire::Message& message);
+
+  // Live, in the order in which ranks should stage them.
+  const std::vector<Token>& sealed() const { return sealed_; }
+  // The first `count` go to the back, so that attempts which have stalled hold up no others.
+  void rotate_sealed(size_t count);
+  bool in_touch(Token token) const;
+  uint64_t seals_seen() const { return seals_seen_; }
+  size_t live() const { return watches_.size(); }
+  std::map<RunId, uint32_t> slabs_sent() const;
+
+ private:
+  // One channel from a solver.
+  struct Caller {
+    Token token = 0;
+    std::optional<Admit> request;  // until it has been answered
+    Time first_asked;
+    std::optional<wire::Abandon> abandon;  // until it has been submitted
+  };
+  // One live attempt.
+  struct Watch {
+    VisitorId visitor = 0;
+    bool ever_heard = false;
+    Time last_heard;
+    Time silent_since;
+    Time last_progress;
+    uint32_t slabs_sent = 0;
+    bool sealed = false;
+    bool fencing = false;
+  };
+
+  void follow_ledger();
+  // Returns whether the caller has been told its outcome.
+  bool serve(VisitorId visitor, Caller& caller);
+  void consider(VisitorId visitor, Caller& caller);
+  std::string why_wait(const Caller& caller);
+  size_t pinned() const;
+  void fence(Token token, std::string reason, bool counts);
+
+  Reign& reign_;
+  const Roster& roster_;
+  Sequencer& sequencer_;
+  std::map<VisitorId, Caller> callers_;
+  std::map<Token, Watch> watches_;
+  std::map<Token, Admit> admitting_;
+  std::vector<Token> sealed_;
+  uint64_t seals_seen_ = 0;
+  uint64_t followed_index_ = 0;
+};
+
+}  // namespace quorra

@@ -1,0 +1,103 @@
+#include "coordinator/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/leader.h"
+
+namespace quorra {
+namespace {
+
+class CoordinatorNode : public Coordinator {
+ public:
+  CoordinatorNode(Loop& loop, Network& network, MetaStore& store, Witness& witness,
+                  CoordinatorConfig config)
+      : loop_(loop),
+        store_(store),
+        witness_(witness),
+        config_(std::move(config)),
+        visitors_(network, {std::bind_front(&CoordinatorNode::hear, this),
+                            [this](VisitorId visitor) {
+                              if (leader_) leader_->forget(visitor);
+                            }}),
+        election_(loop, store, config_.card, [this] { follow_election_.request(); }) {}
+
+  void read(Reader reader) override { submit({}, std::move(reader)); }
+
+  void submit(std::vector<Operation> operations, Reader reader) override {
+    if (leader_) return leader_->submit(std::move(operations), std::move(reader));
+    loop_.after({}, [reader = std::move(reader)] { reader(nullptr); });
+  }
+
+  void pin(Epoch epoch, Duration lifetime) override {
+    if (leader_) leader_->pin(epoch, lifetime);
+  }
+
+  Health health() const override {
+    Health health{.leader = election_.leader(), .coordinators = election_.coordinators()};
+    if (leader_) {
+      leader_->describe(health);
+    } else if (!election_.in_touch()) {
+      health.waiting_for = "etcd to answer. Most of its members must be running, and reachable";
+    } else if (!other_leader()) {
+      health.leader.reset();
+      health.waiting_for = "a coordinator to be elected";
+    }
+    return health;
+  }
+
+ private:
+  bool other_leader() const {
+    return election_.leader() && election_.leader()->address != config_.card.address;
+  }
+
+  void hear(VisitorId visitor, wire::Message& message, const Buffer&) {
+    if (leader_) return leader_->receive(visitor, message);
+    visitors_.send_if_idle(visitor,
+                           wire::Redirect{other_leader() ? election_.leader()->address : ""});
+  }
+
+  void follow_election() {
+    if (mandate_ == election_.mandate()) return;
+    mandate_ = election_.mandate();
+    leader_.reset();
+    visitors_.dismiss_all();  // they call again, and say everything afresh
+    if (!mandate_) return;
+    spdlog::info("elected");
+    std::optional<uint64_t> witness = witness_.read();
+    if (published_ > 0) witness = std::max(witness.value_or(0), published_);
+    leader_.emplace(loop_, visitors_, store_, election_, config_, witness);
+  }
+
+  void raise_witness() {
+    published_ =
+        std::max({published_, election_.published(), leader_ ? leader_->published_index() : 0});
+    if (published_ == witnessed_ || std::exchange(witnessing_, true)) return;
+    witnessed_ = published_;
+    loop_.offload(
+        Lane::kBackground, [this, index = published_] { witness_.raise(index); },
+        [this] { witnessing_ = false; });
+  }
+
+  Loop& loop_;
+  MetaStore& store_;
+  Witness& witness_;
+  const CoordinatorConfig config_;
+  Visitors visitors_;
+  Election election_;
+  std::optional<std::string> mandate_;
+  std::optional<Leader> leader_;
+  uint64_t published_ = 0;
+  uint64_t witnessed_ = 0;
+  bool witnessing_ = false;
+  Deferred follow_election_{loop_, [this] { follow_election(); }};
+  Ticker witness_ticker_{loop_, 250ms, [this] { raise_witness(); }};
+};
+
+}  // namespace
+
+std::unique_ptr<Coordinator> start_coordinator(Loop& loop, Network& network, MetaStore& store,
+                                               Witness& witness, CoordinatorConfig config) {
+  return std::make_unique<CoordinatorNode>(loop, network, store, witness, std::move(config));
+}
+
+}  // namespace quorra

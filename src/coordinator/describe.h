@@ -1,0 +1,16 @@
+// Phrases for the messages that tell an operator what the cluster needs.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "ledger/state.h"
+
+namespace quorra {
+
+// "rank-1 (host:/its/directory), ..."
+std::string describe_ranks(const LedgerState& ledger, std::span<const RankName> ranks);
+// "0-3, 7, ...". The shards must be in order.
+std::string describe_shards(std::span<const ShardId> shards);
+
+}  // namespace quorra

@@ -1,0 +1,127 @@
+#include "coordinator/election.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kLeaseLifetime = 3s;
+constexpr Duration kRenewalPeriod = 700ms;
+constexpr Duration kPollPeriod = 250ms;
+// By now another coordinator may have been elected, and the ranks must be let go to it.
+constexpr Duration kOutOfTouch = kLeaseLifetime + 1s;
+
+struct Bid {
+  NodeCard card;
+  uint64_t spell = 0;
+  QUORRA_FIELDS(card, spell)
+};
+
+template <class T>
+std::optional<T> parse(const std::string& value) {
+  try {
+    return decode<T>(bytes_of(value));
+  } catch (const CorruptData&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Election::Election(Loop& loop, MetaStore& store, NodeCard card, Task changed)
+    : loop_(loop),
+      store_(store),
+      card_(std::move(card)),
+      changed_(std::move(changed)),
+      lease_ticker_(loop, kRenewalPeriod, [this] { keep_lease(); }),
+      poll_ticker_(loop, kPollPeriod, [this] {
+        if (!in_touch()) {
+          leader_.reset();
+          if (mandate_) resign({});
+        }
+        if (lease_ == 0) keep_lease();
+        poll();
+      }) {
+  loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
+}
+
+bool Election::in_touch() const {
+  return last_answer_ && loop_.now() - *last_answer_ < kOutOfTouch;
+}
+
+void Election::resign(Duration pause) {
+  bid_.clear();
+  abstain_until_ = loop_.now() + pause;
+  if (pause > Duration{}) lease_ = 0;
+  set_mandate(std::nullopt);
+}
+
+void Election::keep_lease() {
+  if (std::exchange(leasing_, true)) return;
+  if (lease_ == 0) {
+    store_.grant_lease(kLeaseLifetime,
+                       lifetime_.guard([this](std::optional<MetaStore::Lease> lease) {
+                         leasing_ = false;
+                         lease_ = lease.value_or(0);
+                         poll();
+                       }));
+    return;
+  }
+  store_.renew_lease(lease_, lifetime_.guard([this](std::optional<bool> renewed) {
+    leasing_ = false;
+    if (renewed == false) lease_ = 0;
+  }));
+}
+
+void Election::poll() {
+  if (!std::exchange(polling_, true)) write({});
+}
+
+void Election::write(MetaStore::Transaction transaction) {
+  transaction.read_prefixes = {keys::kCluster};
+  store_.transact(std::move(transaction),
+                  lifetime_.guard([this](const std::optional<MetaStore::Result>& result) {
+                    polling_ = false;
+                    if (result) observe(*result);
+                  }));
+}
+
+void Election::observe(const MetaStore::Result& result) {
+  last_answer_ = loop_.now();
+  std::optional<std::string> holder;
+  leader_.reset();
+  coordinators_.clear();
+  for (const auto& [key, value] : result.values) {
+    if (key == keys::kLeader) {
+      holder = value;
+      if (const auto bid = parse<Bid>(value)) leader_ = bid->card;
+    } else if (key == keys::kPublished) {
+      published_ = std::max(published_, parse<uint64_t>(value).value_or(0));
+    } else if (const auto card = parse<NodeCard>(value); key.starts_with(keys::kCoordinators)) {
+      if (card) coordinators_.push_back(*card);
+    }
+  }
+  if (mandate_ && holder != mandate_) bid_.clear();
+  set_mandate(holder == bid_ ? holder : std::nullopt);
+  if (lease_ == 0) return;
+
+  MetaStore::Transaction next;
+  const std::string my_key = keys::kCoordinators + card_.name;
+  if (std::exchange(registered_, lease_) != lease_ || !result.values.contains(my_key)) {
+    next.puts.push_back({my_key, std::string(text_of(encode(card_))), lease_});
+  }
+  // There is no need to wait for the lease of an earlier spell or process of this same node.
+  const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
+  if (!mandate_ && vacant && loop_.now() >= abstain_until_) {
+    if (bid_.empty()) bid_ = text_of(encode(Bid{card_, loop_.random()}));
+    next.expect.push_back({keys::kLeader, holder});
+    next.puts.push_back({keys::kLeader, bid_, lease_});
+  }
+  if (!next.puts.empty() && !std::exchange(polling_, true)) write(std::move(next));
+}
+
+void Election::set_mandate(std::optional<std::string> mandate) {
+  if (std::exchange(mandate_, std::move(mandate)) != mandate_) changed_();
+}
+
+}  // namespace quorra

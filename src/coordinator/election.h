@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+
+namespace quorra {
+
+namespace keys {
+// Everything under this prefix is small, and every coordinator polls it.
+inline const std::string kCluster = "cluster/";
+inline const std::string kLeader = "cluster/leader";
+inline const std::string kCoordinators = "cluster/coordinators/";
+inline const std::string kPublished = "cluster/published";
+}  // namespace keys
+
+// Picks the leader by an etcd lease, and keeps the list of coordinators. It decides only who may
+// try to lead: no answer's truth rests on it.
+class Election {
+ public:
+  // `changed` is called whenever mandate() may have changed.
+  Election(Loop& loop, MetaStore& store, NodeCard card, Task changed);
+
+  // The leader key's value, while it is this coordinator's. Different for each spell.
+  const std::optional<std::string>& mandate() const { return mandate_; }
+  // Ends the spell. With a pause, the lease is left to lapse, so that another may lead.
+  void resign(Duration pause);
+
+  const std::optional<NodeCard>& leader() const { return leader_; }
+  const std::vector<NodeCard>& coordinators() const { return coordinators_; }
+  bool in_touch() const;
+  // The ledger is known to have been published this far.
+  uint64_t published() const { return published_; }
+
+ private:
+  void keep_lease();
+  void poll();
+  void observe(const MetaStore::Result& result);
+  void write(MetaStore::Transaction transaction);
+  void set_mandate(std::optional<std::string> mandate);
+
+  Loop& loop_;
+  MetaStore& store_;
+  const NodeCard card_;
+  Task changed_;
+  MetaStore::Lease lease_ = 0;
+  std::string bid_;  // what this coordinator writes to the leader key
+  std::optional<std::string> mandate_;
+  std::optional<NodeCard> leader_;
+  std::vector<NodeCard> coordinators_;
+  uint64_t published_ = 0;
+  std::optional<Time> last_answer_;
+  Time abstain_until_;
+  MetaStore::Lease registered_ = 0;
+  bool leasing_ = false;
+  bool polling_ = false;
+  Ticker lease_ticker_;
+  Ticker poll_ticker_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

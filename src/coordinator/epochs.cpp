@@ -1,0 +1,178 @@
+#include "coordinator/epochs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+// An epoch costs a pass over the state and a round of syncs, however few runs it has. So when runs
+// are ending quickly, a batch is given a moment to grow.
+constexpr Duration kLinger = 500ms;
+constexpr size_t kFullBatch = 64;
+constexpr uint64_t kQuickSealsPerSecond = 8;
+// During the warm-up a record is as big as the values, and it travels in one frame.
+constexpr uint64_t kMostRecordBytes = 512 << 20;
+// These two double each time that they strike, until an epoch commits.
+constexpr Duration kStall = 4s;
+constexpr Duration kProposalTimeout = 60s;
+constexpr size_t kRatesRemembered = 16;
+
+Duration doubled(Duration duration, uint32_t times) {
+  return duration * (1 << std::min(times, 6u));
+}
+
+}  // namespace
+
+void Epochs::give_up(const std::string& why) {
+  spdlog::info("gave up a proposal for epoch {}: {}", proposal_->commit.epoch, why);
+  proposal_.reset();
+}
+
+void Epochs::settle() {
+  if (!proposal_) return;
+  const Commit& commit = proposal_->commit;
+  const LedgerState& ledger = reign_.decided();
+  if (commit_ticket_ != 0) {
+    if (!sequencer_.is_decided(commit_ticket_)) return;
+    recent_rates_.push_back(double(commit.tokens.size()) /
+                            seconds(reign_.now() - proposed_at_ + 1ms));
+    if (recent_rates_.size() > kRatesRemembered) recent_rates_.pop_front();
+    commit_ticket_ = stalls_ = timeouts_ = 0;
+    return proposal_.reset();
+  }
+  if (sequencer_.reshaping() || ledger.placement_version() != proposal_->placement_version) {
+    return give_up("the placement has changed");
+  }
+  if (!std::ranges::all_of(commit.tokens,
+                           [&](Token token) { return ledger.find(token)->open(); })) {
+    return give_up("one of its attempts was fenced");
+  }
+  bool prepared = true;
+  for (const auto& [name, shards] : ledger.voters()) {
+    const RankView& rank = roster_.at(name);
+    if (!rank.up()) return give_up(name + " is away");
+    if (rank.report.refused == commit.proposal) return give_up(name + " lacks one of its attempts");
+    prepared = prepared && rank.report.prepared == commit.proposal;
+  }
+  if (prepared) {
+    commit_ticket_ = sequencer_.submit(commit);
+  } else if (!every_copy_is_ready()) {
+    give_up("a copy was lost");
+  } else if (reign_.now() - proposed_at_ > doubled(kProposalTimeout, timeouts_)) {
+    ++timeouts_;
+    give_up("it took too long");
+  }
+}
+
+bool Epochs::every_copy_is_ready() const {
+  const LedgerState& ledger = reign_.decided();
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const std::vector<RankName>& holders = ledger.holders(shard);
+    if (holders.size() < reign_.config.replicas) return false;
+    for (const RankName& holder : holders) {
+      const RankView& rank = roster_.at(holder);
+      const bool ready =
+          &holder == &holders.front() ? roster_.loaded(rank, shard) : roster_.current(rank, shard);
+      if (!ready || !roster_.informed(rank)) return false;
+    }
+  }
+  return true;
+}
+
+std::vector<RankName> Epochs::primaries() const {
+  std::set<RankName> names;
+  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
+    names.insert(reign_.decided().holders(shard).front());
+  }
+  return {names.begin(), names.end()};
+}
+
+std::map<Token, size_t> Epochs::count_whole(const std::vector<RankName>& ranks) const {
+  std::map<Token, size_t> counts;
+  for (const RankName& name : ranks) {
+    for (Token token : roster_.at(name).report.whole) ++counts[token];
+  }
+  return counts;
+}
+
+// Half of the staging is left for the next batch to stream into meanwhile.
+size_t Epochs::batch_limit() const {
+  const uint64_t by_record = kMostRecordBytes / reign_.config.layout.run_bytes({0, 1});
+  return std::max<uint64_t>(
+      1, std::min<uint64_t>({roster_.staging_slots() / 2, by_record, 2 * kFullBatch}));
+}
+
+bool Epochs::worth_waiting(size_t ready) {
+  const Time now = reign_.now();
+  if (!ready_since_) ready_since_ = now;
+  const bool quick = attempts_.seals_seen() - seal_counts_.front().second >= kQuickSealsPerSecond;
+  // Solvers that wait are solvers that do not compute, so never many of them.
+  const size_t enough = std::min({kFullBatch, batch_limit(), attempts_.live() / 4});
+  return quick && ready < enough && now - *ready_since_ < kLinger;
+}
+
+void Epochs::propose_if_ready() {
+  const Time now = reign_.now();
+  seal_counts_.emplace_back(now, attempts_.seals_seen());
+  while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
+  const LedgerState& ledger = reign_.decided();
+  if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
+      reign_.published().epoch() != ledger.epoch() || !every_copy_is_ready()) {
+    return stalled_since_.reset();
+  }
+  const std::vector<RankName> ranks = primaries();
+  std::map<Token, size_t> whole = count_whole(ranks);
+  std::vector<Token> batch;
+  std::ranges::copy_if(attempts_.sealed(), std::back_inserter(batch),
+                       [&](Token token) { return whole[token] == ranks.size(); });
+  if (batch.empty()) return note_stall();
+  stalled_since_.reset();
+  if (worth_waiting(batch.size())) return wake_.request();
+  ready_since_.reset();
+  batch.resize(std::min(batch.size(), batch_limit()));
+  proposal_ = {{ledger.epoch() + 1, reign_.loop.random() | 1, std::move(batch)},
+               ledger.placement_version()};
+  proposed_at_ = now;
+}
+
+void Epochs::note_stall() {
+  if (!stalled_since_) stalled_since_ = reign_.now();
+  if (reign_.now() - *stalled_since_ < doubled(kStall, stalls_)) return;
+  stalled_since_.reset();
+  ++stalls_;
+  attempts_.rotate_sealed(batch_limit());
+}
+
+std::vector<RankName> Epochs::laggards() const {
+  std::vector<RankName> names;
+  if (proposal_) {
+    // A backup cannot prepare until its primaries have folded.
+    for (const auto stage : {&wire::Report::folded, &wire::Report::prepared}) {
+      for (const auto& [name, shards] : reign_.decided().voters()) {
+        if (roster_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
+      }
+      if (!names.empty()) break;
+    }
+  } else if (stalled_since_) {
+    // One late attempt may be its solver's fault, but hardly several that all the others have.
+    const std::vector<RankName> ranks = primaries();
+    std::map<Token, size_t> whole = count_whole(ranks);
+    for (const RankName& name : ranks) {
+      const std::vector<Token>& held = roster_.at(name).report.whole;
+      const auto late = std::ranges::count_if(attempts_.sealed(), [&](Token token) {
+        return 2 * whole[token] > ranks.size() && attempts_.in_touch(token) &&
+               std::ranges::find(held, token) == held.end();
+      });
+      if (late >= 3) names.push_back(name);
+    }
+  }
+  return names;
+}
+
+double Epochs::capacity() const {
+  return recent_rates_.empty() ? 0 : std::ranges::max(recent_rates_);
+}
+
+}  // namespace quorra

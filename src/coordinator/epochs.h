@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "coordinator/attempts.h"
+
+namespace quorra {
+
+// Turns sealed attempts into epochs, one proposal at a time.
+class Epochs {
+ public:
+  Epochs(Reign& reign, const Roster& roster, Sequencer& sequencer, Attempts& attempts)
+      : reign_(reign), roster_(roster), sequencer_(sequencer), attempts_(attempts) {}
+
+  // Commits the proposal if every holder has prepared it, or gives it up if one never will.
+  void settle();
+  void propose_if_ready();
+
+  const std::optional<wire::Proposal>& proposal() const { return proposal_; }
+  // The ranks that the next epoch is waiting for, of their own doing.
+  std::vector<RankName> laggards() const;
+  // Runs a second; 0 until known.
+  double capacity() const;
+
+ private:
+  bool every_copy_is_ready() const;
+  std::vector<RankName> primaries() const;
+  // For each sealed attempt, how many of those ranks hold it whole.
+  std::map<Token, size_t> count_whole(const std::vector<RankName>& ranks) const;
+  size_t batch_limit() const;
+  bool worth_waiting(size_t ready);
+  void note_stall();
+  void give_up(const std::string& why);
+
+  Reign& reign_;
+  const Roster& roster_;
+  Sequencer& sequencer_;
+  Attempts& attempts_;
+  std::optional<wire::Proposal> proposal_;
+  Sequencer::Ticket commit_ticket_ = 0;  // once the proposal has been submitted
+  Time proposed_at_;
+  std::optional<Time> ready_since_;
+  std::optional<Time> stalled_since_;
+  uint32_t stalls_ = 0;    // since the last epoch
+  uint32_t timeouts_ = 0;  // likewise
+  std::deque<std::pair<Time, uint64_t>> seal_counts_;
+  std::deque<double> recent_rates_;
+  Deferred wake_{reign_.loop, [this] { reign_.changed(); }, 20ms};
+};
+
+}  // namespace quorra

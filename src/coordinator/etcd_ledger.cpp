@@ -1,0 +1,101 @@
+#include "coordinator/etcd_ledger.h"
+
+#include <fmt/core.h>
+
+#include "coordinator/election.h"
+
+namespace quorra {
+namespace {
+
+const std::string kLedger = "ledger/";
+const std::string kHead = "ledger/head";
+const std::string kEntries = "ledger/entries/";
+constexpr Duration kRetryPause = 50ms;
+
+std::string value_of(const auto& value) { return std::string(text_of(encode(value))); }
+
+std::optional<std::string> lookup(const std::map<std::string, std::string>& values,
+                                  const std::string& key) {
+  const auto found = values.find(key);
+  return found == values.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace
+
+void EtcdLedger::insist(MetaStore::Transaction transaction,
+                        std::function<void(bool, const Values&)> done) {
+  MetaStore::Transaction fenced = transaction;
+  fenced.expect.push_back({keys::kLeader, mandate_});
+  fenced.read_prefixes.push_back(keys::kLeader);
+  store_.transact(
+      std::move(fenced), lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
+        if (!result) {
+          loop_.after(kRetryPause, lifetime_.guard([=, this] { insist(transaction, done); }));
+        } else if (lookup(result->values, keys::kLeader) != mandate_) {
+          deposed_("its lease has ended");
+        } else {
+          done(result->succeeded, result->values);
+        }
+      }));
+}
+
+void EtcdLedger::confirm(Task done) {
+  insist({}, [done](bool, const Values&) { done(); });
+}
+
+void EtcdLedger::load(Ledger& ledger, Task done) {
+  insist({.read_prefixes = {kLedger}}, [this, &ledger, done](bool, const Values& values) {
+    head_value_ = lookup(values, kHead);
+    try {
+      for (const auto& [key, value] : values) {
+        if (key.starts_with(kEntries) && !ledger.merge(decode<Excerpt>(bytes_of(value)))) break;
+      }
+      if (head_value_.value_or(value_of(Head{})) == value_of(ledger.head())) head_ = ledger.head();
+    } catch (const CorruptData&) {
+      // What was read so far still counts, and rewrite() replaces the rest.
+    }
+    done();
+  });
+}
+
+void EtcdLedger::advance(MetaStore::Transaction transaction, const Head& head, Task done) {
+  const std::string value = value_of(head);
+  transaction.expect.push_back({kHead, head_value_});
+  transaction.puts.push_back({kHead, value});
+  transaction.read_prefixes.push_back(kHead);
+  insist(std::move(transaction), [=, this](bool, const Values& values) {
+    // The head is right if this try succeeded, or an earlier one whose answer was lost.
+    if (lookup(values, kHead) != value) return deposed_("etcd's ledger has gone backwards");
+    head_value_ = value;
+    head_ = head;
+    done();
+  });
+}
+
+void EtcdLedger::write(const Excerpt& excerpt, Task done) {
+  Head head = excerpt.after;
+  for (const Entry& entry : excerpt.entries) head = Ledger::next_head(head, entry);
+  advance({.puts = {{fmt::format("{}{:020}", kEntries, excerpt.after.index), value_of(excerpt)},
+                    {keys::kPublished, value_of(excerpt.entries.back().published)}}},
+          head, std::move(done));
+}
+
+void EtcdLedger::append(const Entry& entry, Task done) {
+  write({head_.value(), {entry}}, std::move(done));
+}
+
+void EtcdLedger::rewrite(const Ledger& ledger, Task done) {
+  if (head_ == ledger.head()) return done();
+  const Task go_on = [this, &ledger, done] { rewrite(ledger, done); };
+  if (!head_ || !ledger.extends(*head_)) return advance({.erase_prefixes = {kEntries}}, {}, go_on);
+  Excerpt chunk{*head_};
+  size_t bytes = 0;
+  for (uint64_t index = head_->index + 1; index <= ledger.head().index; ++index) {
+    bytes += encode(ledger.entry(index)).size();
+    if (bytes > kMostBytesPerWrite && !chunk.entries.empty()) break;
+    chunk.entries.push_back(ledger.entry(index));
+  }
+  write(chunk, go_on);
+}
+
+}  // namespace quorra

@@ -1,0 +1,248 @@
+#include "coordinator/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/describe.h"
+#include "wire/routes.h"
+
+namespace quorra {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr uint64_t kTicksPerHeartbeat = 8;
+constexpr Duration kPausedIfLater = 1s;
+// A leader that reaches etcd but few ranks lets another try.
+constexpr Duration kIsolation = 5s;
+constexpr Duration kAbstention = 6s;
+constexpr size_t kMostSealedListed = 1024;
+
+// A step looks at every shard, so in a big study it gathers more events first.
+Duration step_delay(const Layout& layout) { return 1ms + layout.shards() * 5us; }
+
+}  // namespace
+
+Leader::Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
+               const CoordinatorConfig& config, std::optional<uint64_t> witness)
+    : election_(election),
+      reign_{loop, visitors, config, [this] { step_.request(); }},
+      etcd_(loop, store, *election.mandate(), [this](const std::string& why) { resign(why); }),
+      takeover_(reign_, roster_, etcd_, witness),
+      last_tick_(loop.now()),
+      last_in_company_(loop.now()),
+      step_(
+          loop, [this] { step(); }, step_delay(config.layout)),
+      ticker_(loop, kTick, [this] { tick(); }) {}
+
+void Leader::resign(const std::string& why, Duration pause) {
+  if (std::exchange(resigned_, true)) return;
+  spdlog::warn("no longer leading: {}", why);
+  election_.resign(pause);
+}
+
+void Leader::receive(VisitorId visitor, wire::Message& message) {
+  std::visit(Overloaded{
+                 [&](const wire::Attach& attach) { attempts_.receive(visitor, attach); },
+                 [&](const wire::Progress& progress) { attempts_.receive(visitor, progress); },
+                 [&](const wire::Abandon& abandon) { attempts_.receive(visitor, abandon); },
+                 [&](const wire::GetRoutes&) {
+                   if (!takeover_.complete() || !founded()) return reign_.visitors.dismiss(visitor);
+                   reign_.visitors.send(visitor, routes_of(reign_.decided()));
+                 },
+                 [&](const wire::Hello& hello) { roster_.receive(visitor, hello); },
+                 [&](wire::Report& report) {
+                   roster_.receive(visitor, report);
+                   step_.request();
+                 },
+                 [&](const wire::Entries& entries) {
+                   takeover_.receive(visitor, entries);
+                   step_.request();
+                 },
+                 [&](const wire::Probe& probe) { stragglers_.receive(visitor, probe); },
+                 [](const auto&) { throw CorruptData("not a message for a coordinator"); },
+             },
+             message);
+}
+
+void Leader::forget(VisitorId visitor) {
+  roster_.forget(visitor);
+  attempts_.forget(visitor);
+}
+
+void Leader::submit(std::vector<Operation> operations, Coordinator::Reader reader) {
+  if (!operations.empty() && !reign_.serving()) {
+    return reign_.loop.after({}, [reader = std::move(reader)] { reader(nullptr); });
+  }
+  Sequencer::Ticket ticket = 0;
+  for (Operation& operation : operations) ticket = sequencer_.submit(std::move(operation));
+  readers_.add(std::move(reader), ticket);
+}
+
+void Leader::tick() {
+  const bool was_paused = reign_.now() - std::exchange(last_tick_, reign_.now()) > kPausedIfLater;
+  if (was_paused) roster_.forgive_silence();
+  step();
+  if (resigned_) return;
+  if (was_paused || !reign_.serving() || !placement_.fully_replicated() || !election_.in_touch()) {
+    attempts_.forgive_silence();
+  }
+  if (reign_.serving()) attempts_.fence_the_dead();
+  if (++ticks_ % kTicksPerHeartbeat == 0) send_heartbeats();
+  yield_if_isolated();
+}
+
+void Leader::step() {
+  if (resigned_) return;
+  // Messages that arrived during a pause are read before anyone is judged silent.
+  if (reign_.now() - last_tick_ > kPausedIfLater) roster_.forgive_silence();
+  roster_.refresh();
+  takeover_.step();
+  if (takeover_.complete()) govern();
+  if (resigned_) return;
+  const bool proving = readers_.step(++sequence_);
+  if (takeover_.complete() && founded()) direct_ranks(proving);
+}
+
+void Leader::govern() {
+  for (const auto& [name, rank] : roster_.views()) {
+    if (rank.report.promised > reign_.term) return resign(name + " follows a later leader");
+  }
+  enlist_newcomers();
+  if (founded()) {
+    roster_.send_entries();
+    sequencer_.publish_if_marked();
+    if (reign_.serving()) attempts_.step();
+    epochs_.settle();
+    placement_.step(epochs_.proposal().has_value());
+    if (reign_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
+    std::vector<RankName> laggards = epochs_.laggards();
+    stragglers_.step(laggards.empty() ? sequencer_.unmarked() : std::move(laggards));
+  } else if (!std::exchange(founding_, true)) {
+    const size_t ranks = std::ranges::count_if(
+        roster_.views(), [](const auto& view) { return view.second.enlisted; });
+    if (ranks < reign_.config.layout.home_ranks) return resign("a founding rank has gone away");
+    spdlog::info("founding the study on {} ranks", ranks);
+    sequencer_.submit(reign_.config.settings);
+    placement_.found();
+  }
+  sequencer_.append_if_due();
+}
+
+void Leader::enlist_newcomers() {
+  const auto& members = reign_.decided().members();
+  for (auto& [name, rank] : roster_.views()) {
+    if (!rank.ledger_sent || std::exchange(rank.enlisted, true)) continue;
+    const auto known = members.find(name);
+    if (known == members.end() || known->second.incarnation != rank.hello.incarnation) {
+      sequencer_.submit(rank.hello);
+    }
+  }
+}
+
+void Leader::direct_ranks(bool always) {
+  const std::vector<Token>& sealed = attempts_.sealed();
+  wire::Directive directive{
+      .term = reign_.term,
+      .sequence = sequence_,
+      .published = reign_.ledger.head_at(reign_.published().index()),
+      .proposal = epochs_.proposal(),
+      .sealed = {sealed.begin(),
+                 sealed.begin() + std::min<ptrdiff_t>(kMostSealedListed, std::ssize(sealed))},
+      .pins = readers_.pins(),
+      .settled = reign_.serving() && placement_.settled()};
+  for (auto& [name, rank] : roster_.views()) {
+    directive.copies = placement_.copies_for(name);
+    roster_.direct(rank, directive, always);
+  }
+}
+
+void Leader::send_heartbeats() {
+  wire::Coordinators list;
+  for (const NodeCard& card : election_.coordinators()) list.addresses.push_back(card.address);
+  if (list.addresses.empty()) list.addresses.push_back(reign_.config.card.address);
+  attempts_.broadcast(list);
+  for (const auto& [name, rank] : roster_.views()) reign_.visitors.send_if_idle(rank.visitor, list);
+}
+
+void Leader::yield_if_isolated() {
+  const auto& voters = reign_.decided().voters();
+  const size_t heard = std::ranges::count_if(
+      voters, [this](const auto& voter) { return roster_.at(voter.first).visitor != 0; });
+  if (2 * heard >= voters.size() || election_.coordinators().size() < 2) {
+    last_in_company_ = reign_.now();
+  } else if (reign_.now() - last_in_company_ > kIsolation) {
+    resign("most ranks cannot be heard from here", kAbstention);
+  }
+}
+
+std::string Leader::waiting_for() const {
+  if (!takeover_.complete()) return takeover_.waiting_for();
+  if (!founded()) return "the study to be founded";
+  const LedgerState& ledger = reign_.decided();
+  const auto absent_holders = [&](const std::vector<ShardId>& shards) {
+    std::set<RankName> names;
+    for (ShardId shard : shards) {
+      for (const RankName& rank : ledger.holders(shard)) {
+        if (!roster_.current(roster_.at(rank), shard)) names.insert(rank);
+      }
+    }
+    return describe_ranks(ledger, std::vector(names.begin(), names.end()));
+  };
+  if (const auto& lost = placement_.without_copies(); !lost.empty()) {
+    return fmt::format(
+        "a current copy of shards {}, at epoch {}. They can be neither read nor added to until one "
+        "of their directories is back: {}",
+        describe_shards(lost), ledger.epoch(), absent_holders(lost));
+  }
+  if (const auto& shards = placement_.short_of_copies(); !shards.empty()) {
+    return fmt::format(
+        "{} copies of shards {}, before more runs are acknowledged. They are being rebuilt if "
+        "there "
+        "are ranks enough; if not, start another rank or bring back {}",
+        reign_.config.replicas, describe_shards(shards), absent_holders(shards));
+  }
+  return reign_.serving() ? "" : "a majority of the ranks, old and new, to sync the ledger";
+}
+
+RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
+  using State = RankHealth::State;
+  const LedgerState& ledger = reign_.decided();
+  RankHealth health{
+      .card = rank.hello.card, .problem = rank.report.problem, .stats = rank.report.stats};
+  bool current = rank.report.vouched;
+  for (const wire::Holding& holding : rank.report.holdings) {
+    if (holding.shard >= ledger.shards() || !ledger.holds(name, holding.shard)) continue;
+    ++(ledger.holders(holding.shard).front() == name ? health.primaries : health.backups);
+    current = current && holding.stored + 1 >= ledger.epoch();
+  }
+  const bool draining = ledger.members().contains(name) && ledger.members().at(name).draining;
+  health.state = reign_.published().retired(name) ? State::kRetired
+                 : !rank.up()                     ? State::kDown
+                 : draining                       ? State::kDraining
+                 : rank.slow                      ? State::kSlow
+                 : current                        ? State::kUp
+                                                  : State::kCatchingUp;
+  if (reign_.now() < rank.suspected_until) health.problem = rank.suspicion;
+  return health;
+}
+
+void Leader::describe(Health& health) const {
+  health.leading = true;
+  health.waiting_for = waiting_for();
+  health.serving = reign_.serving();
+  health.term = reign_.term;
+  health.epoch = reign_.published().epoch();
+  health.committed = reign_.published().at(health.epoch).runs;
+  health.fully_replicated =
+      health.serving && placement_.fully_replicated() &&
+      std::ranges::all_of(reign_.decided().voters(), [this](const auto& voter) {
+        return roster_.at(voter.first).up() && roster_.at(voter.first).visitor != 0;
+      });
+  for (const auto& [name, rank] : roster_.views()) health.ranks.push_back(health_of(name, rank));
+  health.slabs_sent = attempts_.slabs_sent();
+  health.sealed = static_cast<uint32_t>(attempts_.sealed().size());
+  health.commit_capacity = epochs_.capacity();
+}
+
+}  // namespace quorra

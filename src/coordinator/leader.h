@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "coordinator/election.h"
+#include "coordinator/epochs.h"
+#include "coordinator/placement.h"
+#include "coordinator/readers.h"
+#include "coordinator/stragglers.h"
+#include "coordinator/takeover.h"
+
+namespace quorra {
+
+// One spell as leader: a takeover, and then the study's business until the mandate ends.
+class Leader {
+ public:
+  // The leader does nothing more once it has called election.resign().
+  Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
+         const CoordinatorConfig& config, std::optional<uint64_t> witness);
+
+  void receive(VisitorId visitor, wire::Message& message);
+  void forget(VisitorId visitor);
+
+  void submit(std::vector<Operation> operations, Coordinator::Reader reader);
+  void pin(Epoch epoch, Duration lifetime) { readers_.pin(epoch, lifetime); }
+  void describe(Health& health) const;
+  uint64_t published_index() const { return reign_.published().index(); }
+
+ private:
+  bool founded() const { return !reign_.decided().voters().empty(); }
+  void resign(const std::string& why, Duration pause = {});
+  void tick();
+  void step();
+  void govern();
+  void enlist_newcomers();
+  void direct_ranks(bool always);
+  void send_heartbeats();
+  void yield_if_isolated();
+  std::string waiting_for() const;
+  RankHealth health_of(const RankName& name, const RankView& rank) const;
+
+  Election& election_;
+  Reign reign_;
+  EtcdLedger etcd_;
+  Roster roster_{reign_};
+  Takeover takeover_;
+  Sequencer sequencer_{reign_, roster_, etcd_};
+  Readers readers_{reign_, roster_, sequencer_, etcd_};
+  Attempts attempts_{reign_, roster_, sequencer_};
+  Epochs epochs_{reign_, roster_, sequencer_, attempts_};
+  Placement placement_{reign_, roster_, sequencer_};
+  Stragglers stragglers_{reign_, roster_};
+
+  bool resigned_ = false;
+  bool founding_ = false;
+  uint64_t sequence_ = 0;
+  uint64_t ticks_ = 0;
+  Time last_tick_;
+  Time last_in_company_;
+  Deferred step_;
+  Ticker ticker_;
+};
+
+}  // namespace quorra

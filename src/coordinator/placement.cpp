@@ -1,0 +1,185 @@
+#include "coordinator/placement.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr Epoch kNearlyCurrent = 2;
+
+}  // namespace
+
+void Placement::found() {
+  TargetChooser::Candidates ranks;
+  for (const auto& [name, rank] : roster_.views()) {
+    if (rank.enlisted) ranks[name].host = rank.hello.card.host;
+  }
+  for (Place& place : TargetChooser(reign_.decided(), ranks, reign_.config.replicas).found()) {
+    sequencer_.submit(std::move(place));
+  }
+}
+
+bool Placement::shunned(const RankName& rank) const {
+  return roster_.at(rank).slow || reign_.decided().members().at(rank).draining;
+}
+
+std::string Placement::situation() const {
+  std::string text;
+  for (const auto& [name, member] : reign_.decided().members()) {
+    const RankView& rank = roster_.at(name);
+    const bool fit = rank.up() && roster_.marked(rank) > 0;
+    text += rank.down() || shunned(name) ? '-' : fit ? '+' : '?';
+  }
+  return text;
+}
+
+TargetChooser::Candidates Placement::candidates() const {
+  TargetChooser::Candidates ranks;
+  for (const auto& [name, member] : reign_.decided().members()) {
+    const RankView& rank = roster_.at(name);
+    if (!rank.up() || shunned(name) || roster_.marked(rank) == 0) continue;
+    TargetChooser::Candidate& candidate = ranks[name] = {member.card.host};
+    for (const wire::Holding& holding : rank.report.holdings) {
+      candidate.copies[holding.shard] = holding.stored;
+    }
+  }
+  return ranks;
+}
+
+void Placement::choose_targets() {
+  const LedgerState& ledger = reign_.decided();
+  std::erase_if(targets_,
+                [&](const auto& move) { return ledger.holders(move.first) == move.second; });
+  const std::string now = situation();
+  if (std::exchange(chosen_for_, now) != now) {
+    // Copies already made are preferred, so choosing afresh wastes little.
+    targets_.clear();
+    balanced_at_version_ = 0;
+    std::set<RankName> keep;
+    for (const auto& [name, member] : ledger.members()) {
+      if (!roster_.at(name).down() && !shunned(name)) keep.insert(name);
+    }
+    TargetChooser chooser(ledger, candidates(), reign_.config.replicas);
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+      Holders target = chooser.repair(shard, keep);
+      // A rank that is only slow or draining is a better primary than one that is down.
+      std::ranges::stable_partition(target,
+                                    [&](const RankName& r) { return !roster_.at(r).down(); });
+      if (target != ledger.holders(shard)) targets_[shard] = std::move(target);
+    }
+  }
+  if (!targets_.empty() || !short_.empty() ||
+      std::exchange(balanced_at_version_, ledger.placement_version()) ==
+          ledger.placement_version()) {
+    return;
+  }
+  const TargetChooser::Candidates ranks = candidates();
+  if (std::ranges::all_of(ledger.voters(),
+                          [&](const auto& v) { return ranks.contains(v.first); })) {
+    targets_ = TargetChooser(ledger, ranks, reign_.config.replicas).balance();
+  }
+}
+
+const RankName* Placement::source_for(ShardId shard) const {
+  const RankName* source = nullptr;
+  for (const RankName& holder : reign_.decided().holders(shard)) {
+    if (!roster_.current(roster_.at(holder), shard)) continue;
+    if (!roster_.at(holder).slow) return &holder;
+    source = &holder;
+  }
+  if (source) return source;
+  for (const auto& [name, member] : reign_.decided().members()) {
+    if (roster_.current(roster_.at(name), shard)) return &name;
+  }
+  return nullptr;
+}
+
+Epoch Placement::lag(ShardId shard, const Holders& target) const {
+  const LedgerState& ledger = reign_.decided();
+  const RankName& primary = ledger.holders(shard).front();
+  // There is no pause to save by loading first, if the present primary is not working either.
+  const bool must_load = target.front() != primary && roster_.loaded(roster_.at(primary), shard);
+  Epoch lag = 0;
+  for (const RankName& name : target) {
+    const RankView& rank = roster_.at(name);
+    if (!rank.up() && ledger.holds(name, shard) && name != target.front())
+      continue;  // irreplaceable
+    const wire::Holding* holding = rank.up() ? rank.holding(shard) : nullptr;
+    if (!holding) return UINT32_MAX;
+    lag = std::max(lag, ledger.epoch() - holding->stored);
+    if (must_load && name == target.front()) {
+      lag = std::max(lag, holding->loaded ? ledger.epoch() - *holding->loaded : UINT32_MAX);
+    }
+  }
+  return lag;
+}
+
+void Placement::tend(ShardId shard, bool proposal_open, bool& nearly_ready) {
+  const LedgerState& ledger = reign_.decided();
+  const Holders& holders = ledger.holders(shard);
+  const auto is_current = [&](const RankName& rank) {
+    return roster_.current(roster_.at(rank), shard);
+  };
+  if (std::ranges::count_if(holders, is_current) < reign_.config.replicas) short_.push_back(shard);
+  const RankName* source = source_for(shard);
+  if (!source) return lost_.push_back(shard);
+
+  const auto planned = targets_.find(shard);
+  const Holders& target = planned == targets_.end() ? holders : planned->second;
+  for (const RankName& rank : holders) {
+    if (!is_current(rank) && std::ranges::count(target, rank) == 0)
+      copies_[rank].push_back({shard, *source});
+  }
+  for (const RankName& rank : target) {
+    const bool promoted = rank == target.front() && rank != holders.front();
+    if (promoted || !ledger.holds(rank, shard) || !is_current(rank)) {
+      copies_[rank].push_back({shard, *source, promoted});
+    }
+  }
+
+  const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
+  const RankView& primary = roster_.at(holders.front());
+  if (behind == 0 && !proposal_open) {
+    sequencer_.submit(Place{shard, target});
+  } else if ((primary.down() || (primary.up() && !is_current(holders.front()))) &&
+             ledger.holds(*source, shard)) {
+    Holders promoted = holders;
+    std::iter_swap(promoted.begin(), std::ranges::find(promoted, *source));
+    sequencer_.submit(Place{shard, std::move(promoted)});
+  } else if (behind <= kNearlyCurrent) {
+    nearly_ready = true;
+  }
+}
+
+void Placement::step(bool proposal_open) {
+  // Reports from before the last epoch or placement would make every copy look old.
+  const auto& views = roster_.views();
+  if (sequencer_.reshaping() || std::ranges::any_of(views, [this](const auto& view) {
+        return view.second.up() && reign_.decided().voters().contains(view.first) &&
+               !roster_.informed(view.second);
+      })) {
+    return;
+  }
+  choose_targets();
+  const bool was_short = !short_.empty();
+  copies_.clear();
+  short_.clear();
+  lost_.clear();
+  bool nearly_ready = false;
+  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
+    tend(shard, proposal_open, nearly_ready);
+  }
+  settled_ = targets_.empty() && short_.empty() && !was_short;
+  if (!nearly_ready || proposal_open) {
+    holding_since_.reset();
+  } else if (!holding_since_) {
+    holding_since_ = reign_.now();
+  }
+}
+
+std::vector<wire::Copy> Placement::copies_for(const RankName& rank) const {
+  const auto found = copies_.find(rank);
+  return found == copies_.end() ? std::vector<wire::Copy>{} : found->second;
+}
+
+}  // namespace quorra

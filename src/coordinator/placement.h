@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/sequencer.h"
+#include "coordinator/targets.h"
+
+namespace quorra {
+
+// Keeps every shard on `replicas` healthy ranks. A shard that should move gets a target; the new
+// holders copy it while commits go on; and it is placed on them between two epochs, once they are
+// current. Only a failed primary is replaced at once, by one of its backups.
+class Placement {
+ public:
+  Placement(Reign& reign, const Roster& roster, Sequencer& sequencer)
+      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+
+  // Submits the study's first placement, on the ranks that are up.
+  void found();
+  void step(bool proposal_open);
+
+  std::vector<wire::Copy> copies_for(const RankName& rank) const;
+  // A move is nearly ready, and would be overtaken by another epoch.
+  bool holds_commits() const { return holding_since_ && reign_.now() - *holding_since_ < 500ms; }
+  bool fully_replicated() const { return short_.empty(); }
+  bool settled() const { return settled_ && !sequencer_.reshaping(); }
+  // Shards with fewer current copies than they should have; and of those, with none.
+  const std::vector<ShardId>& short_of_copies() const { return short_; }
+  const std::vector<ShardId>& without_copies() const { return lost_; }
+
+ private:
+  bool shunned(const RankName& rank) const;
+  // Changes whenever the choice of targets might.
+  std::string situation() const;
+  TargetChooser::Candidates candidates() const;
+  void choose_targets();
+  const RankName* source_for(ShardId shard) const;
+  void tend(ShardId shard, bool proposal_open, bool& nearly_ready);
+  // By how many epochs the target's slowest member trails.
+  Epoch lag(ShardId shard, const Holders& target) const;
+
+  Reign& reign_;
+  const Roster& roster_;
+  Sequencer& sequencer_;
+  std::map<ShardId, Holders> targets_;
+  std::string chosen_for_;
+  uint64_t balanced_at_version_ = 0;
+  std::map<RankName, std::vector<wire::Copy>> copies_;
+  std::optional<Time> holding_since_;
+  std::vector<ShardId> short_{0};
+  std::vector<ShardId> lost_;
+  bool settled_ = false;
+};
+
+}  // namespace quorra

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "ledger/ledger.h"
+#include "wire/visitors.h"
+
+namespace quorra {
+
+// What the parts of one leader share, for one spell. As in a rank, a part that learns something
+// calls `changed`, and soon afterwards every part takes its next step.
+struct Reign {
+  Loop& loop;
+  Visitors& visitors;
+  const CoordinatorConfig& config;
+  Task changed;
+
+  Ledger ledger{config.layout.shards()};
+  Term term = 0;  // 0 until etcd's ledger has been read
+
+  Time now() const { return loop.now(); }
+  const LedgerState& decided() const { return ledger.decided(); }
+  const LedgerState& published() const { return ledger.published(); }
+  // Once an entry of this term is published, so is all that any earlier leader published.
+  bool serving() const { return term != 0 && ledger.head_at(published().index()).term == term; }
+};
+
+}  // namespace quorra

@@ -1,0 +1,166 @@
+#include "coordinator/roster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kHeartbeat = 500ms;
+// A process that was killed is often back, with its files, within this time.
+constexpr Duration kRestartGrace = 1s;
+
+}  // namespace
+
+const wire::Holding* RankView::holding(ShardId shard) const {
+  const auto found = std::ranges::lower_bound(report.holdings, shard, {}, &wire::Holding::shard);
+  return found != report.holdings.end() && found->shard == shard ? &*found : nullptr;
+}
+
+RankView* Roster::behind(VisitorId visitor) {
+  const auto found = names_.find(visitor);
+  return found == names_.end() ? nullptr : &views_.at(found->second);
+}
+
+void Roster::receive(VisitorId visitor, const wire::Hello& hello) {
+  if (behind(visitor)) return;
+  const auto [found, is_new] = views_.try_emplace(hello.rank.card.name);
+  RankView& rank = found->second;
+  const bool same_process = rank.hello.incarnation == hello.rank.incarnation;
+  if (rank.visitor != 0 && !same_process && reign_.now() - rank.last_heard < 3 * kHeartbeat) {
+    spdlog::warn("turned away a second process named {}", found->first);
+    return reign_.visitors.dismiss(visitor);
+  }
+  if (is_new || rank.visitor != 0) disconnect(rank, kRestartGrace);
+  if (!same_process) {
+    rank.report = {};
+    rank.enlisted = false;
+  }
+  rank.hello = hello.rank;
+  rank.visitor = visitor;
+  rank.last_heard = reign_.now();
+  rank.ledger_sent.reset();
+  rank.directive_sent.clear();
+  names_[visitor] = found->first;
+  if (reign_.term != 0) reign_.visitors.send(visitor, wire::Lead{reign_.term});
+}
+
+void Roster::receive(VisitorId visitor, wire::Report& report) {
+  RankView* rank = behind(visitor);
+  if (!rank) throw CorruptData("a report without a greeting");
+  rank->last_heard = reign_.now();
+  rank->report = std::move(report);
+  if (!rank->ledger_sent && promised(*rank)) rank->ledger_sent = rank->report.head;
+}
+
+void Roster::forget(VisitorId visitor) {
+  if (RankView* rank = behind(visitor)) disconnect(*rank, kRestartGrace);
+}
+
+void Roster::disconnect(RankView& rank, Duration grace) {
+  reign_.visitors.dismiss(rank.visitor);
+  names_.erase(std::exchange(rank.visitor, 0));
+  rank.ledger_sent.reset();
+  rank.give_up_at = reign_.now() + grace;
+}
+
+void Roster::forgive_silence() {
+  for (auto& [name, rank] : views_) rank.last_heard = reign_.now();
+}
+
+void Roster::refresh() {
+  const Time now = reign_.now();
+  for (const auto& [name, member] : reign_.decided().members()) {
+    if (const auto [found, is_new] = views_.try_emplace(name); is_new) {
+      found->second.hello.card = member.card;
+      found->second.give_up_at = since_ + reign_.config.rank_timeout;
+    }
+  }
+  for (auto& [name, rank] : views_) {
+    if (rank.visitor != 0 && now - rank.last_heard > reign_.config.rank_timeout) {
+      disconnect(rank, {});
+    }
+    const bool faulty = !rank.report.problem.empty() || now < rank.suspected_until;
+    const bool follows = rank.ledger_sent && reign_.ledger.extends(rank.report.head);
+    const bool just_arrived =
+        rank.visitor != 0 && now < rank.give_up_at + reign_.config.rank_timeout;
+    RankView::State state = RankView::State::kDown;
+    if (!faulty && follows) {
+      state = RankView::State::kUp;
+    } else if (!faulty && !rank.down() && (now < rank.give_up_at || just_arrived)) {
+      state = RankView::State::kAbsent;
+    }
+    if (std::exchange(rank.state, state) != state && state != RankView::State::kAbsent) {
+      spdlog::info("{} is {}", name, rank.up() ? "up" : "down");
+    }
+  }
+}
+
+void Roster::announce_term() {
+  for (auto& [name, rank] : views_) {
+    rank.ledger_sent.reset();
+    reign_.visitors.send(rank.visitor, wire::Lead{reign_.term});
+  }
+}
+
+void Roster::send_entries() {
+  for (auto& [name, rank] : views_) {
+    if (!rank.ledger_sent || *rank.ledger_sent == reign_.ledger.head()) continue;
+    reign_.visitors.send(
+        rank.visitor, wire::Entries{reign_.term, reign_.ledger.excerpt_after(*rank.ledger_sent)});
+    rank.ledger_sent = reign_.ledger.head();
+  }
+}
+
+void Roster::direct(RankView& rank, wire::Directive directive, bool always) {
+  if (!rank.ledger_sent) return;
+  const uint64_t sequence = std::exchange(directive.sequence, 0);
+  Bytes news = encode(directive);
+  if (!always && news == rank.directive_sent &&
+      reign_.now() - rank.directive_sent_at < kHeartbeat) {
+    return;
+  }
+  rank.directive_sent = std::move(news);
+  rank.directive_sent_at = reign_.now();
+  directive.sequence = sequence;
+  reign_.visitors.send(rank.visitor, std::move(directive));
+}
+
+bool Roster::promised(const RankView& rank) const {
+  return reign_.term != 0 && rank.report.promised == reign_.term;
+}
+
+uint64_t Roster::marked(const RankView& rank) const {
+  return promised(rank) && reign_.ledger.extends(rank.report.marked) ? rank.report.marked.index : 0;
+}
+
+bool Roster::informed(const RankView& rank) const {
+  const LedgerState& ledger = reign_.decided();
+  return rank.report.head.index >=
+         std::max(ledger.placement_version(), ledger.at(ledger.epoch()).index);
+}
+
+bool Roster::current(const RankView& rank, ShardId shard) const {
+  const wire::Holding* holding = rank.holding(shard);
+  return rank.up() && holding && holding->stored == reign_.decided().epoch();
+}
+
+bool Roster::loaded(const RankView& rank, ShardId shard) const {
+  return current(rank, shard) && rank.holding(shard)->loaded == reign_.decided().epoch();
+}
+
+uint32_t Roster::staging_slots() const {
+  const LedgerState& ledger = reign_.decided();
+  std::map<RankName, uint64_t> shares;
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    shares[ledger.holders(shard).front()] += reign_.config.layout.run_bytes({shard, shard + 1});
+  }
+  uint64_t slots = UINT32_MAX;
+  for (const auto& [name, bytes] : shares) {
+    slots = std::min(slots, at(name).report.stats.staging_budget / bytes);
+  }
+  return std::max<uint32_t>(1, slots);
+}
+
+}  // namespace quorra

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "coordinator/reign.h"
+
+namespace quorra {
+
+// What the leader knows of one rank's present process.
+struct RankView {
+  enum class State {
+    kUp,      // follows this leader, with a ledger that agrees
+    kAbsent,  // not up, but not for long enough to move its shards
+    kDown,
+  };
+
+  Enlist hello;
+  VisitorId visitor = 0;  // 0 when not connected
+  wire::Report report;    // the last one
+  State state = State::kAbsent;
+  Time last_heard;
+  Time give_up_at;        // when absent becomes down
+  Time suspected_until;   // treated as down until then, although it answers
+  std::string suspicion;  // why
+  bool slow = false;
+  bool enlisted = false;
+
+  // What has been sent on the present channel.
+  std::optional<Head> ledger_sent;
+  Bytes directive_sent;
+  Time directive_sent_at;
+
+  bool up() const { return state == State::kUp; }
+  bool down() const { return state == State::kDown; }
+  const wire::Holding* holding(ShardId shard) const;
+};
+
+// The leader's channels to the ranks, and their last reports.
+class Roster {
+ public:
+  explicit Roster(Reign& reign) : reign_(reign), since_(reign.now()) {}
+
+  void receive(VisitorId visitor, const wire::Hello& hello);
+  void receive(VisitorId visitor, wire::Report& report);
+  void forget(VisitorId visitor);
+  // Brings each rank's state up to date, and adds views for members that have not been heard.
+  void refresh();
+  // Silence does not count while this process was not running.
+  void forgive_silence();
+
+  void announce_term();
+  void send_entries();
+  // Sends it if it is news, if a heartbeat is due, or if `always`.
+  void direct(RankView& rank, wire::Directive directive, bool always);
+
+  std::map<RankName, RankView>& views() { return views_; }
+  const std::map<RankName, RankView>& views() const { return views_; }
+  // Members of the decided ledger have a view after refresh().
+  const RankView& at(const RankName& name) const { return views_.at(name); }
+  RankView* behind(VisitorId visitor);
+
+  // Its last report came after its promise to this leader.
+  bool promised(const RankView& rank) const;
+  // How much of this leader's ledger it has synced.
+  uint64_t marked(const RankView& rank) const;
+  // Its last report knows of the newest epoch and placement.
+  bool informed(const RankView& rank) const;
+  // It is up, and its files rebuild the shard at the newest decided epoch.
+  bool current(const RankView& rank, ShardId shard) const;
+  bool loaded(const RankView& rank, ShardId shard) const;
+  // How many whole attempts fit in the staging of the fullest rank.
+  uint32_t staging_slots() const;
+
+ private:
+  void disconnect(RankView& rank, Duration grace);
+
+  Reign& reign_;
+  const Time since_;
+  std::map<RankName, RankView> views_;
+  std::map<VisitorId, RankName> names_;
+};
+
+}  // namespace quorra

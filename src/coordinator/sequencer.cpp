@@ -1,0 +1,108 @@
+#include "coordinator/sequencer.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+// An entry costs a sync on every rank, so what no commit waits for is gathered for this long.
+constexpr Duration kGathering = 20ms;
+// A ledger that has gone quiet gets an empty entry, which records that the last one was published.
+constexpr Duration kQuiet = 100ms;
+
+}  // namespace
+
+Sequencer::Ticket Sequencer::submit(Operation operation) {
+  ++submitted_;
+  if (std::holds_alternative<Commit>(operation) || std::holds_alternative<Place>(operation)) {
+    last_reshaping_ = submitted_;
+  }
+  queue_.push_back(std::move(operation));
+  reign_.changed();
+  return submitted_;
+}
+
+bool Sequencer::append_due() {
+  const Ledger& ledger = reign_.ledger;
+  const Duration idle = reign_.now() - last_append_;
+  if (ledger.head().term != reign_.term || reshaping()) return true;
+  if (!queue_.empty()) {
+    if (idle < kGathering) wake_.request();
+    return idle >= kGathering;
+  }
+  const uint64_t published = ledger.published().index();
+  return idle >= kQuiet && published == ledger.head().index &&
+         !ledger.entry(published).operations.empty();
+}
+
+void Sequencer::append_if_due() {
+  if (appending_ || !append_due()) return;
+  Entry entry{.term = reign_.term, .published = reign_.published().index()};
+  for (size_t bytes = 0; !queue_.empty() && bytes < EtcdLedger::kMostBytesPerWrite;) {
+    bytes += encode(queue_.front()).size();
+    entry.operations.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  }
+  appending_ = true;
+  etcd_.append(entry, [this, entry] {
+    appending_ = false;
+    last_append_ = reign_.now();
+    decided_ += entry.operations.size();
+    reign_.ledger.append(entry);
+    last_ticket_of_entry_[reign_.ledger.head().index] = decided_;
+    reign_.changed();
+  });
+}
+
+uint64_t Sequencer::nth_highest_mark(const Electorate& electorate, size_t n) const {
+  std::vector<uint64_t> marks;
+  for (const RankName& voter : electorate.voters)
+    marks.push_back(roster_.marked(roster_.at(voter)));
+  std::ranges::sort(marks, std::greater());
+  return marks[n - 1];
+}
+
+// Every holder had synced the epoch when it was decided, but one may have lost its disk since.
+bool Sequencer::newest_epoch_is_replicated() const {
+  const LedgerState& ledger = reign_.decided();
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    for (const RankName& holder : ledger.holders(shard)) {
+      if (!roster_.current(roster_.at(holder), shard)) return false;
+    }
+  }
+  return true;
+}
+
+void Sequencer::publish_if_marked() {
+  Ledger& ledger = reign_.ledger;
+  if (ledger.published().index() == ledger.head().index) return;
+  const std::span<const Electorate> electorates = ledger.electorates();
+  uint64_t best = 0;
+  uint64_t allowed = ledger.head().index;  // by the quorums of the earlier electorates
+  for (size_t i = 0; i < electorates.size(); ++i) {
+    const Electorate& electorate = electorates[i];
+    uint64_t index = std::min(allowed, nth_highest_mark(electorate, electorate.voters.size()));
+    if (i + 1 < electorates.size()) index = std::min(index, electorates[i + 1].from - 1);
+    if (index >= electorate.from) best = index;
+    allowed = std::min(allowed, nth_highest_mark(electorate, electorate.quorum()));
+  }
+  const LedgerState& decided = ledger.decided();
+  if (decided.epoch() > ledger.published().epoch() && !newest_epoch_is_replicated()) {
+    best = std::min(best, decided.at(ledger.published().epoch() + 1).index - 1);
+  }
+  if (best <= ledger.published().index() || ledger.head_at(best).term != reign_.term) return;
+  ledger.publish_through(best);
+  published_ = last_ticket_of_entry_.at(best);
+  last_ticket_of_entry_.erase(last_ticket_of_entry_.begin(),
+                              last_ticket_of_entry_.upper_bound(best));
+}
+
+std::vector<RankName> Sequencer::unmarked() const {
+  std::vector<RankName> names;
+  for (const auto& [name, shards] : reign_.decided().voters()) {
+    if (roster_.marked(roster_.at(name)) < reign_.ledger.head().index) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace quorra

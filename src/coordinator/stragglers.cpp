@@ -1,0 +1,161 @@
+#include "coordinator/stragglers.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kBlameMemory = 4s;
+// A rank with twice the work of its peers stays below this; one at a third of their speed does not.
+constexpr double kSlowBlame = 0.6;
+// A rank that alone keeps everyone waiting for this long at a stretch, as with a hung disk.
+constexpr Duration kHung = 20s;
+constexpr Duration kSuspicion = 10s;
+
+constexpr Duration kProbePeriod = 2s;
+constexpr uint64_t kMostBallast = 4 << 20;
+constexpr uint32_t kProbesToPass = 3;
+constexpr size_t kHealthyProbesRemembered = 8;
+// Doubles with each offence, so that a rank which fools the probes cannot flap for long.
+constexpr Duration kLeastAbsence = 10s;
+constexpr Duration kOffencesForgotten = 10min;
+
+}  // namespace
+
+void Stragglers::step(std::vector<RankName> laggards) {
+  // After a pause of this process, nobody can be blamed for the time that has passed.
+  if (const Duration elapsed = reign_.now() - std::exchange(last_step_, reign_.now());
+      elapsed < 1s) {
+    assign_blame(elapsed);
+  }
+  const size_t few = std::max<size_t>(1, reign_.decided().voters().size() / 4);
+  const bool all_up = std::ranges::all_of(reign_.decided().voters(), [this](const auto& voter) {
+    return roster_.at(voter.first).up();
+  });
+  laggards_ = all_up && laggards.size() <= few ? std::move(laggards) : std::vector<RankName>{};
+  isolate_the_unreachable();
+  if (reign_.now() - probed_at_ >= kProbePeriod) {
+    judge_probes();
+    probe();
+  }
+}
+
+bool Stragglers::can_spare_one() const {
+  const auto& members = reign_.decided().members();
+  const size_t healthy = std::ranges::count_if(members, [this](const auto& member) {
+    const RankView& rank = roster_.at(member.first);
+    return rank.up() && !rank.slow && !member.second.draining;
+  });
+  // Only a minority can be slower than the rest.
+  const size_t slow = std::ranges::count_if(
+      members, [this](const auto& member) { return roster_.at(member.first).slow; });
+  return healthy > reign_.config.replicas && healthy > slow + 1;
+}
+
+void Stragglers::assign_blame(Duration elapsed) {
+  const Time now = reign_.now();
+  const double weight = 1 - std::exp(-seconds(elapsed) / seconds(kBlameMemory));
+  for (auto& [name, rank] : roster_.views()) {
+    Record& record = records_[name];
+    const bool awaited = std::ranges::count(laggards_, name) > 0;
+    record.blame += weight * ((awaited ? 1 : 0) - record.blame);
+    if (!awaited) {
+      record.awaited_since.reset();
+    } else if (!record.awaited_since) {
+      record.awaited_since = now;
+    } else if (now - *record.awaited_since > kHung) {
+      suspect(name, "it has kept every other rank waiting");
+    }
+    if (rank.slow || record.blame < kSlowBlame || !can_spare_one()) continue;
+    spdlog::warn("{} is much slower than its peers, and will give up its shards", name);
+    rank.slow = true;
+    if (now - record.cleared_at > kOffencesForgotten) record.offences = 0;
+    record.earliest_return = now + kLeastAbsence * (1 << std::min(record.offences++, 6u));
+    record.probes_passed = 0;
+  }
+}
+
+// Two ranks that both reach the leader may not reach each other. Whoever is in most disputes goes.
+void Stragglers::isolate_the_unreachable() {
+  std::map<RankName, int> disputes;
+  for (const auto& [name, rank] : roster_.views()) {
+    for (const RankName& peer : rank.report.unreachable) {
+      const auto accused = roster_.views().find(peer);
+      if (!rank.up() || accused == roster_.views().end() || !accused->second.up()) continue;
+      disputes[name] += 2;
+      disputes[peer] += 3;
+    }
+  }
+  if (disputes.empty()) {
+    disputed_since_.reset();
+  } else if (!disputed_since_) {
+    disputed_since_ = reign_.now();
+  } else if (reign_.now() - *disputed_since_ >
+             2s) {  // a rank that has just come back needs a moment
+    disputed_since_.reset();
+    suspect(std::ranges::max_element(disputes, {}, [](const auto& entry) { return entry.second; })
+                ->first,
+            "it and other ranks cannot reach each other");
+  }
+}
+
+void Stragglers::suspect(const RankName& name, std::string why) {
+  RankView& rank = roster_.views().at(name);
+  if (!rank.slow && !can_spare_one()) return;
+  spdlog::warn("treating {} as down: {}", name, why);
+  Record& record = records_[name];
+  if (reign_.now() - rank.suspected_until > kOffencesForgotten) record.suspicions = 0;
+  rank.suspected_until = reign_.now() + kSuspicion * (1 << std::min(record.suspicions++, 3u));
+  rank.suspicion = std::move(why);
+  record.awaited_since.reset();
+}
+
+void Stragglers::probe() {
+  probed_at_ = reign_.now();
+  std::vector<VisitorId> slow, healthy;
+  for (const auto& [name, rank] : roster_.views()) {
+    if (rank.up()) (rank.slow ? slow : healthy).push_back(rank.visitor);
+  }
+  if (slow.empty() || healthy.empty()) return;
+  slow.push_back(healthy[++probe_round_ % healthy.size()]);
+  const Layout& layout = reign_.config.layout;
+  const wire::Probe probe{probe_round_,
+                          Bytes(std::min(kMostBallast, layout.run_bytes({0, layout.shards()})))};
+  for (VisitorId visitor : slow) reign_.visitors.send_if_idle(visitor, probe);
+}
+
+void Stragglers::receive(VisitorId visitor, const wire::Probe& probe) {
+  const RankView* rank = roster_.behind(visitor);
+  if (!rank || probe.id != probe_round_) return;
+  const Duration taken = reign_.now() - probed_at_;
+  if (rank->slow) {
+    records_[rank->hello.card.name].probe_time = taken;
+    return;
+  }
+  healthy_probe_times_.push_back(taken);
+  if (healthy_probe_times_.size() > kHealthyProbesRemembered) {
+    healthy_probe_times_.erase(healthy_probe_times_.begin());
+  }
+}
+
+void Stragglers::judge_probes() {
+  for (auto& [name, rank] : roster_.views()) {
+    Record& record = records_[name];
+    const std::optional<Duration> taken = std::exchange(record.probe_time, std::nullopt);
+    if (!rank.slow) continue;
+    // The healthy ranks are busy, so their best time is the fair one to compare with.
+    const bool passed = taken && !healthy_probe_times_.empty() &&
+                        *taken <= 2 * std::ranges::min(healthy_probe_times_) + 10ms;
+    record.probes_passed = passed ? record.probes_passed + 1 : 0;
+    if (record.probes_passed < kProbesToPass || reign_.now() < record.earliest_return) continue;
+    spdlog::info("{} is as quick as its peers again", name);
+    rank.slow = false;
+    record.blame = 0;
+    record.cleared_at = reign_.now();
+  }
+}
+
+}  // namespace quorra

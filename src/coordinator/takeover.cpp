@@ -1,0 +1,152 @@
+#include "coordinator/takeover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/describe.h"
+
+namespace quorra {
+namespace {
+
+bool is_newer(const Head& a, const Head& b) {
+  return std::pair(a.term, a.index) > std::pair(b.term, b.index);
+}
+
+}  // namespace
+
+Takeover::Takeover(Reign& reign, Roster& roster, EtcdLedger& etcd, std::optional<uint64_t> witness)
+    : reign_(reign), roster_(roster), etcd_(etcd), witness_(witness) {
+  etcd_.load(reign_.ledger, [this] {
+    stage_ = Stage::kCanvassing;
+    outbid(reign_.ledger.head().term);
+    reign_.changed();
+  });
+}
+
+// The low half is random, so that two leaders who cannot see each other never share a term.
+void Takeover::outbid(Term seen) {
+  reign_.term = (((seen >> 32) + 1) << 32) | (reign_.loop.random() & UINT32_MAX);
+  fetching_from_ = 0;
+  roster_.announce_term();
+}
+
+bool Takeover::has_answered(const RankView& rank) const {
+  return rank.visitor != 0 && roster_.promised(rank) && rank.report.problem.empty();
+}
+
+void Takeover::step() {
+  if (stage_ != Stage::kCanvassing) return;
+  Term highest = 0;
+  for (const auto& [name, rank] : roster_.views())
+    highest = std::max(highest, rank.report.promised);
+  if (highest > reign_.term) outbid(highest);
+  if (!fetch_newest()) return;
+  if (std::string missing = doubt(); !missing.empty()) {
+    waiting_for_ = std::move(missing);
+    return;
+  }
+  stage_ = Stage::kRewriting;
+  waiting_for_ = "etcd to take the ledger";
+  etcd_.rewrite(reign_.ledger, [this] {
+    spdlog::info("took over at epoch {}, with a ledger of {} entries", reign_.decided().epoch(),
+                 reign_.ledger.head().index);
+    stage_ = Stage::kComplete;
+    reign_.changed();
+  });
+}
+
+bool Takeover::fetch_newest() {
+  const RankView* best = nullptr;
+  for (const auto& [name, rank] : roster_.views()) {
+    const Head& rival = best ? best->report.head : reign_.ledger.head();
+    if (has_answered(rank) && is_newer(rank.report.head, rival)) best = &rank;
+  }
+  if (best && !reign_.visitors.present(fetching_from_)) {
+    waiting_for_ = "the ledger from " + best->hello.card.name;
+    fetching_from_ = best->visitor;
+    reign_.visitors.send(best->visitor, wire::GetEntries{reign_.ledger.head()});
+  }
+  return best == nullptr;
+}
+
+void Takeover::receive(VisitorId visitor, const wire::Entries& entries) {
+  if (stage_ != Stage::kCanvassing || visitor != fetching_from_) return;
+  fetching_from_ = 0;
+  Head head = entries.excerpt.after;
+  for (const Entry& entry : entries.excerpt.entries) head = Ledger::next_head(head, entry);
+  if (is_newer(head, reign_.ledger.head()) && !reign_.ledger.merge(entries.excerpt)) {
+    throw CorruptData("a rank's ledger contradicts what was published");
+  }
+}
+
+std::string Takeover::doubt() const {
+  const Ledger& ledger = reign_.ledger;
+  if (ledger.head().index == 0) return doubt_about_founding();
+  for (const Electorate& electorate : ledger.electorates()) {
+    if (std::string missing = doubt_about(electorate); !missing.empty()) return missing;
+  }
+  if (ledger.head().index < witness_.value_or(0)) {
+    return fmt::format(
+        "the newest copies of shards 0-{}. The study had reached ledger entry {}, but every rank "
+        "stops at or before {}, so their directories are old copies. Restore the present ones of "
+        "{}",
+        reign_.decided().shards() - 1, *witness_, ledger.head().index,
+        describe_ranks(reign_.decided(), ledger.electorates().back().voters));
+  }
+  return {};
+}
+
+std::string Takeover::doubt_about_founding() const {
+  std::vector<std::string> places;
+  for (const auto& [name, rank] : roster_.views()) {
+    if (has_answered(rank)) places.push_back(rank.hello.card.host + ":" + rank.hello.card.dir);
+  }
+  if (witness_ != 0) {
+    return fmt::format(
+        "a rank that has the study's data, for shards 0-{}. The study has begun, but etcd and "
+        "these "
+        "directories are empty: {}. Restore the ranks' directories, or start the ranks that have "
+        "them",
+        reign_.decided().shards() - 1, fmt::join(places, ", "));
+  }
+  const uint32_t wanted = reign_.config.layout.home_ranks;
+  if (places.size() >= wanted) return {};
+  return fmt::format("the study's first {} ranks to join; {} have", wanted, places.size());
+}
+
+std::string Takeover::doubt_about(const Electorate& electorate) const {
+  std::vector<RankName> silent_or_blank;
+  size_t silent = 0, blank = 0, unvouched = 0;
+  for (const RankName& name : electorate.voters) {
+    const auto found = roster_.views().find(name);
+    if (found == roster_.views().end() || !has_answered(found->second)) {
+      ++silent;
+    } else if (found->second.report.head.index == 0) {
+      ++blank;
+    } else {
+      unvouched += !found->second.report.vouched;
+      continue;
+    }
+    silent_or_blank.push_back(name);
+  }
+  const size_t losable = reign_.config.replicas - 1;
+  const size_t maybe_old = std::min(unvouched, losable - std::min(losable, blank));
+  // Ranks are blank with good reason if the study's first entry never reached them.
+  const bool never_served = reign_.published().index() == 0 && witness_.value_or(0) == 0;
+  if (silent + blank + maybe_old < electorate.quorum() ||
+      (silent == 0 && (blank <= losable || never_served))) {
+    return {};
+  }
+  std::vector<ShardId> shards;
+  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
+    const auto holds = [&](const RankName& rank) { return reign_.decided().holds(rank, shard); };
+    if (std::ranges::any_of(silent_or_blank, holds)) shards.push_back(shard);
+  }
+  return fmt::format(
+      "{}, with shards {}. Too many ranks are missing or empty to be sure of what was "
+      "acknowledged. Start them with their directories; {} at most may come back empty",
+      describe_ranks(reign_.decided(), silent_or_blank), describe_shards(shards), losable);
+}
+
+}  // namespace quorra

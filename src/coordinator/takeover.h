@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "coordinator/etcd_ledger.h"
+#include "coordinator/roster.h"
+
+namespace quorra {
+
+// Finds the newest ledger, and proves that nothing later can have been published, although etcd
+// and some ranks may have forgotten things. docs/protocol.md gives the argument.
+class Takeover {
+ public:
+  Takeover(Reign& reign, Roster& roster, EtcdLedger& etcd, std::optional<uint64_t> witness);
+
+  void step();
+  void receive(VisitorId visitor, const wire::Entries& entries);
+
+  // The reign's ledger is the true one, and etcd has it. If it is empty, the study may be founded.
+  bool complete() const { return stage_ == Stage::kComplete; }
+  const std::string& waiting_for() const { return waiting_for_; }
+
+ private:
+  enum class Stage { kLoading, kCanvassing, kRewriting, kComplete };
+
+  void outbid(Term seen);
+  bool has_answered(const RankView& rank) const;
+  // Returns whether no rank has a newer ledger.
+  bool fetch_newest();
+  // Each of these returns what is missing, or nothing if all is well.
+  std::string doubt() const;
+  std::string doubt_about_founding() const;
+  std::string doubt_about(const Electorate& electorate) const;
+
+  Reign& reign_;
+  Roster& roster_;
+  EtcdLedger& etcd_;
+  const std::optional<uint64_t> witness_;
+  Stage stage_ = Stage::kLoading;
+  VisitorId fetching_from_ = 0;
+  std::string waiting_for_ = "etcd to answer";
+};
+
+}  // namespace quorra

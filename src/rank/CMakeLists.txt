@@ -1,0 +1,1 @@
+quorra_module(rank quorra_store quorra_wire spdlog::spdlog)

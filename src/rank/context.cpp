@@ -1,0 +1,63 @@
+#include "rank/context.h"
+
+#include <algorithm>
+#include <atomic>
+
+namespace quorra {
+
+bool RankContext::is_primary(ShardId shard) const {
+  const std::vector<RankName>& holders = decided().holders(shard);
+  return !holders.empty() && holders.front() == name();
+}
+
+const Commit* RankContext::proposal() const {
+  const std::optional<wire::Proposal>& proposal = directive.proposal;
+  const bool current = proposal && proposal->commit.epoch == decided().epoch() + 1 &&
+                       proposal->placement_version == decided().placement_version();
+  return current ? &proposal->commit : nullptr;
+}
+
+const wire::Copy* RankContext::copy_order(ShardId shard) const {
+  const auto found = std::ranges::find(directive.copies, shard, &wire::Copy::shard);
+  return found == directive.copies.end() ? nullptr : &*found;
+}
+
+void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)> work, Done done) {
+  struct Job {
+    std::function<void(size_t)> work;
+    Done done;
+    size_t unfinished;
+    std::vector<std::string> disk_errors;
+    std::atomic<bool> sound = true;
+  };
+  const std::shared_ptr<Job> job(
+      new Job{std::move(work), std::move(done), parts, std::vector<std::string>(parts)});
+  const auto finish = [this, job] {
+    if (--job->unfinished > 0) return;
+    job->work = nullptr;  // frees what it holds before more is asked for
+    for (const std::string& error : job->disk_errors) {
+      if (!error.empty()) return fail(error);
+    }
+    if (job->done) std::exchange(job->done, nullptr)(job->sound);
+    changed();
+  };
+  for (size_t part = 0; part < parts; ++part) {
+    const auto attempt = [job, part] {
+      try {
+        job->work(part);
+      } catch (const CorruptData&) {
+        job->sound = false;
+      } catch (const DiskError& error) {
+        job->disk_errors[part] = std::string("its disk failed: ") + error.what();
+      }
+    };
+    loop.offload(lane, attempt, finish);
+  }
+}
+
+void RankContext::run(Lane lane, Task work, Done done) {
+  run_parts(
+      lane, 1, [work = std::move(work)](size_t) { work(); }, std::move(done));
+}
+
+}  // namespace quorra

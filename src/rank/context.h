@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "ledger/ledger.h"
+#include "rank/rank.h"
+#include "rank/shard_arithmetic.h"
+#include "store/shard_store.h"
+
+namespace quorra {
+
+// What the parts of one rank share. They never call each other back: a part that learns something
+// calls `changed`, and soon afterwards every part brings itself in line with the ledger and the
+// leader's directive.
+struct RankContext {
+  Loop& loop;
+  Network& network;
+  const RankConfig config;
+  Volume volume;
+  Task changed;
+  std::function<void(const std::string& problem)> fail;
+
+  const ShardArithmetic arithmetic{config.layout};
+  Ledger ledger{config.layout.shards()};
+  wire::Directive directive;
+  wire::RankStats stats;
+
+  const RankName& name() const { return config.card.name; }
+  const LedgerState& decided() const { return ledger.decided(); }
+  bool is_primary(ShardId shard) const;
+  // The leader's proposal, if it is for the next epoch under the present placement.
+  const Commit* proposal() const;
+  // The leader's order to copy this shard, if any.
+  const wire::Copy* copy_order(ShardId shard) const;
+
+  // Runs work(0) to work(parts - 1) on other threads, then `done` and `changed`. `sound` is false
+  // if any threw CorruptData. If any threw DiskError the rank fails, and `done` is never called.
+  using Done = std::function<void(bool sound)>;
+  void run_parts(Lane lane, size_t parts, std::function<void(size_t)> work, Done done);
+  void run(Lane lane, Task work, Done done);
+};
+
+}  // namespace quorra

@@ -1,0 +1,88 @@
+#include "rank/intake.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "wire/routes.h"
+
+namespace quorra {
+
+void Intake::receive(VisitorId visitor, const wire::Offer& offer) {
+  senders_.try_emplace(visitor, Sender{offer});
+  context_.changed();
+}
+
+void Intake::receive(VisitorId visitor, const wire::Values& values, const Buffer& bulk) {
+  const auto sender = senders_.find(visitor);
+  if (sender == senders_.end()) throw CorruptData("values without an offer");
+  context_.stats.bytes_received += bulk.size();
+  if (staging_.receive(sender->second.offer.token, values, bulk)) context_.changed();
+}
+
+void Intake::forget(VisitorId visitor) {
+  if (senders_.erase(visitor) > 0) context_.changed();
+}
+
+Staging::Demand Intake::demand() const {
+  const LedgerState& ledger = context_.decided();
+  Staging::Demand demand;
+  std::unordered_set<Token> live;
+  for (RunId run : ledger.running()) {
+    const Attempt& attempt = ledger.attempts_at(run).back();
+    if (attempt.state != Attempt::State::kLive) continue;
+    live.insert(attempt.token);
+    if (attempt.pinned) demand.pinned.push_back(attempt.token);
+  }
+  // Pinned attempts that have a slot keep it: they cannot be sent again.
+  std::ranges::stable_partition(demand.pinned,
+                                [&](Token token) { return staging_.tenancy(token); });
+  if (const Commit* proposal = context_.proposal()) demand.proposed = proposal->tokens;
+  for (Token token : context_.directive.sealed) {
+    if (live.contains(token)) demand.sealed.push_back(token);
+  }
+  for (const auto& [visitor, sender] : senders_) {
+    if (live.contains(sender.offer.token)) demand.streaming.push_back(sender.offer.token);
+  }
+  return demand;
+}
+
+void Intake::reconcile() {
+  std::vector<ShardId> primaries;
+  for (ShardId shard = 0; shard < context_.decided().shards(); ++shard) {
+    if (context_.is_primary(shard)) primaries.push_back(shard);
+  }
+  staging_.allot(std::move(primaries), demand());
+
+  std::optional<wire::Message> routes;
+  const uint64_t version = context_.decided().placement_version();
+  for (auto& [visitor, sender] : senders_) {
+    if (sender.offer.routes_version < version) {
+      if (!routes) routes = routes_of(context_.decided());
+      visitors_.send(visitor, *routes);
+      sender.offer.routes_version = version;
+    }
+    update_grant(visitor, sender);
+  }
+  context_.stats.senders = senders_.size();
+  context_.stats.staged_bytes = staging_.staged_bytes();
+  context_.stats.evictions = staging_.evictions();
+}
+
+void Intake::update_grant(VisitorId visitor, Sender& sender) {
+  const uint64_t tenancy = staging_.tenancy(sender.offer.token);
+  const uint64_t version = context_.decided().placement_version();
+  const bool same_slot = std::exchange(sender.tenancy, tenancy) == tenancy;
+  if (std::exchange(sender.placement_version, version) == version && same_slot) return;
+  const wire::Grant grant{staging_.wanted(sender.offer.token, sender.offer.shards)};
+  std::vector<ShardId> shards;
+  for (const wire::Wanted& wanted : grant.shards) shards.push_back(wanted.shard);
+  if (shards == sender.granted && (same_slot || shards.empty())) return;
+  sender.granted = std::move(shards);
+  visitors_.send(visitor, grant);
+}
+
+void Intake::heartbeat() {
+  for (const auto& [visitor, sender] : senders_) visitors_.send_if_idle(visitor, wire::Alive{});
+}
+
+}  // namespace quorra

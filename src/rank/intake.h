@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "rank/context.h"
+#include "rank/staging.h"
+#include "wire/visitors.h"
+
+namespace quorra {
+
+// The rank's side of the conversation with solvers: grants them staging, and takes their values.
+class Intake {
+ public:
+  Intake(RankContext& context, Visitors& visitors)
+      : context_(context),
+        visitors_(visitors),
+        staging_(context.config.layout, context.config.staging_bytes) {}
+
+  void receive(VisitorId visitor, const wire::Offer& offer);
+  void receive(VisitorId visitor, const wire::Values& values, const Buffer& bulk);
+  void forget(VisitorId visitor);
+  void reconcile();
+  void heartbeat();
+
+  const Staging& staging() const { return staging_; }
+
+ private:
+  struct Sender {
+    wire::Offer offer;
+    // What its last Grant was based on.
+    uint64_t tenancy = 0;
+    uint64_t placement_version = 0;
+    std::vector<ShardId> granted;
+  };
+
+  Staging::Demand demand() const;
+  void update_grant(VisitorId visitor, Sender& sender);
+
+  RankContext& context_;
+  Visitors& visitors_;
+  Staging staging_;
+  std::map<VisitorId, Sender> senders_;
+};
+
+}  // namespace quorra

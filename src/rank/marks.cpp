@@ -1,0 +1,55 @@
+#include "rank/marks.h"
+
+#include <algorithm>
+
+namespace quorra {
+
+Marks::Marks(RankContext& context)
+    : context_(context),
+      file_(context.volume.disk, context.config.study_id, context.name(), context.ledger),
+      promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
+      synced_promise_(promised_),
+      marked_(context.ledger.head()) {}
+
+void Marks::promise(Term term) {
+  promised_ = std::max(promised_, term);
+  write_if_behind();
+}
+
+void Marks::receive(const Excerpt& excerpt) {
+  if (!context_.ledger.merge(excerpt)) {
+    throw CorruptData("the leader's entries do not fit this rank's ledger");
+  }
+  write_if_behind();
+}
+
+void Marks::check_disk() {
+  if (std::exchange(busy_, true)) return;
+  context_.run(
+      Lane::kCommitDisk, [this] { file_.check_present(); },
+      [this](bool) {
+        busy_ = false;
+        write_if_behind();
+      });
+}
+
+void Marks::write_if_behind() {
+  const Head head = context_.ledger.head();
+  if (busy_ || (promised_ == synced_promise_ && head == marked_)) return;
+  busy_ = true;
+  context_.run(
+      Lane::kCommitDisk,
+      [this, mark = MarkFile::Mark{promised_, context_.ledger.excerpt_after(marked_)}] {
+        file_.write(mark);
+      },
+      [this, head, promised = promised_, started = context_.loop.now()](bool) {
+        context_.stats.syncs += 1;
+        context_.stats.sync_ns += (context_.loop.now() - started).count();
+        synced_promise_ = promised;
+        marked_ = head;
+        busy_ = false;
+        write_if_behind();
+      });
+}
+
+}  // namespace quorra

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "rank/context.h"
+#include "store/mark_file.h"
+
+namespace quorra {
+
+// The rank as a voter: it keeps its promise and its ledger, in memory at once and on disk soon.
+class Marks {
+ public:
+  // Recovers the context's ledger from the disk.
+  explicit Marks(RankContext& context);
+
+  // Whether the rank may act on the word of this term's leader.
+  bool follows(Term term) const { return term == promised_; }
+  void promise(Term term);
+  void receive(const Excerpt& excerpt);
+  // Makes sure, in the background, that the marks are still where a restart would find them.
+  void check_disk();
+
+  Term synced_promise() const { return synced_promise_; }
+  const Head& marked() const { return marked_; }
+
+ private:
+  void write_if_behind();
+
+  RankContext& context_;
+  MarkFile file_;
+  Term promised_;
+  Term synced_promise_;
+  Head marked_;
+  bool busy_ = false;
+};
+
+}  // namespace quorra

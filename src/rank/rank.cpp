@@ -1,0 +1,270 @@
+#include "rank/rank.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "rank/fetcher.h"
+#include "rank/intake.h"
+#include "rank/marks.h"
+#include "rank/reads.h"
+#include "rank/supplier.h"
+#include "rank/upkeep.h"
+
+namespace quorra {
+namespace {
+
+constexpr Duration kTick = 250ms;
+// Gathers the events of a moment into one pass and one report.
+constexpr Duration kReconcileDelay = 1ms;
+// A rank that has failed stays for this long, to tell the leader why.
+constexpr Duration kFarewell = 2s;
+
+class RankNode : public Rank {
+ public:
+  RankNode(Loop& loop, Network& network, Disk& disk, Contacts& contacts, const RankConfig& config)
+      : context_{loop,
+                 network,
+                 config,
+                 {disk, config.study_id, config.layout.slabs()},
+                 [this] { reconcile_.request(); },
+                 [this](const std::string& problem) { fail(problem); }},
+        incarnation_(loop.random()),
+        marks_(context_),
+        visitors_(network, {std::bind_front(&RankNode::hear_visitor, this),
+                            [this](VisitorId visitor) {
+                              intake_.forget(visitor);
+                              supplier_.forget(visitor);
+                            }}),
+        leader_(loop, network, contacts,
+                {[this] { greet_leader(); }, std::bind_front(&RankNode::hear_leader, this)}) {
+    context_.stats.staging_budget = config.staging_bytes;
+    for (auto& [id, store] : ShardStore::recover(context_.volume)) {
+      if (id < config.layout.shards()) shards_.try_emplace(id, context_, id, store);
+    }
+    spdlog::info("found {} shards, and a ledger of {} entries that reaches epoch {}",
+                 shards_.size(), context_.ledger.head().index, context_.decided().epoch());
+    context_.changed();
+  }
+
+ private:
+  void greet_leader() {
+    leader_.send(wire::Hello{{context_.config.card, incarnation_}});
+    last_report_.clear();
+    context_.changed();
+  }
+
+  void hear_leader(wire::Message& message) {
+    context_.changed();
+    if (!problem_.empty()) return;
+    std::visit(Overloaded{
+                   [&](const wire::Lead& lead) {
+                     marks_.promise(lead.term);
+                     last_report_.clear();
+                   },
+                   [&](const wire::GetEntries& request) {
+                     leader_.send(wire::Entries{marks_.synced_promise(),
+                                                context_.ledger.excerpt_after(request.after)});
+                   },
+                   [&](const wire::Entries& entries) {
+                     if (marks_.follows(entries.term)) marks_.receive(entries.excerpt);
+                   },
+                   [&](wire::Directive& directive) { obey(directive); },
+                   [&](wire::Probe& probe) {
+                     upkeep_.probe(std::move(probe.ballast),
+                                   [this, id = probe.id] { leader_.send(wire::Probe{id}); });
+                   },
+                   [](const auto&) { throw CorruptData("not a leader's message"); },
+               },
+               message);
+  }
+
+  void obey(wire::Directive& directive) {
+    const wire::Directive& last = context_.directive;
+    if (!marks_.follows(directive.term) || !context_.ledger.extends(directive.published) ||
+        (directive.term == last.term && directive.sequence < last.sequence)) {
+      return;
+    }
+    context_.ledger.publish_through(directive.published.index);
+    context_.directive = std::move(directive);
+  }
+
+  void hear_visitor(VisitorId visitor, wire::Message& message, Buffer bulk) {
+    if (!problem_.empty()) return visitors_.dismiss(visitor);
+    std::visit(Overloaded{
+                   [&](const wire::Offer& offer) { intake_.receive(visitor, offer); },
+                   [&](const wire::Values& values) { intake_.receive(visitor, values, bulk); },
+                   [&](const wire::Alive&) { supplier_.greet(visitor); },
+                   [&](const wire::GetRecord& request) { supplier_.receive(visitor, request); },
+                   [&](const wire::GetCheckpoint& request) { supplier_.receive(visitor, request); },
+                   [&](wire::Read& read) {
+                     answer_read(context_, visitors_, shards_, visitor, std::move(read));
+                   },
+                   [](const auto&) { throw CorruptData("not a message for a rank"); },
+               },
+               message);
+  }
+
+  void tick() {
+    ++ticks_;
+    if (ticks_ % 2 == 0) last_report_.clear();  // the report is also the heartbeat
+    reconcile();
+    if (!problem_.empty()) return;
+    upkeep_.tend();
+    if (ticks_ % 4 == 0) {
+      intake_.heartbeat();
+      supplier_.heartbeat();
+      marks_.check_disk();
+    }
+  }
+
+  void reconcile() {
+    if (problem_.empty()) {
+      take_up_and_drop_shards();
+      for (auto& [id, shard] : shards_) shard.reconcile();
+      intake_.reconcile();
+      prepare();
+      supplier_.reconcile();
+      fetcher_.reconcile();
+      retire_if_drained();
+    }
+    report();
+  }
+
+  void take_up_and_drop_shards() {
+    const LedgerState& ledger = context_.decided();
+    const wire::Directive& directive = context_.directive;
+    const bool may_drop =
+        directive.settled && directive.published.index >= ledger.placement_version();
+    for (ShardId id = 0; id < ledger.shards(); ++id) {
+      if (ledger.holds(context_.name(), id) || context_.copy_order(id)) {
+        if (shards_.contains(id)) continue;
+        shards_.try_emplace(id, context_, id, std::make_shared<ShardStore>(context_.volume, id));
+      } else if (may_drop && shards_.contains(id)) {
+        context_.run(
+            Lane::kBackground, [store = shards_.at(id).store()] { store->destroy(); }, nullptr);
+        shards_.erase(id);
+      }
+    }
+  }
+
+  void prepare() {
+    const Commit* proposal = context_.proposal();
+    if (!proposal) return;
+    const Staging& staging = intake_.staging();
+    for (auto& [id, shard] : shards_) {
+      if (!context_.is_primary(id) || !shard.can_prepare(*proposal)) continue;
+      std::vector<RunValues> runs;
+      for (Token token : proposal->tokens) {
+        if (!staging.whole(token)) {
+          refused_ = proposal->proposal;
+          return;
+        }
+        runs.push_back(staging.values(token, id));
+      }
+      shard.prepare(*proposal, std::move(runs));
+    }
+  }
+
+  void report_preparation(const Commit& proposal, wire::Report& report) const {
+    report.folded = report.prepared = proposal.proposal;
+    for (const auto& [id, shard] : shards_) {
+      if (shard.stored() + 1 == proposal.epoch &&
+          shard.store()->record(proposal.epoch, proposal.proposal)) {
+        continue;
+      }
+      if (context_.is_primary(id)) report.folded = 0;
+      if (context_.decided().holds(context_.name(), id)) report.prepared = 0;
+    }
+  }
+
+  bool is_vouched() {
+    const LedgerState& published = context_.ledger.published();
+    const auto me = published.members().find(context_.name());
+    vouched_ =
+        vouched_ ||
+        (me != published.members().end() && me->second.incarnation == incarnation_ &&
+         context_.ledger.extends(marks_.marked()) && marks_.marked().index >= published.index());
+    return vouched_;
+  }
+
+  void report() {
+    const wire::Directive& directive = context_.directive;
+    wire::Report report{.promised = marks_.synced_promise(),
+                        .sequence = marks_.follows(directive.term) ? directive.sequence : 0,
+                        .head = context_.ledger.head(),
+                        .marked = marks_.marked(),
+                        .vouched = is_vouched(),
+                        .refused = refused_,
+                        .unreachable = fetcher_.unreachable(),
+                        .problem = problem_};
+    for (const auto& [id, shard] : shards_) report.holdings.push_back(shard.holding());
+    for (Token token : directive.sealed) {
+      if (intake_.staging().whole(token)) report.whole.push_back(token);
+    }
+    if (const Commit* proposal = context_.proposal()) report_preparation(*proposal, report);
+    if (Bytes news = encode(report); news != last_report_) {
+      last_report_ = std::move(news);
+      report.stats = stats();
+      leader_.send(report);
+    }
+  }
+
+  wire::RankStats stats() const {
+    wire::RankStats stats = context_.stats;
+    stats.bytes_written = context_.volume.bytes_written;
+    stats.repairs = context_.volume.damage_found;
+    for (const auto& [id, shard] : shards_) stats.stored_bytes += shard.store()->total_bytes();
+    return stats;
+  }
+
+  // Waits until the ledger itself records that the new placement was published. Before that, a
+  // takeover would still ask for this rank's vote.
+  void retire_if_drained() {
+    const Ledger& ledger = context_.ledger;
+    const LedgerState& published = ledger.published();
+    if (!is_vouched() || !shards_.empty() || !published.retired(context_.name()) ||
+        !ledger.decided().retired(context_.name()) ||
+        ledger.entry(published.index()).published < published.placement_version()) {
+      return;
+    }
+    problem_ = "it has been drained";
+    context_.config.on_exit({});
+  }
+
+  void fail(const std::string& problem) {
+    if (!problem_.empty()) return;
+    spdlog::error("leaving the study, because {}", problem);
+    problem_ = problem;
+    context_.changed();
+    context_.loop.after(kFarewell, [this] { context_.config.on_exit(problem_); });
+  }
+
+  RankContext context_;
+  const uint64_t incarnation_;
+  Marks marks_;
+  Shards shards_;
+  Visitors visitors_;
+  Intake intake_{context_, visitors_};
+  Supplier supplier_{context_, visitors_, shards_};
+  Fetcher fetcher_{context_, shards_};
+  Upkeep upkeep_{context_, shards_};
+  LeaderLink leader_;
+
+  std::string problem_;
+  bool vouched_ = false;
+  ProposalId refused_ = 0;
+  Bytes last_report_;  // without its statistics
+  uint64_t ticks_ = 0;
+  Deferred reconcile_{context_.loop, [this] { reconcile(); }, kReconcileDelay};
+  Ticker ticker_{context_.loop, kTick, [this] { tick(); }};
+};
+
+}  // namespace
+
+std::unique_ptr<Rank> start_rank(Loop& loop, Network& network, Disk& disk, Contacts& contacts,
+                                 RankConfig config) {
+  return std::make_unique<RankNode>(loop, network, disk, contacts, config);
+}
+
+}  // namespace quorra

@@ -1,0 +1,84 @@
+#include "rank/reads.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+using Status = wire::Answer::Status;
+
+// A reader with this much unread is not reading.
+constexpr size_t kMostQueuedBytes = 512 << 20;
+
+struct Reply {
+  wire::Answer answer;
+  Buffer bulk;
+};
+
+// `state` is null if the slabs must be rebuilt from the recipe.
+void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t runs,
+             const StatePtr& state, const Recipe& recipe, Reply& reply) {
+  const Layout& layout = arithmetic.layout();
+  const SlabRebuilder slabs(arithmetic, read.shard, state, recipe);
+  thread_local Bytes out;  // keeps its pages from one answer to the next
+  out.clear();
+  try {
+    for (uint32_t step : read.steps) {
+      const SlabIndex index = layout.slab_index(read.field, step);
+      const size_t start = out.size();
+      arithmetic.estimator(index).answer(layout.slab(read.shard, index), runs,
+                                         slabs.rebuild(index).view(), read.question, out);
+      if (out.size() > kMostQueuedBytes) throw UserError("the answer is too large; ask for less");
+      reply.answer.sizes.push_back(static_cast<uint32_t>(out.size() - start));
+    }
+    reply.bulk = Buffer::copy_of(out);
+  } catch (const UserError& error) {
+    reply.answer = {read.id, Status::kBadQuestion, error.what()};
+  }
+}
+
+}  // namespace
+
+void answer_read(RankContext& context, Visitors& visitors, const Shards& shards, VisitorId reader,
+                 wire::Read read) {
+  const auto refuse = [&context, &visitors, reader, id = read.id, shard = read.shard](
+                          Status status, std::string_view why) {
+    visitors.send(
+        reader,
+        wire::Answer{id, status, fmt::format("{}, shard {}: {}", context.name(), shard, why)});
+  };
+  const Layout& layout = context.config.layout;
+  const LedgerState& ledger = context.decided();
+  if (read.shard >= layout.shards() || read.field >= layout.fields.size() ||
+      std::ranges::any_of(read.steps, [&](uint32_t step) { return step >= layout.steps; })) {
+    return refuse(Status::kBadQuestion, "no such shard, field or step");
+  }
+  if (visitors.queued_bytes(reader) > kMostQueuedBytes) return visitors.dismiss(reader);
+  const auto found = shards.find(read.shard);
+  if (found == shards.end() || !ledger.decided(read.epoch, read.proposal)) {
+    return refuse(Status::kUnavailable, "it has no copy of that epoch");
+  }
+  const Shard& shard = found->second;
+  const StatePtr state = shard.in_memory(read.epoch, read.proposal);
+  const std::optional<Recipe> recipe = state ? Recipe{} : shard.store()->recipe(ledger, read.epoch);
+  if (!recipe) {
+    return read.epoch < shard.checkpoint_epoch()
+               ? refuse(Status::kGone, "that epoch is no longer kept")
+               : refuse(Status::kUnavailable, "its copy is still catching up");
+  }
+  const auto reply = std::make_shared<Reply>(Reply{{read.id}});
+  const uint32_t runs = ledger.at(read.epoch).runs;
+  context.run(
+      Lane::kQuery,
+      [&arithmetic = context.arithmetic, read = std::move(read), runs, state, recipe, reply] {
+        compute(arithmetic, read, runs, state, *recipe, *reply);
+      },
+      [&visitors, reader, reply, refuse](bool sound) {
+        if (!sound) return refuse(Status::kUnavailable, "its copy is damaged");
+        visitors.send(reader, reply->answer, {reply->bulk});
+      });
+}
+
+}  // namespace quorra

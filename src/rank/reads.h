@@ -1,0 +1,12 @@
+#pragma once
+
+#include "rank/shard.h"
+#include "wire/visitors.h"
+
+namespace quorra {
+
+// Answers a reader from exactly the state that it names: in memory, or rebuilt from the disk.
+void answer_read(RankContext& context, Visitors& visitors, const Shards& shards, VisitorId reader,
+                 wire::Read read);
+
+}  // namespace quorra

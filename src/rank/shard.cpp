@@ -1,0 +1,210 @@
+#include "rank/shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+// Bounds the time to replay a log whose codes compress well.
+constexpr uint32_t kMostRunsInLog = 1024;
+// First checkpoints fall due at this many different times, and so later ones never come in a wave.
+constexpr uint32_t kStaggers = 16;
+constexpr uint64_t kLogFilesPerState = 4;
+
+}  // namespace
+
+bool Shard::is_decided(const StatePtr& state) const {
+  return state && context_.decided().decided(state->epoch, state->proposal);
+}
+
+void Shard::reconcile() {
+  stored_ = store_->stored(context_.decided());
+  if (is_decided(prepared_)) previous_ = std::exchange(current_, std::move(prepared_));
+  if (!is_decided(previous_)) previous_.reset();
+  if (!is_decided(current_)) current_ = std::move(previous_);  // a new leader replaced its epoch
+  if (fresh_record_.proposal != 0 && !context_.proposal()) fresh_record_ = {};
+
+  const wire::Copy* order = context_.copy_order(id_);
+  if (!context_.is_primary(id_) && !(order && order->load)) {
+    previous_ = current_ = prepared_ = nullptr;
+  } else if (!computing_ && (!current_ || current_->epoch < stored_)) {
+    load();
+  }
+}
+
+void Shard::load() {
+  const LedgerState& ledger = context_.decided();
+  std::optional<Recipe> recipe = store_->recipe(ledger, stored_);
+  if (!recipe) return;
+  StatePtr base;
+  if (current_ && current_->epoch >= checkpoint_epoch()) {
+    base = current_;
+    recipe->checkpoint.reset();
+    std::erase_if(recipe->records,
+                  [&](const BundlePtr& record) { return record->label().epoch <= base->epoch; });
+  }
+  previous_ = prepared_ = nullptr;
+  computing_ = true;
+  const ShardArithmetic& arithmetic = context_.arithmetic;
+  const StatePtr state = arithmetic.allocate(id_, stored_, ledger.at(stored_));
+  const std::vector<SlabGroup> groups = arithmetic.groups(id_);
+  const auto rebuild = [&arithmetic, id = id_, base, recipe = *recipe, state, groups](size_t part) {
+    const SlabRebuilder rebuilder(arithmetic, id, base, recipe);
+    for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
+      const Buffer slab = rebuilder.rebuild(index);
+      QUORRA_CHECK(slab.size() == state->slabs[index].size());
+      std::ranges::copy(slab.view(), state->slabs[index].data());
+    }
+  };
+  // Only a primary's load holds up commits.
+  context_.run_parts(context_.is_primary(id_) ? Lane::kCompute : Lane::kBackground, groups.size(),
+                     rebuild, lifetime_.guard([this, state](bool sound) {
+                       computing_ = false;
+                       if (sound) {
+                         current_ = state;
+                       } else {
+                         spdlog::warn("shard {} is damaged here, and will be repaired", id_);
+                       }
+                     }));
+}
+
+bool Shard::can_prepare(const Commit& proposal) const {
+  return !computing_ && current_ && current_->epoch + 1 == proposal.epoch &&
+         !(prepared_ && prepared_->proposal == proposal.proposal);
+}
+
+void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs) {
+  struct Output {
+    std::vector<Section> table;
+    std::vector<Buffer> pieces;  // the preface, then each group's codes
+  };
+  QUORRA_CHECK(is_decided(current_));
+  previous_ = prepared_ = nullptr;
+  fresh_record_ = {};
+  computing_ = true;
+  const ShardArithmetic& arithmetic = context_.arithmetic;
+  const Layout& layout = arithmetic.layout();
+  const uint64_t values = runs.size() * layout.cells_in({id_, id_ + 1}) * layout.slabs();
+  const auto total_runs = static_cast<uint32_t>(current_->runs + runs.size());
+  const StatePtr after = arithmetic.allocate(id_, proposal.epoch, {proposal.proposal, total_runs});
+  const std::vector<SlabGroup> groups = arithmetic.groups(id_);
+  const auto output = std::make_shared<Output>(
+      Output{std::vector<Section>(layout.slabs()), std::vector<Buffer>(groups.size() + 1)});
+
+  auto fold = [&arithmetic, id = id_, before = current_, after, runs = std::move(runs), groups,
+               output](size_t part) {
+    output->pieces[part + 1] =
+        arithmetic.fold(id, groups[part], *before, runs, *after, output->table);
+  };
+  const auto log = [this, after, output, values](bool sound) {
+    QUORRA_CHECK(sound);
+    computing_ = false;
+    prepared_ = after;
+    context_.stats.values_folded += values;
+    const uint64_t study_id = context_.config.study_id;
+    const BundleLabel label{BundleKind::kRecord, id_, after->epoch, after->proposal, after->runs};
+    output->pieces[0] = bundle_preface(study_id, label, output->table);
+    fresh_record_ = {after->proposal, output->pieces};
+    const BundleHeader header = parse_header(study_id, output->pieces[0].view());
+    context_.run(
+        Lane::kCommitDisk,
+        [store = store_, header, output, limit = log_file_limit()] {
+          store->append({&header, 1}, output->pieces, limit);
+        },
+        nullptr);
+  };
+  context_.run_parts(Lane::kCompute, groups.size(), std::move(fold), lifetime_.guard(log));
+}
+
+void Shard::append(Buffer records, RankContext::Done done) {
+  const auto verify_and_append = [store = store_, &volume = context_.volume, id = id_, records,
+                                  limit = log_file_limit()] {
+    std::vector<BundleHeader> headers;
+    for (ByteView rest = records.view(); !rest.empty();) {
+      const BundleHeader header = verify_bundle(volume.study_id, rest);
+      if (header.label.kind != BundleKind::kRecord || header.label.shard != id ||
+          header.sections != volume.slabs) {
+        throw CorruptData("not a record of this shard");
+      }
+      headers.push_back(header);
+      rest = rest.subspan(header.total_bytes());
+    }
+    store->append(headers, {&records, 1}, limit);
+  };
+  context_.run(Lane::kCommitDisk, verify_and_append, std::move(done));
+}
+
+uint64_t Shard::log_file_limit() const {
+  return context_.arithmetic.state_bytes(id_, 1) / kLogFilesPerState;
+}
+
+StatePtr Shard::published_state() const {
+  for (const StatePtr& state : {current_, previous_}) {
+    if (state && context_.ledger.published().decided(state->epoch, state->proposal)) return state;
+  }
+  return nullptr;
+}
+
+bool Shard::checkpoint_due() const {
+  const StatePtr state = published_state();
+  const Epoch last = checkpoint_epoch();
+  if (!state || state->epoch <= last) return false;
+  if (stored_ < state->epoch) return true;  // the files are damaged, but memory is not
+  uint64_t state_bytes = 0;
+  for (const Buffer& slab : state->slabs) state_bytes += slab.size();
+  // A log with no checkpoint before it may be as big as both would be.
+  const double stagger = last == 0 ? double(id_ % kStaggers + 1) / kStaggers : 1;
+  const double ratio = context_.config.checkpoint_log_ratio * stagger + (last == 0);
+  return double(store_->log_bytes_after(last)) >= ratio * double(state_bytes) ||
+         state->runs - context_.decided().at(last).runs >= kMostRunsInLog * (0.5 + stagger / 2);
+}
+
+void Shard::write_checkpoint(Task done) {
+  const auto write = [store = store_, state = published_state(), id = id_,
+                      study_id = context_.config.study_id] {
+    std::vector<Section> table;
+    for (const Buffer& slab : state->slabs) table.push_back(Section::of(slab.view()));
+    const Buffer preface = bundle_preface(
+        study_id, {BundleKind::kCheckpoint, id, state->epoch, state->proposal, state->runs}, table);
+    const ShardStore::Draft draft = store->begin_checkpoint();
+    store->extend(draft, {&preface, 1});
+    store->extend(draft, state->slabs);
+    store->adopt(draft);
+  };
+  context_.run(Lane::kBackground, write, [&stats = context_.stats, done](bool) {
+    ++stats.checkpoints;
+    done();
+  });
+}
+
+void Shard::truncate() {
+  const std::vector<std::string> names =
+      store_->truncate(context_.ledger.published(), context_.directive.pins);
+  if (names.empty()) return;
+  context_.run(
+      Lane::kBackground,
+      [&disk = context_.volume.disk, names] {
+        for (const std::string& name : names) disk.remove(name);
+      },
+      nullptr);
+}
+
+wire::Holding Shard::holding() const {
+  return {id_, stored_, current_ ? std::optional(current_->epoch) : std::nullopt};
+}
+
+Epoch Shard::checkpoint_epoch() const {
+  const BundlePtr newest = store_->checkpoint(context_.decided(), context_.decided().epoch());
+  return newest ? newest->label().epoch : 0;
+}
+
+StatePtr Shard::in_memory(Epoch epoch, ProposalId proposal) const {
+  for (const StatePtr& state : {current_, previous_, prepared_}) {
+    if (state && state->epoch == epoch && state->proposal == proposal) return state;
+  }
+  return nullptr;
+}
+
+}  // namespace quorra

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "rank/context.h"
+
+namespace quorra {
+
+// One rank's copy of one shard: its files and, where it is or will be the primary, its state.
+class Shard {
+ public:
+  // A record that was made here, in pieces.
+  struct FreshRecord {
+    ProposalId proposal = 0;
+    std::vector<Buffer> pieces;
+  };
+
+  Shard(RankContext& context, ShardId id, std::shared_ptr<ShardStore> store)
+      : context_(context), id_(id), store_(std::move(store)) {}
+
+  // Follows the ledger: takes up a prepared state once it is decided, and loads or unloads.
+  void reconcile();
+  // Whether prepare() may be called for this proposal, and has not been yet.
+  bool can_prepare(const Commit& proposal) const;
+  // Builds the proposal's state beside the present one, and logs its record.
+  void prepare(const Commit& proposal, std::vector<RunValues> runs);
+  // Checks and logs records from another holder. `done` is told whether they were sound.
+  void append(Buffer records, RankContext::Done done);
+
+  bool checkpoint_due() const;
+  // `done` is called even if the shard has been dropped meanwhile.
+  void write_checkpoint(Task done);
+  void truncate();
+
+  ShardId id() const { return id_; }
+  const std::shared_ptr<ShardStore>& store() const { return store_; }
+  // As of the last reconcile().
+  Epoch stored() const { return stored_; }
+  wire::Holding holding() const;
+  Epoch checkpoint_epoch() const;
+  // The state in memory for this proposal, or null.
+  StatePtr in_memory(Epoch epoch, ProposalId proposal) const;
+  const FreshRecord& fresh_record() const { return fresh_record_; }
+
+ private:
+  bool is_decided(const StatePtr& state) const;
+  StatePtr published_state() const;
+  void load();
+  uint64_t log_file_limit() const;
+
+  RankContext& context_;
+  const ShardId id_;
+  std::shared_ptr<ShardStore> store_;
+  Epoch stored_ = 0;
+  // At most two of these are set at once.
+  StatePtr previous_;
+  StatePtr current_;
+  StatePtr prepared_;
+  FreshRecord fresh_record_;
+  bool computing_ = false;
+  Lifetime lifetime_;
+};
+
+using Shards = std::map<ShardId, Shard>;
+
+}  // namespace quorra

@@ -1,0 +1,106 @@
+#include "rank/shard_arithmetic.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr uint64_t kSeriesPerGroup = 64 << 10;
+
+}  // namespace
+
+ShardArithmetic::ShardArithmetic(const Layout& layout) : layout_(layout) {
+  for (const Field& field : layout.fields) {
+    estimators_.push_back(make_estimator(layout.estimator, field.precision));
+  }
+}
+
+uint64_t ShardArithmetic::state_bytes(ShardId shard, uint32_t runs) const {
+  uint64_t bytes = 0;
+  for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
+    bytes += estimator(index).state_bytes(layout_.slab(shard, index), runs);
+  }
+  return bytes;
+}
+
+std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard) const {
+  const auto size = static_cast<uint32_t>(
+      std::max<uint64_t>(1, kSeriesPerGroup / layout_.cells_in({shard, shard + 1})));
+  std::vector<SlabGroup> groups;
+  for (SlabIndex first = 0; first < layout_.slabs(); first += size) {
+    groups.push_back({first, std::min(first + size, layout_.slabs())});
+  }
+  return groups;
+}
+
+std::shared_ptr<ShardState> ShardArithmetic::allocate(ShardId shard, Epoch epoch,
+                                                      EpochRecord record) const {
+  auto state = std::make_shared<ShardState>(ShardState{epoch, record.proposal, record.runs});
+  const Buffer memory = Buffer::allocate(state_bytes(shard, record.runs));
+  size_t offset = 0;
+  for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
+    const size_t bytes = estimator(index).state_bytes(layout_.slab(shard, index), record.runs);
+    state->slabs.push_back(memory.slice(offset, bytes));
+    offset += bytes;
+  }
+  return state;
+}
+
+Buffer ShardArithmetic::fold(ShardId shard, SlabGroup group, const ShardState& before,
+                             std::span<const RunValues> runs, const ShardState& after,
+                             std::span<Section> table) const {
+  thread_local Bytes codes;  // keeps its pages from one fold to the next
+  codes.clear();
+  std::vector<const std::byte*> values(runs.size());
+  for (SlabIndex index = group.first; index < group.end; ++index) {
+    std::ranges::transform(runs, values.begin(),
+                           [&](const RunValues& run) { return run[index].data(); });
+    const size_t start = codes.size();
+    estimator(index).fold(layout_.slab(shard, index), before.runs, before.slabs[index].view(),
+                          values, after.slabs[index].writable(), codes);
+    table[index] = Section::of(ByteView(codes).subspan(start));
+  }
+  return Buffer::copy_of(codes);
+}
+
+SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base,
+                             Recipe recipe)
+    : arithmetic_(arithmetic), shard_(shard), base_(std::move(base)), recipe_(std::move(recipe)) {
+  if (recipe_.checkpoint) checkpoint_extents_ = recipe_.checkpoint->extents();
+  for (const BundlePtr& record : recipe_.records) record_extents_.push_back(record->extents());
+}
+
+Buffer SlabRebuilder::rebuild(SlabIndex index) const {
+  const Estimator& estimator = arithmetic_.estimator(index);
+  const Slab slab = arithmetic_.layout().slab(shard_, index);
+  Buffer state;
+  uint32_t runs = 0;
+  if (base_) {
+    state = base_->slabs[index];
+    runs = base_->runs;
+  } else if (recipe_.checkpoint) {
+    state = recipe_.checkpoint->read(checkpoint_extents_[index]);
+    runs = recipe_.checkpoint->label().runs;
+    if (state.size() != estimator.state_bytes(slab, runs)) {
+      recipe_.checkpoint->condemn();
+      throw CorruptData("a checkpoint has the wrong size");
+    }
+  }
+  for (size_t i = 0; i < recipe_.records.size(); ++i) {
+    const StoredBundle& record = *recipe_.records[i];
+    const uint32_t runs_after = record.label().runs;
+    const Buffer codes = record.read(record_extents_[i][index]);
+    Buffer after = Buffer::allocate(estimator.state_bytes(slab, runs_after));
+    try {
+      estimator.replay(slab, runs, state.view(), runs_after - runs, codes.view(), after.writable());
+    } catch (const CorruptData&) {
+      record.condemn();
+      throw;
+    }
+    state = std::move(after);
+    runs = runs_after;
+  }
+  return state;
+}
+
+}  // namespace quorra

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "store/shard_store.h"
+#include "study/layout.h"
+
+namespace quorra {
+
+// A shard's estimators at one epoch, decided or only proposed. Immutable once built.
+struct ShardState {
+  Epoch epoch = 0;
+  ProposalId proposal = 0;
+  uint32_t runs = 0;
+  std::vector<Buffer> slabs;
+};
+using StatePtr = std::shared_ptr<const ShardState>;
+
+// One run's values for one shard, by slab.
+using RunValues = std::vector<Buffer>;
+
+// Consecutive slabs that make a good job for one core.
+struct SlabGroup {
+  SlabIndex first = 0;
+  SlabIndex end = 0;
+};
+
+// Applies the estimators to whole shards. Immutable; its methods run on any thread.
+class ShardArithmetic {
+ public:
+  explicit ShardArithmetic(const Layout& layout);
+
+  const Layout& layout() const { return layout_; }
+  const Estimator& estimator(SlabIndex slab) const { return *estimators_[layout_.field_of(slab)]; }
+  uint64_t state_bytes(ShardId shard, uint32_t runs) const;
+  std::vector<SlabGroup> groups(ShardId shard) const;
+
+  // A state whose slabs have yet to be filled.
+  std::shared_ptr<ShardState> allocate(ShardId shard, Epoch epoch, EpochRecord record) const;
+
+  // Fills the group's slabs of `after` and its rows of `table`, and returns its codes.
+  Buffer fold(ShardId shard, SlabGroup group, const ShardState& before,
+              std::span<const RunValues> runs, const ShardState& after,
+              std::span<Section> table) const;
+
+ private:
+  Layout layout_;
+  std::vector<std::unique_ptr<const Estimator>> estimators_;
+};
+
+// Rebuilds single slabs from the disk, or from a state in memory and the records after it.
+// Blocking. Throws CorruptData, having condemned the bundle at fault.
+class SlabRebuilder {
+ public:
+  // Starts from `base` if there is one, and otherwise from the recipe's checkpoint.
+  SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base, Recipe recipe);
+  Buffer rebuild(SlabIndex index) const;
+
+ private:
+  const ShardArithmetic& arithmetic_;
+  ShardId shard_;
+  StatePtr base_;
+  Recipe recipe_;
+  std::vector<StoredBundle::Extent> checkpoint_extents_;
+  std::vector<std::vector<StoredBundle::Extent>> record_extents_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "rank/shard_arithmetic.h"
+#include "wire/messages.h"
+
+namespace quorra {
+
+// The values of unacknowledged attempts, for one rank's primary shards. It is a bounded cache:
+// solvers keep their own copy. Room is given out in slots, each for one whole attempt, so that
+// half-staged attempts can never fill it and wait on each other.
+class Staging {
+ public:
+  // Who would like a slot. Every rank sees the first three lists in the same order, so the attempt
+  // at their head gets a slot everywhere.
+  struct Demand {
+    std::vector<Token> proposed;
+    std::vector<Token> pinned;
+    std::vector<Token> sealed;
+    std::vector<Token> streaming;  // oldest first
+  };
+
+  Staging(const Layout& layout, uint64_t budget) : layout_(layout), budget_(budget) {}
+
+  // Drops what belongs to other shards, and evicts attempts that are in no list or have lost out.
+  void allot(std::vector<ShardId> primaries, const Demand& demand);
+  // Throws CorruptData if the values do not fit their description. Ignores what was not granted.
+  // Returns whether the attempt has just become whole.
+  bool receive(Token token, const wire::Values& values, const Buffer& bulk);
+
+  // Different each time that an attempt is given a slot; 0 if it has none.
+  uint64_t tenancy(Token token) const;
+  // The shards in `range` that the attempt has a slot for.
+  std::vector<wire::Wanted> wanted(Token token, ShardRange range) const;
+  bool whole(Token token) const;
+  // The attempt must be whole.
+  const RunValues& values(Token token, ShardId shard) const;
+
+  uint64_t staged_bytes() const { return slots_.size() * slot_bytes_; }
+  uint64_t evictions() const { return evictions_; }
+
+ private:
+  struct Part {
+    RunValues slabs;
+    uint32_t held = 0;
+  };
+  struct Slot {
+    uint64_t tenancy = 0;
+    std::map<ShardId, Part> parts;
+    size_t whole_parts = 0;
+  };
+
+  std::vector<Token> choose(const Demand& demand, size_t capacity) const;
+  void fit_to_primaries(Slot& slot) const;
+
+  const Layout& layout_;
+  uint64_t budget_;
+  std::vector<ShardId> primaries_;
+  uint64_t slot_bytes_ = 0;
+  std::map<Token, Slot> slots_;
+  uint64_t tenancies_ = 0;
+  uint64_t evictions_ = 0;
+};
+
+}  // namespace quorra

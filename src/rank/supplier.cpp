@@ -1,0 +1,97 @@
+#include "rank/supplier.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+// Small enough that a record which an acknowledgment waits for is not held up behind one.
+constexpr uint64_t kTransferBytes = 4 << 20;
+
+}  // namespace
+
+void Supplier::receive(VisitorId visitor, const wire::GetRecord& request) {
+  if (request.shard >= context_.decided().shards()) throw CorruptData("no such shard");
+  auto& waiting = waiting_[visitor];
+  waiting.erase(request.shard);
+  if (!answer(visitor, request)) waiting[request.shard] = request;
+}
+
+void Supplier::reconcile() {
+  for (auto& [visitor, waiting] : waiting_) {
+    std::erase_if(waiting, [&, id = visitor](const auto& each) { return answer(id, each.second); });
+  }
+}
+
+bool Supplier::answer(VisitorId visitor, const wire::GetRecord& request) {
+  if (const auto found = shards_.find(request.shard); found != shards_.end()) {
+    const Shard& shard = found->second;
+    if (request.proposal != 0 && shard.fresh_record().proposal == request.proposal) {
+      visitors_.send(visitor, wire::Record{shard.id(), shard.checkpoint_epoch()},
+                     shard.fresh_record().pieces);
+      return true;
+    }
+    if (BundlePtr record = shard.store()->record(request.epoch, request.proposal)) {
+      send_from_log(visitor, shard, std::move(record));
+      return true;
+    }
+  }
+  if (request.epoch > context_.decided().epoch()) return false;
+  visitors_.send(visitor, not_held(request.shard));
+  return true;
+}
+
+void Supplier::send_from_log(VisitorId visitor, const Shard& shard, BundlePtr first) {
+  const LedgerState& ledger = context_.decided();
+  std::vector<BundlePtr> records{first};
+  uint64_t bytes = first->bytes();
+  for (BundlePtr& next : shard.store()->records(ledger, first->label().epoch, ledger.epoch())) {
+    if ((bytes += next->bytes()) > kTransferBytes) break;
+    records.push_back(std::move(next));
+  }
+  const auto pieces = std::make_shared<std::vector<Buffer>>();
+  context_.run(
+      Lane::kCommitDisk,
+      [records, pieces] {
+        for (const BundlePtr& record : records) pieces->push_back(record->read_whole());
+      },
+      [this, visitor, pieces, reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
+        if (pieces->empty()) return visitors_.send(visitor, not_held(reply.shard));
+        visitors_.send(visitor, reply, *pieces);
+      });
+}
+
+void Supplier::receive(VisitorId visitor, const wire::GetCheckpoint& request) {
+  const auto shard = shards_.find(request.shard);
+  const BundlePtr file = shard == shards_.end()
+                             ? nullptr
+                             : shard->second.store()->checkpoint(context_.decided(), request.epoch);
+  if (!file || file->label().epoch != request.epoch || request.offset >= file->bytes()) {
+    return visitors_.send(visitor, not_held(request.shard));
+  }
+  const auto part = std::make_shared<Buffer>();
+  context_.run(
+      Lane::kBackground,
+      [file, part, offset = request.offset] {
+        // Checked once for each transfer, or a damaged file would be fetched again and again.
+        if (offset == 0 && !file->verify()) throw CorruptData("a damaged checkpoint");
+        *part = file->read_part(offset, std::min(kTransferBytes, file->bytes() - offset));
+      },
+      [this, visitor, request, part, bytes = file->bytes()](bool sound) {
+        if (!sound) return visitors_.send(visitor, not_held(request.shard));
+        visitors_.send(visitor,
+                       wire::CheckpointPart{request.shard, request.epoch, request.offset, bytes},
+                       {*part});
+      });
+}
+
+wire::NotHeld Supplier::not_held(ShardId shard) const {
+  const auto found = shards_.find(shard);
+  return {shard, found == shards_.end() ? 0 : found->second.checkpoint_epoch()};
+}
+
+void Supplier::heartbeat() {
+  for (const auto& [visitor, waiting] : waiting_) visitors_.send_if_idle(visitor, wire::Alive{});
+}
+
+}  // namespace quorra

@@ -1,0 +1,72 @@
+#include "rank/upkeep.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr double kScrubBytesPerSecond = 8e6;
+constexpr int kProbePasses = 256;
+
+// The shard after `last`, going round.
+Shard& next_after(Shards& shards, ShardId& last) {
+  auto next = shards.upper_bound(last);
+  if (next == shards.end()) next = shards.begin();
+  last = next->first;
+  return next->second;
+}
+
+}  // namespace
+
+void Upkeep::tend() {
+  if (shards_.empty()) return;
+  // Until a leader has spoken, the rank does not know which epochs readers have pinned.
+  if (context_.directive.term != 0) {
+    for (auto& [id, shard] : shards_) shard.truncate();
+    checkpoint_next();
+  }
+  scrub_next();
+}
+
+void Upkeep::probe(Bytes ballast, Task done) {
+  if (std::exchange(probing_, true)) return;
+  const auto work = [&disk = context_.volume.disk, ballast = std::move(ballast)] {
+    uint64_t digest = 0;
+    for (int pass = 0; pass < kProbePasses; ++pass) digest = checksum(ballast, digest);
+    const std::shared_ptr<File> file = disk.create("probe");
+    const ByteView pieces[] = {ballast, std::as_bytes(std::span(&digest, 1))};
+    file->append(pieces);
+    file->sync();
+    disk.remove("probe");
+  };
+  context_.run(Lane::kCommitDisk, work, [this, done](bool) {
+    probing_ = false;
+    done();
+  });
+}
+
+// One at a time: each holds a state that the rank could otherwise free.
+void Upkeep::checkpoint_next() {
+  for (size_t tried = 0; tried < shards_.size() && !checkpointing_; ++tried) {
+    Shard& shard = next_after(shards_, last_checkpointed_);
+    if (!shard.checkpoint_due()) continue;
+    checkpointing_ = true;
+    shard.write_checkpoint([this] {
+      checkpointing_ = false;
+      tend();
+    });
+  }
+}
+
+void Upkeep::scrub_next() {
+  if (context_.loop.now() < scrub_at_) return;
+  scrub_at_ = Time::max();
+  const std::shared_ptr<ShardStore> store = next_after(shards_, last_scrubbed_).store();
+  const auto rest = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(double(store->total_bytes()) / kScrubBytesPerSecond));
+  context_.run(
+      Lane::kBackground, [store] { store->scrub(); },
+      [this, rest](bool) { scrub_at_ = context_.loop.now() + rest; });
+}
+
+}  // namespace quorra

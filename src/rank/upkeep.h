@@ -1,0 +1,30 @@
+#pragma once
+
+#include "rank/shard.h"
+
+namespace quorra {
+
+// The background care of a rank's files: checkpoints, truncation and scrubbing.
+class Upkeep {
+ public:
+  Upkeep(RankContext& context, Shards& shards) : context_(context), shards_(shards) {}
+
+  // Starts whatever is due. Call it a few times a second.
+  void tend();
+  // Does the work of a wire::Probe, unless it is still at the last one.
+  void probe(Bytes ballast, Task done);
+
+ private:
+  void checkpoint_next();
+  void scrub_next();
+
+  RankContext& context_;
+  Shards& shards_;
+  bool probing_ = false;
+  bool checkpointing_ = false;
+  ShardId last_checkpointed_ = 0;
+  ShardId last_scrubbed_ = 0;
+  Time scrub_at_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(store quorra_ledger quorra_env)

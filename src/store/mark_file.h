@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "env/disk.h"
+#include "ledger/ledger.h"
+
+namespace quorra {
+
+// A rank's own copy of the ledger, and the highest term that it has promised to follow.
+// Blocking, for one thread at a time. Throws DiskError.
+class MarkFile {
+ public:
+  struct Mark {
+    Term promised = 0;
+    Excerpt excerpt;
+    QUORRA_FIELDS(promised, excerpt)
+  };
+
+  // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
+  // or damaged mark is lost, as on an old disk. Throws UserError if the disk is someone else's.
+  MarkFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledger& ledger);
+
+  Term recovered_promise() const { return recovered_promise_; }
+  // Appends and syncs.
+  void write(const Mark& mark);
+  // Throws DiskError if the file has been removed or replaced under the running rank.
+  void check_present() const;
+
+ private:
+  void recover(uint64_t study_id, const RankName& rank, Ledger& ledger);
+
+  Disk& disk_;
+  std::shared_ptr<File> file_;
+  Term recovered_promise_ = 0;
+};
+
+}  // namespace quorra
