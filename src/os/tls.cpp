@@ -145,6 +145,8 @@ TlsStream::TlsStream(Stream& wire, SSL_CTX* context) : wire_(wire), session_(SSL
 TlsStream::TlsStream(Stream& wire, const Digest& key, bool is_client)
     : TlsStream(wire, Callbacks::shared_key_context()) {
   key_ = key;
+  // The server has no certificate, so it can go on only with the shared key.
+  if (!is_client) SSL_set_verify(session_, SSL_VERIFY_NONE, nullptr);
   is_client ? SSL_set_connect_state(session_) : SSL_set_accept_state(session_);
 }
 
