@@ -1,0 +1,57 @@
+"""Two ranks of Lockgate: their real share of the mesh, five-minute runs, the launcher and viewers."""
+
+import subprocess
+from dataclasses import dataclass
+
+from harness import Figures, Study, Viewers, Workload, percentile, run_benchmark
+from harness.hosts import HOST, solver_arguments
+
+
+@dataclass(frozen=True)
+class Slice(Workload):
+    seconds: float = 300  # of each run
+    viewers: int = 8
+
+
+LOCKGATE_SLICE = Slice(
+    runs=600,
+    cells=2 * 167_000,
+    steps=120,
+    ranks=2,
+    threads=4,
+    pin=True,
+    staging_mb=6000,
+    solver_ranks=3,
+    partition="scattered",
+)
+
+
+def measure(workload: Slice) -> Figures:
+    study = Study(workload)
+    record = study.home / "attempts-launched.jsonl"
+    options = {"ranks": workload.solver_ranks, "seconds": workload.seconds, "record": record}
+    study.cluster.revise({"runs": {"command": [HOST, *solver_arguments(workload, **options)]}})
+    with study:
+        viewers = Viewers(study, workload.viewers)
+        launcher = subprocess.Popen(study.cluster.command("node", "launcher"))
+        try:
+            launcher.wait(3 * workload.seconds * workload.runs / workload.concurrency)
+        finally:
+            launcher.terminate()
+            launcher.wait()
+        attempts = study.attempts()
+        first_acks = attempts.ack_times()[:64]
+        return {
+            **attempts.figures(),
+            "warm_up_ack_max_s": percentile(first_acks, 100),
+            "most_attached": attempts.most_attached(),
+            "wall_s": attempts.ended - attempts.began,
+            **viewers.stop(),
+            "rank_peak_bytes": max(use.peak_bytes for use in study.meter.usages("rank")),
+            "server_cpu_s": study.meter.cpu_s_by_role(),
+            **study.check(),
+        }
+
+
+if __name__ == "__main__":
+    run_benchmark(measure, LOCKGATE_SLICE)
