@@ -1,4 +1,4 @@
-"""Two ranks of Lockgate: their real share of the mesh, five-minute runs, the launcher and viewers."""
+"""Two ranks of Lockgate: their real share, five-minute runs, the launcher and viewers."""
 
 import subprocess
 from dataclasses import dataclass

@@ -40,7 +40,7 @@ def efficiency(trials: dict[int, Figures]) -> float:
 
 
 def over_ranks(base: Scaling) -> Figures:
-    """A lone rank has no backup, so only with one replica is each rank's work the same from 1 up."""
+    """A lone rank has no backup, so only one replica keeps the work the same from 1 rank up."""
 
     def series(counts: list[int], replicas: int) -> dict[int, Figures]:
         return {

@@ -27,7 +27,7 @@ def check_series(
 ) -> Array:
     """`served` is [estimate/lower/upper, percentile, series]. Returns the rank errors."""
     values = workload.ensemble.values(manifest, cells, steps)
-    study = {"estimator": workload.estimator, "precision": workload.precision}
+    study: Figures = {"estimator": workload.estimator, "precision": workload.precision}
     expected = np.array(reference_maps(values, cells, steps, planned_runs=workload.runs, **study))
     bits = f"u{served.itemsize}"
     exact = exact_quantiles(values)

@@ -33,7 +33,7 @@ class SocketWatch:
         self._sampler.stop()
 
     def _find_server_ports(self) -> set[int]:
-        """The links that Quorra's own processes have opened so far. Later ones count as solvers'."""
+        """Of the links that the servers have opened so far. Later ones count as solvers'."""
         return {link.laddr.port for server in self._servers for link in server.connections("tcp")}
 
     def _sample(self) -> None:

@@ -85,7 +85,7 @@ def run_benchmark(measure: Callable[[W], Figures], defaults: W) -> NoReturn:
     workload = _with_options(defaults)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped."))
     try:
-        figures = {"correct": True, **measure(workload)}
+        figures: Figures = {"correct": True, **measure(workload)}
     except WrongAnswer as wrong:
         figures = {"correct": False, "error": str(wrong)}
     changed = dict(sorted(vars(workload).items() - vars(defaults).items()))

@@ -7,7 +7,7 @@ import pytest
 
 from support.synthetic import FAMILIES, Ensemble
 
-PERCENTILES = np.array([1, 5, 50, 95, 99])
+PERCENTILES = [1, 5, 50, 95, 99]
 
 
 @pytest.mark.parametrize("family", FAMILIES)
@@ -17,7 +17,9 @@ def test_values_follow_the_closed_form_quantiles(family: str) -> None:
     steps = cells % 3 * 7
     values = ensemble.values(range(20_000), cells, steps)
 
-    for p, quantile in zip(PERCENTILES / 100, ensemble.quantiles(PERCENTILES, cells, steps)):
+    for p, quantile in zip(
+        np.divide(PERCENTILES, 100), ensemble.quantiles(PERCENTILES, cells, steps)
+    ):
         tolerance = 5 * np.sqrt(p * (1 - p) / len(values))
         assert np.all((values < quantile).mean(axis=0) <= p + tolerance)
         assert np.all((values <= quantile).mean(axis=0) >= p - tolerance)
