@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kLeaseLifetime = 3s;
 constexpr Duration kRenewalPeriod = 700ms;
 constexpr Duration kPollPeriod = 250ms;
-// By now another coordinator may have been elected, and the ranks must be let go to it.
 constexpr Duration kOutOfTouch = kLeaseLifetime + 1s;
 
 struct Bid {
@@ -35,11 +34,8 @@ Election::Election(Loop& loop, MetaStore& store, NodeCard card, Task changed)
       changed_(std::move(changed)),
       lease_ticker_(loop, kRenewalPeriod, [this] { keep_lease(); }),
       poll_ticker_(loop, kPollPeriod, [this] {
-        if (!in_touch()) {
-          leader_.reset();
-          if (mandate_) resign({});
-        }
-        if (lease_ == 0) keep_lease();
+        if (!in_touch()) leader_.reset();
+        if (!lease_is_fresh()) keep_lease();
         poll();
       }) {
   loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
@@ -58,17 +54,20 @@ void Election::resign(Duration pause) {
 
 void Election::keep_lease() {
   if (std::exchange(leasing_, true)) return;
+  const Time until = loop_.now() + kLeaseLifetime;
   if (lease_ == 0) {
     store_.grant_lease(kLeaseLifetime,
-                       lifetime_.guard([this](std::optional<MetaStore::Lease> lease) {
+                       lifetime_.guard([this, until](std::optional<MetaStore::Lease> lease) {
                          leasing_ = false;
+                         lease_fresh_until_ = until;
                          lease_ = lease.value_or(0);
                          poll();
                        }));
     return;
   }
-  store_.renew_lease(lease_, lifetime_.guard([this](std::optional<bool> renewed) {
+  store_.renew_lease(lease_, lifetime_.guard([this, until](std::optional<bool> renewed) {
     leasing_ = false;
+    if (renewed == true) lease_fresh_until_ = until;
     if (renewed == false) lease_ = 0;
   }));
 }
@@ -112,7 +111,7 @@ void Election::observe(const MetaStore::Result& result) {
   }
   // There is no need to wait for the lease of an earlier spell or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
-  if (!mandate_ && vacant && loop_.now() >= abstain_until_) {
+  if (!mandate_ && vacant && lease_is_fresh() && loop_.now() >= abstain_until_) {
     if (bid_.empty()) bid_ = text_of(encode(Bid{card_, loop_.random()}));
     next.expect.push_back({keys::kLeader, holder});
     next.puts.push_back({keys::kLeader, bid_, lease_});

@@ -31,6 +31,8 @@ class Election {
   const std::optional<NodeCard>& leader() const { return leader_; }
   const std::vector<NodeCard>& coordinators() const { return coordinators_; }
   bool in_touch() const;
+  // False once the lease may have lapsed. An etcd that forgets could bring the leader key back.
+  bool lease_is_fresh() const { return lease_ != 0 && loop_.now() < lease_fresh_until_; }
   // The ledger is known to have been published this far.
   uint64_t published() const { return published_; }
 
@@ -52,6 +54,7 @@ class Election {
   std::vector<NodeCard> coordinators_;
   uint64_t published_ = 0;
   std::optional<Time> last_answer_;
+  Time lease_fresh_until_;
   Time abstain_until_;
   MetaStore::Lease registered_ = 0;
   bool leasing_ = false;

@@ -93,6 +93,7 @@ void Leader::tick() {
 }
 
 void Leader::step() {
+  if (!election_.lease_is_fresh()) resign("its lease has not been renewed in time");
   if (resigned_) return;
   // Messages that arrived during a pause are read before anyone is judged silent.
   if (reign_.now() - last_tick_ > kPausedIfLater) roster_.forgive_silence();

@@ -132,7 +132,15 @@ bool Roster::promised(const RankView& rank) const {
 }
 
 uint64_t Roster::marked(const RankView& rank) const {
-  return promised(rank) && reign_.ledger.extends(rank.report.marked) ? rank.report.marked.index : 0;
+  // A new process may have forgotten a promise to a later leader. Enlisting it proves there is
+  // none.
+  const auto& members = reign_.decided().members();
+  const auto member = members.find(rank.hello.card.name);
+  const bool enlisted =
+      member != members.end() && member->second.incarnation == rank.hello.incarnation;
+  return enlisted && promised(rank) && reign_.ledger.extends(rank.report.marked)
+             ? rank.report.marked.index
+             : 0;
 }
 
 bool Roster::informed(const RankView& rank) const {

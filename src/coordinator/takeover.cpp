@@ -134,8 +134,10 @@ std::string Takeover::doubt_about(const Electorate& electorate) const {
   const size_t maybe_old = std::min(unvouched, losable - std::min(losable, blank));
   // Ranks are blank with good reason if the study's first entry never reached them.
   const bool never_served = reign_.published().index() == 0 && witness_.value_or(0) == 0;
-  if (silent + blank + maybe_old < electorate.quorum() ||
-      (silent == 0 && (blank <= losable || never_served))) {
+  const bool nothing_hidden = silent + blank + maybe_old < electorate.quorum() ||
+                              (silent == 0 && (blank <= losable || never_served));
+  // Any two takeovers must also share a rank, so that the later one picks the higher term.
+  if (nothing_hidden && electorate.voters.size() - silent >= electorate.quorum()) {
     return {};
   }
   std::vector<ShardId> shards;
