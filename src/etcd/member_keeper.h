@@ -4,19 +4,15 @@
 
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 
 #include "env/network.h"
+#include "etcd/membership.h"
 #include "os/credentials.h"
 #include "os/os_loop.h"
 
 namespace quorra {
-
-// Every keeper that the study should have now, running or not, this one included: its name, and
-// the address of its Network (empty if it is not known yet).
-using Roster = std::map<std::string, std::string>;
 
 struct KeeperOptions {
   std::string name;
@@ -24,7 +20,8 @@ struct KeeperOptions {
   std::string host = "127.0.0.1";   // etcd listens only here, on ports that the kernel chooses
   Credentials credentials;
   // Called on the loop a few times a second; it must not throw. Changing it is all that it takes
-  // to add, move, replace or remove a member. While it is empty, the last one stands.
+  // to add, move, replace or remove a member. While it is empty, the last one stands. A keeper that
+  // is not in it stops its member.
   std::function<Roster()> roster;
   std::string program = "etcd";  // looked up in PATH
 };

@@ -1,0 +1,44 @@
+#include "etcd/etcd_store.h"
+
+#include "etcd/gateway.h"
+
+namespace quorra {
+namespace {
+
+class EtcdStore final : public MetaStore {
+ public:
+  EtcdStore(OsLoop& loop, const EtcdOptions& options)
+      : prefix_("quorra/" + options.credentials.study_id + "/"), gateway_(loop, options) {}
+
+  void transact(Transaction transaction, std::function<void(std::optional<Result>)> done) override {
+    gateway_.call(
+        {.method = "kv/txn",
+         .body = transaction_request(transaction, prefix_),
+         .repeatable = transaction.puts.empty() && transaction.erase_prefixes.empty()},
+        [this](const Json& reply) { return transaction_result(reply, prefix_); }, std::move(done));
+  }
+
+  void grant_lease(Duration lifetime, std::function<void(std::optional<Lease>)> done) override {
+    const auto whole_seconds = std::chrono::ceil<std::chrono::seconds>(lifetime).count();
+    gateway_.call({.method = "lease/grant", .body = {{"TTL", whole_seconds}}, .repeatable = true},
+                  lease_in, std::move(done));
+  }
+
+  void renew_lease(Lease lease, std::function<void(std::optional<bool>)> done) override {
+    gateway_.call(
+        {.method = "lease/keepalive", .body = {{"ID", std::to_string(lease)}}, .repeatable = true},
+        was_renewed, std::move(done));
+  }
+
+ private:
+  const std::string prefix_;
+  Gateway gateway_;
+};
+
+}  // namespace
+
+std::unique_ptr<MetaStore> make_etcd_store(OsLoop& loop, EtcdOptions options) {
+  return std::make_unique<EtcdStore>(loop, options);
+}
+
+}  // namespace quorra

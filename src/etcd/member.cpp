@@ -1,0 +1,119 @@
+#include "etcd/member.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <algorithm>
+
+#include "etcd/gateway.h"
+#include "os/certificates.h"
+#include "os/os_disk.h"
+
+namespace quorra {
+namespace {
+
+constexpr char kAloneMark[] = "alone";
+constexpr char kData[] = "data";
+constexpr char kLog[] = "etcd.log";
+constexpr uintmax_t kMaxLogBytes = 4 << 20;
+
+std::filesystem::path find_etcd(const std::string& program) {
+  if (auto found = find_program(program); !found.empty()) return found;
+  throw UserError(
+      fmt::format("cannot find the program {}.\n  Quorra keeps its decisions in etcd, and cannot "
+                  "start without it.\n  Install Debian's etcd-server, or put etcd in PATH.",
+                  program));
+}
+
+// etcd will not listen at a name.
+std::string ip_of(const std::string& host) {
+  Address address{host};
+  const Endpoint bound = Endpoint::local_end_of(bind_socket(address).get());
+  char ip[NI_MAXHOST] = "";
+  getnameinfo(&bound.any, bound.size(), ip, sizeof ip, nullptr, 0, NI_NUMERICHOST);
+  return ip;
+}
+
+}  // namespace
+
+Member::Member(const KeeperOptions& options)
+    : name_(options.name),
+      directory_(std::filesystem::absolute(options.directory)),
+      program_(find_etcd(options.program)),
+      ip_(ip_of(options.host)),
+      credentials_(options.credentials),
+      disk_(open_disk(directory_)),
+      was_alone_(std::ranges::count(disk_->list(), kAloneMark)),
+      client_port_(reserve_port()),
+      peer_port_(reserve_port()) {}
+
+void Member::start(const Offer& offer, bool alone) {
+  process_.reset();
+  write_certificates();
+  note_alone(alone);
+  // With more threads, Go spends longer looking for work than doing it.
+  process_.emplace(command(offer, alone), std::vector<std::string>{"GOMAXPROCS=2"}, path(kLog));
+}
+
+void Member::wipe() {
+  process_.reset();
+  note_alone(false);
+  std::error_code error;
+  std::filesystem::remove_all(path(kData), error);
+  if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
+  peer_port_ = reserve_port();
+}
+
+void Member::trim_log() const {
+  std::error_code ignored;
+  if (std::filesystem::file_size(path(kLog), ignored) > kMaxLogBytes) {
+    std::filesystem::resize_file(path(kLog), 0, ignored);
+  }
+}
+
+Member::Port Member::reserve_port() const {
+  Address address{ip_};
+  Descriptor reservation = bind_socket(address);
+  return {std::move(reservation), "https://" + address.text()};
+}
+
+void Member::write_certificates() {
+  const Certificate issued = issue_certificate(credentials_, kEtcdPurpose, {ip_});
+  disk_->create("ca.pem")->append(std::array{bytes_of(issued.authority)});
+  disk_->create("cert.pem")->append(std::array{bytes_of(issued.certificate)});
+  disk_->create("key.pem")->append(std::array{bytes_of(issued.private_key)});
+}
+
+void Member::note_alone(bool alone) {
+  if (alone == was_alone_) return;
+  alone ? void(disk_->create(kAloneMark)) : disk_->remove(kAloneMark);
+  disk_->sync_names();
+  was_alone_ = alone;
+}
+
+std::vector<std::string> Member::command(const Offer& offer, bool alone) const {
+  std::vector<std::string> words{
+      program_, "--name=" + name_, "--data-dir=" + path(kData),
+      "--listen-client-urls=" + client_url(), "--advertise-client-urls=" + client_url(),
+      "--listen-peer-urls=" + peer_url(), "--initial-advertise-peer-urls=" + peer_url(),
+      "--initial-cluster=" + offer.cluster,
+      fmt::format("--initial-cluster-token={}-{}", offer.generation.number, offer.generation.token),
+      fmt::format("--initial-cluster-state={}", offer.founding ? "new" : "existing"),
+      // The keepers make their own checks, and etcd's would delay each change by five seconds.
+      "--strict-reconfig-check=false",
+      // A member's connections may leave by another address than the one where it listens.
+      "--experimental-peer-skip-client-san-verification", "--pre-vote",
+      // Even a sole member waits out an election timeout before it serves.
+      alone ? "--heartbeat-interval=40" : "--heartbeat-interval=100",
+      alone ? "--election-timeout=200" : "--election-timeout=1000",
+      "--auto-compaction-retention=30s", "--snapshot-count=5000", "--max-snapshots=2",
+      "--max-wals=2", "--logger=zap", "--log-level=error"};
+  for (const std::string port : {"--", "--peer-"}) {
+    words.insert(words.end(),
+                 {port + "client-cert-auth", port + "trusted-ca-file=" + path("ca.pem"),
+                  port + "cert-file=" + path("cert.pem"), port + "key-file=" + path("key.pem")});
+  }
+  return words;
+}
+
+}  // namespace quorra

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "env/disk.h"
+#include "etcd/child_process.h"
+#include "etcd/member_keeper.h"
+#include "os/address.h"
+
+namespace quorra {
+
+// One keeper's etcd: its directory, certificates, ports and process. Throws UserError or DiskError.
+class Member {
+ public:
+  explicit Member(const KeeperOptions& options);
+
+  std::string client_url() const { return client_port_.url; }
+  std::string peer_url() const { return peer_port_.url; }
+  bool running() { return process_ && process_->running(); }
+  pid_t pid() const { return process_ ? process_->pid() : 0; }
+
+  // Starts or restarts it. With data, etcd ignores the offer. `alone`: it is the only member.
+  void start(const Offer& offer, bool alone);
+  // Whether its data was last used as the only member, so that it can have outvoted nobody.
+  bool was_alone() const { return was_alone_; }
+  // Stops it, deletes its data, and gives it a new peer URL.
+  void wipe();
+  void trim_log() const;
+
+ private:
+  struct Port {
+    Descriptor reservation;
+    std::string url;
+  };
+
+  Port reserve_port() const;
+  std::string path(std::string_view name) const { return directory_ / name; }
+  void write_certificates();
+  void note_alone(bool alone);
+  std::vector<std::string> command(const Offer& offer, bool alone) const;
+
+  const std::string name_;
+  const std::filesystem::path directory_;
+  const std::filesystem::path program_;
+  const std::string ip_;
+  const Credentials credentials_;
+  const std::unique_ptr<Disk> disk_;
+  bool was_alone_;
+  const Port client_port_;
+  Port peer_port_;
+  std::optional<ChildProcess> process_;
+};
+
+}  // namespace quorra
