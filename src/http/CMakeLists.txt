@@ -1,1 +1,1 @@
-quorra_module(http quorra_base nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib)
+quorra_module(http quorra_os nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib Boost::headers)

@@ -28,7 +28,7 @@ std::string session_token(std::string_view secret, std::string_view url,
 }
 
 std::string page_link(std::string_view url, std::string_view secret) {
-  return fmt::format("{}/?token={}", url, viewer_token(secret));
+  return fmt::format("{}/view/{}/", url, viewer_token(secret));
 }
 
 bool same_token(std::string_view given, std::string_view expected) {

@@ -1,0 +1,183 @@
+#include "http/server.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <mutex>
+#include <thread>
+
+#include "base/errors.h"
+#include "http/connection.h"
+#include "os/os_loop.h"
+
+namespace quorra::http {
+namespace {
+
+using asio::ip::tcp;
+
+asio::ssl::context tls_context(const Certificate& certificate, bool serves) {
+  asio::ssl::context context(serves ? asio::ssl::context::tls_server
+                                    : asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  if (serves) {
+    context.use_certificate_chain(asio::buffer(certificate.certificate));
+    context.use_private_key(asio::buffer(certificate.private_key), asio::ssl::context::pem);
+  } else {
+    context.add_certificate_authority(asio::buffer(certificate.authority));
+    context.set_verify_mode(asio::ssl::verify_peer);
+  }
+  return context;
+}
+
+tcp::acceptor bind(asio::io_context& context, const std::string& address) try {
+  const auto [host, port] = host_and_port(address);
+  tcp::acceptor acceptor(
+      context, *tcp::resolver(context).resolve(host, port, tcp::resolver::numeric_service).begin());
+  fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  return acceptor;
+} catch (const std::system_error& error) {
+  throw UserError(fmt::format("cannot serve HTTP at {}: {}.\n  Choose another host or port.",
+                              address, error.code().message()));
+}
+
+// Lets replies find the server's loop for as long as there is one.
+struct Mailbox {
+  void post(Task task) {
+    const std::lock_guard lock(mutex);
+    if (loop) loop->after({}, std::move(task));
+  }
+  void close() {
+    const std::lock_guard lock(mutex);
+    loop = nullptr;
+  }
+
+  Loop* loop;
+  std::mutex mutex;
+};
+
+}  // namespace
+
+class Server::Listener final : public Connection::Owner {
+ public:
+  explicit Listener(ServerConfig config)
+      : config_(std::move(config)), acceptor_(bind(loop_.context(), config_.bind_address)) {
+    const std::string& address = config_.bind_address;
+    url_ = fmt::format("{}://{}:{}", config_.tls ? "https" : "http",
+                       address.substr(0, address.rfind(':')), acceptor_.local_endpoint().port());
+    for (const auto& [name, value] : config_.headers) headers_ += name + ": " + value + "\r\n";
+    if (config_.tls) {
+      serving_tls_ = tls_context(*config_.tls, true);
+      asking_tls_ = tls_context(*config_.tls, false);
+    }
+  }
+
+  ~Listener() override {
+    mailbox_->close();
+    loop_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  const std::string& url() const { return url_; }
+
+  void start(Handlers handlers) {
+    handlers_ = std::move(handlers);
+    accept();
+    thread_ = std::thread([this] { loop_.run(); });
+  }
+
+  void reclaim_bulk() {
+    mailbox_->post([this] {
+      drop_first([](const Connection& one) { return one.holds_bulk() && one.dawdling(); });
+    });
+  }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this](std::error_code error, tcp::socket tcp) {
+      if (error == asio::error::operation_aborted) return;
+      if (error || connections_.size() >= config_.most_connections) {
+        drop_first([](const Connection&) { return true; });
+      }
+      if (error) return loop_.after(10ms, [this] { accept(); });  // out of descriptors
+      auto socket = std::make_unique<Socket>(std::move(tcp), config_.tls ? &*serving_tls_ : nullptr);
+      const uint64_t id = next_id_++;
+      connections_.try_emplace(id, *this, id, std::move(socket)).first->second.start();
+      accept();
+    });
+  }
+
+  // Drops the least deserving of the connections that are `eligible`. Returns false if none is.
+  bool drop_first(const std::function<bool(const Connection&)>& eligible) {
+    std::optional<std::tuple<Connection::Phase, Time, uint64_t>> first;
+    for (const auto& [id, connection] : connections_) {
+      const std::tuple standing(connection.phase(), connection.since(), id);
+      if (eligible(connection) && (!first || standing < first)) first = standing;
+    }
+    if (first) drop(std::get<uint64_t>(*first));
+    return first.has_value();
+  }
+
+  void respond(uint64_t id, Response response) {
+    if (!connections_.contains(id)) return;
+    while (unsent_text_bytes() + response.text.size() > config_.most_text_bytes &&
+           drop_first([](const Connection& one) { return one.text_bytes() > 0; })) {
+    }
+    connections_.at(id).respond(std::move(response));
+  }
+
+  size_t unsent_text_bytes() const {
+    size_t bytes = 0;
+    for (const auto& [id, connection] : connections_) bytes += connection.text_bytes();
+    return bytes;
+  }
+
+  void enforce_deadlines() {
+    for (auto next = connections_.begin(); next != connections_.end();) {
+      (next++)->second.enforce_deadline();
+    }
+  }
+
+  void admit(Request& request) override { handlers_.admit(request); }
+
+  void handle(uint64_t id, Request request) override {
+    const auto replied = std::make_shared<std::atomic_flag>();
+    handlers_.handle(std::move(request), [this, id, replied, mailbox = mailbox_](Response response) {
+      if (replied->test_and_set()) return;
+      mailbox->post([this, id, response = std::move(response)]() mutable {
+        respond(id, std::move(response));
+      });
+    });
+  }
+
+  void drop(uint64_t id) override { connections_.erase(id); }
+
+  std::unique_ptr<Socket> new_socket() override {
+    return std::make_unique<Socket>(tcp::socket(loop_.context()),
+                                    config_.tls ? &*asking_tls_ : nullptr);
+  }
+
+  const std::string& common_headers() const override { return headers_; }
+
+  ServerConfig config_;
+  std::optional<asio::ssl::context> serving_tls_;
+  std::optional<asio::ssl::context> asking_tls_;
+  OsLoop loop_;
+  std::shared_ptr<Mailbox> mailbox_{new Mailbox{&loop_}};
+  tcp::acceptor acceptor_;
+  std::string url_;
+  std::string headers_;
+  Handlers handlers_;
+  std::map<uint64_t, Connection> connections_;
+  uint64_t next_id_ = 0;
+  Ticker deadlines_{loop_, 250ms, [this] { enforce_deadlines(); }};
+  std::thread thread_;
+};
+
+Server::Server(ServerConfig config) : listener_(std::make_unique<Listener>(std::move(config))) {}
+Server::~Server() = default;
+
+const std::string& Server::url() const { return listener_->url(); }
+void Server::start(Handlers handlers) { listener_->start(std::move(handlers)); }
+void Server::reclaim_bulk() { listener_->reclaim_bulk(); }
+
+}  // namespace quorra::http

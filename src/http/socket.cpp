@@ -1,0 +1,95 @@
+#include "http/socket.h"
+
+#include <fcntl.h>
+
+#include <asio/connect.hpp>
+#include <asio/ssl/stream.hpp>
+#include <optional>
+
+namespace quorra::http {
+
+using asio::ip::tcp;
+
+struct Socket::Streams {
+  template <class Operation>
+  void on_top(Operation operation) {
+    tls ? operation(*tls) : operation(plain);
+  }
+
+  tcp::socket plain;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls;
+  Buffer inbox;
+  bool abandoned = false;
+};
+
+Socket::Socket(tcp::socket tcp, asio::ssl::context* tls) : streams_(new Streams{std::move(tcp)}) {
+  if (tls) streams_->tls.emplace(streams_->plain, *tls);
+}
+
+Socket::~Socket() {
+  streams_->abandoned = true;
+  std::error_code ignored;
+  streams_->plain.close(ignored);
+}
+
+void Socket::accept(Opened opened) { handshake(true, std::move(opened)); }
+
+void Socket::connect(const std::string& host, const std::string& port, Opened opened) {
+  const auto connected = [this, streams = streams_, opened](std::error_code error, tcp::endpoint) {
+    if (!streams->abandoned) error ? opened(false) : handshake(false, opened);
+  };
+  auto resolver = std::make_shared<tcp::resolver>(streams_->plain.get_executor());
+  resolver->async_resolve(
+      host, port, tcp::resolver::numeric_service,
+      [resolver, streams = streams_, connected](std::error_code, tcp::resolver::results_type found) {
+        if (!streams->abandoned) asio::async_connect(streams->plain, found, connected);
+      });
+}
+
+void Socket::handshake(bool as_server, Opened opened) {
+  std::error_code ignored;
+  streams_->plain.set_option(tcp::no_delay(true), ignored);
+  fcntl(streams_->plain.native_handle(), F_SETFD, FD_CLOEXEC);
+  if (!streams_->tls) return opened(true);
+  streams_->tls->async_handshake(
+      as_server ? asio::ssl::stream_base::server : asio::ssl::stream_base::client,
+      [streams = streams_, opened](std::error_code error) {
+        if (!streams->abandoned) opened(!error);
+      });
+}
+
+void Socket::read(size_t most, std::function<void(ByteView)> received) {
+  if (streams_->inbox.size() != most) streams_->inbox = Buffer::allocate(most);
+  streams_->on_top([&](auto& stream) {
+    stream.async_read_some(asio::buffer(streams_->inbox.data(), most),
+                           [streams = streams_, received](std::error_code, size_t size) {
+                             if (!streams->abandoned) received(streams->inbox.view().first(size));
+                           });
+  });
+}
+
+void Socket::write(ByteView bytes, std::shared_ptr<const void> owner, Moved moved) {
+  streams_->on_top([&](auto& stream) {
+    stream.async_write_some(asio::buffer(bytes.data(), bytes.size()),
+                            [streams = streams_, owner, moved](std::error_code error, size_t size) {
+                              if (!streams->abandoned) moved(error ? 0 : size);
+                            });
+  });
+}
+
+void Socket::finish() {
+  std::error_code ignored;
+  streams_->plain.shutdown(tcp::socket::shutdown_send, ignored);
+}
+
+std::pair<std::string, std::string> host_and_port(std::string_view address) {
+  if (const size_t scheme = address.find("://"); scheme != address.npos) {
+    address.remove_prefix(scheme + 3);
+  }
+  const size_t colon = address.rfind(':');
+  std::string_view host = address.substr(0, colon);
+  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+  return {std::string(host), colon == address.npos ? "0" : std::string(address.substr(colon + 1))};
+}
+
+}  // namespace quorra::http

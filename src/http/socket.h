@@ -1,0 +1,46 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/ssl/context.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace quorra::http {
+
+// A TCP connection, with or without TLS. No callback runs after it has been destroyed.
+class Socket {
+ public:
+  // Gets the number of bytes moved, which is 0 only if the connection has ended.
+  using Moved = std::function<void(size_t)>;
+  using Opened = std::function<void(bool)>;
+
+  // `tls` may be null.
+  Socket(asio::ip::tcp::socket tcp, asio::ssl::context* tls);
+  ~Socket();
+
+  // Call one of these first.
+  void accept(Opened opened);
+  void connect(const std::string& host, const std::string& port, Opened opened);
+
+  // `received` gets bytes that last until the next read; none if the connection has ended.
+  void read(size_t most, std::function<void(ByteView)> received);
+  // Writes some of `bytes`, which `owner` keeps alive.
+  void write(ByteView bytes, std::shared_ptr<const void> owner, Moved moved);
+  // Tells the peer that nothing more will be written.
+  void finish();
+
+ private:
+  struct Streams;
+  void handshake(bool as_server, Opened opened);
+
+  // Shared with unfinished operations, which refer to it.
+  std::shared_ptr<Streams> streams_;
+};
+
+// The host and the port of "host:port" or of a URL.
+std::pair<std::string, std::string> host_and_port(std::string_view address);
+
+}  // namespace quorra::http
