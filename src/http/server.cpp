@@ -29,7 +29,7 @@ asio::ssl::context tls_context(const Certificate& certificate, bool serves) {
   return context;
 }
 
-tcp::acceptor bind(asio::io_context& context, const std::string& address) try {
+tcp::acceptor listen_at(asio::io_context& context, const std::string& address) try {
   const auto [host, port] = host_and_port(address);
   tcp::acceptor acceptor(
       context, *tcp::resolver(context).resolve(host, port, tcp::resolver::numeric_service).begin());
@@ -60,7 +60,7 @@ struct Mailbox {
 class Server::Listener final : public Connection::Owner {
  public:
   explicit Listener(ServerConfig config)
-      : config_(std::move(config)), acceptor_(bind(loop_.context(), config_.bind_address)) {
+      : config_(std::move(config)), acceptor_(listen_at(loop_.context(), config_.bind_address)) {
     const std::string& address = config_.bind_address;
     url_ = fmt::format("{}://{}:{}", config_.tls ? "https" : "http",
                        address.substr(0, address.rfind(':')), acceptor_.local_endpoint().port());
