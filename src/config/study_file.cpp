@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "config/design_keys.h"
+#include "config/geometry.h"
 #include "config/section.h"
 #include "directory/files.h"
 
@@ -20,7 +21,9 @@ constexpr int64_t kMostRanks = 4096;
 constexpr size_t kMostFields = 1000;
 constexpr double kMostSeries = 1e13;
 // The maps name their variables after the fields, beside these.
-const std::set<std::string> kReservedNames = {"cell", "percentile", "run", "step"};
+const std::set<std::string> kReservedNames = {"cell",       "cell_x", "cell_y", "cell_z",
+                                              "percentile", "run",    "step",   "time"};
+const std::set<std::string> kReservedSuffixes = {"_lower", "_upper", "_rank_error", "_min", "_max"};
 
 template <class T>
 void sort_without_repeats(std::vector<T>& values) {
@@ -39,7 +42,7 @@ std::vector<FieldSpec> read_fields(Section section) {
   const std::vector<std::string> names = section.keys();
   for (const std::string& name : names) {
     const auto names_a_bound_of = [&](const std::string& other) {
-      return name == other + "_lower" || name == other + "_upper";
+      return name.starts_with(other) && kReservedSuffixes.contains(name.substr(other.size()));
     };
     if (!is_field_name(name)) {
       section.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits, _ or .");
@@ -170,6 +173,8 @@ Study parse_study(const std::string& text, const std::string& file,
   top.get("cells", study.cells, 1, kMostCells);
   top.get("steps", study.steps, 1, kMostSteps);
   read_estimator(top, study.estimator);
+  const Section mesh = top.section("mesh");
+  const Section time = top.section("time");
   const Section fields = top.section("fields");
   const Section runs = top.section("runs");
   const Section design = top.section("design");
@@ -178,6 +183,8 @@ Study parse_study(const std::string& text, const std::string& file,
   top.finish({"name", "cells", "steps"});
 
   study.fields = read_fields(fields);
+  if (top.has("mesh")) study.mesh = read_mesh_table(mesh, study);
+  if (top.has("time")) study.time = read_time_table(time);
   study.runs = read_runs(runs);
   read_design(design, parameters, table_copy, study);
   check_placeholders(runs, study);

@@ -58,6 +58,7 @@ struct Health {
   // The rest is known only when leading.
   bool serving = false;
   Term term = 0;
+  uint64_t published = 0;  // the published ledger's index
   Epoch epoch = 0;
   uint32_t committed = 0;
   bool fully_replicated = false;

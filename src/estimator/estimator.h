@@ -15,12 +15,19 @@ enum class Precision : uint8_t { kFloat32, kFloat64 };
 constexpr size_t value_bytes(Precision precision) {
   return precision == Precision::kFloat64 ? 8 : 4;
 }
+constexpr const char* name_of(Precision precision) {
+  return precision == Precision::kFloat64 ? "float64" : "float32";
+}
 
 enum class EstimatorKind : uint8_t {
   kBracketed,      // 128 bytes a series in float32, with a guaranteed interval
   kBracketedWide,  // 256 bytes, with tighter intervals
   kCompact,        // 40 bytes, one iterate for each percentile, no guarantee
 };
+constexpr const char* name_of(EstimatorKind kind) {
+  constexpr const char* kNames[] = {"bracketed", "bracketed-wide", "compact"};
+  return kNames[static_cast<size_t>(kind)];
+}
 
 // All that shapes the state, apart from the field. Fixed for the life of a study.
 struct EstimatorSpec {

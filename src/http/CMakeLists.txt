@@ -1,1 +1,1 @@
-quorra_module(http quorra_os nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib Boost::headers)
+quorra_module(http quorra_os quorra_directory nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib Boost::headers)

@@ -59,7 +59,7 @@ void Connection::enter(Phase phase, Duration patience) {
 
 void Connection::enforce_deadline() {
   if (now() < deadline_) return;
-  upstream_ && phase_ == Phase::kWaiting ? give_up_on_upstream() : owner_.drop(id_);
+  upstream_&& phase_ == Phase::kWaiting ? give_up_on_upstream() : owner_.drop(id_);
 }
 
 bool Connection::dawdling() const {
@@ -109,9 +109,8 @@ void Connection::send_response() {
       response_.status, phrase(response_.status), response_.content_type, text.size() + bulk.size(),
       parser_->keep_alive() ? "keep-alive" : "close", advice(response_.status),
       owner_.common_headers(), text));
-  write(*socket_, bytes_of(*text_), text_, [this, bulk] {
-    write(*socket_, bulk, response_.bulk, [this] { finish_response(); });
-  });
+  write(*socket_, bytes_of(*text_), text_,
+        [this, bulk] { write(*socket_, bulk, response_.bulk, [this] { finish_response(); }); });
 }
 
 void Connection::write(Socket& socket, ByteView bytes, std::shared_ptr<const void> keep,
@@ -142,21 +141,21 @@ void Connection::finish_response() {
 
 // Closing with input unread would reset the connection, and could destroy the response in flight.
 void Connection::linger() {
-  socket_->read(kReadBytes, [this](ByteView bytes) { bytes.empty() ? owner_.drop(id_) : linger(); });
+  socket_->read(kReadBytes,
+                [this](ByteView bytes) { bytes.empty() ? owner_.drop(id_) : linger(); });
 }
 
 // The upstream's answer is passed on byte for byte, so its "Connection: close" holds here too.
 void Connection::ask_upstream() {
   enter(Phase::kWaiting, response_.upstream.patience);
   const Request& request = parser_->request();
-  const auto [host, port] = host_and_port(response_.upstream.url);
   const auto text = std::make_shared<std::string>(fmt::format(
-      "{} {}?{} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {}\r\nVia: 1.1 quorra\r\n"
+      "{} {}?{} HTTP/1.1\r\nHost: quorra\r\nAuthorization: Bearer {}\r\nVia: 1.1 quorra\r\n"
       "Connection: close\r\nContent-Length: {}\r\n\r\n{}",
-      request.method, percent_encoded(request.path), request.query, host, response_.upstream.bearer,
+      request.method, percent_encoded(request.path), request.query, response_.upstream.bearer,
       request.body.size(), request.body));
   upstream_ = owner_.new_socket();
-  upstream_->connect(host, port, [this, text](bool opened) {
+  upstream_->connect(response_.upstream.url, [this, text](bool opened) {
     if (!opened) return give_up_on_upstream();
     write(*upstream_, bytes_of(*text), text, [this] { relay(); });
   });

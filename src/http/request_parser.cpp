@@ -40,8 +40,9 @@ RequestParser::Progress RequestParser::consume(std::string& input) {
     }
     if (error == beast::error::body_limit || error == beast::error::header_limit ||
         error == beast::error::need_more) {
-      throw Error(413, fmt::format("a request may have {} bytes of headers and {} of body. Split it.",
-                                   kMostHeadBytes, kMostBodyBytes));
+      throw Error(413,
+                  fmt::format("a request may have {} bytes of headers and {} of body. Split it.",
+                              kMostHeadBytes, kMostBodyBytes));
     }
     if (error) throw Error(400, fmt::format("this is not an HTTP request: {}.", error.message()));
     if (!had_head && beast_->is_header_done()) {

@@ -1,13 +1,11 @@
 #include "http/server.h"
 
-#include <fcntl.h>
-#include <fmt/core.h>
-
 #include <mutex>
 #include <thread>
 
-#include "base/errors.h"
 #include "http/connection.h"
+#include "os/address.h"
+#include "os/certificates.h"
 #include "os/os_loop.h"
 
 namespace quorra::http {
@@ -29,15 +27,12 @@ asio::ssl::context tls_context(const Certificate& certificate, bool serves) {
   return context;
 }
 
-tcp::acceptor listen_at(asio::io_context& context, const std::string& address) try {
-  const auto [host, port] = host_and_port(address);
-  tcp::acceptor acceptor(
-      context, *tcp::resolver(context).resolve(host, port, tcp::resolver::numeric_service).begin());
-  fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+tcp::acceptor listen_at(asio::io_context& context, Address& address) {
+  Descriptor socket = bind_socket(address);
+  const bool v4 = Endpoint::local_end_of(socket.get()).any.sa_family == AF_INET;
+  tcp::acceptor acceptor(context, v4 ? tcp::v4() : tcp::v6(), socket.release());
+  acceptor.listen();
   return acceptor;
-} catch (const std::system_error& error) {
-  throw UserError(fmt::format("cannot serve HTTP at {}: {}.\n  Choose another host or port.",
-                              address, error.code().message()));
 }
 
 // Lets replies find the server's loop for as long as there is one.
@@ -60,18 +55,22 @@ struct Mailbox {
 class Server::Listener final : public Connection::Owner {
  public:
   explicit Listener(ServerConfig config)
-      : config_(std::move(config)), acceptor_(listen_at(loop_.context(), config_.bind_address)) {
-    const std::string& address = config_.bind_address;
-    url_ = fmt::format("{}://{}:{}", config_.tls ? "https" : "http",
-                       address.substr(0, address.rfind(':')), acceptor_.local_endpoint().port());
+      : config_(std::move(config)),
+        address_(Address::parse(config_.bind_address)),
+        acceptor_(listen_at(loop_.context(), address_)),
+        url_((config_.credentials.tls ? "https://" : "http://") + address_.text()) {
     for (const auto& [name, value] : config_.headers) headers_ += name + ": " + value + "\r\n";
-    if (config_.tls) {
-      serving_tls_ = tls_context(*config_.tls, true);
-      asking_tls_ = tls_context(*config_.tls, false);
-    }
+    if (!config_.credentials.tls) return;
+    // Browsers reach a cluster through a tunnel, under the last two names.
+    const Certificate certificate = issue_certificate(config_.credentials, kTlsPurpose,
+                                                      {address_.host, "localhost", "127.0.0.1"});
+    serving_tls_ = tls_context(certificate, true);
+    asking_tls_ = tls_context(certificate, false);
   }
 
-  ~Listener() override {
+  ~Listener() override { stop(); }
+
+  void stop() {
     mailbox_->close();
     loop_.stop();
     if (thread_.joinable()) thread_.join();
@@ -99,7 +98,8 @@ class Server::Listener final : public Connection::Owner {
         drop_first([](const Connection&) { return true; });
       }
       if (error) return loop_.after(10ms, [this] { accept(); });  // out of descriptors
-      auto socket = std::make_unique<Socket>(std::move(tcp), config_.tls ? &*serving_tls_ : nullptr);
+      auto socket =
+          std::make_unique<Socket>(std::move(tcp), serving_tls_ ? &*serving_tls_ : nullptr);
       const uint64_t id = next_id_++;
       connections_.try_emplace(id, *this, id, std::move(socket)).first->second.start();
       accept();
@@ -141,19 +141,20 @@ class Server::Listener final : public Connection::Owner {
 
   void handle(uint64_t id, Request request) override {
     const auto replied = std::make_shared<std::atomic_flag>();
-    handlers_.handle(std::move(request), [this, id, replied, mailbox = mailbox_](Response response) {
-      if (replied->test_and_set()) return;
-      mailbox->post([this, id, response = std::move(response)]() mutable {
-        respond(id, std::move(response));
-      });
-    });
+    handlers_.handle(std::move(request),
+                     [this, id, replied, mailbox = mailbox_](Response response) {
+                       if (replied->test_and_set()) return;
+                       mailbox->post([this, id, response = std::move(response)]() mutable {
+                         respond(id, std::move(response));
+                       });
+                     });
   }
 
   void drop(uint64_t id) override { connections_.erase(id); }
 
   std::unique_ptr<Socket> new_socket() override {
     return std::make_unique<Socket>(tcp::socket(loop_.context()),
-                                    config_.tls ? &*asking_tls_ : nullptr);
+                                    asking_tls_ ? &*asking_tls_ : nullptr);
   }
 
   const std::string& common_headers() const override { return headers_; }
@@ -163,6 +164,7 @@ class Server::Listener final : public Connection::Owner {
   std::optional<asio::ssl::context> asking_tls_;
   OsLoop loop_;
   std::shared_ptr<Mailbox> mailbox_{new Mailbox{&loop_}};
+  Address address_;
   tcp::acceptor acceptor_;
   std::string url_;
   std::string headers_;
@@ -178,6 +180,7 @@ Server::~Server() = default;
 
 const std::string& Server::url() const { return listener_->url(); }
 void Server::start(Handlers handlers) { listener_->start(std::move(handlers)); }
+void Server::stop() { listener_->stop(); }
 void Server::reclaim_bulk() { listener_->reclaim_bulk(); }
 
 }  // namespace quorra::http

@@ -1,16 +1,18 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "http/message.h"
-#include "os/certificates.h"
+#include "os/credentials.h"
 
 namespace quorra::http {
 
+// See issue_certificate().
+constexpr char kTlsPurpose[] = "https";
+
 struct ServerConfig {
-  std::string bind_address;        // host:port; port 0 lets the kernel choose
-  std::optional<Certificate> tls;  // its authority is also the one trusted upstream
+  std::string bind_address;                    // host:port; port 0 lets the kernel choose
+  Credentials credentials;                     // for HTTPS, if they ask for TLS
   std::map<std::string, std::string> headers;  // for every response
   // Beyond these, the connection that is least deserving is closed.
   size_t most_connections = 512;
@@ -30,11 +32,12 @@ class Server {
 
   // Binds at once. Throws UserError.
   explicit Server(ServerConfig config);
-  // No handler runs afterwards, and replies are ignored.
   ~Server();
 
   const std::string& url() const;
   void start(Handlers handlers);
+  // No handler runs afterwards, and replies are ignored.
+  void stop();
   // Closes one connection that is dawdling over a response's bulk, if any is. Thread-safe.
   void reclaim_bulk();
 

@@ -6,6 +6,8 @@
 #include <asio/ssl/stream.hpp>
 #include <optional>
 
+#include "os/address.h"
+
 namespace quorra::http {
 
 using asio::ip::tcp;
@@ -34,16 +36,19 @@ Socket::~Socket() {
 
 void Socket::accept(Opened opened) { handshake(true, std::move(opened)); }
 
-void Socket::connect(const std::string& host, const std::string& port, Opened opened) {
+void Socket::connect(const std::string& url, Opened opened) {
+  const Address address = Address::parse(url.substr(url.rfind('/') + 1));
   const auto connected = [this, streams = streams_, opened](std::error_code error, tcp::endpoint) {
     if (!streams->abandoned) error ? opened(false) : handshake(false, opened);
   };
   auto resolver = std::make_shared<tcp::resolver>(streams_->plain.get_executor());
-  resolver->async_resolve(
-      host, port, tcp::resolver::numeric_service,
-      [resolver, streams = streams_, connected](std::error_code, tcp::resolver::results_type found) {
-        if (!streams->abandoned) asio::async_connect(streams->plain, found, connected);
-      });
+  resolver->async_resolve(address.host, std::to_string(address.port),
+                          tcp::resolver::numeric_service,
+                          [resolver, streams = streams_, connected](
+                              std::error_code, tcp::resolver::results_type found) {
+                            if (!streams->abandoned)
+                              asio::async_connect(streams->plain, found, connected);
+                          });
 }
 
 void Socket::handshake(bool as_server, Opened opened) {
@@ -80,16 +85,6 @@ void Socket::write(ByteView bytes, std::shared_ptr<const void> owner, Moved move
 void Socket::finish() {
   std::error_code ignored;
   streams_->plain.shutdown(tcp::socket::shutdown_send, ignored);
-}
-
-std::pair<std::string, std::string> host_and_port(std::string_view address) {
-  if (const size_t scheme = address.find("://"); scheme != address.npos) {
-    address.remove_prefix(scheme + 3);
-  }
-  const size_t colon = address.rfind(':');
-  std::string_view host = address.substr(0, colon);
-  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
-  return {std::string(host), colon == address.npos ? "0" : std::string(address.substr(colon + 1))};
 }
 
 }  // namespace quorra::http

@@ -23,7 +23,7 @@ class Socket {
 
   // Call one of these first.
   void accept(Opened opened);
-  void connect(const std::string& host, const std::string& port, Opened opened);
+  void connect(const std::string& url, Opened opened);
 
   // `received` gets bytes that last until the next read; none if the connection has ended.
   void read(size_t most, std::function<void(ByteView)> received);
@@ -39,8 +39,5 @@ class Socket {
   // Shared with unfinished operations, which refer to it.
   std::shared_ptr<Streams> streams_;
 };
-
-// The host and the port of "host:port" or of a URL.
-std::pair<std::string, std::string> host_and_port(std::string_view address);
 
 }  // namespace quorra::http

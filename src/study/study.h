@@ -4,6 +4,7 @@
 #include <chrono>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,26 @@ struct ServerSpec {
   std::chrono::nanoseconds pin_lifetime = std::chrono::minutes(10);
 };
 
+// [mesh]: a grid, in which x varies fastest; or else a file.
+struct MeshSpec {
+  std::vector<uint64_t> shape;
+  std::vector<double> origin;
+  std::vector<double> spacing;
+  std::filesystem::path file;
+  std::string units = "m";
+
+  bool is_grid() const { return !shape.empty(); }
+};
+
+// [time]
+struct TimeSpec {
+  double start = 0;
+  double step = 1;
+  std::string units = "s";
+
+  double at(uint32_t index) const { return start + index * step; }
+};
+
 struct Study {
   std::string name;
   std::filesystem::path home;  // absolute: the folder that the file's relative paths start from
@@ -72,6 +93,8 @@ struct Study {
   std::vector<FieldSpec> fields;  // sorted by name, as in the Layout
   EstimatorSpec estimator;        // its seed is the study's `seed`
   Design design;                  // its seed is the same
+  std::optional<MeshSpec> mesh;
+  std::optional<TimeSpec> time;
   RunsSpec runs;
   ServerSpec server;
 

@@ -1,0 +1,248 @@
+#include "export/export.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "directory/files.h"
+#include "export/map_file.h"
+#include "http/framing.h"
+#include "os/descriptor.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// Their product is about the memory that an export needs.
+constexpr size_t kBlockBytes = 24 << 20;
+constexpr size_t kFetchers = 8;
+constexpr size_t kPlanes = 4;
+constexpr auto kPatience = 2min;  // longer than a failover
+
+// A file that has its final name only once it is whole, and is otherwise removed.
+class Draft {
+ public:
+  explicit Draft(const fs::path& file)
+      : path(fmt::format("{}.{}.partial", file.string(), getpid())), final_(file) {}
+  ~Draft() { unlink(path.c_str()); }
+
+  void publish() const {
+    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || fsync(file.get()) != 0) throw std::runtime_error(error_text());
+    fs::rename(path, final_);
+  }
+
+  const fs::path path;
+
+ private:
+  fs::path final_;
+};
+
+std::vector<FieldSpec> choose_fields(const Study& study, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (std::ranges::count(study.fields, name, &FieldSpec::name) == 0) {
+      throw UserError(fmt::format("the study has no field '{}', so nothing was exported.", name));
+    }
+  }
+  std::vector<FieldSpec> fields = study.fields;
+  std::erase_if(fields, [&](const FieldSpec& field) {
+    return !names.empty() && std::ranges::count(names, field.name) == 0;
+  });
+  return fields;
+}
+
+std::vector<double> choose_percentiles(const Study& study, const std::vector<double>& wanted) {
+  const std::set<double> distinct(wanted.begin(), wanted.end());
+  return wanted.empty() ? study.estimator.percentiles
+                        : std::vector(distinct.begin(), distinct.end());
+}
+
+std::optional<Mesh> load_mesh(const Study& study, bool needed) try {
+  if (!study.mesh || study.mesh->is_grid()) return std::nullopt;
+  return read_mesh(study.mesh->file, study.cells);
+} catch (const UserError& error) {
+  if (needed) throw;
+  spdlog::warn("the maps are written without the cells' positions: {}", error.what());
+  return std::nullopt;
+}
+
+ParameterTable parameters_of(const std::vector<RunId>& manifest, const Study& study,
+                             uint32_t planned_runs) {
+  const uint32_t count = manifest.empty() ? 0 : std::ranges::max(manifest) + 1;
+  const ParameterTable all = draw_parameters(study.design, planned_runs, count);
+  ParameterTable table = {all.names};
+  for (const RunId run : manifest) table.rows.push_back(all.rows[run]);
+  return table;
+}
+
+uint64_t map_bytes(const Contents& contents) {
+  uint64_t bytes = 0;
+  for (const FieldSpec& field : contents.fields) {
+    for (const Variable& variable : kVariables) {
+      bytes +=
+          value_bytes(field.precision) * (variable.statistic ? 1 : contents.percentiles.size());
+    }
+  }
+  return bytes * contents.study.cells * contents.study.steps;
+}
+
+void check_room(const fs::path& file, uint64_t bytes) {
+  const uint64_t available = fs::space(fs::absolute(file).parent_path()).available;
+  if (bytes <= available) return;
+  throw std::runtime_error(fmt::format("it needs {:.3g} GB, and its disk has {:.3g} GB free",
+                                       bytes / 1e9, available / 1e9));
+}
+
+// Blocks follow shards, because a rank rebuilds an epoch that has passed one shard at a time.
+std::vector<Block> plan_blocks(const Contents& contents, size_t shard_cells) {
+  const Study& study = contents.study;
+  std::vector<Block> blocks;
+  for (const FieldSpec& field : contents.fields) {
+    const size_t layers = (contents.percentiles.size() + 2) * kPlanes;
+    const size_t series = kBlockBytes / (layers * value_bytes(field.precision));
+    const size_t shards = std::max<size_t>(1, series / (shard_cells * study.steps));
+    const size_t cells = std::min(series, shards * shard_cells);
+    const size_t steps = series / cells;
+    for (size_t cell = 0; cell < study.cells; cell += cells) {
+      for (size_t step = 0; step < study.steps; step += steps) {
+        blocks.push_back({field, step, std::min(steps, study.steps - step), cell,
+                          std::min(cells, study.cells - cell)});
+      }
+    }
+  }
+  return blocks;
+}
+
+// Fetches blocks on several threads, each from its own stretch of the mesh and so its own ranks.
+class Transfer {
+ public:
+  Transfer(const Contents& contents, std::vector<Block> blocks, MapFile& file,
+           std::function<void(double)> progress)
+      : contents_(contents),
+        blocks_(std::move(blocks)),
+        file_(file),
+        progress_(std::move(progress)) {}
+
+  void run(const ApiAccess& access) {
+    std::vector<std::jthread> fetchers;
+    const size_t count = std::min(kFetchers, blocks_.size());
+    for (size_t i = 0; i < count; ++i) {
+      fetchers.emplace_back(
+          [&, i] { fetch(access, i * blocks_.size() / count, (i + 1) * blocks_.size() / count); });
+    }
+    fetchers.clear();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+ private:
+  void fetch(const ApiAccess& access, size_t first, size_t end) try {
+    ApiClient client(access, kPatience);
+    Clock::time_point renewal = Clock::now();
+    for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
+      if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(client) / 4;
+      const std::string answer = client.get_bytes(target_of(block));
+      const std::lock_guard lock(mutex_);
+      if (failure_) return;
+      store(block, http::unframe(bytes_of(answer)).arrays);
+      if (progress_) progress_(1.0 * ++done_ / blocks_.size());
+    }
+  } catch (...) {
+    const std::lock_guard lock(mutex_);
+    if (!failure_) failure_ = std::current_exception();
+  }
+
+  // Returns how long it lasts.
+  Clock::duration renew_pin(ApiClient& client) const {
+    const double lifetime =
+        client.get(fmt::format("/v1/snapshot?epoch={}", contents_.epoch)).at("pin_seconds");
+    return std::chrono::milliseconds(std::lround(1000 * lifetime));
+  }
+
+  std::string target_of(const Block& block) const {
+    return fmt::format(
+        "/v1/maps/{}?epoch={}&manifest=false&statistics=p{},min,max"
+        "&planes=estimate,lower,upper,rank_error&steps={}:{}&cells={}:{}",
+        block.field.name, contents_.epoch, fmt::join(contents_.percentiles, ",p"), block.first_step,
+        block.first_step + block.steps, block.first_cell, block.first_cell + block.cells);
+  }
+
+  void store(const Block& block, ByteView values) {
+    const size_t percentiles = contents_.percentiles.size();
+    const size_t layer_bytes = block.steps * block.cells * value_bytes(block.field.precision);
+    if (values.size() != (percentiles + 2) * kPlanes * layer_bytes) {
+      throw CorruptData("an answer has the wrong size");
+    }
+    size_t next_extreme = percentiles;
+    for (const Variable& variable : kVariables) {
+      for (size_t i = 0; i < (variable.statistic ? 1 : percentiles); ++i) {
+        const size_t statistic = variable.statistic ? next_extreme++ : i;
+        const size_t layer = statistic * kPlanes + static_cast<size_t>(variable.plane);
+        file_.write(block, variable, i, values.data() + layer * layer_bytes);
+      }
+    }
+  }
+
+  const Contents& contents_;
+  const std::vector<Block> blocks_;
+  std::mutex mutex_;  // for the rest
+  MapFile& file_;
+  std::function<void(double)> progress_;
+  size_t done_ = 0;
+  std::exception_ptr failure_;
+};
+
+Exported write_files(const Study& study, const ApiAccess& access, const ExportOptions& options,
+                     bool as_xdmf) {
+  Contents contents = {.study = study,
+                       .fields = choose_fields(study, options.fields),
+                       .percentiles = choose_percentiles(study, options.percentiles),
+                       .mesh = load_mesh(study, as_xdmf)};
+  check_room(options.file, map_bytes(contents));
+  ApiClient client(access, kPatience);
+  const nlohmann::json description = client.get("/v1/study");
+  const nlohmann::json snapshot = client.get("/v1/snapshot");
+  snapshot.at("epoch").get_to(contents.epoch);
+  snapshot.at("manifest").get_to(contents.manifest);
+  contents.parameters = parameters_of(contents.manifest, study, description.at("planned_runs"));
+
+  const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
+  const Draft draft(arrays);
+  const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path, contents);
+  Transfer(contents, plan_blocks(contents, description.at("shard_cells")), *file, options.progress)
+      .run(access);
+  file->close();
+  if (as_xdmf) fs::remove(options.file);  // it describes other arrays
+  draft.publish();
+  if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
+  return {contents.epoch, contents.manifest.size(), fs::file_size(arrays)};
+}
+
+}  // namespace
+
+Exported export_maps(const Study& study, const ApiAccess& access,
+                     const ExportOptions& options) try {
+  const fs::path type = options.file.extension();
+  if (type != ".nc" && type != ".xmf" && type != ".xdmf") {
+    throw UserError(
+        fmt::format("cannot tell which format {} should have.\n  End its name in .nc "
+                    "for NetCDF, or in .xmf for ParaView.",
+                    options.file.string()));
+  }
+  return write_files(study, access, options, type != ".nc");
+} catch (const UserError&) {
+  throw;
+} catch (const std::runtime_error& error) {
+  throw UserError(
+      fmt::format("cannot write {}: {}\n  No file was changed, and the study's results "
+                  "are safe. Run `quorra export` to try again.",
+                  options.file.string(), error.what()));
+}
+
+}  // namespace quorra

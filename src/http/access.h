@@ -1,0 +1,12 @@
+#pragma once
+
+#include "directory/directory.h"
+#include "http/api_client.h"
+
+namespace quorra {
+
+// How to reach the study in `directory`. With TLS on, it also leaves there the certificate that
+// HTTPS clients must trust, as authority.pem.
+ApiAccess api_access(const StudyDirectory& directory);
+
+}  // namespace quorra

@@ -1,0 +1,47 @@
+// Geometry. Quorra needs it only to draw and export maps.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <vector>
+
+namespace quorra {
+
+// VTK's numbers.
+enum CellType : uint8_t {
+  kVertex = 1,
+  kLine = 3,
+  kTriangle = 5,
+  kPolygon = 7,
+  kQuad = 9,
+  kTetrahedron = 10,
+  kHexahedron = 12,
+  kWedge = 13,
+  kPyramid = 14,
+  kPolyhedron = 42,
+};
+
+// An unstructured mesh, whose n-th cell has id n.
+struct Mesh {
+  std::vector<double> points;  // x, y, z
+  std::vector<CellType> types;
+  std::vector<uint32_t> offsets = {0};  // into connectivity
+  std::vector<uint32_t> connectivity;
+
+  // Its points, in VTK's order. A polyhedron has its number of faces and then, for each face, its
+  // number of points and the points.
+  std::span<const uint32_t> cell(size_t id) const {
+    return std::span(connectivity).subspan(offsets[id], offsets[id + 1] - offsets[id]);
+  }
+  // The mean of its points.
+  std::array<double, 3> centre(size_t id) const;
+  // The lowest corner, and the highest.
+  std::array<std::array<double, 3>, 2> bounds() const;
+};
+
+// Reads a VTK unstructured grid (.vtu) that must have `cells` cells. Throws UserError.
+Mesh read_mesh(const std::filesystem::path& file, uint64_t cells);
+
+}  // namespace quorra

@@ -1,0 +1,107 @@
+#include <fmt/core.h>
+
+#include "estimator/accuracy.h"
+#include "query/routes.h"
+
+namespace quorra::query {
+namespace {
+
+constexpr uint64_t kSeriesInPart = 1 << 18;
+constexpr size_t kCostPerSeries = 32;
+
+Json summary_json(const AccuracySummary& summary) {
+  Json percentiles = Json::array();
+  for (const auto& [percentile, bound, measured] : summary.percentiles) {
+    percentiles.push_back(
+        {{"percentile", percentile},
+         {"bound", {{"worst", bound.worst}, {"mean", bound.mean()}}},
+         {"measured",
+          {{"worst", measured.worst}, {"mean", measured.mean()}, {"series", measured.count}}}});
+  }
+  return {{"guaranteed", summary.guaranteed},
+          {"series", summary.series},
+          {"unresolved_series", summary.unresolved_series},
+          {"broken_intervals", summary.broken_intervals},
+          {"percentiles", percentiles}};
+}
+
+void add_warnings(const std::string& field, const AccuracySummary& summary, Json& warnings) {
+  if (!summary.guaranteed) {
+    warnings.push_back(fmt::format(
+        "{} uses the compact estimator, which has no guarantee: its bounds are only the extremes.",
+        field));
+  }
+  if (summary.unresolved_series > 0) {
+    warnings.push_back(fmt::format(
+        "float32 cannot resolve the spread of {} in {} of the {} series examined, so their "
+        "percentiles are coarse. Give the field precision = \"float64\" in the next study.",
+        field, summary.unresolved_series, summary.series));
+  }
+  if (summary.broken_intervals > 0) {
+    warnings.push_back(fmt::format(
+        "{} intervals of {} miss the exact quantile. This is a bug in Quorra: please report it.",
+        summary.broken_intervals, field));
+  }
+}
+
+class AccuracyInquiry final : public Inquiry {
+ public:
+  AccuracyInquiry(const Catalogue& catalogue, const Call& call)
+      : layout_(catalogue.layout),
+        stride_(call.number("stride", UINT32_MAX).value_or(1)),
+        summaries_(layout_.fields.size()) {
+    if (stride_ == 0) throw http::Error(400, "a stride of 0 examines nothing. Use 1 or more.");
+  }
+
+  size_t memory(const Snapshot&) const override {
+    return size_t{layout_.shards()} * layout_.slabs() * sizeof(uint32_t);
+  }
+
+  std::vector<Part> plan(const Snapshot& snapshot) override {
+    report_ = snapshot.describe(false);
+    std::vector<Part> parts;
+    const uint64_t series = layout_.shard_cells / stride_ + kTileCells;
+    for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
+      for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
+        const uint32_t step = slab % layout_.steps;
+        if (step == 0 || parts.back().cost >= kSeriesInPart * kCostPerSeries) {
+          fields_.push_back(layout_.field_of(slab));
+          parts.push_back(
+              {{.shard = shard, .field = fields_.back(), .question = AccuracyQuestion{stride_}}});
+        }
+        parts.back().read.steps.push_back(step);
+        parts.back().cost += series * kCostPerSeries;
+      }
+    }
+    return parts;
+  }
+
+  void take(size_t part, size_t, ByteView answer) override {
+    summaries_[fields_[part]].merge(decode<AccuracySummary>(answer));
+  }
+
+  Buffer finish() override {
+    report_.update({{"stride", stride_}, {"warnings", Json::array()}});
+    for (size_t field = 0; field < summaries_.size(); ++field) {
+      const std::string& name = layout_.fields[field].name;
+      report_["fields"][name] = summary_json(summaries_[field]);
+      add_warnings(name, summaries_[field], report_["warnings"]);
+    }
+    return json_body(report_);
+  }
+
+ private:
+  const Layout& layout_;
+  const uint32_t stride_;
+  std::vector<AccuracySummary> summaries_;
+  std::vector<uint32_t> fields_;  // of each part
+  Json report_;
+};
+
+}  // namespace
+
+std::unique_ptr<Inquiry> accuracy_inquiry(const Catalogue& catalogue, const Call& call) {
+  return std::make_unique<AccuracyInquiry>(catalogue, call);
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,177 @@
+#include "query/gatherer.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+namespace quorra::query {
+namespace {
+
+using Status = wire::Answer::Status;
+
+// A window always has room for enough Reads to keep a rank's query threads busy.
+constexpr size_t kFewestReads = 4;
+constexpr size_t kMostReads = 256;
+constexpr size_t kWindowBytes = 8 << 20;
+
+void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView bulk) {
+  if (answer.sizes.size() != job.parts[part].read.steps.size() ||
+      std::accumulate(answer.sizes.begin(), answer.sizes.end(), size_t{0}) != bulk.size()) {
+    throw CorruptData("its sizes do not add up");
+  }
+  for (size_t step = 0; step < answer.sizes.size(); ++step) {
+    job.take(part, step, bulk.first(answer.sizes[step]));
+    bulk = bulk.subspan(answer.sizes[step]);
+  }
+}
+
+}  // namespace
+
+Gatherer::Gatherer(Loop& loop, Network& network, Task refresh)
+    : loop_(loop),
+      network_(network),
+      refresh_(std::move(refresh)),
+      ticker_(loop, 200ms, [this] { tick(); }) {}
+
+void Gatherer::learn(std::shared_ptr<const Placement> placement) {
+  if (!placement_ || placement->version > placement_->version) placement_ = std::move(placement);
+}
+
+void Gatherer::start(Job job) {
+  const uint64_t id = next_id_++;
+  const size_t parts = job.parts.size();
+  Running& running = jobs_[id] = {std::move(job), parts, std::vector<Tries>(parts)};
+  if (parts == 0) return end(id, std::nullopt);
+  for (size_t part = 0; part < parts; ++part) queue(running, part);
+  send_queued(id);
+}
+
+void Gatherer::queue(Running& running, size_t part) {
+  const std::vector<Address>& holders = placement_->holders[running.job.parts[part].read.shard];
+  running.windows[holders[running.tries[part].count % holders.size()]].queued.push_back(part);
+}
+
+void Gatherer::send_queued(uint64_t job) {
+  if (!jobs_.contains(job)) return;
+  Running& running = jobs_.at(job);
+  for (auto& [address, window] : running.windows) {
+    while (!window.queued.empty() && window.sent < kMostReads &&
+           (window.sent < kFewestReads || window.sent_cost < kWindowBytes)) {
+      const size_t part = window.queued.front();
+      window.queued.pop_front();
+      ++window.sent;
+      window.sent_cost += running.job.parts[part].cost;
+
+      wire::Read read = running.job.parts[part].read;
+      read.id = next_id_++;
+      read.epoch = running.job.epoch;
+      read.proposal = running.job.proposal;
+      Peer& peer = peer_at(address);
+      if (peer.sent.empty()) peer.busy_since = loop_.now();
+      peer.sent[read.id] = {job, part};
+      peer.channel->send(read);
+    }
+  }
+}
+
+Gatherer::Peer& Gatherer::peer_at(const Address& address) {
+  Peer& peer = peers_[address];
+  if (peer.channel) return peer;
+  const auto on_message = [this, address](wire::Message& message, Buffer bulk) {
+    if (const auto* answer = std::get_if<wire::Answer>(&message)) receive(address, *answer, bulk);
+  };
+  const auto on_closed = [this, address](const std::string& reason) { lose(address, reason); };
+  peer.channel.emplace(network_.connect(address), Channel::Handlers{on_message, on_closed});
+  return peer;
+}
+
+void Gatherer::receive(const Address& address, const wire::Answer& answer, const Buffer& bulk) {
+  const auto entry = peers_.at(address).sent.extract(answer.id);
+  if (entry.empty()) return;
+  settle(address, entry.mapped(), answer, bulk);
+  send_queued(entry.mapped().job);
+}
+
+void Gatherer::settle(const Address& address, Sent sent, const wire::Answer& answer,
+                      const Buffer& bulk) {
+  if (!jobs_.contains(sent.job)) return;
+  Running& running = jobs_.at(sent.job);
+  Window& window = running.windows.at(address);
+  --window.sent;
+  window.sent_cost -= running.job.parts[sent.part].cost;
+
+  if (answer.status == Status::kBadQuestion) return end(sent.job, http::Error(400, answer.reason));
+  if (answer.status != Status::kOk) {
+    return retry(sent.job, sent.part, answer.status == Status::kGone,
+                 fmt::format("{}: {}", address, answer.reason));
+  }
+  try {
+    take_all(running.job, sent.part, answer, bulk.view());
+  } catch (const CorruptData& error) {
+    return end(sent.job, http::Error(503, fmt::format("the rank at {} gave a malformed answer: {}.",
+                                                      address, error.what())));
+  }
+  if (--running.unanswered == 0) end(sent.job, std::nullopt);
+}
+
+void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& reason) {
+  if (!jobs_.contains(job)) return;
+  Running& running = jobs_.at(job);
+  const ShardId shard = running.job.parts[part].read.shard;
+  const size_t holders = placement_->holders[shard].size();
+  Tries& tries = running.tries[part];
+  tries.first_failure = tries.first_failure.value_or(loop_.now());
+  tries.gone += gone;
+  troubled_ = true;
+  if (++tries.count < holders) return queue(running, part);
+
+  if (tries.gone >= holders) {
+    end(job, http::Error(410, fmt::format("epoch {} is no longer kept. Take a new snapshot.",
+                                          running.job.epoch)));
+  } else if (loop_.now() - *tries.first_failure > kPatience) {
+    end(job, http::Error(503, fmt::format("no current copy of shard {} can be reached ({}). Ask "
+                                          "again; `quorra status` shows the ranks.",
+                                          shard, reason)));
+  } else {
+    tries.count = tries.gone = 0;
+    running.resting.push_back(part);
+  }
+}
+
+void Gatherer::lose(const Address& address, const std::string& reason) {
+  const auto lost = peers_.extract(address);
+  const wire::Answer failure{.status = Status::kUnavailable, .reason = reason};
+  std::vector<uint64_t> jobs;
+  for (const auto& [job, running] : jobs_) jobs.push_back(job);
+  for (const uint64_t job : jobs) {
+    const auto window = jobs_.at(job).windows.find(address);
+    if (window == jobs_.at(job).windows.end()) continue;
+    for (const size_t part : std::exchange(window->second.queued, {})) {
+      retry(job, part, false, fmt::format("{}: {}", address, reason));
+    }
+  }
+  for (const auto& [id, sent] : lost.mapped().sent) settle(address, sent, failure, {});
+  for (const uint64_t job : jobs) send_queued(job);
+}
+
+void Gatherer::end(uint64_t job, std::optional<http::Error> error) {
+  loop_.after({}, [done = std::move(jobs_.at(job).job.done), error] { done(error); });
+  jobs_.erase(job);
+}
+
+void Gatherer::tick() {
+  std::vector<Address> silent;
+  for (const auto& [address, peer] : peers_) {
+    const Duration silence = loop_.now() - std::max(peer.busy_since, peer.channel->last_heard());
+    if (!peer.sent.empty() && silence > kSilence) silent.push_back(address);
+  }
+  for (const Address& address : silent) lose(address, "it has gone silent");
+
+  for (auto& [job, running] : jobs_) {
+    for (const size_t part : std::exchange(running.resting, {})) queue(running, part);
+    send_queued(job);
+  }
+  if (std::exchange(troubled_, false)) refresh_();
+}
+
+}  // namespace quorra::query

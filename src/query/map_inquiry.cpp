@@ -1,0 +1,149 @@
+#include <fmt/core.h>
+
+#include "http/framing.h"
+#include "query/routes.h"
+#include "query/selection.h"
+
+namespace quorra::query {
+namespace {
+
+// Small enough to spread a map over a rank's threads, and to let other viewers in between.
+constexpr size_t kPartBytes = 4 << 20;
+constexpr size_t kMostStepsInPart = 1024;
+constexpr size_t kMostJsonValues = 1'000'000;
+constexpr size_t kBytesPerJsonValue = 80;  // the value, its node and its text
+constexpr size_t kBytesPerListedNumber = 12;
+
+class MapInquiry final : public Inquiry {
+ public:
+  MapInquiry(const Catalogue& catalogue, const Call& call)
+      : layout_(catalogue.layout),
+        field_(catalogue.field_named(call.argument)),
+        width_(value_bytes(layout_.fields[field_].precision)),
+        selection_(parse_selection(catalogue, call)),
+        with_manifest_(call.flag("manifest", true)),
+        as_json_(
+            parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {
+    if (!with_manifest_ && !call.text("epoch")) {
+      throw http::Error(400, "a map comes with its manifest, unless you name its epoch.");
+    }
+  }
+
+  std::string content_type() const override {
+    return as_json_ ? Inquiry::content_type() : http::kFramedType;
+  }
+
+  size_t memory(const Snapshot& snapshot) const override {
+    const double values = 1.0 * selection_.layers() * selection_.steps.size() * selection_.cells();
+    const size_t most = as_json_ ? kMostJsonValues : kMostAnswerBytes / width_;
+    if (values > most) {
+      throw http::Error(413, fmt::format("that is {:.0f} values, and one answer holds {}. Ask for "
+                                         "fewer steps or cells at a time, or use `quorra export`.",
+                                         values, most));
+    }
+    return static_cast<size_t>(values) * (as_json_ ? kBytesPerJsonValue : width_) +
+           (snapshot.manifest.size() + selection_.steps.size()) * kBytesPerListedNumber;
+  }
+
+  std::vector<Part> plan(const Snapshot& snapshot) override {
+    const size_t steps = selection_.steps.size();
+    header_ = snapshot.describe(with_manifest_);
+    header_.update(
+        {{"field", layout_.fields[field_].name},
+         {"dtype", name_of(layout_.fields[field_].precision)},
+         {"statistics", selection_.statistic_names},
+         {"planes", selection_.plane_names},
+         {"steps", selection_.steps},
+         {"shape",
+          {selection_.statistics.size(), selection_.planes.size(), steps, selection_.cells()}}});
+    const Bytes head = http::frame_header(header_);
+    body_ =
+        Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
+    values_ = std::ranges::copy(head, body_.data()).out;
+
+    std::vector<Part> parts;
+    for (size_t row = 0; row < selection_.rows.size(); ++row) plan_row(row, parts);
+    return parts;
+  }
+
+  void take(size_t part, size_t step_index, ByteView answer) override {
+    const Target& target = targets_[part];
+    const size_t bytes = target.cells * width_;
+    if (answer.size() != selection_.layers() * bytes) throw CorruptData("a map has the wrong size");
+    for (size_t layer = 0; layer < selection_.layers(); ++layer) {
+      const size_t map = layer * selection_.steps.size() + target.first_step + step_index;
+      std::memcpy(values_ + (map * selection_.cells() + target.position) * width_,
+                  answer.data() + layer * bytes, bytes);
+    }
+  }
+
+  Buffer finish() override {
+    if (!as_json_) return body_;
+    const std::byte* next = values_;
+    header_["values"] = nest(header_["shape"].get<std::vector<size_t>>(), next);
+    return json_body(header_);
+  }
+
+ private:
+  // Where a part's values go.
+  struct Target {
+    size_t first_step;
+    size_t position;
+    size_t cells;
+  };
+
+  void plan_row(size_t index, std::vector<Part>& parts) {
+    const Range& row = selection_.rows[index];
+    const size_t cell_bytes = selection_.layers() * width_;
+    for (uint64_t done = 0, cells; done < row.count; done += cells) {
+      const uint64_t first = row.at(done);
+      const ShardId shard = layout_.shard_of(first);
+      const uint64_t in_shard = (layout_.first_cell(shard + 1) - first - 1) / row.stride + 1;
+      cells = std::min({in_shard, row.count - done, kPartBytes / cell_bytes + 1});
+      const MapQuestion question = {selection_.statistics, selection_.planes, first,
+                                    row.at(done + cells - 1) + 1,
+                                    static_cast<uint32_t>(row.stride)};
+      const size_t at_once =
+          std::clamp<size_t>(kPartBytes / (cells * cell_bytes), 1, kMostStepsInPart);
+      for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
+        const size_t count = std::min(at_once, selection_.steps.size() - step);
+        const auto steps = selection_.steps.begin() + step;
+        parts.push_back({{.shard = shard,
+                          .field = field_,
+                          .steps = {steps, steps + count},
+                          .question = question},
+                         count * cells * cell_bytes});
+        targets_.push_back({step, index * row.count + done, cells});
+      }
+    }
+  }
+
+  Json nest(std::span<const size_t> shape, const std::byte*& next) const {
+    if (shape.empty()) {
+      Decoder value({std::exchange(next, next + width_), width_});
+      return width_ == sizeof(float) ? value.next<float>() : value.next<double>();
+    }
+    Json list = Json::array();
+    while (list.size() < shape[0]) list.push_back(nest(shape.subspan(1), next));
+    return list;
+  }
+
+  const Layout& layout_;
+  const uint32_t field_;
+  const size_t width_;
+  const Selection selection_;
+  const bool with_manifest_;
+  const bool as_json_;
+  Json header_;
+  Buffer body_;
+  std::byte* values_ = nullptr;
+  std::vector<Target> targets_;
+};
+
+}  // namespace
+
+std::unique_ptr<Inquiry> map_inquiry(const Catalogue& catalogue, const Call& call) {
+  return std::make_unique<MapInquiry>(catalogue, call);
+}
+
+}  // namespace quorra::query

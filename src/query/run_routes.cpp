@@ -1,0 +1,174 @@
+#include <fmt/core.h>
+
+#include "http/text.h"
+#include "query/routes.h"
+
+namespace quorra::query {
+namespace {
+
+constexpr uint64_t kLongestWaitSeconds = 10;
+constexpr Duration kWatchPeriod = 20ms;
+
+struct RunRecord {
+  RunId run;
+  RunState state;
+  std::vector<Attempt> attempts;
+};
+
+RunRecord record_of(RunId run, const LedgerState& ledger) {
+  const std::span<const Attempt> attempts = ledger.attempts_at(run);
+  return {run, ledger.state_of(run), {attempts.begin(), attempts.end()}};
+}
+
+Json run_json(const RunRecord& record, const Catalogue& catalogue, const Call& call,
+              const ParameterTable& parameters) {
+  Json attempts = Json::array();
+  for (const Attempt& attempt : record.attempts) {
+    attempts.push_back(attempt_json(attempt, call.health, catalogue.layout.slabs()));
+  }
+  return {{"run", record.run},
+          {"state", kRunStates[static_cast<size_t>(record.state)]},
+          {"parameters", parameters_json(parameters, record.run)},
+          {"attempts", std::move(attempts)}};
+}
+
+class RunFilter {
+ public:
+  explicit RunFilter(const std::optional<std::string>& states) {
+    std::vector<std::string> names = kRunStates;
+    names.push_back("resubmitted");
+    wanted_.assign(names.size(), !states);
+    if (!states) return;
+    for (const auto name : http::split(*states, ',')) {
+      wanted_[parse_choice(name, "state", names)] = true;
+    }
+  }
+
+  bool passes(RunId run, const LedgerState& ledger) const {
+    const std::span<const Attempt> attempts = ledger.attempts_at(run);
+    const bool lost_one = !attempts.empty() && attempts[0].state == Attempt::State::kFenced;
+    return wanted_[static_cast<size_t>(ledger.state_of(run))] || (wanted_.back() && lost_one);
+  }
+
+ private:
+  std::vector<bool> wanted_;
+};
+
+void show_run(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
+  const uint32_t count = ledger.settings().run_count;
+  const RunId run = parse_whole(call->argument, "the run id", UINT32_MAX);
+  if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
+  gateway.offload(call,
+                  [&catalogue = gateway.catalogue, call, count, one = record_of(run, ledger)] {
+                    call->reply(run_json(one, catalogue, *call, *catalogue.parameters(count)));
+                  });
+}
+
+void list_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
+  const RunFilter filter(call->text("state"));
+  const uint64_t limit = call->number("limit", UINT32_MAX).value_or(UINT32_MAX);
+  const uint32_t count = ledger.settings().run_count;
+  RunId run = call->number("first", UINT32_MAX).value_or(0);
+  const auto records = std::make_shared<std::vector<RunRecord>>();
+  for (; run < count && records->size() < limit; ++run) {
+    if (filter.passes(run, ledger)) records->push_back(record_of(run, ledger));
+  }
+  Json page = {{"epoch", ledger.epoch()},
+               {"cursor", ledger.ended().size()},
+               {"next", run < count ? Json(run) : Json()},
+               {"settings", settings_json(ledger.settings())},
+               {"runs", Json::array()}};
+  gateway.offload(call, [&catalogue = gateway.catalogue, call, count, records, page]() mutable {
+    const auto parameters = catalogue.parameters(count);
+    for (const RunRecord& record : *records) {
+      page["runs"].push_back(run_json(record, catalogue, *call, *parameters));
+    }
+    call->reply(page);
+  });
+}
+
+void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
+                   size_t cursor) {
+  std::vector<std::pair<Attempt, RunState>> ended;
+  for (const auto& [run, number] : std::span(ledger.ended()).subspan(cursor)) {
+    ended.emplace_back(ledger.attempts_at(run)[number - 1], ledger.state_of(run));
+  }
+  std::vector<Attempt> open;
+  for (const RunId run : ledger.running()) open.push_back(ledger.attempts_at(run).back());
+  Json page = {{"cursor", ledger.ended().size()},
+               {"epoch", ledger.epoch()},
+               {"commit_capacity", call->health.commit_capacity},
+               {"runs", gateway.count_runs(ledger)},
+               {"settings", settings_json(ledger.settings())},
+               {"ended", Json::array()},
+               {"open", Json::array()}};
+  const uint32_t slabs = gateway.catalogue.layout.slabs();
+  gateway.offload(call, [call, slabs, page, ended = std::move(ended), open]() mutable {
+    for (const auto& [attempt, run_state] : ended) {
+      page["ended"].push_back(attempt_json(attempt, call->health, slabs));
+      page["ended"].back()["run_state"] = kRunStates[static_cast<size_t>(run_state)];
+    }
+    for (const Attempt& one : open) page["open"].push_back(attempt_json(one, call->health, slabs));
+    call->reply(page);
+  });
+}
+
+// Watches the coordinator's own opinion, which costs nothing, until a read could show something
+// new.
+void when_ledger_grows(Gateway& gateway, const CallPtr& call, uint64_t index, Time deadline,
+                       Task then) {
+  gateway.after(kWatchPeriod, call, [=, &gateway] {
+    const Health health = gateway.health();
+    const bool late = std::chrono::steady_clock::now() >= deadline;
+    if (late || !health.serving || health.published != index) return then();
+    when_ledger_grows(gateway, call, index, deadline, then);
+  });
+}
+
+void follow_attempts(Gateway& gateway, const CallPtr& call, Time deadline) {
+  gateway.read(call, [=, &gateway](const LedgerState& ledger) {
+    const size_t cursor = call->number("cursor", ledger.ended().size()).value_or(0);
+    if (cursor < ledger.ended().size() || std::chrono::steady_clock::now() >= deadline) {
+      return show_attempts(gateway, call, ledger, cursor);
+    }
+    when_ledger_grows(gateway, call, ledger.index(), deadline,
+                      [=, &gateway] { follow_attempts(gateway, call, deadline); });
+  });
+}
+
+}  // namespace
+
+void get_snapshot(Gateway& gateway, const CallPtr& call) {
+  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+    const Duration lifetime =
+        call->flag("brief", false) ? kBriefPin : gateway.catalogue.study.server.pin_lifetime;
+    gateway.offload(call, [call, lifetime, snapshot = gateway.snapshot(*call, ledger, lifetime)] {
+      Json answer = snapshot.describe(true);
+      answer["pin_seconds"] = seconds(lifetime);
+      call->reply(answer);
+    });
+  });
+}
+
+void get_epochs(Gateway& gateway, const CallPtr& call) {
+  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+    std::vector<uint32_t> runs;
+    for (Epoch epoch = 0; epoch <= ledger.epoch(); ++epoch) runs.push_back(ledger.at(epoch).runs);
+    gateway.offload(call, [call, runs = std::move(runs)] { call->reply(Json{{"runs", runs}}); });
+  });
+}
+
+void get_runs(Gateway& gateway, const CallPtr& call) {
+  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+    call->argument.empty() ? list_runs(gateway, call, ledger) : show_run(gateway, call, ledger);
+  });
+}
+
+void get_attempts(Gateway& gateway, const CallPtr& call) {
+  const double wait = parse_real(call->text("wait").value_or("0"), "wait");
+  const std::chrono::duration<double> held(std::clamp<double>(wait, 0, kLongestWaitSeconds));
+  follow_attempts(gateway, call,
+                  std::chrono::steady_clock::now() + std::chrono::duration_cast<Duration>(held));
+}
+
+}  // namespace quorra::query

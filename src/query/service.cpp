@@ -1,0 +1,231 @@
+#include "query/service.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "http/access.h"
+#include "http/framing.h"
+#include "http/server.h"
+#include "http/text.h"
+#include "http/tokens.h"
+#include "query/page.h"
+#include "query/routes.h"
+
+namespace quorra {
+namespace {
+
+using namespace query;
+
+constexpr std::string_view kViewPrefix = "/view/";
+// How long a standby waits for the leader to begin its answer.
+constexpr Duration kStatusPatience = 5s;
+constexpr Duration kRelayPatience = 30s;
+
+struct Route {
+  std::string method;
+  std::string path;  // one that ends in a slash takes an argument
+  std::vector<std::string> parameters;
+  void (*answer)(Gateway&, const CallPtr&);
+  bool needs_leader = true;
+};
+
+template <Gateway::MakeInquiry make>
+void inquire(Gateway& gateway, const CallPtr& call) {
+  gateway.inquire(call, make);
+}
+
+void get_leader(Gateway&, const CallPtr& call) {
+  const Health& health = call->health;
+  call->reply(Json{{"leading", health.leading},
+                   {"leader", health.leader ? Json(health.leader->url) : Json()},
+                   {"waiting_for", health.waiting_for}});
+}
+
+void get_study(Gateway& gateway, const CallPtr& call) {
+  gateway.offload(call, [&gateway, call] { call->reply(gateway.catalogue.describe()); });
+}
+
+void get_mesh(Gateway& gateway, const CallPtr& call) {
+  gateway.offload(call, [&gateway, call] {
+    call->reply(
+        http::Response{.content_type = http::kFramedType, .bulk = gateway.catalogue.mesh()});
+  });
+}
+
+const std::vector<Route> kRoutes = {
+    {"GET", "/v1/leader", {}, get_leader, false},
+    {"GET", "/v1/study", {}, get_study, false},
+    {"GET", "/v1/mesh", {}, get_mesh, false},
+    {"GET", "/v1/status", {}, get_status},
+    {"GET", "/v1/metrics", {}, get_metrics},
+    {"GET", "/metrics", {}, get_metrics},
+    {"GET", "/v1/snapshot", {"epoch", "brief"}, get_snapshot},
+    {"GET", "/v1/epochs", {}, get_epochs},
+    {"GET",
+     "/v1/maps/",
+     {"statistics", "planes", "steps", "cells", "box", "manifest", "format", "epoch"},
+     inquire<map_inquiry>},
+    {"GET", "/v1/accuracy", {"stride", "epoch"}, inquire<accuracy_inquiry>},
+    {"GET", "/v1/gauges/", {"cell", "percentiles", "values", "epoch"}, inquire<gauge_inquiry>},
+    {"GET", "/v1/convergence/", {"epoch"}, inquire<convergence_inquiry>},
+    {"GET", "/v1/runs", {"state", "first", "limit"}, get_runs},
+    {"GET", "/v1/runs/", {}, get_runs},
+    {"GET", "/v1/attempts", {"cursor", "wait"}, get_attempts},
+    {"POST", "/v1/claims", {}, post_claims},
+    {"POST", "/v1/fences", {}, post_fences},
+    {"POST", "/v1/retries", {}, post_retries},
+    {"POST", "/v1/settings", {}, post_settings},
+    {"POST", "/v1/drain", {}, post_drain},
+};
+
+const Route& route_of(const http::Request& request) {
+  const auto route = std::ranges::find_if(kRoutes, [&](const Route& one) {
+    return one.path.ends_with('/') ? request.path.starts_with(one.path) : request.path == one.path;
+  });
+  if (route == kRoutes.end()) {
+    throw http::Error(404, fmt::format("there is no {}. See docs/http-api.md.", request.path));
+  }
+  if (route->method != request.method) {
+    throw http::Error(405, fmt::format("{} takes only {}.", request.path, route->method));
+  }
+  for (const auto& [name, value] : request.parameters) {
+    if (route->parameters.empty()) throw http::Error(400, request.path + " takes no parameters.");
+    parse_choice(name, "parameter", route->parameters);
+  }
+  return *route;
+}
+
+std::optional<http::Response> page_file(const http::Request& request) {
+  static const std::map<std::string, std::string> kTypes = {
+      {".html", "text/html; charset=utf-8"}, {".js", "text/javascript"}, {".css", "text/css"},
+      {".json", "application/json"},         {".svg", "image/svg+xml"},  {".png", "image/png"}};
+  const auto file = page_files().find(request.path == "/" ? "/index.html" : request.path);
+  if (file == page_files().end() || request.method != "GET") return std::nullopt;
+  const auto type = kTypes.find(std::filesystem::path(file->first).extension());
+  return http::Response{.content_type = type == kTypes.end() ? http::kFramedType : type->second,
+                        .text = std::string(file->second)};
+}
+
+http::ServerConfig server_config(const StudyDirectory& directory, const std::string& address,
+                                 const std::string& instance) {
+  // No cookies are used, so letting a page read from any coordinator gives nothing away.
+  return {.bind_address = address,
+          .credentials = directory.credentials(),
+          .headers = {{kInstanceHeader, instance},
+                      {"Access-Control-Allow-Origin", "*"},
+                      {"Cache-Control", "no-store"},
+                      {"Referrer-Policy", "no-referrer"},
+                      {"X-Content-Type-Options", "nosniff"}}};
+}
+
+std::string new_instance() {
+  std::array<std::byte, 16> random;
+  fill_random(random);
+  return fmt::format("{:02x}", fmt::join(random, ""));
+}
+
+}  // namespace
+
+class QueryService::Router {
+ public:
+  Router(const StudyDirectory& directory, const Study& study, const std::string& bind_address)
+      : credentials_(directory.credentials()),
+        catalogue_(study, directory.layout()),
+        instance_(new_instance()),
+        server_(server_config(directory, bind_address, instance_)),
+        viewer_token_(viewer_token(credentials_.secret)),
+        session_token_(session_token(credentials_.secret, url(), instance_)) {
+    api_access(directory);  // for the certificate that it leaves to clients in other languages
+  }
+
+  // Each calls the other from its own thread.
+  ~Router() { server_.stop(); }
+
+  const std::string& url() const { return server_.url(); }
+
+  void serve(Loop& loop, Coordinator& coordinator) {
+    gateway_.emplace(catalogue_, credentials_, loop, coordinator,
+                     [this] { server_.reclaim_bulk(); });
+    server_.start({[this](http::Request& request) { admit(request); },
+                   [this](http::Request request, http::Reply reply) {
+                     const auto call = std::make_shared<Call>(std::move(request), std::move(reply));
+                     call->attempt([&] { accept(call); });
+                   }});
+  }
+
+ private:
+  void admit(http::Request& request) const {
+    if (request.path.starts_with(kViewPrefix)) {
+      const std::string rest = request.path.substr(kViewPrefix.size());
+      const auto [token, path] = http::cut(rest, '/');
+      if (token == rest) throw http::Error(404, "the link lacks its last slash. Add one.");
+      request.bearer = token;
+      request.path = "/" + std::string(path);
+    }
+    if (same_token(request.bearer, credentials_.secret) || in_session(request)) return;
+    if (!same_token(request.bearer, viewer_token_)) {
+      throw http::Error(401,
+                        "this needs the study's secret, as a bearer token; or, in a browser, the "
+                        "link that `quorra status` prints.");
+    }
+    if (request.method != "GET") throw http::Error(403, "a viewer's token may only read.");
+  }
+
+  bool in_session(const http::Request& request) const {
+    return same_token(request.bearer, session_token_);
+  }
+
+  void accept(const std::shared_ptr<Call>& call) {
+    if (auto file = page_file(call->request)) return call->reply(std::move(*file));
+    const Route& route = route_of(call->request);
+    call->argument = call->request.path.substr(route.path.size());
+    gateway_->after({}, call, [this, call, &route] {
+      const Health& health = call->health = gateway_->health();
+      const bool another_leads = !health.leading && health.leader && health.leader->url != url();
+      if (route.needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
+      route.answer(*gateway_, call);
+    });
+  }
+
+  void relay(const Route& route, const Call& call) const {
+    Health health = call.health;
+    health.waiting_for = fmt::format(
+        "the leader, {}, does not answer here. Ask again: another "
+        "takes over if it has failed.",
+        health.leader->name);
+    const bool is_status = route.answer == get_status;
+    http::Response response = is_status
+                                  ? http::json_response(status_without_ledger(catalogue_, health))
+                                  : http::Error(503, health.waiting_for).response();
+    const bool reads = route.method == "GET";
+    // A session is with this process alone. Its client finds the leader for itself.
+    if (reads || !in_session(call.request)) {
+      response.upstream = {health.leader->url, reads ? viewer_token_ : call.request.bearer,
+                           is_status ? kStatusPatience : kRelayPatience};
+    }
+    call.reply(std::move(response));
+  }
+
+  const Credentials credentials_;
+  const Catalogue catalogue_;
+  const std::string instance_;
+  http::Server server_;
+  const std::string viewer_token_;
+  const std::string session_token_;
+  std::optional<Gateway> gateway_;
+};
+
+QueryService::QueryService(const StudyDirectory& directory, const Study& study,
+                           const std::string& bind_address)
+    : router_(std::make_unique<Router>(directory, study, bind_address)) {}
+
+QueryService::~QueryService() = default;
+
+const std::string& QueryService::url() const { return router_->url(); }
+
+void QueryService::serve(Loop& loop, Coordinator& coordinator) {
+  router_->serve(loop, coordinator);
+}
+
+}  // namespace quorra
