@@ -1,0 +1,68 @@
+#include "rank/staging.h"
+
+#include <gmock/gmock.h>
+
+namespace quorra {
+namespace {
+
+using testing::ElementsAre;
+
+class StagingTest : public testing::Test {
+ protected:
+  void send(Token token, uint32_t sequence, ShardRange shards = {0, 2}) {
+    staging.receive(token, {shards, sequence, sequence},
+                    Buffer::allocate(4 * layout.cells_in(shards)));
+  }
+  std::vector<Token> tenants() const {
+    std::vector<Token> tokens;
+    for (Token token = 1; token < 10; ++token) {
+      if (staging.tenancy(token) != 0) tokens.push_back(token);
+    }
+    return tokens;
+  }
+
+  const Layout layout{.cells = 64, .steps = 2, .fields = {{"depth"}}, .shard_cells = 16};
+  Staging staging{layout, 4 * layout.run_bytes({0, 2})};
+};
+
+TEST_F(StagingTest, RunningAttemptsLeaveRoomForOneThatSeals) {
+  staging.allot({0, 1}, {.streaming = {1, 2, 3, 4, 5}});
+  EXPECT_THAT(tenants(), ElementsAre(1, 2, 3));
+  staging.allot({0, 1}, {.sealed = {5}, .streaming = {1, 2, 3, 4, 5}});
+  EXPECT_THAT(tenants(), ElementsAre(1, 2, 3, 5));
+}
+
+TEST_F(StagingTest, TheFirstSealedAttemptsEvictTheYoungestButNeverTheProposal) {
+  staging.allot({0, 1}, {.streaming = {1, 2, 3}});
+  staging.allot({0, 1}, {.proposed = {3}, .sealed = {7, 8, 9, 3}, .streaming = {1, 2, 3}});
+  EXPECT_THAT(tenants(), ElementsAre(1, 3, 7, 8));
+}
+
+TEST_F(StagingTest, TheBudgetHoldsWhenARankInheritsShards) {
+  staging.allot({0, 1}, {.streaming = {1, 2, 3}});
+  staging.allot({0, 1, 2, 3}, {.streaming = {1, 2, 3}});
+  EXPECT_THAT(tenants(), ElementsAre(1, 2));
+}
+
+TEST_F(StagingTest, AnAttemptIsWholeOnlyWithEverySlabOfEveryPrimaryShard) {
+  staging.allot({0, 1}, {.streaming = {1}});
+  send(1, 1);  // out of turn, from before an eviction
+  send(1, 0);
+  send(1, 0);
+  EXPECT_FALSE(staging.whole(1));
+  send(1, 1);
+  EXPECT_TRUE(staging.whole(1));
+
+  staging.allot({0, 1, 2}, {.streaming = {1}});
+  EXPECT_FALSE(staging.whole(1));
+  EXPECT_THAT(staging.wanted(1, {1, 4}),
+              ElementsAre(testing::FieldsAre(1, 2), testing::FieldsAre(2, 0)));
+}
+
+TEST_F(StagingTest, ValuesOfTheWrongSizeAreRefused) {
+  staging.allot({0, 1}, {.streaming = {1}});
+  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, 0}, Buffer::allocate(4)), CorruptData);
+}
+
+}  // namespace
+}  // namespace quorra
