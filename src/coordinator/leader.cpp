@@ -233,6 +233,7 @@ void Leader::describe(Health& health) const {
   health.waiting_for = waiting_for();
   health.serving = reign_.serving();
   health.term = reign_.term;
+  health.published = published_index();
   health.epoch = reign_.published().epoch();
   health.committed = reign_.published().at(health.epoch).runs;
   health.fully_replicated =

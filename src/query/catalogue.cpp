@@ -72,7 +72,9 @@ Json Catalogue::describe() const {
   if (const auto& time = study.time) {
     description["time"] = {{"start", time->start}, {"step", time->step}, {"units", time->units}};
   }
-  if (study.mesh) description["mesh"] = study.mesh->is_grid() ? "grid" : "unstructured";
+  const MeshSpec mesh = study.mesh.value_or(MeshSpec());
+  if (study.mesh) description["mesh"] = mesh.is_grid() ? "grid" : "unstructured";
+  description.update({{"grid_shape", mesh.shape}, {"mesh_units", mesh.units}});
   return description;
 }
 

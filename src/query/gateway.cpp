@@ -16,9 +16,12 @@ std::string question_of(const http::Request& request) {
 
 }  // namespace
 
-std::string why_unavailable(const Health& health) {
-  return health.waiting_for.empty() ? "no coordinator is serving at the moment. Ask again."
-                                    : health.waiting_for;
+std::string waiting_for(const Health& health) {
+  return health.waiting_for.empty() ? "a leader to confirm that it leads" : health.waiting_for;
+}
+
+http::Error unavailable(const Health& health) {
+  return {503, fmt::format("the study is waiting for {}.", waiting_for(health))};
 }
 
 Gateway::Gateway(const Catalogue& catalogue, const Credentials& credentials, Loop& coordinator_loop,
@@ -42,7 +45,7 @@ Coordinator::Reader Gateway::reader(const CallPtr& call, LedgerStep step, Task o
     call->attempt([&] {
       if (ledger) return step(*ledger);
       if (otherwise) return otherwise();
-      throw http::Error(503, why_unavailable(health()));
+      throw unavailable(health());
     });
   });
 }

@@ -62,7 +62,8 @@ class Gateway {
   std::thread thread_;
 };
 
-// Why the coordinator cannot show the ledger.
-std::string why_unavailable(const Health& health);
+// For a coordinator that cannot show the ledger: words to follow "waiting for".
+std::string waiting_for(const Health& health);
+http::Error unavailable(const Health& health);
 
 }  // namespace quorra::query

@@ -9,10 +9,10 @@ namespace {
 
 using Status = wire::Answer::Status;
 
-// A window always has room for enough Reads to keep a rank's query threads busy.
-constexpr size_t kFewestReads = 4;
-constexpr size_t kMostReads = 256;
-constexpr size_t kWindowBytes = 8 << 20;
+// Wide enough for a whole map. A rank holds on to the state that a Read names, whereas one that
+// arrives two epochs later must be answered by replaying the log.
+constexpr size_t kMostReads = 4096;
+constexpr size_t kWindowBytes = 96 << 20;
 
 void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView bulk) {
   if (answer.sizes.size() != job.parts[part].read.steps.size() ||
@@ -55,8 +55,7 @@ void Gatherer::send_queued(uint64_t job) {
   if (!jobs_.contains(job)) return;
   Running& running = jobs_.at(job);
   for (auto& [address, window] : running.windows) {
-    while (!window.queued.empty() && window.sent < kMostReads &&
-           (window.sent < kFewestReads || window.sent_cost < kWindowBytes)) {
+    while (!window.queued.empty() && window.sent < kMostReads && window.sent_cost < kWindowBytes) {
       const size_t part = window.queued.front();
       window.queued.pop_front();
       ++window.sent;
@@ -82,6 +81,7 @@ Gatherer::Peer& Gatherer::peer_at(const Address& address) {
   };
   const auto on_closed = [this, address](const std::string& reason) { lose(address, reason); };
   peer.channel.emplace(network_.connect(address), Channel::Handlers{on_message, on_closed});
+  peer.channel->send(wire::Alive{});  // asks for heartbeats
   return peer;
 }
 

@@ -190,14 +190,12 @@ class QueryService::Router {
 
   void relay(const Route& route, const Call& call) const {
     Health health = call.health;
-    health.waiting_for = fmt::format(
-        "the leader, {}, does not answer here. Ask again: another "
-        "takes over if it has failed.",
-        health.leader->name);
+    health.waiting_for =
+        fmt::format("the leader, {}, to answer or be replaced", health.leader->name);
     const bool is_status = route.answer == get_status;
     http::Response response = is_status
                                   ? http::json_response(status_without_ledger(catalogue_, health))
-                                  : http::Error(503, health.waiting_for).response();
+                                  : unavailable(health).response();
     const bool reads = route.method == "GET";
     // A session is with this process alone. Its client finds the leader for itself.
     if (reads || !in_session(call.request)) {

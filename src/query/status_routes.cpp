@@ -140,7 +140,7 @@ void with_any_ledger(Gateway& gateway, const CallPtr& call,
 Json status_without_ledger(const Catalogue& catalogue, const Health& health) {
   return {{"name", catalogue.study.name},
           {"serving", false},
-          {"waiting_for", why_unavailable(health)},
+          {"waiting_for", waiting_for(health)},
           {"url", health.leader ? Json(health.leader->url) : Json()},
           {"leader", health.leader ? Json(health.leader->name) : Json()},
           {"term", health.term},

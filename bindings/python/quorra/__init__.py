@@ -1,6 +1,26 @@
 """Quorra: per-cell percentile maps of an ensemble of simulation runs, without storing the runs."""
 
-from quorra.errors import Abandoned, BadInput, OutcomeUnknown, QuorraError, Refused
+from quorra.errors import (
+    Abandoned,
+    BadInput,
+    Expired,
+    OutcomeUnknown,
+    QuorraError,
+    Refused,
+    Unavailable,
+)
+from quorra.results import open
 from quorra.solver import Run, attach
 
-__all__ = ["Abandoned", "BadInput", "OutcomeUnknown", "QuorraError", "Refused", "Run", "attach"]
+__all__ = [
+    "Abandoned",
+    "BadInput",
+    "Expired",
+    "OutcomeUnknown",
+    "QuorraError",
+    "Refused",
+    "Run",
+    "Unavailable",
+    "attach",
+    "open",
+]

@@ -19,3 +19,11 @@ class Abandoned(QuorraError):
 
 class OutcomeUnknown(QuorraError):
     """The study did not answer in time. Its manifest says whether the run counts."""
+
+
+class Unavailable(QuorraError):
+    """The study could not answer a read in time. Nothing is wrong with the request: try again."""
+
+
+class Expired(QuorraError):
+    """The dataset's epoch is no longer kept. Open the study again, at its newest epoch."""

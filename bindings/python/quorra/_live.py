@@ -1,0 +1,225 @@
+"""One epoch of a running study, as an xarray backend with the same variables as maps.nc."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import threading
+import weakref
+from typing import Any, Callable, Iterator
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray.backends import BackendArray, BackendEntrypoint
+from xarray.core import indexing
+
+from quorra._api import Api
+from quorra.errors import QuorraError
+
+_REQUEST_BYTES = 128 << 20
+_MOST_LISTED_STEPS = 2000  # a request's address has to hold them
+_WORTHWHILE_GAP = 4096  # cells that cost as much as one more request
+
+# The suffix, the statistic (None for each percentile), the plane and the meaning.
+_VARIABLES = [
+    ("", None, "estimate", "percentile of {} over the runs"),
+    ("_lower", None, "lower", "lower bound on the exact percentile of {}"),
+    ("_upper", None, "upper", "upper bound on the exact percentile of {}"),
+    (
+        "_rank_error",
+        None,
+        "rank_error",
+        "bound on the rank error of the percentile of {}, as a fraction of the runs",
+    ),
+    ("_min", "min", "estimate", "minimum of {} over the runs"),
+    ("_max", "max", "estimate", "maximum of {} over the runs"),
+]
+
+Indices = NDArray[np.int64]
+
+
+class Snapshot:
+    """Keeps the newest epoch pinned, until it is closed or nothing refers to it."""
+
+    def __init__(self, api: Api) -> None:
+        answer = api.json("/v1/snapshot")
+        self.api = api
+        self.epoch: int = answer["epoch"]
+        self.manifest: list[int] = answer["manifest"]
+        closed = threading.Event()
+        self.close = weakref.finalize(self, closed.set)
+        # Often enough that a new leader, which knows no pins, soon hears of it.
+        period = min(answer["pin_seconds"] / 4, 5.0)
+        threading.Thread(target=_renew, args=(api, self.epoch, period, closed), daemon=True).start()
+
+
+def _renew(api: Api, epoch: int, period: float, closed: threading.Event) -> None:
+    while not closed.wait(period):
+        with contextlib.suppress(QuorraError):  # the next read raises, if it matters
+            api.json(f"/v1/snapshot?epoch={epoch}")
+
+
+class _LazyArray(BackendArray):
+    """`read` gets distinct ascending indices for each axis, none of them empty."""
+
+    def __init__(self, shape: tuple[int, ...], dtype: str, read: Callable[..., Any]) -> None:
+        self.shape = shape
+        self.dtype = np.dtype(dtype)
+        self._read = read
+
+    def __deepcopy__(self, memo: Any) -> _LazyArray:
+        return self  # it never changes
+
+    def __getitem__(self, key: Any) -> Any:
+        support = indexing.IndexingSupport.OUTER
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._outer)
+
+    def _outer(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        wanted = [
+            np.arange(*one.indices(size)) if isinstance(one, slice) else np.asarray(one)
+            for one, size in zip(key, self.shape)
+        ]
+        shape = tuple(one.size for one in wanted if one.ndim > 0)
+        if 0 in shape:
+            return np.empty(shape, self.dtype)
+        flat = [one.ravel() for one in wanted]
+        distinct = [one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat]
+        values = self._read(*distinct)
+        for axis, (asked, read) in enumerate(zip(flat, distinct)):
+            if asked is not read:
+                values = values.take(np.searchsorted(read, asked), axis)
+        return np.asarray(values).reshape(shape)
+
+    def variable(self, dimensions: tuple[str, ...], meaning: str, units: str) -> xr.Variable:
+        return xr.Variable(dimensions, indexing.LazilyIndexedArray(self), _labels(meaning, units))
+
+
+def _labels(meaning: str, units: str = "") -> dict[str, str]:
+    return {"long_name": meaning, "units": units} if units else {"long_name": meaning}
+
+
+def _covers(cells: Indices, most: int) -> Iterator[tuple[slice, range]]:
+    """Cuts `cells` into pieces, each with a range of at most `most` cells that includes it."""
+    gaps = np.diff(cells)
+    stride = int(np.gcd.reduce(gaps)) or 1
+    breaks = np.flatnonzero(gaps > _WORTHWHILE_GAP * stride) + 1
+    for first, end in zip([0, *breaks], [*breaks, cells.size]):
+        while first < end:
+            stop = min(end, int(np.searchsorted(cells, cells[first] + most * stride)))
+            yield slice(first, stop), range(cells[first], cells[stop - 1] + 1, stride)
+            first = stop
+
+
+def _read_maps(
+    snapshot: Snapshot,
+    field: dict[str, str],
+    plane: str,
+    statistics: list[str],
+    chosen: Indices,
+    steps: Indices,
+    cells: Indices,
+) -> NDArray[Any]:
+    values = np.empty((chosen.size, steps.size, cells.size), field["precision"])
+    most = max(1, _REQUEST_BYTES // (chosen.size * values.itemsize))
+    common = (
+        f"/v1/maps/{field['name']}?epoch={snapshot.epoch}&manifest=false&planes={plane}"
+        f"&statistics={','.join(statistics[i] for i in chosen)}"
+    )
+    for piece, cover in _covers(cells, most):
+        whole = len(cover) == piece.stop - piece.start
+        picked = slice(None) if whole else (cells[piece] - cover.start) // cover.step
+        at_once = min(most // len(cover), _MOST_LISTED_STEPS)
+        for first in range(0, steps.size, at_once):
+            some = slice(first, first + at_once)
+            answer = snapshot.api.maps(
+                f"{common}&steps={','.join(map(str, steps[some]))}"
+                f"&cells={cover.start}:{cover.stop}:{cover.step}"
+            )
+            values[:, some, piece] = answer[:, 0][..., picked]
+    return values
+
+
+def _maps(snapshot: Snapshot, study: Any, field: dict[str, str]) -> dict[str, xr.Variable]:
+    percentiles = [f"p{percentile}" for percentile in study["percentiles"]]
+    variables = {}
+    for suffix, statistic, plane, meaning in _VARIABLES:
+        sizes = {"percentile": len(percentiles), "step": study["steps"], "cell": study["cells"]}
+        read = functools.partial(_read_maps, snapshot, field, plane, percentiles)
+        if statistic:
+            del sizes["percentile"]
+            read = functools.partial(_read_extreme, snapshot, field, statistic)
+        units = "1" if plane == "rank_error" else field["units"]
+        array = _LazyArray(tuple(sizes.values()), field["precision"], read)
+        name = field["name"]
+        variables[name + suffix] = array.variable(tuple(sizes), meaning.format(name), units)
+    return variables
+
+
+def _read_extreme(
+    snapshot: Snapshot, field: dict[str, str], statistic: str, steps: Indices, cells: Indices
+) -> Any:
+    return _read_maps(snapshot, field, "estimate", [statistic], np.array([0]), steps, cells)[0]
+
+
+def _positions(api: Api, study: Any) -> dict[str, xr.Variable]:
+    if study["mesh"] is None:
+        return {}
+    fetch_mesh = functools.cache(lambda: api.framed("/v1/mesh"))
+
+    def read(axis: int, cells: Indices) -> Any:
+        mesh, arrays = fetch_mesh()
+        if mesh["kind"] == "grid":
+            index = np.unravel_index(cells, mesh["shape"], order="F")[axis]
+            return mesh["origin"][axis] + (index + 0.5) * mesh["spacing"][axis]
+        where = mesh["arrays"]["centres"]
+        centres = np.frombuffer(arrays, where["dtype"], where["count"], where["offset"])
+        return centres.reshape(-1, 3)[cells, axis]
+
+    return {
+        f"cell_{name}": _LazyArray(
+            (study["cells"],), "float64", functools.partial(read, axis)
+        ).variable(("cell",), f"{name} of the cell's centre", study["mesh_units"])
+        for axis, name in enumerate("xyz"[: len(study["grid_shape"]) or 3])
+    }
+
+
+def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
+    runs = snapshot.api.json("/v1/runs?state=committed")["runs"] if names else []
+    rows = {run["run"]: run["parameters"] for run in runs}
+    return {
+        f"parameter_{name}": xr.Variable(
+            "run", [rows[run][name] for run in snapshot.manifest], _labels(f"{name} of each run")
+        )
+        for name in names
+    }
+
+
+def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
+    steps = np.arange(study["steps"])
+    axes = {
+        "percentile": ("percentile", study["percentiles"], _labels("percentile", "percent")),
+        "step": ("step", steps, _labels("timestep")),
+        "cell": ("cell", np.arange(study["cells"]), _labels("global cell id")),
+        "run": ("run", np.array(snapshot.manifest, np.int64), _labels("run id, in commit order")),
+    }
+    if time := study["time"]:
+        times = time["start"] + steps * time["step"]
+        axes["time"] = ("step", times, _labels("simulated time", time["units"]))
+    return axes
+
+
+class LiveStudy(BackendEntrypoint):
+    def open_dataset(self, filename_or_obj: Any, *, drop_variables: Any = None) -> xr.Dataset:
+        api: Api = filename_or_obj
+        study = api.json("/v1/study")
+        snapshot = Snapshot(api)
+        variables = _parameters(snapshot, study["parameters"])
+        for field in study["fields"]:
+            variables.update(_maps(snapshot, study, field))
+        labels = {"title": study["name"], "epoch": snapshot.epoch, "estimator": study["estimator"]}
+        if study["grid_shape"]:
+            labels["grid_shape"] = np.array(study["grid_shape"])
+        dataset = xr.Dataset(variables, _axes(snapshot, study) | _positions(api, study), labels)
+        dataset.set_close(snapshot.close)
+        return dataset.drop_vars(drop_variables) if drop_variables else dataset

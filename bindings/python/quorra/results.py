@@ -1,0 +1,70 @@
+"""A study's maps, as an xarray Dataset."""
+
+from __future__ import annotations
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from quorra.errors import QuorraError
+
+if TYPE_CHECKING:
+    import xarray
+
+
+def open(
+    study: str | os.PathLike[str],
+    *,
+    token: str | None = None,
+    authority: str | os.PathLike[str] | None = None,
+    patience: float = 30.0,
+) -> xarray.Dataset:
+    """Opens a study at its newest epoch, and stays there. Only what is sliced is read.
+
+    For each field, `depth`, `depth_lower`, `depth_upper` and `depth_rank_error` are (percentile,
+    step, cell), and `depth_min` and `depth_max` are (step, cell). `run` is the manifest, and
+    `attrs["epoch"]` the epoch. docs/results.md has the rest.
+
+    `study` is the study's directory, or the link to its page, or a coordinator's URL with a
+    `token`. For an https address, `authority` is a copy of the study's authority.pem.
+    A stopped study is read from its maps.nc, which is first written afresh if it is out of date.
+
+    A read that still fails after `patience` seconds raises Unavailable, and one whose epoch has
+    been let go raises Expired. No failure ever reads as NaN.
+    """
+    # Solvers import this package too, and need none of these.
+    import xarray
+
+    from quorra._api import Api
+    from quorra._live import LiveStudy
+
+    if isinstance(study, str) and study.startswith(("http://", "https://")):
+        api = Api.of_link(study, token, Path(authority) if authority else None, patience)
+    else:
+        directory = Path(study).absolute()
+        if not os.access(directory / "secret", os.R_OK):
+            raise QuorraError(
+                f"{directory} holds no study that you may read.\n"
+                "  Give the --dir of one of yours. For an exported file, use xarray.open_dataset."
+            )
+        api = Api.of_directory(directory, patience)
+        if not api.is_running():
+            return xarray.open_dataset(_current_maps(directory), decode_timedelta=False)
+    return xarray.open_dataset(api, engine=LiveStudy)  # type: ignore[arg-type]
+
+
+def _current_maps(directory: Path) -> Path:
+    beside_us = (str(folder / "bin") for folder in list(Path(__file__).resolve().parents)[2:5])
+    program = shutil.which("quorra", path=os.pathsep.join([*beside_us, *os.get_exec_path()]))
+    if program is None:
+        raise QuorraError(
+            f"the study in {directory} is stopped, and only the `quorra` program can tell whether "
+            "its maps.nc is up to date.\n  Put it on the PATH, or open that file with xarray."
+        )
+    command = [program, "export", "--dir", str(directory), "--if-stale"]
+    done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+    if done.returncode != 0:
+        raise QuorraError(done.stderr.strip().removeprefix("error: "))
+    return directory / "maps.nc"
