@@ -6,8 +6,8 @@
 namespace quorra {
 
 // The [mesh] table. Needs the study's cells and home.
-MeshSpec read_mesh_table(Section section, const Study& study);
+MeshSpec read_mesh_table(StudySection section, const Study& study);
 // The [time] table.
-TimeSpec read_time_table(Section section);
+TimeSpec read_time_table(StudySection section);
 
 }  // namespace quorra

@@ -56,47 +56,48 @@ std::string advice(const std::string& word, const std::set<std::string>& known) 
 
 }  // namespace
 
-Section::Section(const toml::table& table, std::string file, std::string prefix)
+StudySection::StudySection(const toml::table& table, std::string file, std::string prefix)
     : table_(table), file_(std::move(file)), prefix_(std::move(prefix)) {}
 
-bool Section::has(const std::string& key) {
+bool StudySection::has(const std::string& key) {
   known_.insert(key);
   return table_.contains(key);
 }
 
-std::vector<std::string> Section::keys() {
+std::vector<std::string> StudySection::keys() {
   std::vector<std::string> keys;
   for (const auto& [key, value] : table_) keys.emplace_back(key.str());
   return keys;
 }
 
-Section Section::section(const std::string& key) {
+StudySection StudySection::section(const std::string& key) {
   static const toml::table kEmpty;
   const toml::table* table = has(key) ? table_[key].as_table() : &kEmpty;
   if (!table) refuse_value(key, fmt::format("a table, written [{}{}]", prefix_, key));
   return {*table, file_, prefix_ + key + "."};
 }
 
-void Section::get(const std::string& key, bool& value) {
+void StudySection::get(const std::string& key, bool& value) {
   if (!has(key)) return;
   if (!table_[key].is_boolean()) refuse_value(key, "true or false");
   value = table_[key].value_or(false);
 }
 
-void Section::get(const std::string& key, double& value) {
+void StudySection::get(const std::string& key, double& value) {
   if (!has(key)) return;
   value = table_[key].value_or(std::nan(""));
   if (!std::isfinite(value)) refuse_value(key, "a finite number");
 }
 
-void Section::get(const std::string& key, std::string& value) {
+void StudySection::get(const std::string& key, std::string& value) {
   if (!has(key)) return;
   if (!table_[key].is_string()) refuse_value(key, "text in quotes");
   value = table_[key].value_or(std::string());
 }
 
 template <class T>
-void Section::get_list(const std::string& key, std::vector<T>& values, const std::string& of_what) {
+void StudySection::get_list(const std::string& key, std::vector<T>& values,
+                            const std::string& of_what) {
   if (!has(key)) return;
   const toml::array* list = table_[key].as_array();
   if (!list) refuse_value(key, "a list of " + of_what);
@@ -108,19 +109,19 @@ void Section::get_list(const std::string& key, std::vector<T>& values, const std
   }
 }
 
-void Section::get(const std::string& key, std::vector<double>& values) {
+void StudySection::get(const std::string& key, std::vector<double>& values) {
   get_list(key, values, "numbers");
 }
 
-void Section::get(const std::string& key, std::vector<uint64_t>& values) {
+void StudySection::get(const std::string& key, std::vector<uint64_t>& values) {
   get_list(key, values, "whole numbers, none negative");
 }
 
-void Section::get(const std::string& key, std::vector<std::string>& values) {
+void StudySection::get(const std::string& key, std::vector<std::string>& values) {
   get_list(key, values, "texts in quotes");
 }
 
-void Section::get(const std::string& key, std::chrono::nanoseconds& value) {
+void StudySection::get(const std::string& key, std::chrono::nanoseconds& value) {
   if (!has(key)) return;
   const double seconds = quantity(*table_.get(key), kSeconds);
   if (!(seconds > 0 && seconds < kMostSeconds)) {
@@ -129,7 +130,7 @@ void Section::get(const std::string& key, std::chrono::nanoseconds& value) {
   value = std::chrono::nanoseconds(std::llround(seconds * 1e9));
 }
 
-void Section::get_size(const std::string& key, uint64_t& value) {
+void StudySection::get_size(const std::string& key, uint64_t& value) {
   if (!has(key)) return;
   const double bytes = quantity(*table_.get(key), kBytes);
   if (!(bytes >= 1 && bytes < kMostBytes)) {
@@ -138,7 +139,7 @@ void Section::get_size(const std::string& key, uint64_t& value) {
   value = static_cast<uint64_t>(bytes);
 }
 
-int64_t Section::whole_number(const std::string& key, int64_t least, int64_t most) const {
+int64_t StudySection::whole_number(const std::string& key, int64_t least, int64_t most) const {
   const std::optional<int64_t> value = table_[key].value<int64_t>();
   if (!value || table_[key].is_boolean() || *value < least || *value > most) {
     refuse_value(key, fmt::format("a whole number from {} to {}", least, most));
@@ -146,7 +147,7 @@ int64_t Section::whole_number(const std::string& key, int64_t least, int64_t mos
   return *value;
 }
 
-size_t Section::choice(const std::string& key, const std::vector<std::string>& choices) {
+size_t StudySection::choice(const std::string& key, const std::vector<std::string>& choices) {
   std::string word;
   get(key, word);
   const auto found = std::ranges::find(choices, word);
@@ -157,7 +158,7 @@ size_t Section::choice(const std::string& key, const std::vector<std::string>& c
   return found - choices.begin();
 }
 
-void Section::finish(std::initializer_list<std::string> required) {
+void StudySection::finish(std::initializer_list<std::string> required) {
   for (const std::string& key : keys()) {
     if (!known_.contains(key)) refuse(key, "is not a known key.\n  " + advice(key, known_));
   }
@@ -166,13 +167,13 @@ void Section::finish(std::initializer_list<std::string> required) {
   }
 }
 
-void Section::refuse(const std::string& key, const std::string& complaint) const {
+void StudySection::refuse(const std::string& key, const std::string& complaint) const {
   const toml::node* node = table_.get(key);
   const std::string line = node ? fmt::format(":{}", node->source().begin.line) : "";
   throw UserError(fmt::format("{}{}: {}{} {}", file_, line, prefix_, key, complaint));
 }
 
-void Section::refuse_value(const std::string& key, const std::string& expected) const {
+void StudySection::refuse_value(const std::string& key, const std::string& expected) const {
   std::ostringstream written;
   written << table_[key];
   refuse(key, fmt::format("is {:.60}, but must be {}.", written.str(), expected));

@@ -12,15 +12,15 @@ namespace quorra {
 
 // One table of a study file. Each getter leaves `value` alone if the key is absent, and throws a
 // UserError with the file, line and key if the value is wrong. Asking for a key makes it known.
-class Section {
+class StudySection {
  public:
   // `prefix` is the table's dotted name and a dot, or empty for the top of the file.
-  Section(const toml::table& table, std::string file, std::string prefix = {});
+  StudySection(const toml::table& table, std::string file, std::string prefix = {});
 
   bool has(const std::string& key);
   std::vector<std::string> keys();
   // Empty if absent.
-  Section section(const std::string& key);
+  StudySection section(const std::string& key);
 
   void get(const std::string& key, bool& value);
   void get(const std::string& key, double& value);

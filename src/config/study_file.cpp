@@ -37,7 +37,7 @@ bool is_field_name(const std::string& name) {
          std::ranges::all_of(name, allowed);
 }
 
-std::vector<FieldSpec> read_fields(Section section) {
+std::vector<FieldSpec> read_fields(StudySection section) {
   std::vector<FieldSpec> fields;
   const std::vector<std::string> names = section.keys();
   for (const std::string& name : names) {
@@ -50,7 +50,7 @@ std::vector<FieldSpec> read_fields(Section section) {
     if (kReservedNames.contains(name) || std::ranges::any_of(names, names_a_bound_of)) {
       section.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
     }
-    Section table = section.section(name);
+    StudySection table = section.section(name);
     FieldSpec& field = fields.emplace_back(FieldSpec{.name = name});
     table.get("units", field.units);
     table.get_choice("precision", field.precision, {"float32", "float64"});
@@ -59,7 +59,7 @@ std::vector<FieldSpec> read_fields(Section section) {
   return fields;
 }
 
-void read_estimator(Section& top, EstimatorSpec& estimator) {
+void read_estimator(StudySection& top, EstimatorSpec& estimator) {
   top.get_choice("estimator", estimator.kind, {"bracketed", "bracketed-wide", "compact"});
   top.get("seed", estimator.seed, 0, INT64_MAX);
   top.get("gauges", estimator.gauges);
@@ -74,7 +74,7 @@ void read_estimator(Section& top, EstimatorSpec& estimator) {
   sort_without_repeats(estimator.gauges);
 }
 
-SlurmSpec read_slurm(Section section) {
+SlurmSpec read_slurm(StudySection section) {
   SlurmSpec slurm;
   section.get("options", slurm.options);
   section.get("poll_interval", slurm.poll_interval);
@@ -83,14 +83,14 @@ SlurmSpec read_slurm(Section section) {
   return slurm;
 }
 
-RunsSpec read_runs(Section section) {
+RunsSpec read_runs(StudySection section) {
   RunsSpec runs{.concurrency = std::max(1u, std::thread::hardware_concurrency())};
   section.get("count", runs.count, 1, kMostRuns);
   section.get("concurrency", runs.concurrency, 1, kMostRuns);
   section.get("command", runs.command);
   section.get_choice("scheduler", runs.scheduler, {"local", "slurm"});
   runs.slurm = read_slurm(section.section("slurm"));
-  Section environment = section.section("environment");
+  StudySection environment = section.section("environment");
   for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
   section.get("templates", runs.templates);
   section.get("links", runs.links);
@@ -104,7 +104,7 @@ RunsSpec read_runs(Section section) {
   return runs;
 }
 
-ServerSpec read_server(Section section) {
+ServerSpec read_server(StudySection section) {
   ServerSpec server;
   section.get("ranks", server.ranks, 1, kMostRanks);
   server.replicas = std::min(server.replicas, server.ranks);
@@ -135,7 +135,7 @@ ServerSpec read_server(Section section) {
   return server;
 }
 
-void check_sizes(const Section& top, const Study& study) {
+void check_sizes(const StudySection& top, const Study& study) {
   if (study.fields.empty() || study.fields.size() > kMostFields) {
     top.refuse("fields",
                fmt::format("must hold from 1 to {} tables, such as [fields.depth].", kMostFields));
@@ -167,19 +167,19 @@ toml::table parse_toml(const std::string& text, const std::string& file) {
 Study parse_study(const std::string& text, const std::string& file,
                   const std::filesystem::path& home, const std::filesystem::path& table_copy) {
   const toml::table table = parse_toml(text, file);
-  Section top(table, file);
+  StudySection top(table, file);
   Study study{.home = home, .text = text};
   top.get("name", study.name);
   top.get("cells", study.cells, 1, kMostCells);
   top.get("steps", study.steps, 1, kMostSteps);
   read_estimator(top, study.estimator);
-  const Section mesh = top.section("mesh");
-  const Section time = top.section("time");
-  const Section fields = top.section("fields");
-  const Section runs = top.section("runs");
-  const Section design = top.section("design");
-  const Section parameters = top.section("parameters");
-  const Section server = top.section("server");
+  const StudySection mesh = top.section("mesh");
+  const StudySection time = top.section("time");
+  const StudySection fields = top.section("fields");
+  const StudySection runs = top.section("runs");
+  const StudySection design = top.section("design");
+  const StudySection parameters = top.section("parameters");
+  const StudySection server = top.section("server");
   top.finish({"name", "cells", "steps"});
 
   study.fields = read_fields(fields);

@@ -36,7 +36,7 @@ std::string ip_of(const std::string& host) {
 
 }  // namespace
 
-Member::Member(const KeeperOptions& options)
+MemberProcess::MemberProcess(const KeeperOptions& options)
     : name_(options.name),
       directory_(std::filesystem::absolute(options.directory)),
       program_(find_etcd(options.program)),
@@ -47,7 +47,7 @@ Member::Member(const KeeperOptions& options)
       client_port_(reserve_port()),
       peer_port_(reserve_port()) {}
 
-void Member::start(const Offer& offer, bool alone) {
+void MemberProcess::start(const Offer& offer, bool alone) {
   process_.reset();
   write_certificates();
   note_alone(alone);
@@ -55,7 +55,7 @@ void Member::start(const Offer& offer, bool alone) {
   process_.emplace(command(offer, alone), std::vector<std::string>{"GOMAXPROCS=2"}, path(kLog));
 }
 
-void Member::wipe() {
+void MemberProcess::wipe() {
   process_.reset();
   note_alone(false);
   std::error_code error;
@@ -64,34 +64,34 @@ void Member::wipe() {
   peer_port_ = reserve_port();
 }
 
-void Member::trim_log() const {
+void MemberProcess::trim_log() const {
   std::error_code ignored;
   if (std::filesystem::file_size(path(kLog), ignored) > kMaxLogBytes) {
     std::filesystem::resize_file(path(kLog), 0, ignored);
   }
 }
 
-Member::Port Member::reserve_port() const {
+MemberProcess::Port MemberProcess::reserve_port() const {
   Address address{ip_};
   Descriptor reservation = bind_socket(address);
   return {std::move(reservation), "https://" + address.text()};
 }
 
-void Member::write_certificates() {
+void MemberProcess::write_certificates() {
   const Certificate issued = issue_certificate(credentials_, kEtcdPurpose, {ip_});
   disk_->create("ca.pem")->append(std::array{bytes_of(issued.authority)});
   disk_->create("cert.pem")->append(std::array{bytes_of(issued.certificate)});
   disk_->create("key.pem")->append(std::array{bytes_of(issued.private_key)});
 }
 
-void Member::note_alone(bool alone) {
+void MemberProcess::note_alone(bool alone) {
   if (alone == was_alone_) return;
   alone ? void(disk_->create(kAloneMark)) : disk_->remove(kAloneMark);
   disk_->sync_names();
   was_alone_ = alone;
 }
 
-std::vector<std::string> Member::command(const Offer& offer, bool alone) const {
+std::vector<std::string> MemberProcess::command(const Offer& offer, bool alone) const {
   std::vector<std::string> words{
       program_, "--name=" + name_, "--data-dir=" + path(kData),
       "--listen-client-urls=" + client_url(), "--advertise-client-urls=" + client_url(),

@@ -11,9 +11,9 @@
 namespace quorra {
 
 // One keeper's etcd: its directory, certificates, ports and process. Throws UserError or DiskError.
-class Member {
+class MemberProcess {
  public:
-  explicit Member(const KeeperOptions& options);
+  explicit MemberProcess(const KeeperOptions& options);
 
   std::string client_url() const { return client_port_.url; }
   std::string peer_url() const { return peer_port_.url; }

@@ -41,7 +41,7 @@ class MemberKeeper::Impl {
     loop_.after({}, lifetime_.guard([this] { tick({}); }));
   }
 
-  const Member& member() const { return member_; }
+  const MemberProcess& member() const { return member_; }
   bool serving() const { return status_.serving; }
 
  private:
@@ -197,7 +197,7 @@ class MemberKeeper::Impl {
 
   OsLoop& loop_;
   const KeeperOptions options_;
-  Member member_;
+  MemberProcess member_;
   Gossip gossip_;
   std::optional<Gateway> gateway_;
   Roster roster_;
