@@ -112,9 +112,13 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) 
   return StudyDirectory(path);
 }
 
+void StudyDirectory::store_texts(const std::string& study, const std::string& table) const {
+  if (!table.empty() && read_file(table_file()) != table) replace_file(table_file(), table);
+  if (read_file(study_file()) != study) replace_file(study_file(), study);
+}
+
 void StudyDirectory::revise(const Study& study) {
-  if (!study.table_text.empty()) replace_file(table_file(), study.table_text);
-  if (read_file(study_file()) != study.text) replace_file(study_file(), study.text);
+  store_texts(study.text, study.table_text);
   const Identity identity = revised(identity_, study);
   if (encode(identity) != encode(identity_)) write_identity(path_, identity);
   identity_ = identity;

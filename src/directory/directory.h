@@ -8,11 +8,12 @@
 //   witness/         see witness.h
 //   launcher/        see launcher/ending.h
 //   runs/RUN/N/      the work directory and log of a run's N-th attempt
+//   roster/, locks/  which nodes there should be, and which are running: see roster/roster.h
 //   logs/NAME.log    each node's log
 //   nodes/NAME/      each node's own data, unless it was put on another disk. Only these may be
 //                    lost or rolled back.
 //
-// Hosts may share one directory, or each have a copy of its first five entries.
+// Hosts may share one directory, or each have a copy that `quorra server` makes.
 #pragma once
 
 #include <filesystem>
@@ -45,6 +46,8 @@ class StudyDirectory {
 
   // Records a newer version of the study's file. The layout stays as it is.
   void revise(const Study& study);
+  // The part of that which a host with a copy of the directory needs.
+  void store_texts(const std::string& study, const std::string& table) const;
 
   // Absolute.
   const std::filesystem::path& path() const { return path_; }

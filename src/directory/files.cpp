@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <mutex>
 #include <random>
 #include <utility>
 
@@ -36,6 +37,10 @@ bool write_and_sync(int descriptor, std::string_view contents) {
   }
   return ::fsync(descriptor) == 0;
 }
+
+// Closing any descriptor of a file drops the process's lock on it, so these must not be opened.
+std::mutex held_mutex;
+std::map<int, fs::path> held_by_descriptor;
 
 struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
@@ -91,42 +96,55 @@ void replace_file(const fs::path& path, std::string_view contents, int mode) {
   }
 }
 
-FileLock::FileLock(const fs::path& path) {
+FileLock::FileLock(const fs::path& path) : path_(path) {
   make_folder_of(path);
   descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   if (descriptor_ < 0) fail("open", path, errno);
 }
 
-FileLock::FileLock(FileLock&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+FileLock::FileLock(FileLock&& other) noexcept
+    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
 
 FileLock& FileLock::operator=(FileLock other) noexcept {
+  std::swap(path_, other.path_);
   std::swap(descriptor_, other.descriptor_);
   return *this;
 }
 
 FileLock::~FileLock() {
-  if (descriptor_ >= 0) ::close(descriptor_);
+  if (descriptor_ < 0) return;
+  const std::lock_guard guard(held_mutex);
+  held_by_descriptor.erase(descriptor_);
+  ::close(descriptor_);
 }
 
-bool FileLock::lock(const fs::path& path, int command) {
+bool FileLock::lock(int command) {
   struct flock range = whole_file();
-  if (TEMP_FAILURE_RETRY(::fcntl(descriptor_, command, &range)) == 0) return true;
-  if (errno != EACCES && errno != EAGAIN) fail("lock", path, errno);
-  return false;
+  if (TEMP_FAILURE_RETRY(::fcntl(descriptor_, command, &range)) != 0) {
+    if (errno != EACCES && errno != EAGAIN) fail("lock", path_, errno);
+    return false;
+  }
+  const std::lock_guard guard(held_mutex);
+  held_by_descriptor[descriptor_] = path_;
+  return true;
 }
 
 std::optional<FileLock> FileLock::try_take(const fs::path& path) {
   FileLock lock(path);
-  return lock.lock(path, F_SETLK) ? std::optional(std::move(lock)) : std::nullopt;
+  return lock.lock(F_SETLK) ? std::optional(std::move(lock)) : std::nullopt;
 }
 
 FileLock FileLock::take(const fs::path& path) {
   FileLock lock(path);
-  lock.lock(path, F_SETLKW);
+  lock.lock(F_SETLKW);
   return lock;
 }
 
 std::optional<int> FileLock::holder(const fs::path& path) {
+  const std::lock_guard guard(held_mutex);
+  for (const auto& [descriptor, held] : held_by_descriptor) {
+    if (held == path) return ::getpid();
+  }
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return std::nullopt;
   struct flock range = whole_file();

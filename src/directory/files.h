@@ -20,7 +20,7 @@ std::map<std::string, std::string> read_folder(const std::filesystem::path& fold
 void replace_file(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
 
 // A lock that lasts until it is destroyed or its process ends, however that happens. Its children
-// do not inherit it. A process must not ask for, or about, a lock that it holds.
+// do not inherit it. A process must not take a lock that it holds.
 class FileLock {
  public:
   // Nothing if another process holds it. Throws UserError.
@@ -35,8 +35,9 @@ class FileLock {
 
  private:
   explicit FileLock(const std::filesystem::path& path);
-  bool lock(const std::filesystem::path& path, int command);
+  bool lock(int command);
 
+  std::filesystem::path path_;
   int descriptor_;
 };
 

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "os/os_loop.h"
+#include "unit/scratch.h"
 
 namespace quorra {
 
@@ -25,15 +26,5 @@ inline void run_for(OsLoop& loop, Duration duration) {
   std::ignore = run_until(
       loop, [] { return false; }, duration);
 }
-
-struct ScratchDirectory {
-  ScratchDirectory() {
-    std::string pattern = testing::TempDir() + "quorra-XXXXXX";
-    path = mkdtemp(pattern.data());
-  }
-  ~ScratchDirectory() { std::filesystem::remove_all(path); }
-
-  std::filesystem::path path;
-};
 
 }  // namespace quorra

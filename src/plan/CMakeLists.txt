@@ -1,0 +1,1 @@
+quorra_module(plan quorra_study)

@@ -1,0 +1,46 @@
+// What a study will need, worked out before anything runs.
+#pragma once
+
+#include <filesystem>
+
+#include "study/study.h"
+
+namespace quorra {
+
+// In bytes, over all ranks.
+struct Needs {
+  double run = 0;      // one run's values
+  double state = 0;    // the estimators, at their largest
+  double memory = 0;   // the least that works: two states, and one run staged
+  double staging = 0;  // enough for every run in flight to be staged whole
+  double disk = 0;     // every replica's checkpoints and logs, at their largest
+};
+Needs needs_of(const Study& study, const Layout& layout);
+
+// What this process may use of the machine that it is on.
+struct Machine {
+  unsigned cores = 1;
+  double memory = 0;
+  double free_disk = 0;
+};
+// `data` need not exist yet.
+Machine this_machine(const std::filesystem::path& data);
+
+// A machine that runs `here` of a study's `all` ranks.
+struct Share {
+  uint32_t here = 0;
+  uint32_t all = 1;
+  double fraction() const { return static_cast<double>(here) / all; }
+};
+
+// What the study file says, or else an even part of what the machine can spare.
+unsigned threads_of_rank(const Study& study, const Machine& machine, Share share);
+uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
+                         Share share);
+
+// Each throws a UserError that names the settings to change.
+void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share);
+void check_disk(const Needs& needs, const Machine& machine, Share share);
+void check_run_count(const Layout& layout, uint32_t runs);
+
+}  // namespace quorra

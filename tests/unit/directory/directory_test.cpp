@@ -1,0 +1,84 @@
+#include "directory/directory.h"
+
+#include <gmock/gmock.h>
+
+#include "directory/contacts.h"
+#include "directory/files.h"
+#include "directory/witness.h"
+#include "unit/scratch.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class Directory : public ::testing::Test {
+ protected:
+  void expect_refusal(const std::string& message) {
+    EXPECT_THAT([&] { StudyDirectory{path_}; }, ThrowsMessage<UserError>(HasSubstr(message)));
+  }
+
+  ScratchDirectory scratch_;
+  fs::path path_ = scratch_.path / "study";
+  Study study_{.name = "dam", .cells = 100'000, .steps = 3, .fields = {{"depth"}}};
+  StudyDirectory created_ = StudyDirectory::create(path_, study_);
+};
+
+TEST_F(Directory, KeepsItsLayoutWhenTheRanksChange) {
+  study_.server.ranks = 7;
+  study_.runs.client_memory = 123;
+  created_.revise(study_);
+  const StudyDirectory reopened(path_);
+  EXPECT_EQ(reopened.layout().home_ranks, 2);
+  EXPECT_EQ(reopened.identity().client_memory, 123);
+  EXPECT_EQ(reopened.secret(), created_.secret());
+}
+
+TEST_F(Directory, RefusesASecretThatOthersCouldRead) {
+  fs::permissions(path_ / "secret", fs::perms::group_read, fs::perm_options::add);
+  expect_refusal("chmod 600");
+}
+
+TEST_F(Directory, RefusesAnIdentityWithAnyByteChanged) {
+  const std::string sound = *read_file(path_ / "identity");
+  for (size_t at = 0; at < sound.size(); at += 7) {
+    std::string damaged = sound;
+    damaged[at] ^= 1;
+    replace_file(path_ / "identity", damaged);
+    expect_refusal("is damaged");
+  }
+}
+
+TEST_F(Directory, WitnessIsTheHighestThatAnyCoordinatorRaised) {
+  FileWitness first(path_, "a"), second(path_, "b");
+  EXPECT_EQ(first.read(), 0);
+  first.raise(10);
+  second.raise(7);
+  first.raise(3);
+  EXPECT_EQ(second.read(), 10);
+}
+
+TEST_F(Directory, WitnessNeverAllowsASecondFounding) {
+  FileWitness witness(path_, "a");
+  witness.raise(10);
+  replace_file(path_ / "witness" / "a", "");
+  EXPECT_EQ(witness.read(), 1);
+  fs::remove(path_ / "witness" / "a");
+  EXPECT_EQ(witness.read(), std::nullopt);
+}
+
+TEST_F(Directory, ContactsJoinWhatWasAnnouncedAndWhatWasLearnt) {
+  FileContacts contacts(path_);
+  contacts.announce("a", "n1:1", "http://n1:2");
+  contacts.learn({"n1:1"});
+  EXPECT_FALSE(fs::exists(path_ / "coordinators" / "learnt"));
+  contacts.learn({"n1:1", "n2:1"});
+  EXPECT_THAT(contacts.coordinators(), ElementsAre("n1:1", "n2:1"));
+  EXPECT_THAT(contacts.urls(), ElementsAre("http://n1:2"));
+}
+
+}  // namespace
+}  // namespace quorra
