@@ -5,5 +5,8 @@ target_compile_definitions(quorra_program PRIVATE QUORRA_VERSION="${PROJECT_VERS
 target_link_libraries(quorra_program PRIVATE
   CLI11::CLI11
   quorra_config
+  quorra_export
+  quorra_node
+  quorra_operate
 )
 install(TARGETS quorra_program)

@@ -1,0 +1,32 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "operate/servers.h"
+
+namespace quorra {
+namespace {
+
+int down(const std::string& path, const std::string& host) {
+  const StudyDirectory directory(path);
+  if (!host.empty()) {
+    stop_here(directory, host);
+    fmt::print("The nodes of {} on this machine are stopped.\n", host);
+    return 0;
+  }
+  stop_processes(StudyRoster(directory), {StudyRoster::kRunLock});
+  bring_down(directory);
+  fmt::print("{} is stopped.\n", directory.identity().name);
+  return 0;
+}
+
+Command::Action define(CLI::App& app) {
+  const auto path = add_directory_option(app);
+  const auto host = std::make_shared<std::string>();
+  app.add_option("--host", *host, "Stop only this host, which must be this machine");
+  return [=] { return down(*path, *host); };
+}
+
+const Command kDown("down", "Stop the study's servers, on every host; nothing is lost", define);
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,26 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "operate/invitation.h"
+
+namespace quorra {
+namespace {
+
+Command::Action define(CLI::App& app) {
+  const auto file = std::make_shared<std::string>();
+  app.add_option("file", *file, "The invitation to write")->required();
+  const auto path = add_directory_option(app);
+  return [=] {
+    write_invitation(StudyDirectory(*path), *file);
+    fmt::print(
+        "{0} holds the study's secret: copy it privately. Then, on the other host:\n"
+        "  quorra server --invitation {0} --dir DIRECTORY\n",
+        *file);
+    return 0;
+  };
+}
+
+const Command kInvite("invite", "Write what a host needs to join without a shared disk", define);
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,20 @@
+#include "node/node.h"
+
+#include "cli/command.h"
+
+namespace quorra {
+namespace {
+
+const Command kNode("node", "", [](CLI::App& app) -> Command::Action {
+  const auto name = std::make_shared<std::string>();
+  app.add_option("role", "Only for `ps` to show: the roster decides");
+  app.add_option("--name", *name, "The node's name in the roster")->required();
+  const auto path = add_directory_option(app);
+  return [=] {
+    run_node(*path, *name);
+    return 0;
+  };
+});
+
+}  // namespace
+}  // namespace quorra

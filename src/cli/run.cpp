@@ -1,0 +1,115 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/start_options.h"
+#include "export/export.h"
+#include "http/access.h"
+#include "launcher/ending.h"
+#include "operate/servers.h"
+#include "report/progress.h"
+#include "report/status.h"
+#include "report/summary.h"
+#include "report/table.h"
+
+namespace quorra {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr auto kPoll = 200ms;
+constexpr auto kPatienceAtEnd = 5min;
+constexpr size_t kMostFailuresPrinted = 20;
+
+std::string hold_up(const json& status, StartedStudy& started) {
+  if (status["waiting_for"] != "") return status["waiting_for"];
+  if (status["settings"]["paused"] == true) return "the study is paused; `quorra resume` goes on";
+  const std::string problem = started.roster().presence(kLauncherName).problem;
+  return problem.empty() ? read_notice(started.directory().path()) : "the launcher: " + problem;
+}
+
+// Keeps a launcher running until it says that the study has ended. Nothing if interrupted.
+std::optional<Ending> launch_all(StartedStudy& started) {
+  const StudyDirectory& directory = started.directory();
+  const Duty launcher{kLauncherName, Role::kLauncher, started.site()};
+  started.roster().set(launcher);
+  clear_ending(directory.path());
+  Restarter restarter(directory, started.roster());
+  StatusReader reader(directory);
+  fmt::print("Watch it at {}\n", reader.page());
+  Progress progress;
+  for (const auto& stop_requested = catch_stop_signals(); !stop_requested;) {
+    started.supervisors().keep();
+    restarter.reap();
+    const std::optional<Ending> ending = read_ending(directory.path());
+    if (!ending) restarter.keep(launcher);
+    const json status = reader.ask_coordinators();
+    progress.update(status, hold_up(status, started));
+    if (ending) return ending;
+    std::this_thread::sleep_for(kPoll);
+  }
+  return std::nullopt;
+}
+
+std::string failures(json failed, size_t most) {
+  if (failed.empty()) return "";
+  const size_t count = failed.size();
+  if (count > most) failed.erase(failed.begin() + most, failed.end());
+  return fmt::format(
+      "\n{} failed on every attempt. The maps leave them out, which biases the percentiles if\n"
+      "failure depends on the parameters. Their logs are in runs/; `quorra retry` tries again.\n"
+      "{}{}",
+      count == 1 ? "1 run" : fmt::format("{} runs", count), readable_runs(failed, "  "),
+      count > most ? "  ... report.txt lists them all.\n" : "");
+}
+
+void write_results(const StudyDirectory& directory, const Study& study) {
+  ApiClient api(api_access(directory), kPatienceAtEnd);
+  const std::filesystem::path maps = directory.path() / "maps.nc";
+  fmt::print("Writing the maps\n");
+  std::fflush(stdout);
+  const auto heed_interrupt = [&stop_requested = catch_stop_signals()](double) {
+    if (stop_requested) throw UserError("interrupted.\n  The same command writes the maps.");
+  };
+  export_maps(study, api_access(directory), {.file = maps, .progress = heed_interrupt});
+  const json accuracy = api.get("/v1/accuracy");
+  const json failed = api.get("/v1/runs?state=failed")["runs"];
+  const json counts = api.get("/v1/attempts")["runs"];
+  const auto report = [&](size_t most_failures) {
+    return fmt::format("{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}",
+                       directory.identity().name, shown(counts["committed"]),
+                       shown(counts["total"]), shown(counts["resubmitted"]), failed.size(),
+                       failures(failed, most_failures), readable_accuracy(accuracy));
+  };
+  replace_file(directory.path() / "report.txt", report(SIZE_MAX));
+  fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());
+}
+
+int run(const StartOptions& options) {
+  StartedStudy started(options.study_file, *options.directory, options.siting, Tenure::Kind::kRun);
+  std::optional<Ending> ending;
+  if (started.wait_until_ready(std::chrono::seconds(options.patience_s))) {
+    ending = launch_all(started);
+  }
+  if (!ending) {
+    fmt::print("Stopping. Every acknowledged run is kept: the same command resumes the study.\n");
+    std::fflush(stdout);
+    return Command::kInterrupted;
+  }
+  write_results(started.directory(), started.study());
+  if (ending->outcome == Ending::Outcome::kBroken) {
+    std::fflush(stdout);
+    fmt::print(stderr, "\nerror: {}\n", ending->message);
+  }
+  return ending->outcome == Ending::Outcome::kComplete ? 0 : Command::kIncomplete;
+}
+
+Command::Action define(CLI::App& app) {
+  return [options = add_start_options(app)] { return run(*options); };
+}
+
+const Command kRun("run", "Run or resume a study to its end, and write its maps", define);
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/start_options.h"
+#include "config/study_file.h"
+#include "operate/invitation.h"
+#include "operate/servers.h"
+#include "roster/gossip.h"
+#include "roster/site.h"
+#include "roster/staffing.h"
+
+namespace quorra {
+namespace {
+
+struct Options {
+  std::shared_ptr<const std::string> directory;
+  std::string invitation;
+  Site site;
+  std::map<Role, uint32_t> to_add;
+  bool no_wait = false;
+  bool foreground = false;
+};
+
+void check_reachable(const StudyRoster& roster, const Site& site) {
+  const auto same_side = [&](const Duty& duty) {
+    return is_loopback(duty.site.host) == is_loopback(site.host);
+  };
+  const std::vector<Duty> coordinators = active(roster, Role::kCoordinator);
+  if (std::ranges::any_of(coordinators, same_side) || coordinators.empty()) return;
+  throw UserError(
+      fmt::format("the study listens on {}, and this host on {}, so they cannot reach each other."
+                  "\n  Nothing was started. Start both with --host auto, or with their names.",
+                  coordinators.front().site.host, site.host));
+}
+
+// A new host brings one node of each role. A stopped one gets its own back, and a running one
+// another rank.
+std::map<Role, uint32_t> usual_additions(const StudyRoster& roster, const Site& site) {
+  std::map<Role, uint32_t> to_add;
+  for (const Role role : {Role::kRank, Role::kCoordinator, Role::kEtcd}) {
+    to_add[role] = active(roster, Role::kSupervisor, site.host).empty();
+  }
+  if (local_pid(roster, supervisor_name(site.host))) to_add[Role::kRank] = 1;
+  return to_add;
+}
+
+Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& options) {
+  gossip_once(directory, roster);
+  const Site site = complete_site(roster, options.site);
+  check_reachable(roster, site);
+  std::map<Role, uint32_t> to_add = usual_additions(roster, site);
+  if (!options.to_add.empty()) to_add.erase(Role::kRank);
+  for (const auto& [role, count] : options.to_add) to_add[role] = count;
+  check_room(directory, roster, read_study(directory), site, to_add[Role::kRank]);
+
+  settle(roster, site);
+  for (const auto& [role, count] : to_add) {
+    for (uint32_t i = 0; i < count; ++i) {
+      fmt::print("Added {}\n", add_node(roster, role, site, true));
+    }
+  }
+  if (roster.tenure().kind == Tenure::Kind::kDown) roster.set(Tenure{Tenure::Kind::kUp});
+  return site;
+}
+
+// For a batch job, which ends when its command does.
+void stay(const StudyDirectory& directory, StudyRoster& roster, const Site& site) {
+  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  Restarter restarter(directory, roster);
+  for (; !stop_requested && roster.wants(site.host); roster.refresh()) {
+    restarter.reap();
+    restarter.keep(*roster.duty(supervisor_name(site.host)));
+    std::this_thread::sleep_for(200ms);
+  }
+  stop_here(directory, site.host);
+}
+
+int serve(const Options& options) {
+  if (!options.invitation.empty()) accept_invitation(options.invitation, *options.directory);
+  const StudyDirectory directory(*options.directory);
+  std::optional<FileLock> setup = lock_for_setup(directory.path());
+  StudyRoster roster(directory);
+  const Site site = join(directory, roster, options);
+  setup.reset();
+
+  Supervisors supervisors(directory, roster, {site}, {});
+  supervisors.wait_until_listening();
+  if (options.foreground) {
+    std::fflush(stdout);
+    stay(directory, roster, site);
+  } else if (!options.no_wait) {
+    if (!supervisors.wait_until_ready(std::nullopt)) return Command::kInterrupted;
+    fmt::print("{} is serving {}.\n", site.host, directory.identity().name);
+  }
+  return 0;
+}
+
+Command::Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->directory = add_directory_option(app);
+  app.add_option("--invitation", options->invitation,
+                 "From `quorra invite`, if --dir is not the study's own, shared directory");
+  add_site_options(app, options->site);
+  const auto add_count = [&](const std::string& name, Role role, const std::string& what) {
+    app.add_option_function<uint32_t>(
+           name, [=](uint32_t count) { options->to_add[role] = count; }, "Add this many " + what)
+        ->check(CLI::Range(0, 1024));
+  };
+  add_count("--ranks", Role::kRank, "ranks; 1 unless another count is given");
+  add_count("--coordinators", Role::kCoordinator, "coordinators; 1 on a new host");
+  add_count("--etcd", Role::kEtcd, "etcd members; 1 on a new host");
+  app.add_flag("--no-wait", options->no_wait, "Return before the nodes are ready");
+  app.add_flag("--foreground", options->foreground, "Stay until stopped, and then stop this host");
+  return [=] { return serve(*options); };
+}
+
+const Command kServer("server", "Join a study from this machine, or start its nodes again", define);
+
+}  // namespace
+}  // namespace quorra

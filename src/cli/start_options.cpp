@@ -1,0 +1,40 @@
+#include "cli/start_options.h"
+
+namespace quorra {
+namespace {
+
+constexpr char kOverSsh[] = "ssh -o BatchMode=yes {host}";
+constexpr char kOverSlurm[] = "srun --overlap --whole -N1 -n1 -w {host} sh -c";
+
+}  // namespace
+
+void add_site_options(CLI::App& app, Site& site) {
+  app.add_option("--host", site.host,
+                 "This machine's name or address, as others reach it; or \"auto\"");
+  app.add_option("--listen", site.listen, "The address to bind, if not the host's, as 0.0.0.0");
+  app.add_option("--base-port", site.base_port, "Use fixed ports, from this one up")
+      ->check(CLI::Range(1024, 65000));
+  app.add_option("--data-dir", site.data_dir, "Keep new nodes' data here, as on a local disk");
+}
+
+std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
+  auto options = std::make_shared<StartOptions>();
+  Siting& siting = options->siting;
+  app.add_option("study", options->study_file, "The study file")->required();
+  options->directory = add_directory_option(app);
+  add_site_options(app, siting.site);
+  app.add_option("--hosts", siting.hosts, "Spread the servers over these, which share --dir")
+      ->delimiter(',');
+  siting.remote_shell = std::getenv("SLURM_JOB_ID") ? kOverSlurm : kOverSsh;
+  app.add_option("--remote-shell", siting.remote_shell, "What runs a command line on {host}")
+      ->capture_default_str();
+  app.add_option_function<uint32_t>(
+      "--ranks", [&siting](uint32_t ranks) { siting.ranks = ranks; },
+      "Start only this many ranks, and wait for `quorra server` to bring the rest");
+  app.add_option("--timeout", options->patience_s,
+                 "Give up if the servers come no nearer to serving for this many seconds")
+      ->capture_default_str();
+  return options;
+}
+
+}  // namespace quorra

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cli/command.h"
+#include "operate/opening.h"
+
+namespace quorra {
+
+void add_site_options(CLI::App& app, Site& site);
+
+// The options that `quorra run` and `quorra up` share.
+struct StartOptions {
+  std::string study_file;
+  std::shared_ptr<const std::string> directory;
+  Siting siting;
+  unsigned patience_s = 60;
+};
+std::shared_ptr<StartOptions> add_start_options(CLI::App& app);
+
+}  // namespace quorra

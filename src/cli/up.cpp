@@ -1,0 +1,39 @@
+#include <fmt/format.h>
+
+#include "cli/start_options.h"
+#include "operate/servers.h"
+#include "report/status.h"
+
+namespace quorra {
+namespace {
+
+int up(const StartOptions& options, bool no_wait) {
+  StartedStudy started(options.study_file, *options.directory, options.siting, Tenure::Kind::kUp);
+  const std::string path = started.directory().path();
+  if (no_wait) {
+    started.supervisors().wait_until_listening();
+    fmt::print("{} is starting in {}.\n", started.study().name, path);
+  } else {
+    if (!started.wait_until_ready(std::chrono::seconds(options.patience_s))) {
+      return Command::kInterrupted;
+    }
+    fmt::print(
+        "{0} is up. Start solvers with QUORRA_DIR={1}\nWatch it at {2}\n"
+        "Stop it with: quorra down --dir {1}\n",
+        started.study().name, path, StatusReader(started.directory()).page());
+  }
+  started.leave_up();
+  return 0;
+}
+
+Command::Action define(CLI::App& app) {
+  const auto options = add_start_options(app);
+  const auto no_wait = std::make_shared<bool>();
+  app.add_flag("--no-wait", *no_wait, "Return before the servers are ready");
+  return [=] { return up(*options, *no_wait); };
+}
+
+const Command kUp("up", "Start the servers alone, for runs that are started elsewhere", define);
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,128 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <csignal>
+
+#include "config/study_file.h"
+#include "supervisor/processes.h"
+
+namespace quorra {
+namespace {
+
+constexpr auto kRound = 100ms;
+constexpr int kRoundsBetweenChecks = 10;
+
+Duty duty_of(const StudyRoster& roster, const std::string& name) {
+  if (auto duty = roster.duty(name)) return *duty;
+  throw UserError(fmt::format("the study has no node called {}.", name));
+}
+
+}  // namespace
+
+Node::Node(const StudyDirectory& directory, const std::string& name)
+    : directory_(directory),
+      study_(read_study(directory_)),
+      roster_(directory_),
+      duty_(duty_of(roster_, name)),
+      data_dir_(roster_.data_dir(duty_)),
+      last_presence_(roster_.presence(name)),
+      stop_requested_(catch_stop_signals()) {
+  std::error_code ignored;  // a role that needs the directory says so
+  std::filesystem::create_directories(data_dir_, ignored);
+  exchange_with_roster();
+  housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
+}
+
+const std::string& Node::listen_host() const {
+  return duty_.site.listen.empty() ? duty_.site.host : duty_.site.listen;
+}
+
+uint16_t Node::port_of(const std::string& address) {
+  return static_cast<uint16_t>(std::atoi(address.c_str() + address.rfind(':') + 1));
+}
+
+std::unique_ptr<OsNetwork> Node::open_network(OsLoop& loop) const {
+  return bind_port(0, last_presence_.address, [&](uint16_t port) {
+    return std::make_unique<OsNetwork>(loop, directory_.credentials(),
+                                       fmt::format("{}:{}", listen_host(), port));
+  });
+}
+
+NodeCard Node::card(const OsNetwork& network) const {
+  return {.name = duty_.name,
+          .address = fmt::format("{}:{}", duty_.site.host, port_of(network.address())),
+          .host = duty_.site.host,
+          .dir = data_dir_,
+          .pid = static_cast<uint32_t>(::getpid())};
+}
+
+void Node::announce(const NodeCard& card) {
+  const std::lock_guard lock(mutex_);
+  presence_ = {card.address, card.url, card.dir, static_cast<int>(card.pid)};
+}
+
+std::map<std::string, Presence> Node::etcd_members() const {
+  const std::lock_guard lock(mutex_);
+  return etcd_members_;
+}
+
+void Node::run(OsLoop& loop) {
+  const Ticker watch(loop, kRound, [&] {
+    if (stop_requested_) loop.stop();
+  });
+  loop.run();
+  loop.finish_work();
+}
+
+void Node::keep_house(const std::stop_token& stop) {
+  Restarter restarter(directory_, roster_);
+  const std::string supervisor = supervisor_name(duty_.site.host);
+  bool supervisor_missed = false;
+  std::mutex unused;
+  std::condition_variable_any sleep;
+  for (int round = 1; !stop.stop_requested(); ++round) {
+    std::unique_lock lock(unused);
+    sleep.wait_for(lock, stop, kRound, [] { return false; });
+    try {
+      exchange_with_roster();
+      if (round % kRoundsBetweenChecks != 0 || stop_requested_) continue;
+      if (abandoned()) ::kill(::getpid(), SIGTERM);
+      if (duty_.role == Role::kSupervisor) continue;
+      // It must be missed twice, so that whoever is killing everything gets to this node first.
+      restarter.reap();
+      const bool missing = !FileLock::holder(roster_.lock_file(supervisor));
+      if (std::exchange(supervisor_missed, missing) && missing) {
+        restarter.keep(duty_of(roster_, supervisor));
+      }
+    } catch (const UserError& error) {
+      if (round % (10 * kRoundsBetweenChecks) == 1) spdlog::error(error.what());
+    }
+  }
+}
+
+void Node::exchange_with_roster() {
+  if (duty_.role == Role::kCoordinator || duty_.role == Role::kEtcd) roster_.refresh();
+  std::unique_lock lock(mutex_);
+  if (std::exchange(changes_seen_, roster_.board().changes()) != roster_.board().changes()) {
+    etcd_members_.clear();
+    for (const Duty& duty : roster_.on_duty(study_.server)) {
+      if (duty.role == Role::kEtcd) etcd_members_[duty.name] = roster_.presence(duty.name);
+    }
+  }
+  const std::optional<Presence> presence = presence_;
+  lock.unlock();
+  if (presence && *presence != roster_.presence(duty_.name)) roster_.set(duty_.name, *presence);
+}
+
+// The study's directory has been deleted, or the `quorra run` that wanted a launcher has died.
+bool Node::abandoned() const {
+  std::error_code error;
+  if (!std::filesystem::exists(directory_.path() / "identity", error) && !error) return true;
+  return duty_.role == Role::kLauncher &&
+         !FileLock::holder(roster_.lock_file(StudyRoster::kRunLock));
+}
+
+}  // namespace quorra

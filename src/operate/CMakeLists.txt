@@ -1,0 +1,1 @@
+quorra_module(operate quorra_supervisor quorra_plan quorra_http quorra_report)

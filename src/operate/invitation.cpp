@@ -1,0 +1,68 @@
+#include "operate/invitation.h"
+
+#include <fmt/format.h>
+
+#include "directory/files.h"
+#include "roster/roster.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kHeading = "quorra invitation, format 1\n";
+
+// It has no witness, so that no copy can ever found the study again.
+struct Invitation {
+  std::string secret;
+  std::string identity;
+  StudyTexts texts;
+  std::vector<Notice> notices;
+  QUORRA_FIELDS(secret, identity, texts, notices)
+};
+
+Invitation read_invitation(const fs::path& file) {
+  const std::string contents = read_file(file).value_or("");
+  try {
+    if (contents.starts_with(kHeading)) {
+      return decode<Invitation>(bytes_of(contents).subspan(kHeading.size()));
+    }
+  } catch (const CorruptData&) {
+  }
+  throw UserError(
+      fmt::format("{} is missing, or is not a whole invitation.\n  Make one with "
+                  "`quorra invite` on a host of the study, and copy it here.",
+                  file.string()));
+}
+
+}  // namespace
+
+void write_invitation(const StudyDirectory& directory, const fs::path& file) {
+  StudyRoster roster(directory);
+  Invitation invitation{directory.secret(),
+                        read_file(directory.path() / "identity").value_or(""),
+                        {directory.study_text(), read_file(directory.table_file()).value_or("")}};
+  for (const auto& [key, notice] : roster.board().notices()) invitation.notices.push_back(notice);
+  replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
+}
+
+void accept_invitation(const fs::path& file, const fs::path& path) {
+  const Invitation invitation = read_invitation(file);
+  if (!StudyDirectory::holds_study(path)) {
+    replace_file(path / "secret", invitation.secret + "\n", 0600);
+    replace_file(path / "identity", invitation.identity);
+  }
+  const StudyDirectory directory(path);
+  if (directory.secret() != invitation.secret) {
+    throw UserError(
+        fmt::format("{} holds another study than the one that {} invites to.\n  "
+                    "Nothing was changed. Use another --dir.",
+                    path.string(), file.string()));
+  }
+  if (!fs::exists(directory.study_file())) {
+    directory.store_texts(invitation.texts.study, invitation.texts.table);
+  }
+  StudyRoster(directory).board().merge(invitation.notices);
+}
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(report quorra_supervisor quorra_http)

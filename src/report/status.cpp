@@ -1,0 +1,154 @@
+#include "report/status.h"
+
+#include <fmt/format.h>
+
+#include "base/readable.h"
+#include "config/study_file.h"
+#include "directory/files.h"
+#include "http/access.h"
+#include "http/tokens.h"
+#include "report/table.h"
+#include "roster/gossip.h"
+#include "roster/staffing.h"
+#include "supervisor/processes.h"
+
+namespace quorra {
+namespace {
+
+using nlohmann::json;
+
+std::string readable_counts(const json& status) {
+  const json& runs = status["runs"];
+  std::string text =
+      fmt::format("{} of {} counted", shown(runs["committed"]), shown(runs["total"]));
+  for (const char* state : {"running", "waiting", "failed", "resubmitted"}) {
+    text += fmt::format(", {} {}", shown(runs[state]), state);
+  }
+  return text + (status["settings"]["paused"] == true ? " (paused)" : "");
+}
+
+}  // namespace
+
+StatusReader::StatusReader(const StudyDirectory& directory)
+    : directory_(directory),
+      study_(read_study(directory)),
+      roster_(directory),
+      api_(api_access(directory), std::chrono::milliseconds(0)) {}
+
+void StatusReader::call_other_hosts() {
+  const auto elsewhere = [&](const Duty& duty) {
+    return !uses_this_directory(roster_, duty.site.host);
+  };
+  if (std::ranges::any_of(active(roster_, Role::kSupervisor), elsewhere)) {
+    answering_ = gossip_once(directory_, roster_);
+  }
+}
+
+json StatusReader::ask_coordinators() {
+  json status = {{"name", study_.name},       {"serving", false}, {"url", nullptr},
+                 {"leader", nullptr},         {"epoch", nullptr}, {"committed", nullptr},
+                 {"fully_replicated", false}, {"runs", nullptr},  {"settings", nullptr},
+                 {"nodes", json::array()}};
+  try {
+    status.update(api_.get("/v1/status"));
+  } catch (const ApiError& error) {
+    status["waiting_for"] = error.what();
+  }
+  return status;
+}
+
+std::string StatusReader::page() {
+  if (api_.url().empty()) ask_coordinators();
+  return api_.url().empty() ? "" : page_link(api_.url(), directory_.secret());
+}
+
+json StatusReader::describe(const Duty& duty, const json* reported) const {
+  const Presence presence = roster_.presence(duty.name);
+  const std::optional<int> pid_here = local_pid(roster_, duty.name);
+  json node = reported ? *reported : json{{"state", "down"}, {"problem", ""}};
+  const bool seen_by_leader = node["state"] != "down";
+  const bool running =
+      pid_here || (uses_this_directory(roster_, duty.site.host)
+                       ? seen_by_leader || FileLock::holder(roster_.lock_file(duty.name))
+                       : seen_by_leader || (!reported && answering_.contains(duty.site.host)));
+  const int pid = pid_here && duty.role != Role::kEtcd ? *pid_here : presence.pid;
+  node.update({{"name", duty.name},
+               {"role", name_of(duty.role)},
+               {"pid", pid ? json(pid) : json()},
+               {"address", presence.address},
+               {"host", duty.site.host},
+               {"dir", presence.dir.empty() ? roster_.data_dir(duty).string() : presence.dir},
+               {"running", running}});
+  if (!running) {
+    node["state"] = "down";
+  } else if (!reported && duty.role == Role::kRank) {
+    const bool announced = pid == presence.pid;
+    node["state"] = announced || !presence.problem.empty() ? "waiting" : "recovering";
+  } else if (!reported) {
+    node["state"] = duty.role == Role::kCoordinator ? "waiting" : "up";
+  }
+  if (!presence.problem.empty()) node["problem"] = presence.problem;
+  return node;
+}
+
+json StatusReader::read() {
+  json status = ask_coordinators();
+  roster_.refresh();
+  std::map<std::string, const json*> reported;
+  for (const json& node : status["nodes"]) reported[node["name"]] = &node;
+
+  json nodes = json::array();
+  std::vector<Duty> duties = roster_.on_duty(study_.server);
+  std::ranges::stable_sort(duties, {}, &Duty::role);
+  const bool launching = FileLock::holder(roster_.lock_file(StudyRoster::kRunLock)).has_value();
+  bool any_running = false;
+  for (const Duty& duty : duties) {
+    json node = describe(duty, reported[duty.name]);
+    any_running |= node["running"] == true;
+    if (duty.role == Role::kLauncher && !launching && node["running"] == false) continue;
+    nodes.push_back(std::move(node));
+  }
+  status["nodes"] = std::move(nodes);
+  status["stopped"] = !any_running;
+  if (!any_running) {
+    status["waiting_for"] = "the servers are not running; `quorra run` or `quorra up` starts them";
+  }
+  return status;
+}
+
+bool is_working(const json& node) {
+  const json& state = node["state"];
+  return state != "down" && state != "waiting" && state != "recovering" && state != "catching-up";
+}
+
+std::string readable_status(const json& status, const std::string& page) {
+  const bool serving = status["serving"];
+  std::string text = fmt::format("{}: {}\n", shown(status["name"]),
+                                 serving                     ? "serving"
+                                 : status["stopped"] == true ? "stopped"
+                                                             : "not serving");
+  if (status["waiting_for"] != "") text += fmt::format("  {}\n", shown(status["waiting_for"]));
+  if (serving) {
+    text += fmt::format(
+        "  runs    {}\n  epoch   {}, {}\n  page    {}\n", readable_counts(status),
+        shown(status["epoch"]),
+        status["fully_replicated"] == true ? "fully replicated" : "copies are being made", page);
+  }
+  if (status["stopped"] == true) return text;
+
+  Table table = {{"NODE", "STATE", "PID", "ADDRESS", "SHARDS", "STAGED", "ON DISK", ""}};
+  for (const json& node : status["nodes"]) {
+    auto& row = table.emplace_back();
+    for (const char* key : {"name", "state", "pid", "address"}) row.push_back(shown(node[key]));
+    if (node.contains("stats")) {
+      row.push_back(shown(node["primaries"]) + "+" + shown(node["backups"]));
+      row.push_back(readable_bytes(node["stats"].value("staged_bytes", 0.0)));
+      row.push_back(readable_bytes(node["stats"].value("stored_bytes", 0.0)));
+    }
+    row.resize(table.front().size() - 1);
+    row.push_back(first_line(node.value("problem", "")));
+  }
+  return text + "\n" + aligned(table);
+}
+
+}  // namespace quorra

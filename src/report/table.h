@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace quorra {
+
+using Table = std::vector<std::vector<std::string>>;
+
+// Each row on a line that begins with `indent`.
+std::string aligned(const Table& table, const std::string& indent = {});
+// A string without its quotes, null as a dash, and a fraction to six digits.
+std::string shown(const nlohmann::json& value);
+std::string first_line(const std::string& text);
+
+}  // namespace quorra

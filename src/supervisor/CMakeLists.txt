@@ -1,0 +1,1 @@
+quorra_module(supervisor quorra_roster quorra_config spdlog::spdlog)

@@ -1,0 +1,54 @@
+// Starting and stopping `quorra node` processes. A node is running for as long as its lock is held,
+// whoever started it, so orphans need no special care.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "roster/roster.h"
+
+namespace quorra {
+
+// From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
+const std::atomic<bool>& catch_stop_signals();
+
+// The pid of the node (or, for kRunLock, of `quorra run`), if it is running on this machine.
+std::optional<int> local_pid(const StudyRoster& roster, const std::string& name);
+
+// Asks those of the named that run on this machine to stop, kills any that linger, and returns
+// when they have gone.
+void stop_processes(const StudyRoster& roster, const std::vector<std::string>& names);
+// The same, one role after another.
+void stop_nodes(const StudyRoster& roster, const std::vector<Duty>& duties);
+
+// Keeps nodes running, with a growing pause before it restarts one that keeps failing. Each gets a
+// session of its own and writes to its log. They outlive the Restarter.
+class Restarter {
+ public:
+  Restarter(const StudyDirectory& directory, const StudyRoster& roster);
+
+  // Starts the node, unless it is running or its pause is not over. Call it a few times a second.
+  // With a `remote_shell`, such as {"ssh", "n02"}, that is given the command line to run.
+  void keep(const Duty& duty, const std::vector<std::string>& remote_shell = {});
+  // Collects the children that have ended, and says how each did.
+  std::vector<std::string> reap();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Child {
+    int pid = 0;
+    Clock::time_point started;
+    Clock::duration pause{};
+    Clock::time_point next_start;
+  };
+
+  const StudyDirectory& directory_;
+  const StudyRoster& roster_;
+  std::map<std::string, Child> children_;
+};
+
+}  // namespace quorra
