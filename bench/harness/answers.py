@@ -43,9 +43,14 @@ def check_series(
                 f"{cells[column]}, step {steps[column]} is {served[:, row, column]}; the reference "
                 f"is {expected[:, row, column]}, and the exact quantile {exact[row, column]}"
             )
-    rounded = values.astype(served.dtype)
-    below = np.array([(rounded < estimate).mean(axis=0) for estimate in served[0]])
-    through = np.array([(rounded <= estimate).mean(axis=0) for estimate in served[0]])
+    return rank_errors(values, served[0])
+
+
+def rank_errors(values: Array, estimates: Array) -> Array:
+    """`values` is [run, series]; `estimates` and the result are [percentile, series]."""
+    rounded = values.astype(estimates.dtype)
+    below = np.array([(rounded < estimate).mean(axis=0) for estimate in estimates])
+    through = np.array([(rounded <= estimate).mean(axis=0) for estimate in estimates])
     wanted = np.array(PERCENTILES)[:, None] / 100
     return np.maximum(np.maximum(below - wanted, wanted - through), 0)
 

@@ -54,7 +54,7 @@ class Workload:
         return self.values_per_run * (8 if self.precision == "float64" else 4)
 
 
-W = TypeVar("W", bound=Workload)
+W = TypeVar("W", bound=Any)  # a dataclass of options, usually a Workload
 
 
 def note(text: str) -> None:

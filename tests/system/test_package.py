@@ -1,0 +1,59 @@
+"""The installed package, used as a solver's developer would use it."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any, Callable
+
+import numpy as np
+import pytest
+
+from support.cluster import BUILD, ROOT, Argument, Cluster
+from support.solvers import assert_maps_hold_exactly, mpirun
+
+EXAMPLES = ROOT / "examples" / "solvers"
+LIBRARY = BUILD / "lib" / "libquorra.so"
+
+
+def output_of(*command: Argument, **options: Any) -> str:
+    return subprocess.check_output(list(map(str, command)), text=True, **options)
+
+
+def flood(run: int, _field: str, step: int) -> Any:
+    return (100.5 + run) * (step + 1) / (np.arange(1000) + 100)
+
+
+def test_examples_build_against_the_package_and_run_under_mpi(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+):
+    output_of("cmake", "--install", BUILD, "--prefix", tmp_path / "elsewhere")
+    prefix = (tmp_path / "elsewhere").rename(tmp_path / "prefix")
+    built = tmp_path / "built"
+    output_of("cmake", "-S", EXAMPLES, "-B", built, f"-DCMAKE_PREFIX_PATH={prefix}")
+    output_of("cmake", "--build", built, "--parallel", 3)
+    search = os.environ | {"PKG_CONFIG_PATH": str(next(prefix.rglob("quorra.pc")).parent)}
+    flags = output_of("pkg-config", "--cflags", "--libs", "quorra", env=search).split()
+    strict = "-std=c99", "-Wall", "-Wextra", "-pedantic", "-Werror"
+    output_of("mpicc", *strict, EXAMPLES / "solver.c", *flags, "-o", built / "by_hand")
+
+    cluster = make_cluster().up()
+    solvers: list[list[Argument]] = [
+        *([built / name] for name in ["solver_c", "solver_cpp", "solver_fortran", "by_hand"]),
+        [sys.executable, EXAMPLES / "solver.py"],
+    ]
+    installed = str(prefix / "lib" / "python3" / "dist-packages")
+    for run, solver in enumerate(solvers):
+        mpirun(cluster, 3, *solver, str(100.5 + run), QUORRA_RUN=str(run), PYTHONPATH=installed)
+    assert_maps_hold_exactly(cluster, range(len(solvers)), flood)
+
+
+def test_library_exports_only_its_own_symbols():
+    exported = output_of("nm", "--dynamic", "--defined-only", "--just-symbols", LIBRARY).split()
+    assert exported and all(name.lower().startswith("quorra_") for name in exported)
+
+
+@pytest.mark.parametrize("unwanted", ["exit", "_exit", "signal", "sigaction", "MPI_Comm_rank"])
+def test_library_leaves_the_process_to_the_solver(unwanted: str):
+    imported = output_of("nm", "--dynamic", "--undefined-only", "--just-symbols", LIBRARY).split()
+    assert unwanted not in {name.split("@")[0] for name in imported}
