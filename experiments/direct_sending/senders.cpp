@@ -53,12 +53,14 @@ class Outlets {
 class Direct {
  public:
   Direct(const Trial& trial, uint32_t run, const synthetic::Rank&, std::span<const uint64_t> ids,
-         Outlets& outlets) {
+         Outlets& outlets)
+      : moves_(ids.size()) {
     std::vector<std::pair<uint32_t, uint32_t>> order;  // cell, index
     for (uint32_t index = 0; index < ids.size(); ++index) order.emplace_back(ids[index], index);
     std::ranges::sort(order);
     const auto span = static_cast<uint32_t>(trial.scattered ? 1 : order.size());
     for (uint32_t to = 0; to < order.size(); to += span) moves_.add(order[to].second, to, span);
+    moves_.seal();
     auto next = order.begin();
     for (uint32_t server = 0; server < trial.servers; ++server) {
       std::vector<uint32_t> offsets;

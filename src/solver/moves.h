@@ -10,11 +10,27 @@
 namespace quorra {
 
 // A fixed way to copy some elements of one array to places in another, converting as it goes.
+// It always writes in order and reads out of order, which is the faster way round.
 class Moves {
  public:
+  // Plans moves to places below `places`, each place at most once.
+  explicit Moves(size_t places = 0) : places_(places) {}
+
   void add(uint32_t from, uint32_t to, uint32_t count) {
     if (count >= kShortestSpan) return spans_.push_back({from, to, count});
-    for (uint32_t i = 0; i < count; ++i) singles_.push_back({from + i, to + i});
+    if (sources_.empty()) sources_.assign(places_, kNoSource);
+    for (uint32_t i = 0; i < count; ++i) sources_[to + i] = from + i;
+  }
+
+  // Call once, after the last add().
+  void seal() {
+    const auto first = sources_.begin();
+    const auto is_set = [](uint32_t source) { return source != kNoSource; };
+    for (auto row = first; (row = std::find_if(row, sources_.end(), is_set)) != sources_.end();) {
+      const auto end = std::find(row, row + std::min(kLongestRow, sources_.end() - row), kNoSource);
+      rows_.push_back({static_cast<uint32_t>(row - first), static_cast<uint32_t>(end - row)});
+      row = end;
+    }
   }
 
   // False if one of the values does not fit in a To. Call it under a DefaultArithmetic.
@@ -23,14 +39,10 @@ class Moves {
     for (const Span& span : spans_) {
       if (!convert(in + span.from, out + span.to, span.count)) return false;
     }
-    std::array<From, kBatch> gathered;
-    std::array<To, kBatch> converted;
-    for (size_t first = 0; first < singles_.size(); first += kBatch) {
-      const Single* batch = singles_.data() + first;
-      const size_t count = std::min(kBatch, singles_.size() - first);
-      for (size_t i = 0; i < count; ++i) gathered[i] = in[batch[i].from];
-      if (!convert(gathered.data(), converted.data(), count)) return false;
-      for (size_t i = 0; i < count; ++i) out[batch[i].to] = converted[i];
+    std::array<From, kLongestRow> gathered;
+    for (const Row& row : rows_) {
+      gather(row, in, gathered.data());
+      if (!convert(gathered.data(), out + row.to, row.count)) return false;
     }
     return true;
   }
@@ -39,22 +51,32 @@ class Moves {
   template <class T>
   void copy(const T* in, T* out) const {
     for (const Span& span : spans_) std::copy_n(in + span.from, span.count, out + span.to);
-    for (const Single& single : singles_) out[single.to] = in[single.from];
+    for (const Row& row : rows_) gather(row, in, out + row.to);
   }
 
  private:
   static constexpr uint32_t kShortestSpan = 32;
-  static constexpr size_t kBatch = 512;
+  static constexpr ptrdiff_t kLongestRow = 1024;
+  static constexpr uint32_t kNoSource = UINT32_MAX;
 
   struct Span {
     uint32_t from, to, count;
   };
-  struct Single {
-    uint32_t from, to;
+  // Consecutive places that have sources.
+  struct Row {
+    uint32_t to, count;
   };
 
+  template <class T>
+  void gather(Row row, const T* in, T* out) const {
+    const uint32_t* sources = sources_.data() + row.to;
+    for (uint32_t i = 0; i < row.count; ++i) out[i] = in[sources[i]];
+  }
+
+  size_t places_;
   std::vector<Span> spans_;
-  std::vector<Single> singles_;
+  std::vector<uint32_t> sources_;  // for each place; empty if there are only spans
+  std::vector<Row> rows_;
 };
 
 }  // namespace quorra

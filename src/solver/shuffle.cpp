@@ -51,7 +51,6 @@ Shuffle::Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
     }
     pieces_by_rank[self] = own;
     check_cover(layout, blocks.of(self), pieces_by_rank);
-    pieces_by_rank[self] = {};
     plan_incoming(pieces_by_rank);
   }));
 }
@@ -63,19 +62,19 @@ std::vector<Piece> Shuffle::plan_outgoing(Extents& piece_extents) {
     if (stretch.sender != group_.rank()) out_extents_[stretch.sender].size += stretch.piece.count;
   }
   std::vector<Piece> pieces(line_up(piece_extents));
-  out_ = Buffer::allocate(line_up(out_extents_) * layout_.widest_value_bytes());
+  const size_t leaving = line_up(out_extents_);
+  out_ = Buffer::allocate(leaving * layout_.widest_value_bytes());
+  outgoing_ = Moves(leaving);
 
   Extents next_piece = piece_extents;
   Extents next_value = out_extents_;
   for (const auto& [index, sender, piece] : stretches_) {
     pieces[next_piece[sender].offset++] = piece;
-    if (sender == group_.rank()) {
-      own_.add(index, piece.offset, piece.count);
-    } else {
-      outgoing_.add(index, static_cast<uint32_t>(next_value[sender].offset), piece.count);
-      next_value[sender].offset += piece.count;
-    }
+    if (sender == group_.rank()) continue;
+    outgoing_.add(index, static_cast<uint32_t>(next_value[sender].offset), piece.count);
+    next_value[sender].offset += piece.count;
   }
+  outgoing_.seal();
   return pieces;
 }
 
@@ -97,21 +96,34 @@ std::vector<Piece> Shuffle::exchange_pieces(const std::vector<Piece>& pieces,
 }
 
 void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_rank) {
-  in_place_ = std::ranges::all_of(pieces_by_rank, [](auto pieces) { return pieces.size() <= 1; });
-  uint32_t received = 0;
-  for (size_t rank = 0; rank < pieces_by_rank.size(); ++rank) {
-    quorra_extent& extent = in_extents_[rank];
-    extent.offset = received;
-    for (const Piece& piece : pieces_by_rank[rank]) {
-      extent.size += piece.count;
-      if (in_place_) {
-        extent.offset = piece.offset;
-      } else {
-        incoming_.add(std::exchange(received, received + piece.count), piece.offset, piece.count);
+  const int self = group_.rank();
+  const size_t cells = layout_.cells_in(blocks_.of(self));
+  for (int rank = 0; rank < group_.size(); ++rank) {
+    const std::span<const Piece> pieces = pieces_by_rank[rank];
+    if (rank != self && pieces.size() > 1) in_place_ = false;
+    for (const Piece& piece : pieces) in_extents_[rank].size += piece.count;
+    if (!pieces.empty()) in_extents_[rank].offset = pieces.front().offset;
+  }
+  if (!in_place_) {
+    in_ = Buffer::allocate(line_up(in_extents_) * layout_.widest_value_bytes());
+    incoming_ = Moves(cells);
+    uint32_t from = 0;
+    for (const std::span<const Piece> pieces : pieces_by_rank) {
+      for (const Piece& piece : pieces) {
+        incoming_.add(std::exchange(from, from + piece.count), piece.offset, piece.count);
       }
     }
+    incoming_.seal();
   }
-  in_ = Buffer::allocate(received * layout_.widest_value_bytes());
+
+  own_ = Moves(in_place_ ? cells : in_extents_[self].size);
+  uint32_t staged = 0;
+  for (const auto& [index, sender, piece] : stretches_) {
+    if (sender != self) continue;
+    own_.add(index, in_place_ ? piece.offset : staged, piece.count);
+    staged += piece.count;
+  }
+  own_.seal();
 }
 
 void Shuffle::exchange(size_t value_bytes, void* in) {

@@ -13,9 +13,9 @@ T* values_in(const Buffer& buffer) {
 
 // One rank's part in turning the solver's partition into blocks in global cell order.
 //
-// A value that stays on its rank goes straight to its place. The rest are converted first, so that
-// doubles bound for a float32 field cross at half the size. There is no exchange if every rank
-// holds its own block, and no second copy if what each other rank sends is in one piece.
+// Values are converted first, so that doubles bound for a float32 field cross at half the size.
+// There is no exchange if every rank holds its own block. If what each other rank sends is in one
+// piece, every value goes straight to its place in the block; otherwise by way of a buffer.
 class Shuffle {
  public:
   struct BadValue {
@@ -28,11 +28,12 @@ class Shuffle {
   Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
           std::span<const int64_t> cell_ids);
 
-  // Begins a slab: takes this rank's values, and fills the part of its `block` that they hold.
+  // Begins a slab: takes this rank's values, and may fill some of its `block`.
   template <class From, class To>
   std::optional<BadValue> pack(const From* values, To* block) {
     const DefaultArithmetic arithmetic;
-    if (own_.apply(values, block) && outgoing_.apply(values, values_in<To>(out_)))
+    To* const own = in_place_ ? block : values_in<To>(in_) + in_extents_[group_.rank()].offset;
+    if (own_.apply(values, own) && outgoing_.apply(values, values_in<To>(out_)))
       return std::nullopt;
     return find_bad<To>(values);
   }
@@ -68,7 +69,7 @@ class Shuffle {
   const Layout& layout_;
   const Blocks& blocks_;
   std::vector<Stretch> stretches_;
-  Moves own_;                         // from the solver's values to the block
+  Moves own_;                         // from the solver's values to the block, or to in_
   Moves outgoing_;                    // from the solver's values to out_
   Moves incoming_;                    // from in_ to the block
   Extents out_extents_, in_extents_;  // in values, not bytes
