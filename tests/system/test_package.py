@@ -38,10 +38,9 @@ def test_examples_build_against_the_package_and_run_under_mpi(
     output_of("mpicc", *strict, EXAMPLES / "solver.c", *flags, "-o", built / "by_hand")
 
     cluster = make_cluster().up()
-    solvers: list[list[Argument]] = [
-        *([built / name] for name in ["solver_c", "solver_cpp", "solver_fortran", "by_hand"]),
-        [sys.executable, EXAMPLES / "solver.py"],
-    ]
+    programs = ["solver_c", "solver_cpp", "solver_fortran", "by_hand"]
+    solvers = [[str(built / program)] for program in programs]
+    solvers.append([sys.executable, str(EXAMPLES / "solver.py")])
     installed = str(prefix / "lib" / "python3" / "dist-packages")
     for run, solver in enumerate(solvers):
         mpirun(cluster, 3, *solver, str(100.5 + run), QUORRA_RUN=str(run), PYTHONPATH=installed)

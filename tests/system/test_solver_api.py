@@ -112,7 +112,7 @@ def test_duplicate_is_refused_and_does_the_first_no_harm(make_cluster: MakeClust
 @pytest.mark.parametrize("steps_sent", [0, 2, STEPS])
 def test_zombie_cannot_finish_once_its_run_is_redone(make_cluster: MakeCluster, steps_sent: int):
     cluster = make_cluster(STUDY | {"runs": {"count": 40, "silence_timeout": "3s"}}).up()
-    command = [sys.executable, SOLVERS / "zombie.py", cluster.dir, str(steps_sent)]
+    command = [sys.executable, f"{SOLVERS}/zombie.py", str(cluster.dir), str(steps_sent)]
     with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE) as zombie:
         try:
             os.waitid(os.P_PID, zombie.pid, os.WSTOPPED)
