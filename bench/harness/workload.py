@@ -72,11 +72,11 @@ def _with_options(defaults: W) -> W:
     return dataclasses.replace(defaults, **vars(parser.parse_args()))
 
 
-def _rounded(value: Any) -> Any:
+def rounded(value: Any) -> Any:
     if isinstance(value, dict):
-        return {key: _rounded(item) for key, item in value.items()}
+        return {key: rounded(item) for key, item in value.items()}
     if isinstance(value, list):
-        return [_rounded(item) for item in value]
+        return [rounded(item) for item in value]
     return float(f"{value:.4g}") if isinstance(value, float) else value
 
 
@@ -89,5 +89,5 @@ def run_benchmark(measure: Callable[[W], Figures], defaults: W) -> NoReturn:
     except WrongAnswer as wrong:
         figures = {"correct": False, "error": str(wrong)}
     changed = dict(sorted(vars(workload).items() - vars(defaults).items()))
-    print(json.dumps({**_rounded(figures), "options": changed}))
+    print(json.dumps({**rounded(figures), "options": changed}))
     sys.exit(0 if figures["correct"] else 1)
