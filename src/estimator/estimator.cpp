@@ -45,7 +45,7 @@ class SlabEstimator final : public Estimator {
  public:
   SlabEstimator(const EstimatorSpec& spec, Precision precision)
       : spec_(spec),
-        sketch_(make_sketch<Real>(spec)),
+        sketch_(make_scalar_sketch<Real>(spec)),
         tile_bytes_(sketch_->bytes_per_series() * kTileCells),
         kept_(spec, precision, sketch_->bytes_per_series()) {}
 
@@ -120,11 +120,18 @@ class SlabEstimator final : public Estimator {
     return after.subspan(start + old_bytes, new_bytes);
   }
 
+  static std::vector<Probe<Real>> probes_for(std::span<const Statistic> statistics, uint32_t runs) {
+    std::vector<Probe<Real>> probes;
+    for (const Statistic& statistic : statistics)
+      probes.emplace_back(statistic, std::max(runs, 1u));
+    return probes;
+  }
+
   // With no runs, every plane of every statistic is NaN.
-  void read(const State& state, size_t tile, std::span<const Statistic> statistics,
+  void read(const State& state, size_t tile, std::span<const Probe<Real>> probes,
             std::span<TileReading<Real>> readings) const {
     if (state.runs > 0) {
-      sketch_->read(&state.bytes[tile * tile_bytes_], state.runs, statistics, readings.data());
+      sketch_->read(&state.bytes[tile * tile_bytes_], state.runs, probes, readings.data());
       return;
     }
     for (TileReading<Real>& reading : readings) {
@@ -144,12 +151,13 @@ class SlabEstimator final : public Estimator {
     const size_t start = out.size();
     out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
 
-    std::vector<TileReading<Real>> readings(question.statistics.size());
+    const auto probes = probes_for(question.statistics, state.runs);
+    std::vector<TileReading<Real>> readings(probes.size());
     for (size_t done = 0; done < count;) {
       const size_t cell = first - origin + done * stride;
       const size_t lane = cell % kTileCells;
       const size_t taken = std::min(count - done, (kTileCells - lane + stride - 1) / stride);
-      read(state, cell / kTileCells, question.statistics, readings);
+      read(state, cell / kTileCells, probes, readings);
       size_t offset = start + done * sizeof(Real);
       for (const TileReading<Real>& reading : readings) {
         for (const Plane plane : question.planes) {
@@ -182,20 +190,21 @@ class SlabEstimator final : public Estimator {
     statistics.push_back({Statistic::Kind::kMinimum});
     statistics.push_back({Statistic::Kind::kMaximum});
     if (state.runs > 0) {
-      tally_bounds(state, statistics, question.stride, summary);
-      tally_measured(state, statistics, summary);
+      const auto probes = probes_for(statistics, state.runs);
+      tally_bounds(state, probes, question.stride, summary);
+      tally_measured(state, probes, summary);
     }
     Encoder(out).put(summary);
   }
 
-  void tally_bounds(const State& state, std::span<const Statistic> statistics, uint32_t stride,
+  void tally_bounds(const State& state, std::span<const Probe<Real>> probes, uint32_t stride,
                     AccuracySummary& summary) const {
-    std::vector<TileReading<Real>> readings(statistics.size());
-    const auto& minimum = readings[statistics.size() - 2][size_t(Plane::kEstimate)];
-    const auto& maximum = readings[statistics.size() - 1][size_t(Plane::kEstimate)];
+    std::vector<TileReading<Real>> readings(probes.size());
+    const auto& minimum = readings[probes.size() - 2][size_t(Plane::kEstimate)];
+    const auto& maximum = readings[probes.size() - 1][size_t(Plane::kEstimate)];
     const size_t skipped = (stride - state.slab.first_cell / kTileCells % stride) % stride;
     for (size_t tile = skipped; tile < tiles_in(state.slab); tile += stride) {
-      read(state, tile, statistics, readings);
+      read(state, tile, probes, readings);
       const size_t cells = std::min<size_t>(kTileCells, state.slab.cells - tile * kTileCells);
       summary.series += cells;
       for (size_t lane = 0; lane < cells; ++lane) {
@@ -209,13 +218,13 @@ class SlabEstimator final : public Estimator {
     }
   }
 
-  void tally_measured(const State& state, std::span<const Statistic> statistics,
+  void tally_measured(const State& state, std::span<const Probe<Real>> probes,
                       AccuracySummary& summary) const {
-    std::vector<TileReading<Real>> readings(statistics.size());
+    std::vector<TileReading<Real>> readings(probes.size());
     for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
       std::ranges::sort(series.values);
       const size_t cell = series.cell - state.slab.first_cell;
-      read(state, cell / kTileCells, statistics, readings);
+      read(state, cell / kTileCells, probes, readings);
       for (size_t i = 0; i < summary.percentiles.size(); ++i) {
         const auto plane = [&](Plane p) { return readings[i][size_t(p)][cell % kTileCells]; };
         const double percentile = summary.percentiles[i].percentile;

@@ -1,118 +1,117 @@
-// A sketch that updates one series at a time.
 #include <cstring>
 
+#include "estimator/compact_series.h"
 #include "estimator/series.h"
 #include "estimator/sketch.h"
 
 namespace quorra {
 namespace {
 
-// Values are numbered series by series.
-template <class Key>
-struct Codes {
-  Bytes packed;                     // one code for each value after the warm-up
-  std::vector<uint32_t> positions;  // of the escapes after the warm-up
-  std::vector<Key> escaped;
-  QUORRA_FIELDS(packed, positions, escaped)
-};
-
-template <class Real, class OneSeries>
+template <class Real, class Series>
 class ScalarSketch final : public Sketch<Real> {
   using Key = KeyOf<Real>;
-  static constexpr int kWarmUp = sizeof(OneSeries) / sizeof(Key);
-  static constexpr int kCodeBits = kWarmUp > 32 ? 8 : 4;
 
  public:
-  explicit ScalarSketch(const EstimatorSpec& spec) : demand_(spec.percentiles) {}
+  explicit ScalarSketch(const EstimatorSpec& spec) : model_(spec) {}
 
-  uint32_t max_runs() const override { return UINT16_MAX; }
-  size_t bytes_per_series() const override { return sizeof(OneSeries); }
+  uint32_t max_runs() const override { return model_.max_runs(); }
+  size_t bytes_per_series() const override { return model_.words() * sizeof(Key); }
 
-  void fold(const Advance& advance, const std::byte* const* values, Bytes& out) const override {
-    Codes<Key> codes{.packed = Bytes(packed_bytes(advance))};
-    size_t position = 0;
-    each_value(advance, [&](OneSeries& series, size_t cell, int run, int runs) {
-      Real value;
-      std::memcpy(&value, values[run] + cell * sizeof value, sizeof value);
-      const Key x = to_key(value);
-      if (series.escapes(x, runs)) {
-        if (runs > kWarmUp) codes.positions.push_back(position);
-        codes.escaped.push_back(x);
-        series.apply_escape(x, runs, demand_);
-      } else {
-        const int code = series.code(x);
-        codes.packed[position * kCodeBits / 8] |= std::byte(code << position * kCodeBits % 8);
-        series.apply_code(code, runs, demand_);
+  void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const override {
+    CodeWriter<Real> writer(advance.code_shape(model_));
+    std::vector<CodeRow> rows(advance.runs);
+    std::vector<uint16_t> escaped(advance.runs);
+    for (size_t first = 0; first < advance.slab.cells; first += kTileCells) {
+      std::ranges::fill(escaped, 0);
+      update_tile(advance, first, [&](const Series& series, size_t lane, uint32_t run) {
+        Real value = 0;
+        if (first + lane < advance.slab.cells) {
+          std::memcpy(&value, values[run] + (first + lane) * sizeof value, sizeof value);
+        }
+        auto seen = series.classify(to_key(value), advance.runs_before + run + 1);
+        seen.escapes &= first + lane < advance.slab.cells;
+        rows[run][lane] = seen.code;
+        escaped[run] |= seen.escapes << lane;
+        return seen;
+      });
+      for (uint32_t run = 0; run < advance.runs; ++run) {
+        if (escaped[run]) writer.add_escapes(run, escaped[run], values[run] + first * sizeof(Real));
       }
-      position += runs > kWarmUp;
-    });
-    Encoder(out).put(codes);
+      writer.add_rows(rows.data());
+    }
+    writer.finish(codes);
   }
 
-  void replay(const Advance& advance, ByteView bytes) const override {
-    const auto codes = decode<Codes<Key>>(bytes);
-    if (codes.packed.size() != packed_bytes(advance)) throw CorruptData("wrong number of codes");
-    size_t position = 0, next_position = 0, next_escape = 0;
-    each_value(advance, [&](OneSeries& series, size_t, int, int runs) {
-      const bool listed = runs > kWarmUp && next_position < codes.positions.size() &&
-                          codes.positions[next_position] == position;
-      if (listed || runs <= kWarmUp) {
-        if (next_escape == codes.escaped.size()) throw CorruptData("an escape is missing");
-        next_position += listed;
-        series.apply_escape(codes.escaped[next_escape++], runs, demand_);
-      } else {
-        const int byte = int(codes.packed[position * kCodeBits / 8]);
-        series.apply_code(byte >> position * kCodeBits % 8 & ((1 << kCodeBits) - 1), runs, demand_);
-      }
-      position += runs > kWarmUp;
-    });
-    if (next_escape != codes.escaped.size()) throw CorruptData("too many escapes");
+  void replay(const Advance& advance, ByteView codes) const override {
+    CodeReader<Real> reader(advance.code_shape(model_), codes);
+    std::vector<CodeRow> rows(advance.runs);
+    std::vector<uint16_t> escaped(advance.runs);
+    std::vector<std::array<Real, kTileCells>> values(advance.runs);
+    for (size_t first = 0; first < advance.slab.cells; first += kTileCells) {
+      reader.next_tile(rows.data(), escaped.data(), values.data());
+      update_tile(advance, first, [&](const Series&, size_t lane, uint32_t run) {
+        const bool escapes = escaped[run] >> lane & 1;
+        return Observation<Key>{rows[run][lane], escapes, escapes ? to_key(values[run][lane]) : 0};
+      });
+    }
+    reader.finish();
   }
 
-  void read(const std::byte* tile, uint32_t runs, std::span<const Statistic> statistics,
+  void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
             TileReading<Real>* readings) const override {
+    std::vector<Key> state(model_.words());
     for (size_t lane = 0; lane < kTileCells; ++lane) {
-      OneSeries series;
-      std::memcpy(static_cast<void*>(&series), tile + lane * sizeof series, sizeof series);
-      const Markers<Real> markers = series.unpack(runs);
-      for (size_t i = 0; i < statistics.size(); ++i) {
-        const Reading<Real> reading = markers.read(statistics[i]);
+      load(tile, lane, state);
+      for (size_t i = 0; i < probes.size(); ++i) {
+        const Reading<Real> reading = Series(model_, state, 0).read(probes[i], runs);
         for (size_t plane = 0; plane < kPlanes; ++plane) readings[i][plane][lane] = reading[plane];
       }
     }
   }
 
  private:
-  static size_t packed_bytes(const Advance& advance) {
-    const int64_t coded = int64_t{advance.runs_before} + advance.runs -
-                          std::max<uint32_t>(advance.runs_before, kWarmUp);
-    return (std::max<int64_t>(coded, 0) * advance.slab.cells * kCodeBits + 7) / 8;
+  static size_t offset_of(size_t word, size_t lane) {
+    return (word * kTileCells + lane) * sizeof(Key);
   }
 
-  static void each_value(const Advance& advance, auto update) {
-    for (size_t cell = 0; cell < tiles_in(advance.slab) * kTileCells; ++cell) {
-      OneSeries series;
-      if (advance.before) std::memcpy(static_cast<void*>(&series), advance.before + cell * sizeof series, sizeof series);
-      for (uint32_t run = 0; cell < advance.slab.cells && run < advance.runs; ++run) {
-        update(series, cell, run, advance.runs_before + run + 1);
-      }
-      std::memcpy(advance.after + cell * sizeof series, &series, sizeof series);
+  static void load(const std::byte* tile, size_t lane, std::span<Key> state) {
+    for (size_t word = 0; word < state.size(); ++word) {
+      std::memcpy(&state[word], tile + offset_of(word, lane), sizeof(Key));
     }
   }
 
-  Demand demand_;
+  void update_tile(const Advance& advance, size_t first_cell, auto observe) const {
+    const size_t tile = first_cell * bytes_per_series();
+    const uint32_t phase = phase_of(advance.slab.first_cell + first_cell, advance.slab.step);
+    std::vector<Key> state(model_.words());
+    for (size_t lane = 0; lane < kTileCells; ++lane) {
+      std::ranges::fill(state, 0);
+      if (advance.before) load(advance.before + tile, lane, state);
+      Series series(model_, state, phase);
+      for (uint32_t run = 0; run < advance.runs; ++run) {
+        series.prepare(advance.runs_before + run + 1);
+        series.apply(observe(series, lane, run), advance.runs_before + run + 1);
+      }
+      for (size_t word = 0; word < state.size(); ++word) {
+        std::memcpy(advance.after + tile + offset_of(word, lane), &state[word], sizeof(Key));
+      }
+    }
+  }
+
+  Series::Model model_;
 };
 
 }  // namespace
 
 template <class Real>
-std::unique_ptr<const Sketch<Real>> make_sketch(const EstimatorSpec& spec) {
-  return with_series<Real>(spec.kind, [&](auto series) -> std::unique_ptr<const Sketch<Real>> {
-    return std::make_unique<ScalarSketch<Real, decltype(series)>>(spec);
-  });
+std::unique_ptr<const Sketch<Real>> make_scalar_sketch(const EstimatorSpec& spec) {
+  if (spec.kind == EstimatorKind::kCompact) {
+    return std::make_unique<ScalarSketch<Real, CompactSeries<Real>>>(spec);
+  }
+  return std::make_unique<ScalarSketch<Real, BracketedSeries<Real>>>(spec);
 }
 
-template std::unique_ptr<const Sketch<float>> make_sketch(const EstimatorSpec&);
-template std::unique_ptr<const Sketch<double>> make_sketch(const EstimatorSpec&);
+template std::unique_ptr<const Sketch<float>> make_scalar_sketch(const EstimatorSpec&);
+template std::unique_ptr<const Sketch<double>> make_scalar_sketch(const EstimatorSpec&);
 
 }  // namespace quorra

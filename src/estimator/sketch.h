@@ -2,19 +2,15 @@
 // Estimator adds the kept series, checks its callers and shapes the answers.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <span>
 
-#include "estimator/estimator.h"
+#include "estimator/code_stream.h"
+#include "estimator/probe.h"
 
 namespace quorra {
-
-constexpr size_t kPlanes = 4;
-
-// One statistic of one series, indexed by Plane.
-template <class Real>
-using Reading = std::array<Real, kPlanes>;
 
 // One statistic of one tile, indexed by Plane and then by cell.
 template <class Real>
@@ -29,26 +25,32 @@ struct Advance {
   uint32_t runs = 0;
   const std::byte* before = nullptr;
   std::byte* after = nullptr;
+
+  CodeShape code_shape(const auto& model) const {
+    const uint32_t warm_runs = std::max(model.warm_up(), runs_before) - runs_before;
+    return {tiles_in(slab), runs, std::min(runs, warm_runs), model.codes()};
+  }
 };
 
+// A tile is laid out as [word][cell]. Cells beyond the end of the slab see zero in every run.
 template <class Real>
 class Sketch {
  public:
   virtual ~Sketch() = default;
 
   virtual uint32_t max_runs() const = 0;
-  // A multiple of 4, so that tiles are aligned to 64 bytes.
   virtual size_t bytes_per_series() const = 0;
 
   virtual void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const = 0;
   virtual void replay(const Advance& advance, ByteView codes) const = 0;
 
-  // Fills one reading for each statistic. `runs` is at least 1.
-  virtual void read(const std::byte* tile, uint32_t runs, std::span<const Statistic> statistics,
+  // Fills one reading for each probe. `runs` is at least 1.
+  virtual void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
                     TileReading<Real>* readings) const = 0;
 };
 
+// Works on one series at a time.
 template <class Real>
-std::unique_ptr<const Sketch<Real>> make_sketch(const EstimatorSpec& spec);
+std::unique_ptr<const Sketch<Real>> make_scalar_sketch(const EstimatorSpec& spec);
 
 }  // namespace quorra

@@ -43,7 +43,7 @@ std::vector<Statistic> statistics_of(const Request& request) {
 
 template <class Real>
 void read_each_series(const Request& request) {
-  const EstimatorSpec spec = spec_of(request);
+  const Reference<Real> reference(spec_of(request));
   const std::vector<Statistic> statistics = statistics_of(request);
   auto* out = static_cast<Reading<Real>*>(request.readings);
   std::vector<Real> values(request.runs);
@@ -52,8 +52,8 @@ void read_each_series(const Request& request) {
       const double sent = request.values[series * request.runs + run];
       values[run] = sizeof(Real) == 4 ? narrow(sent) : sent;
     }
-    const auto readings = reference_readings<Real>(spec, request.cells[series],
-                                                   request.steps[series], values, statistics);
+    const auto readings =
+        reference.read(request.cells[series], request.steps[series], values, statistics);
     out = std::copy(readings.begin(), readings.end(), out);
   }
 }

@@ -1,0 +1,17 @@
+// Stores words of sixteen 4-bit codes.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.h"
+
+namespace quorra {
+
+// Appends to `out`.
+void pack_nibbles(std::span<const uint64_t> words, Bytes& out);
+
+// Fills `words` from the start of `bytes`, and returns the rest. Throws CorruptData if too short.
+ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words);
+
+}  // namespace quorra

@@ -1,0 +1,13 @@
+#pragma once
+
+namespace quorra {
+
+// What a series learns from one value. The log holds the code, and the key only if it escapes.
+template <class Key>
+struct Observation {
+  int code;  // how many of the series' markers are below the value
+  bool escapes;
+  Key key;
+};
+
+}  // namespace quorra
