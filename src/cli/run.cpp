@@ -6,11 +6,13 @@
 #include "export/export.h"
 #include "http/access.h"
 #include "launcher/ending.h"
+#include "launcher/retry.h"
 #include "operate/servers.h"
 #include "report/progress.h"
 #include "report/status.h"
 #include "report/summary.h"
 #include "report/table.h"
+#include "roster/site.h"
 
 namespace quorra {
 namespace {
@@ -58,7 +60,7 @@ std::string failures(json failed, size_t most) {
   if (count > most) failed.erase(failed.begin() + most, failed.end());
   return fmt::format(
       "\n{} failed on every attempt. The maps leave them out, which biases the percentiles if\n"
-      "failure depends on the parameters. Their logs are in runs/; `quorra retry` tries again.\n"
+      "failure depends on the parameters. Their logs are in runs/; --retry-failed tries again.\n"
       "{}{}",
       count == 1 ? "1 run" : fmt::format("{} runs", count), readable_runs(failed, "  "),
       count > most ? "  ... report.txt lists them all.\n" : "");
@@ -86,10 +88,21 @@ void write_results(const StudyDirectory& directory, const Study& study) {
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());
 }
 
-int run(const StartOptions& options) {
+void warn_if_jobs_cannot_reach(const StartedStudy& started) {
+  if (started.study().runs.scheduler != SchedulerKind::kSlurm) return;
+  if (!is_loopback(started.site().host)) return;
+  fmt::print(stderr,
+             "warning: the servers listen on loopback, so Slurm jobs on other machines cannot "
+             "reach them.\n  Start the study with --host auto, or --allocation.\n");
+}
+
+int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.siting, Tenure::Kind::kRun);
   std::optional<Ending> ending;
   if (started.wait_until_ready(std::chrono::seconds(options.patience_s))) {
+    warn_if_jobs_cannot_reach(started);
+    ApiClient api(api_access(started.directory()));
+    if (retry_failed) retry_failed_runs(api);
     ending = launch_all(started);
   }
   if (!ending) {
@@ -106,7 +119,11 @@ int run(const StartOptions& options) {
 }
 
 Command::Action define(CLI::App& app) {
-  return [options = add_start_options(app)] { return run(*options); };
+  const auto options = add_start_options(app);
+  const auto retry_failed = std::make_shared<bool>();
+  app.add_flag("--retry-failed", *retry_failed,
+               "Give the runs that have failed their attempts anew");
+  return [=] { return run(*options, *retry_failed); };
 }
 
 const Command kRun("run", "Run or resume a study to its end, and write its maps", define);

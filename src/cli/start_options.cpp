@@ -1,10 +1,19 @@
 #include "cli/start_options.h"
 
+#include "launcher/allocation.h"
+
 namespace quorra {
 namespace {
 
 constexpr char kOverSsh[] = "ssh -o BatchMode=yes {host}";
 constexpr char kOverSlurm[] = "srun --overlap --whole -N1 -n1 -w {host} sh -c";
+
+void use_the_allocation(Siting& siting) {
+  const Allocation allocation = present_allocation();
+  siting.hosts = allocation.nodes;
+  if (!siting.site.host.empty()) return;
+  siting.site.host = allocation.this_node.empty() ? "auto" : allocation.this_node;
+}
 
 }  // namespace
 
@@ -25,6 +34,10 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   add_site_options(app, siting.site);
   app.add_option("--hosts", siting.hosts, "Spread the servers over these, which share --dir")
       ->delimiter(',');
+  app.add_flag_callback(
+         "--allocation", [&siting] { use_the_allocation(siting); },
+         "Spread the servers over the nodes of this Slurm job")
+      ->excludes("--hosts");
   siting.remote_shell = std::getenv("SLURM_JOB_ID") ? kOverSlurm : kOverSsh;
   app.add_option("--remote-shell", siting.remote_shell, "What runs a command line on {host}")
       ->capture_default_str();

@@ -24,7 +24,7 @@ constexpr auto kTimeToReportItself = 500ms;
 constexpr auto kTimeForLastWords = 2s;
 constexpr LauncherClock::duration kShortestBackoff = 1s;
 constexpr LauncherClock::duration kLongestBackoff = 2min;
-constexpr size_t kLogLinesInReason = 6;
+constexpr size_t kLogLinesInReason = 4;
 constexpr size_t kLogLinesInEnding = 25;
 
 }  // namespace

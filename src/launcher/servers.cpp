@@ -1,5 +1,6 @@
 #include "launcher/servers.h"
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -10,6 +11,7 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr auto kPatienceInAHurry = 2s;
+constexpr std::ptrdiff_t kMostItemsInARequest = 500;
 
 std::vector<Attempt> attempts_in(const json& list) {
   static const std::map<std::string, Attempt::State> kStates = {
@@ -53,7 +55,11 @@ class HttpServers : public Servers {
     for (const Claim& claim : claims) {
       list.push_back({{"run", claim.run}, {"attempt", claim.attempt}, {"owner", claim.owner}});
     }
-    return attempts_in(call("/v1/claims", {{"claims", list}}).at("granted"));
+    std::vector<Attempt> granted;
+    for (const json& answer : post_in_parts("/v1/claims", "claims", list)) {
+      std::ranges::move(attempts_in(answer.at("granted")), std::back_inserter(granted));
+    }
+    return granted;
   }
 
   void fence(const std::vector<Fence>& fences) override {
@@ -64,12 +70,25 @@ class HttpServers : public Servers {
                       {"reason", fence.reason},
                       {"counts", fence.counts}});
     }
-    call("/v1/fences", {{"fences", list}});
+    post_in_parts("/v1/fences", "fences", list);
   }
 
-  void pardon(const std::vector<RunId>& runs) override { call("/v1/retries", {{"runs", runs}}); }
+  void pardon(const std::vector<RunId>& runs) override {
+    post_in_parts("/v1/retries", "runs", runs);
+  }
 
  private:
+  std::vector<json> post_in_parts(const std::string& target, const std::string& key,
+                                  const json& list) {
+    std::vector<json> answers;
+    for (auto first = list.begin(); first != list.end();) {
+      const auto end = first + std::min(kMostItemsInARequest, list.end() - first);
+      answers.push_back(call(target, {{key, std::vector<json>(first, end)}}));
+      first = end;
+    }
+    return answers;
+  }
+
   // A GET if there is no body. It runs on a thread of its own only so that it can be abandoned.
   json call(const std::string& target, const json& body = nullptr) {
     if (!client_) client_ = std::make_shared<ApiClient>(access_, 0ms);

@@ -175,6 +175,7 @@ void SlurmScheduler::list_jobs() {
     if (cancelled_.contains(id)) status.blameless = false;  // its attempt had failed already
     // Slurm lists ended jobs for some minutes: those that we do not know are history.
     if (status.state == State::kEnded && !jobs_.contains(id)) continue;
+    if (state == "COMPLETING") unwanted_.erase(id);  // it is ending for a reason of its own
     seen.insert(id);
     jobs_[id] = status;
     slurm_ids_[id] = slurm_id;

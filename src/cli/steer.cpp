@@ -1,0 +1,75 @@
+// The commands that change a running study's course: each is one request to its servers.
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "cli/command.h"
+#include "http/access.h"
+#include "launcher/retry.h"
+
+namespace quorra {
+namespace {
+
+using nlohmann::json;
+
+constexpr auto kPatience = std::chrono::seconds(10);
+
+// `otherwise` says how to get the same effect on a study that has stopped.
+int steer(const std::string& path, std::string_view otherwise,
+          const std::function<void(ApiClient&)>& request) {
+  ApiClient api(api_access(StudyDirectory(path)), kPatience);
+  try {
+    request(api);
+  } catch (const ApiError& error) {
+    if (error.status != 0) throw;
+    throw UserError(fmt::format("{}.\n  If the study has stopped, {}.", error.what(), otherwise));
+  }
+  return 0;
+}
+
+int change_setting(const std::string& path, const json& change, std::string_view otherwise) {
+  return steer(path, otherwise, [&](ApiClient& api) {
+    const json now = api.post("/v1/settings", change);
+    fmt::print("The study has {} runs, {} at once{}.\n", now["run_count"].dump(),
+               now["concurrency"].dump(), now["paused"] ? ", and is paused" : "");
+  });
+}
+
+Command::Definition pausing(bool paused) {
+  return [paused](CLI::App& app) -> Command::Action {
+    return [paused, path = add_directory_option(app)] {
+      return change_setting(*path, {{"paused", paused}}, "start it with `quorra run` first");
+    };
+  };
+}
+
+Command::Definition setting(const char* name, const char* meaning, const char* otherwise) {
+  return [=](CLI::App& app) -> Command::Action {
+    const auto value = std::make_shared<uint32_t>();
+    app.add_option("number", *value, meaning)->required()->check(CLI::PositiveNumber);
+    return [=, path = add_directory_option(app)] {
+      return change_setting(*path, {{name, *value}}, otherwise);
+    };
+  };
+}
+
+Command::Action define_retry(CLI::App& app) {
+  const auto runs = std::make_shared<std::vector<RunId>>();
+  app.add_option("runs", *runs, "Their ids; by default, all that have failed");
+  return [runs, path = add_directory_option(app)] {
+    return steer(*path, "use `quorra run --retry-failed`", [&](ApiClient& api) {
+      fmt::print("Failed runs that will be tried again: {}.\n", retry_failed_runs(api, *runs));
+    });
+  };
+}
+
+const Command kPause("pause", "Start no more runs; those that are running finish", pausing(true));
+const Command kResume("resume", "Start runs again after a pause", pausing(false));
+const Command kConcurrency("concurrency", "Change how many runs go at once",
+                           setting("concurrency", "How many",
+                                   "change runs.concurrency and run it again"));
+const Command kExtend("extend", "Add runs to a running study",
+                      setting("run_count", "How many in all", "raise runs.count and run it again"));
+const Command kRetry("retry", "Give failed runs their attempts anew", define_retry);
+
+}  // namespace
+}  // namespace quorra

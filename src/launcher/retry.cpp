@@ -1,0 +1,23 @@
+#include "launcher/retry.h"
+
+#include <algorithm>
+
+namespace quorra {
+
+size_t retry_failed_runs(ApiClient& api, const std::vector<RunId>& only) {
+  size_t count = 0;
+  for (nlohmann::json first = 0; !first.is_null();) {
+    const nlohmann::json page = api.get("/v1/runs?state=failed&limit=500&first=" + first.dump());
+    std::vector<RunId> runs;
+    for (const nlohmann::json& run : page.at("runs")) {
+      const RunId id = run.at("run");
+      if (only.empty() || std::ranges::count(only, id)) runs.push_back(id);
+    }
+    if (!runs.empty()) api.post("/v1/retries", {{"runs", runs}});
+    count += runs.size();
+    first = page.at("next");
+  }
+  return count;
+}
+
+}  // namespace quorra
