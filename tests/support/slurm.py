@@ -3,6 +3,7 @@
 import contextlib
 import getpass
 import os
+import random
 import shutil
 import socket
 import subprocess
@@ -12,7 +13,8 @@ from typing import NamedTuple
 
 from support.cluster import wait_until
 
-NODES = ["n1", "n2", "n3"]
+# Named by their addresses, because servers are reached by the name of their node.
+NODES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 
 CONFIGURATION = """
 ClusterName=test
@@ -51,9 +53,13 @@ class Job(NamedTuple):
 
 
 def free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server(("", 0))) for _ in range(count)]
-        return [each.getsockname()[1] for each in sockets]
+    """From below the kernel's own range, where any connection could take one before Slurm does."""
+    ports: set[int] = set()
+    while len(ports) < count:
+        port = random.SystemRandom().randrange(20_000, 32_000)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.add(port)
+    return list(ports)
 
 
 class Slurm:

@@ -52,7 +52,6 @@ class ModelStudy : Servers, Scheduler, Workspace {
   LauncherConfig config = {.expected_capacity = 1e6};
   std::function<Fate(JobId)> fate = [](JobId) { return Fate{}; };
   double capacity = 1e6;  // runs a second that the servers commit
-  bool reveals_capacity = true;
   bool down = false;
   bool loses_next_claim_answer = false;
   std::optional<StartRefused> refusal;
@@ -115,7 +114,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
     for (RunId run = 0; run < news.settings.run_count; ++run) {
       news.waiting += ledger.state_of(run) == RunState::kWaiting;
     }
-    news.commit_capacity = reveals_capacity && committed() > 0 ? capacity : 0;
+    news.commit_capacity = committed() > 0 ? capacity : 0;
     return news;
   }
   std::vector<Attempt> claim(const std::vector<Claim>& claims) override {

@@ -1,0 +1,148 @@
+"""Studies on a real slurmctld and slurmd."""
+
+import os
+import shlex
+import signal
+from typing import Any, Callable, Iterator
+
+import pytest
+
+from support.cluster import PATIENCE_S, Cluster, wait_until
+from support.launched import (
+    attempts_started,
+    job_processes,
+    manifest_of,
+    release,
+    runs_of,
+    script_solver,
+    wait_until_holding,
+)
+from support.slurm import NODES, Slurm
+
+MakeStudy = Callable[..., Cluster]
+
+
+@pytest.fixture
+def slurm() -> Iterator[Slurm]:
+    with Slurm() as running:
+        yield running
+
+
+@pytest.fixture
+def make_study(slurm: Slurm, make_cluster: Callable[..., Cluster]) -> MakeStudy:
+    """Its solvers hold halfway until they are released."""
+
+    def make(**runs: Any) -> Cluster:
+        defaults = {"scheduler": "slurm", "max_attempts": 1, "slurm": {"poll_interval": 0.5}}
+        cluster = make_cluster({"runs": defaults})
+        cluster.revise({"runs": runs})
+        cluster.environment |= slurm.variables
+        script_solver(cluster, "hold()", "it's one argument")
+        return cluster
+
+    return make
+
+
+def test_cancelled_preempted_and_node_failed_jobs_are_resubmitted_at_no_cost(
+    slurm: Slurm, make_study: MakeStudy
+) -> None:
+    cluster = make_study(count=3, concurrency=3, slurm={"options": ["--exclusive"]})
+    running = cluster.start_run()
+    wait_until_holding(cluster, 3)
+    cancelled, preempted, stranded = slurm.jobs()
+    slurm.call("scancel", cancelled.id)
+    urgent = ["--partition=urgent", "--exclusive", f"--nodelist={preempted.node}"]
+    slurm.call("sbatch", *urgent, "--output=/dev/null", "--wrap=true")
+    slurm.call("scontrol", "update", f"nodename={stranded.node}", "state=down", "reason=test")
+    ends = "cancelled,preempted,node_fail"
+    wait_until(lambda: len(slurm.jobs(ends)) == 3, "the three jobs to end")
+    release(cluster)
+
+    assert running.wait(PATIENCE_S) == 0
+    assert manifest_of(cluster) == [0, 1, 2]
+    assert attempts_started(cluster) == [(run, attempt) for run in range(3) for attempt in (1, 2)]
+
+
+def test_a_job_that_reaches_its_time_limit_is_resubmitted_and_counts(
+    slurm: Slurm, make_study: MakeStudy
+) -> None:
+    cluster = make_study(count=1, max_attempts=2)
+    running = cluster.start_run()
+    wait_until_holding(cluster, 1)
+    slurm.call("scontrol", "update", f"jobid={slurm.jobs()[0].id}", "endtime=now+1")
+    wait_until(lambda: slurm.jobs("timeout"), "Slurm to enforce the limit")
+    release(cluster)
+
+    assert running.wait(PATIENCE_S) == 0
+    lost, _ = runs_of(cluster.up())[0]["attempts"]
+    assert lost["counts"] and "time limit" in lost["reason"]
+
+
+def test_a_restarted_launcher_adopts_its_jobs_and_stopping_leaves_none(
+    slurm: Slurm, make_study: MakeStudy
+) -> None:
+    cluster = make_study(count=6, concurrency=4, slurm={"options": ["--exclusive"]})
+    running = cluster.start_run()
+    wait_until_holding(cluster, 3)
+    wait_until(lambda: slurm.jobs("pending"), "a job to queue")
+    before = set(slurm.jobs())
+    (killed,) = cluster.processes("launcher")
+    os.kill(killed, signal.SIGKILL)
+    cluster.quorra("concurrency", 5)
+    wait_until(lambda: len(slurm.jobs("all")) >= 5, "the next launcher to submit")
+    assert before < set(slurm.jobs()) and len(slurm.jobs("all")) == 5
+
+    running.send_signal(signal.SIGINT)
+    running.wait(PATIENCE_S)
+    assert slurm.jobs("pending,running") == []
+    wait_until(lambda: not job_processes(cluster), "the cancelled jobs to end")
+    release(cluster)
+    cluster.run()
+    assert manifest_of(cluster) == list(range(6))
+
+
+def test_a_refused_submission_is_tried_again_unless_it_is_a_mistake(
+    slurm: Slurm, make_study: MakeStudy
+) -> None:
+    cluster = make_study(count=2, slurm={"options": ["--partition=bacth"]})
+    assert "invalid partition" in cluster.run(check=False).stderr
+
+    cluster.revise({"runs": {"slurm": {"options": []}}})
+    release(cluster)
+    slurm.call("scontrol", "update", "partitionname=batch", "state=inactive")
+    running = cluster.start_run()
+    log = cluster.home / "run.log"
+    wait_until(lambda: "Slurm refused" in log.read_text(), "the user to be told")
+    slurm.call("scontrol", "update", "partitionname=batch", "state=up")
+    assert running.wait(PATIENCE_S) == 0
+    assert manifest_of(cluster) == [0, 1]
+
+
+def allocate_servers(slurm: Slurm, cluster: Cluster, nodes: list[str]) -> str:
+    """Returns the job's id."""
+    line = "exec " + shlex.join(cluster.command("run", cluster.study_file, "--allocation"))
+    place = ["--nodes=2", f"--nodelist={','.join(nodes)}"]
+    output = [f"--output={cluster.home}/run.log", "--open-mode=append"]
+    exported = f"--export=ALL,PYTHONPATH={cluster.environment['PYTHONPATH']}"
+    return slurm.call("sbatch", "--parsable", *place, *output, exported, f"--wrap={line}").strip()
+
+
+def test_servers_spread_over_an_allocation_and_the_study_resumes_in_the_next(
+    slurm: Slurm, make_study: MakeStudy
+) -> None:
+    cluster = make_study(count=4, concurrency=4)
+    script_solver(cluster, "assert os.environ['SLURM_JOB_NUM_NODES'] == '1'\nif run >= 2: hold()")
+    first = allocate_servers(slurm, cluster, NODES[:2])
+    wait_until_holding(cluster, 2)
+    cluster.wait_for_committed(2)
+    assert {rank["host"] for rank in cluster.nodes("rank")} == set(NODES[:2])
+    slurm.call("scancel", first)
+    wait_until(lambda: not slurm.jobs(), "the allocation and its runs to end")
+    assert cluster.processes() == []
+
+    release(cluster)
+    second = allocate_servers(slurm, cluster, NODES[1:])
+    wait_until(lambda: not slurm.jobs(), "the study to end")
+    assert second in [job.id for job in slurm.jobs("completed")]
+    assert manifest_of(cluster) == [0, 1, 2, 3]
+    assert attempts_started(cluster) == [(0, 1), (1, 1), (2, 1), (2, 2), (3, 1), (3, 2)]
