@@ -18,7 +18,7 @@ struct Parameter {
 };
 
 struct Design {
-  Sampling sampling = Sampling::kLatinHypercube;
+  Sampling sampling = Sampling::kSobol;
   uint64_t seed = 0;
   std::vector<Parameter> parameters;  // drawn independently of each other
   ParameterTable given;               // further columns, from the user's CSV file

@@ -1,0 +1,3 @@
+add_executable(launcher_policies policies.cpp)
+target_include_directories(launcher_policies PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(launcher_policies PRIVATE quorra_launcher)

@@ -1,0 +1,30 @@
+# Pacing starts
+
+**The problem.** Runs that start together finish together, and each then waits for the others'
+commits, holding its processors. Three hundred at 4 commits a second wait up to 75 s.
+
+**The design.** Starts come from a token bucket. It fills at the rate that the servers report they
+could sustain, and holds two seconds of that. After an outage it is no fuller, so no wave forms
+then either.
+
+The catch is that the first wave starts minutes before anything has been committed, so the rate is
+not yet known when it matters most. Until then we guess it from the study's size, at 40 million
+values a second for each rank. The same guess sets the least size of the bucket, because a small
+study's measured rate is all fixed cost: 10,000 cells x 10 steps may start 1,600 runs at once.
+
+The real launcher, with modelled servers that commit 4 runs a second, and 1,200 runs of 300 s, 300
+at once (`experiments/launcher`). Each entry is the p99 wait for the acknowledgment, then the
+length of the study.
+
+| Spread of run times | First wave unpaced | Guess half the truth | Guess twice the truth |
+|---|---|---|---|
+| none | 71.7 s; 1,275 s | 0.0 s; 1,348 s | 37.7 s; 1,275 s |
+| 2% | 47.5 s; 1,276 s | 0.8 s; 1,366 s | 31.4 s; 1,285 s |
+| 30% | 0.4 s; 1,607 s | 0.4 s; 1,681 s | 0.4 s; 1,626 s |
+
+A guess that is too high keeps more than half of the wait. One that is too low costs 75 to 90 s, once,
+however long the study. So the guess is meant to be low. Pacing buys nothing when run times vary by
+30%, but the launcher cannot know that beforehand.
+
+**Limit.** On Slurm we pace submissions. If the queue then releases many jobs at one moment, they
+are a wave all the same.
