@@ -3,9 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
-#include <climits>
+#include <algorithm>
 #include <mutex>
 
 #include "base/errors.h"
@@ -13,8 +12,46 @@
 namespace quorra {
 namespace {
 
-// Long files go to the medium in stretches of this size as they are written.
-constexpr uint64_t kStretch = 4 << 20;
+// Large transfers bypass the page cache, which costs more than a copy does, and whose backlog of
+// dirty pages would hold up small syncs (journal/disk-path.md). They go in whole blocks.
+constexpr size_t kBlock = 4 << 10;
+constexpr size_t kDirectReadFrom = 64 << 10;
+constexpr size_t kDirectWriteFrom = 128 << 10;
+
+// Aligned memory for this thread's transfers.
+MutableBytes transfer_room() {
+  thread_local const Buffer room = Buffer::allocate(2 << 20);
+  return room.writable();
+}
+
+// Copies pieces out as one stream.
+class Gatherer {
+ public:
+  explicit Gatherer(std::span<const ByteView> pieces) : pieces_(pieces) {
+    for (ByteView piece : pieces) left_ += piece.size();
+  }
+
+  size_t left() const { return left_; }
+  // The next bytes, up to `most` and to what fits in transfer_room(), where they are put.
+  ByteView take(size_t most) {
+    const MutableBytes out = transfer_room().first(std::min({most, left_, transfer_room().size()}));
+    for (size_t filled = 0; filled < out.size();) {
+      const ByteView rest = pieces_.front().subspan(used_);
+      const size_t count = std::min(rest.size(), out.size() - filled);
+      std::copy_n(rest.data(), count, out.data() + filled);
+      filled += count;
+      used_ = count < rest.size() ? used_ + count : 0;
+      if (used_ == 0) pieces_ = pieces_.subspan(1);
+    }
+    left_ -= out.size();
+    return out;
+  }
+
+ private:
+  std::span<const ByteView> pieces_;
+  size_t used_ = 0;  // of the first piece
+  size_t left_ = 0;
+};
 
 class OsFile final : public File {
  public:
@@ -28,25 +65,37 @@ class OsFile final : public File {
   }
 
   void read(uint64_t offset, MutableBytes out) const override {
+    const bool possible = offset < INT64_MAX - kBlock - out.size();
+    Descriptor direct = out.size() >= kDirectReadFrom ? open_direct() : Descriptor();
     while (!out.empty()) {
-      const bool possible = offset < INT64_MAX - out.size();
-      const ssize_t count = possible ? pread(file_.get(), out.data(), out.size(), offset) : 0;
-      if (count == 0) throw CorruptData(path_.string() + " ends too soon");
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) throw_disk_error("read", path_, errno);
-      out = out.subspan(count);
-      offset += count;
+      const ssize_t count = !possible ? 0
+                            : direct  ? read_direct(direct, offset, out)
+                                      : pread(file_.get(), out.data(), out.size(), offset);
+      if (count > 0) {
+        out = out.subspan(count);
+        offset += count;
+      } else if (count == 0) {
+        throw CorruptData(path_.string() + " ends too soon");
+      } else if (errno != EINTR && !std::exchange(direct, Descriptor())) {
+        throw_disk_error("read", path_, errno);
+      }
     }
   }
 
   void append(std::span<const ByteView> pieces) override {
-    std::vector<ByteView> rest(pieces.rbegin(), pieces.rend());
-    std::erase_if(rest, [](ByteView piece) { return piece.empty(); });
-    for (uint64_t end = size(); !rest.empty();) {
-      const size_t count = write_some(rest, end, kStretch - end % kStretch);
-      end += count;
-      if (count > 0 && end % kStretch == 0) write_back(end);
+    Gatherer source(pieces);
+    uint64_t end = size();
+    if (Descriptor direct = source.left() >= kDirectWriteFrom ? open_direct() : Descriptor()) {
+      write_cached(source.take(-end % kBlock), end);
+      while (source.left() >= kBlock) {
+        const ByteView blocks = source.take(source.left() / kBlock * kBlock);
+        const size_t count =
+            std::max<ssize_t>(pwrite(direct.get(), blocks.data(), blocks.size(), end), 0);
+        end += count;
+        write_cached(blocks.subspan(count), end);  // Succeeds where it could not, or tells why.
+      }
     }
+    while (source.left() > 0) write_cached(source.take(SIZE_MAX), end);
   }
 
   void sync() override {
@@ -55,38 +104,34 @@ class OsFile final : public File {
     if (failure_ != 0) throw_disk_error("sync", path_, failure_);
   }
 
-  void drop_cache() override {
-    flush_range(0, 0);  // Dirty pages cannot be dropped.
-    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-  }
+  void drop_cache() override { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
  private:
-  // Writes up to `most` bytes, and takes them off `rest`, which has the next piece at its back.
-  size_t write_some(std::vector<ByteView>& rest, uint64_t offset, size_t most) {
-    std::vector<iovec> parts;
-    for (size_t i = rest.size(); i-- > 0 && most > 0 && parts.size() < IOV_MAX;) {
-      parts.push_back({const_cast<std::byte*>(rest[i].data()), std::min(most, rest[i].size())});
-      most -= parts.back().iov_len;
+  // Nothing, if the file system has no direct I/O. It works on a removed file too.
+  Descriptor open_direct() const {
+    const std::string self = fmt::format("/proc/self/fd/{}", file_.get());
+    return Descriptor(open(self.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
+  }
+
+  // Like pread().
+  static ssize_t read_direct(const Descriptor& direct, uint64_t offset, MutableBytes out) {
+    const MutableBytes room = transfer_room();
+    const size_t skipped = offset % kBlock;
+    const size_t wanted = std::min(room.size(), (skipped + out.size() + kBlock - 1) & -kBlock);
+    const ssize_t count = pread(direct.get(), room.data(), wanted, offset - skipped);
+    if (count <= static_cast<ssize_t>(skipped)) return std::min<ssize_t>(count, 0);
+    return std::copy_n(&room[skipped], std::min(count - skipped, out.size()), out.data()) -
+           out.data();
+  }
+
+  void write_cached(ByteView bytes, uint64_t& end) {
+    while (!bytes.empty()) {
+      const ssize_t count = pwrite(file_.get(), bytes.data(), bytes.size(), end);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) throw_disk_error("write", path_, errno);
+      bytes = bytes.subspan(count);
+      end += count;
     }
-    const ssize_t count = pwritev(file_.get(), parts.data(), parts.size(), offset);
-    if (count < 0 && errno == EINTR) return 0;
-    if (count < 0) throw_disk_error("write", path_, errno);
-    size_t left = count;
-    for (; !rest.empty() && left >= rest.back().size(); rest.pop_back()) left -= rest.back().size();
-    if (left > 0) rest.back() = rest.back().subspan(left);
-    return count;
-  }
-
-  // Starts the stretch that ends at `end` on its way, and waits for the one before it.
-  void write_back(uint64_t end) {
-    sync_file_range(file_.get(), end - kStretch, kStretch, SYNC_FILE_RANGE_WRITE);
-    if (end > kStretch) flush_range(end - 2 * kStretch, kStretch);
-  }
-
-  void flush_range(uint64_t offset, uint64_t size) {
-    std::lock_guard lock(sync_mutex_);
-    const int result = sync_file_range(file_.get(), offset, size, SYNC_FILE_RANGE_WRITE_AND_WAIT);
-    if (result != 0 && errno != ENOSYS && errno != EINVAL) failure_ = errno;
   }
 
   const Descriptor file_;

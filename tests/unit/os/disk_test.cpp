@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "base/errors.h"
 #include "os/credentials.h"
@@ -48,6 +50,27 @@ TEST_F(RealDisk, KeepsAppendsOfAnyShape) {
   file->sync();
   file->drop_cache();
   EXPECT_TRUE(contents(*disk->open("log")) == text_of(source));
+}
+
+TEST_F(RealDisk, ReadersSeeEveryFinishedAppendWhileOthersGoOn) {
+  Bytes source(16 << 20);
+  fill_random(source);
+  const auto file = disk->create("log");
+  std::atomic<size_t> finished = 0;
+  const std::jthread writer([&] {
+    for (std::mt19937 random(1); finished < source.size();) {
+      const size_t size = std::min<size_t>(random() % 300'000, source.size() - finished);
+      file->append(std::array{ByteView(source).subspan(finished, size)});
+      finished += size;
+    }
+  });
+  std::mt19937 random(2);
+  for (size_t end = 0; end < source.size();) {
+    end = finished;
+    Bytes tail(std::min<size_t>(end, random() % 100'000));
+    file->read(end - tail.size(), tail);
+    ASSERT_TRUE(text_of(ByteView(source).first(end)).ends_with(text_of(tail)));
+  }
 }
 
 TEST_F(RealDisk, AnOpenFileOutlivesItsReplacementAndRemoval) {
