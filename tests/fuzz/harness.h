@@ -1,0 +1,21 @@
+// A fuzz target defines these two functions.
+#pragma once
+
+#include <vector>
+
+#include "base/codec.h"
+
+namespace quorra {
+
+// May refuse its input by throwing CorruptData. Anything else that it throws is a failure.
+void fuzz(ByteView input);
+// Good inputs to start from. They are made by the real encoders, so they never go out of date.
+std::vector<Bytes> fuzz_seeds();
+
+inline Bytes joined(std::initializer_list<ByteView> pieces) {
+  Bytes whole;
+  for (ByteView piece : pieces) whole.insert(whole.end(), piece.begin(), piece.end());
+  return whole;
+}
+
+}  // namespace quorra
