@@ -2,6 +2,7 @@
 
 import random
 import time
+from typing import Any
 
 from harness.answers import check_manifest
 from harness.attempts import percentile
@@ -13,10 +14,11 @@ _HOT_SHARE = 0.8
 
 
 class Viewers:
-    """Each asks for a whole map, waits `pause_s`, and asks again, until stopped."""
+    """Each asks for a map, whole unless `request` narrows it, every `pause_s` until stopped."""
 
-    def __init__(self, study: Study, count: int, pause_s: float = 1) -> None:
+    def __init__(self, study: Study, count: int, pause_s: float = 1, **request: Any) -> None:
         self._study = study
+        self._request = request
         self._times: list[float] = []
         self._longest: list[int] = []
         self._viewers = [
@@ -35,7 +37,7 @@ class Viewers:
         hot = random.choice([steps // 3, steps // 2, steps - 1])
         step = hot if random.random() < _HOT_SHARE else random.randrange(steps)
         before, began = self._longest, time.monotonic()
-        header, _ = self._study.api.maps(steps=step)
+        header, _ = self._study.api.maps(steps=step, **self._request)
         self._times.append(time.monotonic() - began)
 
         manifest = header["manifest"]

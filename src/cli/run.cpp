@@ -3,11 +3,10 @@
 #include <thread>
 
 #include "cli/start_options.h"
-#include "export/export.h"
 #include "http/access.h"
 #include "launcher/ending.h"
 #include "launcher/retry.h"
-#include "operate/servers.h"
+#include "operate/results.h"
 #include "report/progress.h"
 #include "report/status.h"
 #include "report/summary.h"
@@ -68,13 +67,8 @@ std::string failures(json failed, size_t most) {
 
 void write_results(const StudyDirectory& directory, const Study& study) {
   ApiClient api(api_access(directory), kPatienceAtEnd);
-  const std::filesystem::path maps = directory.path() / "maps.nc";
-  fmt::print("Writing the maps\n");
-  std::fflush(stdout);
-  const auto heed_interrupt = [&stop_requested = catch_stop_signals()](double) {
-    if (stop_requested) throw UserError("interrupted.\n  The same command writes the maps.");
-  };
-  export_maps(study, api_access(directory), {.file = maps, .progress = heed_interrupt});
+  const std::filesystem::path maps = maps_file(directory);
+  export_with_progress(directory, study, {.file = maps});
   const json accuracy = api.get("/v1/accuracy");
   const json failed = api.get("/v1/runs?state=failed")["runs"];
   const json counts = api.get("/v1/attempts")["runs"];

@@ -10,6 +10,7 @@
 
 #include "directory/files.h"
 #include "export/map_file.h"
+#include "http/access.h"
 #include "http/framing.h"
 #include "os/descriptor.h"
 
@@ -198,24 +199,26 @@ class Transfer {
   std::exception_ptr failure_;
 };
 
-Exported write_files(const Study& study, const ApiAccess& access, const ExportOptions& options,
-                     bool as_xdmf) {
+Exported write_files(const StudyDirectory& directory, const Study& study,
+                     const ExportOptions& options, bool as_xdmf) {
   Contents contents = {.study = study,
                        .fields = choose_fields(study, options.fields),
                        .percentiles = choose_percentiles(study, options.percentiles),
                        .mesh = load_mesh(study, as_xdmf)};
   check_room(options.file, map_bytes(contents));
-  ApiClient client(access, kPatience);
-  const nlohmann::json description = client.get("/v1/study");
-  const nlohmann::json snapshot = client.get("/v1/snapshot");
+  if (options.fields.empty() && options.percentiles.empty())
+    contents.study_id = directory.credentials().study_id;
+  const ApiAccess access = api_access(directory);
+  const Layout& layout = directory.layout();
+  const nlohmann::json snapshot = ApiClient(access, kPatience).get("/v1/snapshot");
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
-  contents.parameters = parameters_of(contents.manifest, study, description.at("planned_runs"));
+  contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);
 
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
   const Draft draft(arrays);
   const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path, contents);
-  Transfer(contents, plan_blocks(contents, description.at("shard_cells")), *file, options.progress)
+  Transfer(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
       .run(access);
   file->close();
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
@@ -226,7 +229,7 @@ Exported write_files(const Study& study, const ApiAccess& access, const ExportOp
 
 }  // namespace
 
-Exported export_maps(const Study& study, const ApiAccess& access,
+Exported export_maps(const StudyDirectory& directory, const Study& study,
                      const ExportOptions& options) try {
   const fs::path type = options.file.extension();
   if (type != ".nc" && type != ".xmf" && type != ".xdmf") {
@@ -235,7 +238,7 @@ Exported export_maps(const Study& study, const ApiAccess& access,
                     "for NetCDF, or in .xmf for ParaView.",
                     options.file.string()));
   }
-  return write_files(study, access, options, type != ".nc");
+  return write_files(directory, study, options, type != ".nc");
 } catch (const UserError&) {
   throw;
 } catch (const std::runtime_error& error) {
@@ -243,6 +246,10 @@ Exported export_maps(const Study& study, const ApiAccess& access,
       fmt::format("cannot write {}: {}\n  No file was changed, and the study's results "
                   "are safe. Run `quorra export` to try again.",
                   options.file.string(), error.what()));
+}
+
+std::optional<Epoch> epoch_in_maps_file(const StudyDirectory& directory) {
+  return netcdf_epoch(maps_file(directory), directory.credentials().study_id);
 }
 
 }  // namespace quorra

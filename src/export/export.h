@@ -4,8 +4,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "http/api_client.h"
-#include "study/study.h"
+#include "directory/directory.h"
 
 namespace quorra {
 
@@ -26,6 +25,14 @@ struct Exported {
 
 // Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file
 // behind, and any old one as it was.
-Exported export_maps(const Study& study, const ApiAccess& access, const ExportOptions& options);
+Exported export_maps(const StudyDirectory& directory, const Study& study,
+                     const ExportOptions& options);
+
+// Where `quorra run` leaves the maps.
+inline std::filesystem::path maps_file(const StudyDirectory& directory) {
+  return directory.path() / "maps.nc";
+}
+// The epoch in that file, if it was exported from this study with every field and percentile.
+std::optional<Epoch> epoch_in_maps_file(const StudyDirectory& directory);
 
 }  // namespace quorra

@@ -42,6 +42,7 @@ struct Contents {
   std::vector<RunId> manifest;
   ParameterTable parameters;  // with a row for each run in the manifest, in its order
   std::optional<Mesh> mesh;
+  std::string study_id;  // empty unless the file has all of the study's fields and percentiles
 };
 
 // Some steps of some cells of one field.
@@ -65,6 +66,8 @@ class MapFile {
 
 // The contents outlive the file.
 std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);
+// Nothing if the file is missing, or has another study_id.
+std::optional<Epoch> netcdf_epoch(const std::filesystem::path& path, const std::string& study_id);
 // The arrays of an XDMF time series; and its text, given their file's name.
 std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);

@@ -87,6 +87,7 @@ class NetcdfFile final : public MapFile {
     put_text(NC_GLOBAL, "Conventions", "CF-1.9");
     put_text(NC_GLOBAL, "title", study.name);
     put_text(NC_GLOBAL, "source", "Quorra");
+    put_text(NC_GLOBAL, "study_id", contents.study_id);
     put_text(NC_GLOBAL, "estimator", name_of(study.estimator.kind));
     put_text(NC_GLOBAL, "comment",
              study.estimator.kind == EstimatorKind::kCompact
@@ -179,6 +180,22 @@ std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path,
   auto file = std::make_unique<NetcdfFile>(path);
   file->describe(contents);
   return file;
+}
+
+std::optional<Epoch> netcdf_epoch(const std::filesystem::path& path, const std::string& study_id) {
+  int file = 0;
+  if (nc_open(path.c_str(), NC_NOWRITE, &file) != NC_NOERR) return std::nullopt;
+  const auto has = [file](const char* name, size_t length) {
+    size_t found = 0;
+    return nc_inq_attlen(file, NC_GLOBAL, name, &found) == NC_NOERR && found == length;
+  };
+  std::string id(study_id.size(), ' ');
+  Epoch epoch = 0;
+  const bool ours = has("study_id", id.size()) && has("epoch", 1) &&
+                    nc_get_att_text(file, NC_GLOBAL, "study_id", id.data()) == NC_NOERR &&
+                    nc_get_att_uint(file, NC_GLOBAL, "epoch", &epoch) == NC_NOERR && id == study_id;
+  nc_close(file);
+  return ours ? std::optional(epoch) : std::nullopt;
 }
 
 }  // namespace quorra

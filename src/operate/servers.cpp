@@ -168,6 +168,15 @@ StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path, con
                     "`quorra up` and start the runs yourself.",
                     study_file.string()));
   }
+  start(path, siting, tenure);
+}
+
+StartedStudy::StartedStudy(const StudyDirectory& directory)
+    : study_(read_study(directory)), awaits_others_(false) {
+  start(directory.path(), {}, Tenure::Kind::kRun);
+}
+
+void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kind tenure) {
   catch_stop_signals();
   const FileLock setup = lock_for_setup(path);
   directory_ = open_or_create(path, study_, siting);

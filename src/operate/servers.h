@@ -50,6 +50,8 @@ class StartedStudy {
   // With kRun the servers end when this object or its process does, unless they were up already.
   StartedStudy(const std::filesystem::path& study_file, const std::filesystem::path& path,
                const Siting& siting, Tenure::Kind tenure);
+  // Resumes the study as it was last started, with the tenure of kRun.
+  explicit StartedStudy(const StudyDirectory& directory);
   // Stops the servers that it started, unless they are to be left up.
   ~StartedStudy();
 
@@ -64,6 +66,7 @@ class StartedStudy {
   const Site& site() const { return site_; }
 
  private:
+  void start(const std::filesystem::path& path, const Siting& siting, Tenure::Kind tenure);
   void apply_changes();
 
   Study study_;

@@ -56,8 +56,6 @@ Json Catalogue::describe() const {
   Json description = {{"name", study.name},
                       {"cells", layout.cells},
                       {"steps", layout.steps},
-                      {"planned_runs", layout.estimator.planned_runs},
-                      {"shard_cells", layout.shard_cells},
                       {"percentiles", layout.estimator.percentiles},
                       {"estimator", name_of(layout.estimator.kind)},
                       {"guaranteed", layout.estimator.kind != EstimatorKind::kCompact},

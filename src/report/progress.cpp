@@ -76,8 +76,19 @@ void Progress::update(const nlohmann::json& status, const std::string& remark) {
   if (lasting && !std::exchange(remark_printed_, true)) {
     std::printf("%sWaiting: %s\n", on_terminal_ ? "\r\033[K" : "", remark.c_str());
   }
+  show(lasting);
+}
+
+void Progress::update(double share, std::string figures) {
+  share_ = share;
+  figures_ = std::move(figures);
+  show(false);
+}
+
+void Progress::show(bool waiting) {
+  const auto now = Clock::now();
   if (on_terminal_) {
-    draw(lasting);
+    draw(waiting);
   } else if (now >= next_line_ && figures_ != printed_) {
     std::puts((printed_ = figures_).c_str());
     next_line_ = now + std::clamp<Duration>((now - began_) / 10, 2s, 60s);

@@ -16,11 +16,14 @@ class Progress {
 
   // `status` is /v1/status. `remark` says why the study is held up, if it is.
   void update(const nlohmann::json& status, const std::string& remark);
+  // For work other than runs.
+  void update(double share, std::string figures);
 
  private:
   using Clock = std::chrono::steady_clock;
 
   std::string figures(const nlohmann::json& runs);
+  void show(bool waiting);
   void draw(bool waiting) const;
 
   bool on_terminal_;

@@ -7,7 +7,6 @@
 namespace quorra {
 namespace {
 
-const std::string kName = "marks";
 const std::string kDraftName = "marks.new";
 
 struct Owner {
@@ -39,11 +38,21 @@ T next_frame(Decoder& decoder) {
   return decode<T>(frame.contents);
 }
 
+// Empty if it is missing.
+Bytes contents_of(Disk& disk) try {
+  const std::shared_ptr<File> file = disk.open(MarkFile::kName);
+  Bytes contents(file->size());
+  file->read(0, contents);
+  return contents;
+} catch (const CorruptData&) {
+  return {};
+}
+
 }  // namespace
 
 MarkFile::MarkFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledger& ledger)
     : disk_(disk) {
-  recover(study_id, rank, ledger);
+  recovered_promise_ = read(contents_of(disk), study_id, rank, ledger);
   file_ = disk.create(kDraftName);
   append_frame(*file_, Owner{study_id, rank});
   write({recovered_promise_, ledger.excerpt_after({})});
@@ -51,11 +60,9 @@ MarkFile::MarkFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledger& 
   disk.sync_names();
 }
 
-void MarkFile::recover(uint64_t study_id, const RankName& rank, Ledger& ledger) {
+Term MarkFile::read(ByteView contents, uint64_t study_id, const RankName& rank, Ledger& ledger) {
+  Term promised = 0;
   try {
-    const std::shared_ptr<File> file = disk_.open(kName);
-    Bytes contents(file->size());
-    file->read(0, contents);
     Decoder decoder(contents);
     const auto owner = next_frame<Owner>(decoder);
     if (owner.study_id != study_id || owner.rank != rank) {
@@ -66,12 +73,13 @@ void MarkFile::recover(uint64_t study_id, const RankName& rank, Ledger& ledger) 
     }
     while (!decoder.rest().empty()) {
       const auto mark = next_frame<Mark>(decoder);
-      recovered_promise_ = std::max(recovered_promise_, mark.promised);
+      promised = std::max(promised, mark.promised);
       if (!ledger.merge(mark.excerpt)) break;
     }
   } catch (const CorruptData&) {
     // Missing, torn or damaged. The rank is unvouched until it has caught up, in any case.
   }
+  return promised;
 }
 
 void MarkFile::write(const Mark& mark) {

@@ -22,6 +22,10 @@ class MarkFile {
   // or damaged mark is lost, as on an old disk. Throws UserError if the disk is someone else's.
   MarkFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledger& ledger);
 
+  // Merges a file's contents into `ledger` in the same way, and returns the promise in them.
+  static Term read(ByteView contents, uint64_t study_id, const RankName& rank, Ledger& ledger);
+  static constexpr char kName[] = "marks";
+
   Term recovered_promise() const { return recovered_promise_; }
   // Appends and syncs.
   void write(const Mark& mark);
@@ -29,8 +33,6 @@ class MarkFile {
   void check_present() const;
 
  private:
-  void recover(uint64_t study_id, const RankName& rank, Ledger& ledger);
-
   Disk& disk_;
   std::shared_ptr<File> file_;
   Term recovered_promise_ = 0;

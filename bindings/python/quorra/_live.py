@@ -128,7 +128,7 @@ def _read_maps(
     )
     for piece, cover in _covers(cells, most):
         whole = len(cover) == piece.stop - piece.start
-        picked = slice(None) if whole else (cells[piece] - cover.start) // cover.step
+        picked: Any = slice(None) if whole else (cells[piece] - cover.start) // cover.step
         at_once = min(most // len(cover), _MOST_LISTED_STEPS)
         for first in range(0, steps.size, at_once):
             some = slice(first, first + at_once)
@@ -210,7 +210,9 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
 
 
 class LiveStudy(BackendEntrypoint):
-    def open_dataset(self, filename_or_obj: Any, *, drop_variables: Any = None) -> xr.Dataset:
+    open_dataset_parameters = ("filename_or_obj", "drop_variables")
+
+    def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
         api: Api = filename_or_obj
         study = api.json("/v1/study")
         snapshot = Snapshot(api)

@@ -1,0 +1,32 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/command.h"
+#include "operate/results.h"
+#include "report/status.h"
+
+namespace quorra {
+namespace {
+
+int view(const StudyDirectory& directory) {
+  const auto servers = start_if_stopped(directory);
+  fmt::print("{} is at {}\n", directory.identity().name, StatusReader(directory).page());
+  if (!servers) return 0;
+  fmt::print("Its servers run, and launch nothing, until you press Ctrl-C.\n");
+  std::fflush(stdout);
+  for (const auto& stop_requested = catch_stop_signals(); !stop_requested;) {
+    servers->supervisors().keep();
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+  return 0;
+}
+
+Command::Action define(CLI::App& app) {
+  return [directory = add_directory_option(app)] { return view(StudyDirectory(*directory)); };
+}
+
+const Command kView("view", "Show a study's page, even if it has finished", define);
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,70 @@
+#include "operate/results.h"
+
+#include <fmt/core.h>
+
+#include "base/readable.h"
+#include "directory/witness.h"
+#include "http/access.h"
+#include "report/progress.h"
+#include "store/mark_file.h"
+
+namespace quorra {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+bool is_running(const StudyDirectory& directory) try {
+  ApiClient(api_access(directory), 0ms).get("/v1/leader");
+  return true;
+} catch (const ApiError&) {
+  return false;
+}
+
+}  // namespace
+
+std::unique_ptr<StartedStudy> start_if_stopped(const StudyDirectory& directory) {
+  if (is_running(directory)) return nullptr;
+  auto started = std::make_unique<StartedStudy>(directory);
+  if (!started->wait_until_ready(60s)) throw UserError("interrupted.");
+  return started;
+}
+
+// A later epoch would have been marked by a quorum of the newest ledger's voters.
+bool maps_file_is_current(const StudyDirectory& directory) {
+  const std::optional<Epoch> exported = epoch_in_maps_file(directory);
+  const std::optional<uint64_t> witness = FileWitness(directory.path(), "").read();
+  if (!exported || !witness) return false;
+  const StudyRoster roster(directory);
+  Ledger newest(directory.layout().shards());
+  std::set<RankName> seen;
+  for (const Duty& duty : roster.duties()) {
+    const std::optional<std::string> marks = read_file(roster.data_dir(duty) / MarkFile::kName);
+    if (duty.role != Role::kRank || !marks) continue;
+    Ledger ledger(directory.layout().shards());
+    MarkFile::read(bytes_of(*marks), directory.identity().study_id, duty.name, ledger);
+    if (ledger.decided().epoch() > *exported) return false;
+    if (ledger.head().index > 0) seen.insert(duty.name);
+    if (ledger.head().index > newest.head().index) newest = std::move(ledger);
+  }
+  const auto was_seen = [&](const auto& voter) { return seen.contains(voter.first); };
+  return !seen.empty() && newest.head().index >= *witness &&
+         std::ranges::all_of(newest.decided().voters(), was_seen);
+}
+
+Exported export_with_progress(const StudyDirectory& directory, const Study& study,
+                              ExportOptions options) {
+  const std::string name = options.file.filename();
+  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  const Clock::time_point began = Clock::now();
+  Progress progress;
+  progress.update(0, "Writing " + name);
+  options.progress = [&](double share) {
+    if (stop_requested) throw UserError("interrupted.\n  `quorra export` writes the maps.");
+    const double left = seconds(Clock::now() - began) * (1 - share) / share;
+    progress.update(share, fmt::format("Writing {}: {:.0f}%{}", name, 100 * share,
+                                       share < 1 ? ", " + readable_time(left) + " left" : ""));
+  };
+  return export_maps(directory, study, options);
+}
+
+}  // namespace quorra

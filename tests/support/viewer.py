@@ -1,0 +1,67 @@
+"""A study's HTTP API as an outside script meets it, and studies that have something to show."""
+
+import http.client
+import json
+import socket
+import struct
+import subprocess
+from typing import Any, Iterable, Optional
+from urllib.parse import urlencode, urlsplit
+
+import numpy as np
+
+from support.cluster import PATIENCE_S, Cluster
+from support.studies import ENSEMBLE, solver
+from support.synthetic import Array, Ensemble
+
+
+def play(cluster: Cluster, runs: Iterable[int], ensemble: Ensemble = ENSEMBLE) -> None:
+    """Returns once each run has been acknowledged, in an epoch of its own."""
+    for run in runs:
+        where = {"QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": str(run)}
+        command = solver(ensemble=ensemble)
+        subprocess.run(command, env=cluster.environment | where, check=True, timeout=PATIENCE_S)
+
+
+class Viewer:
+    """Asks one coordinator, by default the leader, once."""
+
+    def __init__(self, cluster: Cluster, url: str = "", token: Optional[str] = None) -> None:
+        self.address = urlsplit(url or cluster.leader()["url"])
+        self.token = cluster.secret if token is None else token
+
+    def request(self, target: str, body: Any = None) -> tuple[int, bytes]:
+        connection = http.client.HTTPConnection(self.address.netloc, timeout=PATIENCE_S)
+        text = body if body is None or isinstance(body, str) else json.dumps(body)
+        headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        try:
+            connection.request("GET" if body is None else "POST", target, text, headers)
+            response = connection.getresponse()
+            return response.status, response.read()
+        finally:
+            connection.close()
+
+    def json(self, target: str, body: Any = None) -> Any:
+        status, answer = self.request(target, body)
+        assert status == 200, answer
+        return json.loads(answer)
+
+    def framed(self, target: str) -> tuple[Any, bytes]:
+        status, answer = self.request(target)
+        assert status == 200, answer
+        end = 4 + struct.unpack_from("<I", answer)[0]
+        assert end % 8 == 0
+        return json.loads(answer[4:end]), answer[end:]
+
+    def maps(self, field: str = "depth", **parameters: Any) -> tuple[Any, Array]:
+        header, values = self.framed(f"/v1/maps/{field}?{urlencode(parameters)}")
+        return header, np.frombuffer(values, header["dtype"]).reshape(header["shape"])
+
+    def raw(self, text: str) -> socket.socket:
+        """Sends `text`, on a connection that has little room for the answer."""
+        connection = socket.socket()
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.settimeout(PATIENCE_S)
+        connection.connect((self.address.hostname, self.address.port))
+        connection.sendall(text.encode())
+        return connection

@@ -1,0 +1,206 @@
+"""docs/results.md: the maps in Python, in NetCDF and in ParaView."""
+
+import json
+import re
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any, Callable
+
+import numpy as np
+import pytest
+import xarray
+
+import quorra
+from support import meshes
+from support.cluster import PATIENCE_S, Cluster, wait_until
+from support.studies import check_file, check_maps
+from support.viewer import Viewer, play
+
+MakeCluster = Callable[..., Cluster]
+DESCRIBED = {
+    "fields": {"depth": {"units": "m"}, "speed": {"units": "m s-1", "precision": "float64"}},
+    "mesh": {"shape": [25, 8, 5], "origin": [10, 20, 30], "spacing": [1, 2, 3]},
+    "time": {"start": 1, "step": 0.5},
+    "parameters": {"inflow": {"distribution": "uniform", "min": 1, "max": 2}},
+}
+
+
+def paraview(*arguments: Any) -> Any:
+    command = [sys.executable, meshes.__file__, *map(str, arguments)]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=PATIENCE_S).stdout
+    return output and json.loads(output)
+
+
+def check_paraview(cluster: Cluster) -> Any:
+    """Returns each cell's lowest and highest corner, as ParaView has them."""
+    cluster.quorra("export", cluster.home / "maps.xmf")
+    seen, maps = paraview("read", cluster.home / "maps.xmf"), quorra.open(cluster.dir)
+    assert seen["times"] == list(maps.get("time", maps.step).values)
+    for step, arrays in enumerate(seen["steps"]):
+        np.testing.assert_array_equal(arrays["depth_p95"], maps.depth.sel(percentile=95, step=step))
+        np.testing.assert_array_equal(arrays["depth_p1_lower"], maps.depth_lower[0, step])
+        np.testing.assert_array_equal(arrays["depth_max"], maps.depth_max[step])
+    return np.reshape(seen["bounds"], (-1, 3, 2))
+
+
+def answers_gathered(viewer: Viewer) -> int:
+    metrics = viewer.request("/metrics")[1].decode()
+    return int(re.findall(r"\nquorra_answers_gathered_total (\d+)", metrics)[0])
+
+
+def test_python_netcdf_and_paraview_show_the_same_study(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(DESCRIBED).up()
+    cluster.quorra("export")
+    assert check_file(cluster) == []
+    play(cluster, [8, 1, 4])
+    cluster.quorra("export")
+    assert check_file(cluster) == [8, 1, 4]
+
+    live, saved = quorra.open(cluster.dir), xarray.open_dataset(cluster.dir / "maps.nc")
+    xarray.testing.assert_equal(live, saved)
+    for name, variable in live.variables.items():
+        assert variable.attrs.items() <= saved[name].attrs.items()
+    assert (saved.attrs["epoch"], saved.speed.units) == (live.attrs["epoch"], "m s-1")
+    inflows = [Viewer(cluster).json(f"/v1/runs/{run}")["parameters"]["inflow"] for run in (8, 1, 4)]
+    assert list(saved.parameter_inflow) == inflows
+    centres = np.stack([saved.cell_x, saved.cell_y, saved.cell_z], axis=1)
+    assert list(centres[25 * 8 + 25 + 1]) == [11.5, 23, 34.5]
+    np.testing.assert_allclose(check_paraview(cluster).mean(axis=2), centres)
+
+    cluster.quorra("export", cluster.home / "some.nc", "--field", "speed", "--percentile", "50")
+    some = xarray.open_dataset(cluster.home / "some.nc")
+    assert "depth" not in some
+    xarray.testing.assert_equal(some.speed, saved.speed.sel(percentile=[50]))
+
+
+def test_dataset_is_lazy_and_any_slice_matches(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster().up()
+    play(cluster, range(3))
+    viewer = Viewer(cluster)
+    maps = quorra.open(cluster.dir)
+    repr(maps.depth.isel(step=1))
+    assert answers_gathered(viewer) == 0
+    whole = xarray.DataArray(viewer.maps()[1][:, 0], dims=maps.depth.dims)
+    points = xarray.DataArray([3, 1, 3], dims="point")
+    keys: list[dict[str, Any]] = [
+        {"cell": -1},
+        {"percentile": 2, "step": 3, "cell": 17},
+        {"percentile": [4, 0], "step": slice(None, None, -2), "cell": [900, 3, 3, 10]},
+        {"cell": slice(990, 5, -7)},
+        {"cell": slice(4, 4)},
+        {"step": points, "cell": points * 100},
+    ]
+    for key in keys:
+        np.testing.assert_array_equal(maps.depth.isel(key), whole.isel(key))
+
+
+def test_dataset_stays_on_its_epoch_through_checkpoints_and_a_new_leader(
+    make_cluster: MakeCluster,
+) -> None:
+    eager = {"checkpoint_log_ratio": 0.01, "pin_lifetime": 4}
+    cluster = make_cluster({"runs": {"count": 100}, "server": eager}).up()
+    play(cluster, [0, 1])
+    link = re.findall(r"http\S+/view/\S+", cluster.quorra("status").stdout)[0]
+    by_directory, by_link = quorra.open(cluster.dir), quorra.open(link)
+    play(cluster, range(2, 40))
+    time.sleep(eager["pin_lifetime"])
+    with cluster.held_down(cluster.leader()["name"]):
+        play(cluster, range(40, 45))
+        assert check_maps(by_directory, cluster) == check_maps(by_link, cluster) == [0, 1]
+
+
+def test_read_that_fails_or_has_expired_raises(make_cluster: MakeCluster) -> None:
+    eager = {"checkpoint_log_ratio": 0.01, "pin_lifetime": 0.2}
+    cluster = make_cluster({"runs": {"count": 100}, "server": eager}).up()
+    play(cluster, [0])
+    closed = quorra.open(cluster.dir)
+    closed.close()
+    play(cluster, range(1, 80))
+    with pytest.raises(quorra.Expired, match="epoch 1 is no longer kept"):
+        closed.depth.values
+    impatient = quorra.open(cluster.dir, patience=0)
+    cluster.down()
+    with pytest.raises(quorra.Unavailable):
+        impatient.depth.values
+
+
+def test_stopped_study_is_never_read_from_an_old_file(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster().up()
+    play(cluster, [0])
+    cluster.quorra("export")
+    play(cluster, [1])
+    cluster.kill_everything()
+    assert check_maps(quorra.open(cluster.dir), cluster) == [0, 1]
+    assert not cluster.processes()
+
+    written = (cluster.dir / "maps.nc").stat().st_mtime_ns
+    assert check_maps(quorra.open(cluster.dir), cluster) == [0, 1]
+    assert (cluster.dir / "maps.nc").stat().st_mtime_ns == written
+    cluster.quorra("export", "--percentile", "50")
+    assert quorra.open(cluster.dir).percentile.size == 5
+
+
+def test_finished_study_can_be_viewed_again(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster().up()
+    play(cluster, [6])
+    cluster.down()
+    with subprocess.Popen(cluster.command("view"), stdout=subprocess.PIPE, text=True) as view:
+        try:
+            assert view.stdout
+            link = re.findall(r"http\S+", view.stdout.readline())[0]
+            assert check_maps(quorra.open(link), cluster) == [6]
+        finally:
+            view.send_signal(signal.SIGINT)
+    assert view.returncode == 0
+    wait_until(lambda: not cluster.processes(), "the servers to stop")
+
+
+def test_export_that_fails_leaves_the_old_file_and_no_other(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster().up()
+    play(cluster, [0])
+    folder = cluster.home / "out"
+    folder.mkdir()
+
+    def limit_files() -> None:
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))
+
+    for name in ("maps.nc", "maps.xmf"):
+        (folder / name).write_text("old")
+        command = cluster.command("export", folder / name)
+        done = subprocess.run(command, preexec_fn=limit_files, capture_output=True, text=True)
+        assert done.returncode == 2 and "cannot write" in done.stderr, done.stderr
+    assert {file.name: file.read_text() for file in folder.iterdir()} == {
+        "maps.nc": "old",
+        "maps.xmf": "old",
+    }
+
+
+def test_unstructured_mesh_in_any_encoding_reaches_every_tool(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    paraview("write", tmp_path)
+    cluster = make_cluster({"mesh": {"file": "mesh.vtu"}})
+    mesh = cluster.home / "mesh.vtu"
+    shutil.copy(tmp_path / "ascii.vtu", mesh)
+    play(cluster.up(), [0, 1])
+    corners = [np.array(meshes.corners(cell)) for cell in range(meshes.CELLS)]
+    bounds = [np.stack([one.min(axis=0), one.max(axis=0)], axis=1) for one in corners]
+    np.testing.assert_array_equal(check_paraview(cluster), bounds)
+
+    centres = [one.mean(axis=0)[0] for one in corners]
+    np.testing.assert_allclose(quorra.open(cluster.dir).cell_x, centres)
+    for encoding in meshes.ENCODINGS:
+        shutil.copy(tmp_path / f"{encoding}.vtu", mesh)
+        cluster.quorra("export")
+        with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+            np.testing.assert_allclose(maps.cell_x, centres, err_msg=encoding)
+
+    mesh.write_bytes(mesh.read_bytes()[:-900])
+    assert "cannot use the mesh" in cluster.quorra("export", "x.xmf", check=False).stderr
+    assert "without the cells' positions" in cluster.quorra("export").stderr
