@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
+#include <hdf5.h>
 
 #include <mutex>
 #include <set>
@@ -26,6 +26,13 @@ constexpr size_t kBlockBytes = 24 << 20;
 constexpr size_t kFetchers = 8;
 constexpr size_t kPlanes = 4;
 constexpr auto kPatience = 2min;  // longer than a failover
+
+// After a failed write, HDF5 prints its call stack, and then crashes while tidying up at exit.
+// Call this on each thread before its first use, which includes using NetCDF.
+void calm_hdf5() {
+  H5dont_atexit();
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+}
 
 // A file that has its final name only once it is whole, and is otherwise removed.
 class Draft {
@@ -70,7 +77,8 @@ std::optional<Mesh> load_mesh(const Study& study, bool needed) try {
   return read_mesh(study.mesh->file, study.cells);
 } catch (const UserError& error) {
   if (needed) throw;
-  spdlog::warn("the maps are written without the cells' positions: {}", error.what());
+  fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
+             error.what());
   return std::nullopt;
 }
 
@@ -144,6 +152,7 @@ class Transfer {
 
  private:
   void fetch(const ApiAccess& access, size_t first, size_t end) try {
+    calm_hdf5();
     ApiClient client(access, kPatience);
     Clock::time_point renewal = Clock::now();
     for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
@@ -216,6 +225,7 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
   contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);
 
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
+  calm_hdf5();
   const Draft draft(arrays);
   const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path, contents);
   Transfer(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
@@ -249,6 +259,7 @@ Exported export_maps(const StudyDirectory& directory, const Study& study,
 }
 
 std::optional<Epoch> epoch_in_maps_file(const StudyDirectory& directory) {
+  calm_hdf5();
   return netcdf_epoch(maps_file(directory), directory.credentials().study_id);
 }
 

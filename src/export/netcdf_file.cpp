@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <netcdf.h>
 
+#include <cstring>
 #include <map>
 
 #include "export/map_file.h"
@@ -11,7 +12,9 @@ namespace {
 constexpr size_t kCoordinatesAtOnce = 1 << 20;
 
 void check(int status) {
-  if (status != NC_NOERR) throw std::runtime_error(nc_strerror(status));
+  if (status == NC_NOERR) return;
+  throw std::runtime_error(status == NC_EHDFERR && errno ? std::strerror(errno)
+                                                         : nc_strerror(status));
 }
 
 double grid_centre(const MeshSpec& grid, uint64_t cell, size_t axis) {

@@ -174,7 +174,8 @@ def test_export_that_fails_leaves_the_old_file_and_no_other(make_cluster: MakeCl
         (folder / name).write_text("old")
         command = cluster.command("export", folder / name)
         done = subprocess.run(command, preexec_fn=limit_files, capture_output=True, text=True)
-        assert done.returncode == 2 and "cannot write" in done.stderr, done.stderr
+        assert done.returncode == 2 and done.stderr.startswith("error: cannot write"), done.stderr
+        assert "File too large" in done.stderr
     assert {file.name: file.read_text() for file in folder.iterdir()} == {
         "maps.nc": "old",
         "maps.xmf": "old",

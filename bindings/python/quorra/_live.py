@@ -60,6 +60,14 @@ def _renew(api: Api, epoch: int, period: float, closed: threading.Event) -> None
             api.json(f"/v1/snapshot?epoch={epoch}")
 
 
+def _indices(key: Any, size: int) -> Indices:
+    if isinstance(key, slice):
+        return np.arange(*key.indices(size))
+    if np.any((key < -size) | (key >= size)):
+        raise IndexError(f"index {key} is out of bounds for a dimension of size {size}")
+    return np.asarray(key % size)
+
+
 class _LazyArray(BackendArray):
     """`read` gets distinct ascending indices for each axis, none of them empty."""
 
@@ -72,14 +80,13 @@ class _LazyArray(BackendArray):
         return self  # it never changes
 
     def __getitem__(self, key: Any) -> Any:
+        if not isinstance(key, indexing.VectorizedIndexer):
+            return self._outer(key.tuple)  # xarray 2023.1's adapter gets reversed slices wrong
         support = indexing.IndexingSupport.OUTER
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._outer)
 
     def _outer(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        wanted = [
-            np.arange(*one.indices(size)) if isinstance(one, slice) else np.asarray(one)
-            for one, size in zip(key, self.shape)
-        ]
+        wanted = [_indices(one, size) for one, size in zip(key, self.shape)]
         shape = tuple(one.size for one in wanted if one.ndim > 0)
         if 0 in shape:
             return np.empty(shape, self.dtype)
