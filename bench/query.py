@@ -43,7 +43,8 @@ def _time_requests(
     hosts = study.start_runs(stop_after=seconds)
     deadline = time.monotonic() + seconds
     study.wait_for_committed(committed + 1)
-    times, samples = [], []
+    times: list[float] = []
+    samples = []
     while not times or time.monotonic() < deadline:
         steps, cells = choose()
         order = np.random.permutation(len(PERCENTILES))  # so that the cache is of no help

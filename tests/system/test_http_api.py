@@ -52,11 +52,12 @@ def test_windows_strides_and_boxes_are_parts_of_the_whole_map(study: Cluster) ->
         served = viewer.maps(cells=cells, steps="3,0:2")[1]
         np.testing.assert_array_equal(served, whole[:, :, [3, 0, 1], part])
     grid = whole.reshape(*whole.shape[:3], 5, 10, 20)
-    for box, piece in [
+    boxes: list[tuple[str, Any]] = [
         ("1:18:3,2:9:2,1:4", np.s_[..., 1:4, 2:9:2, 1:18:3]),
         ("0:20:2,0:10,2", np.s_[..., 2, :, ::2]),
         ("7,0:10:3,0:5", np.s_[..., :, ::3, 7]),
-    ]:
+    ]
+    for box, piece in boxes:
         served = viewer.maps(box=box)[1]
         np.testing.assert_array_equal(served, grid[piece].reshape(served.shape))
     assert viewer.json("/v1/maps/depth?cells=8&format=json")["values"] == whole[..., 8:9].tolist()
