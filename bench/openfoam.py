@@ -85,7 +85,7 @@ def measure_slowdown(cluster: Cluster, runs: range) -> Figures:
     )
     shutil.copy(openfoam.EXAMPLE / "case" / "system" / "controlDict", streaming / "system")
     shutil.copytree(streaming, silent)
-    idle = 'type writeObjects; libs ("libutilityFunctionObjects.so"); objects ();'
+    idle = 'type removeRegisteredObject; libs ("libutilityFunctionObjects.so"); objects ();'
     openfoam.edit_controls(silent, r'type +quorra;.*?"\);', idle)
 
     alone, ratios, inside = [], [], []

@@ -156,6 +156,24 @@ def test_run_too_big_to_keep_is_blameless_if_a_server_loses_it(make_cluster: Mak
     assert_maps_hold_exactly(cluster, [0])
 
 
+def test_run_too_big_to_keep_stays_within_its_memory(make_cluster: MakeCluster):
+    cluster = make_cluster({"cells": 100_000, "steps": 150}).up()  # 60 MB a run
+
+    def growth(run_id: int, memory: int) -> int:
+        command = [
+            sys.executable,
+            f"{SOLVERS}/metered.py",
+            str(cluster.dir),
+            f"{run_id}",
+            f"{memory}",
+        ]
+        return int(subprocess.check_output(command, env=cluster.environment))
+
+    assert growth(0, memory=100 << 20) > 50 << 20
+    assert growth(1, memory=8 << 20) < 12 << 20
+    assert cluster.status()["committed"] == 2
+
+
 def test_wait_for_a_stopped_study_ends_with_patience_or_a_signal(make_cluster: MakeCluster):
     cluster = make_cluster(STUDY).up()
     run = quorra.attach(ALL_CELLS, dir=cluster.dir, run=0, patience=10)
