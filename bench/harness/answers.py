@@ -49,6 +49,9 @@ def check_series(
 def rank_errors(values: Array, estimates: Array) -> Array:
     """`values` is [run, series]; `estimates` and the result are [percentile, series]."""
     rounded = values.astype(estimates.dtype)
+    # As in Quorra, only zero becomes zero.
+    tiniest = np.sign(values) * np.finfo(estimates.dtype).smallest_subnormal
+    rounded = np.where(rounded == 0, tiniest.astype(estimates.dtype), rounded)
     below = np.array([(rounded < estimate).mean(axis=0) for estimate in estimates])
     through = np.array([(rounded <= estimate).mean(axis=0) for estimate in estimates])
     wanted = np.array(PERCENTILES)[:, None] / 100
