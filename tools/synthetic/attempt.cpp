@@ -41,6 +41,9 @@ class Attempt {
       timed(log_.finish, [&] { return quorra_finish(handle_); });
       log_.epoch = quorra_epoch(handle_);
     }
+    // Giving these back to the kernel is the solver's work too.
+    ids_ = decltype(ids_)();
+    values_ = decltype(values_)();
     log_.solver_cpu_s += seconds_on(CLOCK_THREAD_CPUTIME_ID);
     quorra_detach(handle_);
     return std::move(log_);
