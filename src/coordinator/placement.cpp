@@ -139,7 +139,10 @@ void Placement::tend(ShardId shard, bool proposal_open, bool& nearly_ready) {
 
   const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
   const RankView& primary = roster_.at(holders.front());
-  if (behind == 0 && !proposal_open) {
+  // A move undoes the open proposal, which is a saving if that is waiting for a slow rank.
+  const bool urgent =
+      std::ranges::any_of(holders, [this](const RankName& rank) { return roster_.at(rank).slow; });
+  if (behind == 0 && (!proposal_open || urgent)) {
     sequencer_.submit(Place{shard, target});
   } else if ((primary.down() || (primary.up() && !is_current(holders.front()))) &&
              ledger.holds(*source, shard)) {
