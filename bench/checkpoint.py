@@ -19,10 +19,10 @@ class Checkpoint(Workload):
 
 def steady_stretch(study: Study, workload: Checkpoint) -> Figures:
     hosts = study.start_runs(rate=workload.rate, seconds=workload.seconds)
-    study.wait_for_committed(workload.settling_runs)
+    study.wait_for_acknowledged(workload.settling_runs)
     start, before = time.time(), study.rank_totals()["checkpoints"]
     sockets = SocketWatch(study.cluster, 0.02)
-    study.wait_for_committed(workload.runs - round(workload.rate * workload.seconds))
+    study.wait_for_acknowledged(workload.runs - round(workload.rate * workload.seconds))
     sockets.stop()
     written = study.rank_totals()["checkpoints"] - before
     acks = study.wait_for(hosts).ending(start).ack_times()

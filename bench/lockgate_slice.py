@@ -1,6 +1,5 @@
 """Two ranks of Lockgate: their real share, five-minute runs, the launcher and viewers."""
 
-import subprocess
 from dataclasses import dataclass
 
 from harness import Figures, Study, Viewers, Workload, percentile, run_benchmark
@@ -33,12 +32,9 @@ def measure(workload: Slice) -> Figures:
     study.cluster.revise({"runs": {"command": [HOST, *solver_arguments(workload, **options)]}})
     with study:
         viewers = Viewers(study, workload.viewers)
-        launcher = subprocess.Popen(study.cluster.command("node", "launcher"))
-        try:
-            launcher.wait(3 * workload.seconds * workload.runs / workload.concurrency)
-        finally:
-            launcher.terminate()
-            launcher.wait()
+        command = study.cluster.start_run()
+        study.wait_for_acknowledged(workload.runs)
+        command.terminate()  # before it writes the maps
         attempts = study.attempts()
         first_acks = attempts.ack_times()[:64]
         return {

@@ -28,7 +28,7 @@ class Phase:
         return {
             "runs_per_s": attempts.rate(self.start, self.end),
             "send_p99_s": percentile(attempts.send_times(self.start, self.end), 99),
-            "ack_p99_s": percentile(acks, 99) if acks else None,
+            "ack_p99_s": percentile(acks, 99),
             "primaries": list(self.primaries.values()),
         }
 

@@ -15,7 +15,8 @@ Attempt = dict[str, Any]
 
 
 def percentile(samples: Sequence[float], percent: float) -> float:
-    return float(np.percentile(samples, percent, method="inverted_cdf"))
+    """Infinite if there are no samples, because nothing came in that time."""
+    return float(np.percentile(samples, percent, method="inverted_cdf")) if samples else inf
 
 
 def _duration(attempt: Attempt) -> float:

@@ -18,7 +18,7 @@ from harness.meter import Meter, Repeater
 from harness.workload import Figures, Workload, note
 from support.cluster import Cluster, merged, wait_until
 
-_LONGEST_WAIT_S = 780
+_LONGEST_WAIT_S = 1200
 
 
 def _study_file(workload: Workload) -> dict[str, Any]:
@@ -100,12 +100,14 @@ class Study:
             note(f"{count} attempts were lost: {error}")
         return attempts
 
-    def wait_for_committed(self, runs: int) -> None:
+    def wait_for_acknowledged(self, runs: int) -> None:
         def reached() -> bool:
-            time.sleep(0.2)
-            return (self.api.status()["committed"] or 0) >= runs
+            time.sleep(0.5)
+            return (
+                sum(record.read_bytes().count(b'"counted"') for record in self._records()) >= runs
+            )
 
-        wait_until(reached, f"{runs} runs to commit", _LONGEST_WAIT_S)
+        wait_until(reached, f"{runs} runs to be acknowledged", _LONGEST_WAIT_S)
 
     def play(self, *arguments: Any, **options: Any) -> Attempts:
         """start_runs, then wait_for."""
@@ -118,7 +120,7 @@ class Study:
 
     def attempts(self) -> Attempts:
         """All that have ended so far."""
-        return Attempts.read(*self.home.glob("attempts-*.jsonl"))
+        return Attempts.read(*self._records())
 
     def rank_totals(self) -> dict[str, int]:
         """The ranks' own counters, summed."""
@@ -129,6 +131,9 @@ class Study:
         """Raises WrongAnswer unless the maps are those of exactly the acknowledged runs."""
         recorded = [attempt["run"] for attempt in self.attempts().counted]
         return check_answers(self.api, self.workload, [*recorded, *unrecorded])
+
+    def _records(self) -> Iterable[Path]:
+        return self.home.glob("attempts-*.jsonl")
 
     def _give_ranks_their_own_cores(self) -> None:
         """As if each had a machine. Solvers, which start from this thread, get the other cores."""
