@@ -45,6 +45,13 @@ Measured once, on a busy machine (load 35 on 32 cores), through the JSON gateway
 | etcd when idle, as a share of one core | 2.9% | 13% |
 | One member's memory | 32 MB | 47 MB |
 
+`GOMAXPROCS=1` cut the idle cost by a third to a half, but not a transaction's, and its median was
+slower in two trials of three, so it stays at 2. A longer `--backend-batch-interval` made no difference.
+
 A transaction costs as much CPU as a million values, so ledger entries should be batched. Even a sole
 member waits out an election before it serves, so its timeout is 200 ms. Replacing one of three takes
 about a second. After a majority restart, the new generation served in 2 to 5 s.
+
+Four trials of 70 s restarted, replaced, killed and paused members at random, up to three at a time
+(106 rounds, with three members or five). Every read gave the last acknowledged write or an empty new
+generation, never an older value, and the longest wait after the faults was 5.2 s.

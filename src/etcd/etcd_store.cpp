@@ -37,6 +37,16 @@ class EtcdStore final : public MetaStore {
 
 }  // namespace
 
+ExternalEtcd ExternalEtcd::from_environment() {
+  const auto variable = [](const char* name) {
+    const char* value = std::getenv(name);
+    return value ? value : "";
+  };
+  return {variable("QUORRA_ETCD_USER"), variable("QUORRA_ETCD_PASSWORD"),
+          variable("QUORRA_ETCD_CA_FILE"), variable("QUORRA_ETCD_CERTIFICATE_FILE"),
+          variable("QUORRA_ETCD_KEY_FILE")};
+}
+
 std::unique_ptr<MetaStore> make_etcd_store(OsLoop& loop, EtcdOptions options) {
   return std::make_unique<EtcdStore>(loop, options);
 }

@@ -14,6 +14,9 @@ namespace quorra {
 
 // An etcd that someone else runs. Everything is optional.
 struct ExternalEtcd {
+  // From QUORRA_ETCD_USER, QUORRA_ETCD_PASSWORD and so on: the names below, in capitals.
+  static ExternalEtcd from_environment();
+
   std::string user;
   std::string password;
   std::string ca_file;  // for https endpoints; the default is the system's authorities

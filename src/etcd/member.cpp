@@ -51,7 +51,7 @@ void MemberProcess::start(const Offer& offer, bool alone) {
   process_.reset();
   write_certificates();
   note_alone(alone);
-  // With more threads, Go spends longer looking for work than doing it.
+  // Go would otherwise run a thread for every core of a large host.
   process_.emplace(command(offer, alone), std::vector<std::string>{"GOMAXPROCS=2"}, path(kLog));
 }
 

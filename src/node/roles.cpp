@@ -58,7 +58,7 @@ void be_rank(Node& node) {
 EtcdOptions etcd_options(const Node& node) {
   const ServerSpec& server = node.study().server;
   EtcdOptions options{.credentials = node.directory().credentials()};
-  if (!server.etcd.empty()) options.external.emplace();
+  if (!server.etcd.empty()) options.external = ExternalEtcd::from_environment();
   options.endpoints = [&node, &server] {
     std::vector<std::string> urls = server.etcd;
     for (const auto& [name, member] : node.etcd_members()) {

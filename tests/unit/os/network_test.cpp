@@ -271,6 +271,9 @@ TEST_P(RealNetwork, StrangersAreFewAndCannotKeepMembersOut) {
 }
 
 TEST_P(RealNetwork, SurvivesRunningOutOfDescriptors) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers need spare descriptors of their own";
+#endif
   const DescriptorLimit limit(64);
   std::vector<Descriptor> hoard;
   while (hoard.emplace_back(open("/dev/null", O_RDONLY))) {
