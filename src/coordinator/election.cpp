@@ -7,7 +7,9 @@ namespace {
 
 constexpr Duration kLeaseLifetime = 3s;
 constexpr Duration kRenewalPeriod = 700ms;
-constexpr Duration kPollPeriod = 250ms;
+constexpr Duration kPollPeriod = 300ms;
+// The leader's own writes tell it if it has been deposed, so it polls only for news of the others.
+constexpr Duration kLeadersPollPeriod = 1s;
 constexpr Duration kOutOfTouch = kLeaseLifetime + 1s;
 
 struct Bid {
@@ -36,7 +38,7 @@ Election::Election(Loop& loop, MetaStore& store, NodeCard card, Task changed)
       poll_ticker_(loop, kPollPeriod, [this] {
         if (!in_touch()) leader_.reset();
         if (!lease_is_fresh()) keep_lease();
-        poll();
+        if (!mandate_ || loop_.now() - *last_answer_ >= kLeadersPollPeriod) poll();
       }) {
   loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
 }

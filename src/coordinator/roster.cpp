@@ -74,7 +74,8 @@ void Roster::refresh() {
   for (const auto& [name, member] : reign_.decided().members()) {
     if (const auto [found, is_new] = views_.try_emplace(name); is_new) {
       found->second.hello.card = member.card;
-      found->second.give_up_at = since_ + reign_.config.rank_timeout;
+      found->second.give_up_at =
+          since_ + reign_.config.rank_timeout / 2;  // the rest passed in the election
     }
   }
   for (auto& [name, rank] : views_) {

@@ -5,10 +5,11 @@
 namespace quorra {
 namespace {
 
-// An entry costs a sync on every rank, so what no commit waits for is gathered for this long.
-constexpr Duration kGathering = 20ms;
+// An entry costs a sync on every rank, and in etcd as much CPU as folding a million values. So what
+// no commit waits for is gathered, and for longer when many runs will go on meanwhile.
+Duration gathering(size_t running) { return std::clamp<Duration>(running * 500us, 10ms, 150ms); }
 // A ledger that has gone quiet gets an empty entry, which records that the last one was published.
-constexpr Duration kQuiet = 100ms;
+constexpr Duration kQuiet = 250ms;
 
 }  // namespace
 
@@ -27,8 +28,9 @@ bool Sequencer::append_due() {
   const Duration idle = reign_.now() - last_append_;
   if (ledger.head().term != reign_.term || reshaping()) return true;
   if (!queue_.empty()) {
-    if (idle < kGathering) wake_.request();
-    return idle >= kGathering;
+    const bool due = idle >= gathering(ledger.decided().running().size());
+    if (!due) wake_.request();
+    return due;
   }
   const uint64_t published = ledger.published().index();
   return idle >= kQuiet && published == ledger.head().index &&

@@ -45,7 +45,7 @@ class Sequencer {
   std::map<uint64_t, Ticket> last_ticket_of_entry_;
   bool appending_ = false;
   Time last_append_;
-  Deferred wake_{reign_.loop, [this] { reign_.changed(); }, 5ms};
+  Deferred wake_{reign_.loop, [this] { reign_.changed(); }, 10ms};
 };
 
 }  // namespace quorra

@@ -7,7 +7,10 @@ namespace {
 
 constexpr Duration kSilence = 2500ms;  // the leader speaks at least once a second
 constexpr Duration kFirstPause = 10ms;
-constexpr Duration kLongestPause = 400ms;
+constexpr Duration kLongestPause = 200ms;
+// Standbys go on naming a dead leader until its lease ends. Calling it again would cost another
+// silence, during which its successor might be elected.
+constexpr Duration kShunning = 4s;
 
 }  // namespace
 
@@ -17,9 +20,7 @@ LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handler
       contacts_(contacts),
       handlers_(std::move(handlers)),
       turn_(loop.random()),
-      watchdog_(loop, 500ms, [this] {
-        if (channel_ && loop_.now() - channel_->last_heard() > kSilence) hang_up("no answer");
-      }) {
+      watchdog_(loop, 500ms, [this] { watch(); }) {
   loop_.after({}, lifetime_.guard([this] { dial(); }));
 }
 
@@ -27,10 +28,19 @@ void LeaderLink::send(const wire::Message& message) {
   if (channel_) channel_->send(message);
 }
 
+void LeaderLink::watch() {
+  if (!channel_ || loop_.now() - channel_->last_heard() <= kSilence) return;
+  shunned_ = address_;
+  shunned_until_ = loop_.now() + kShunning;
+  hang_up("no answer");
+}
+
 void LeaderLink::dial() {
+  if (loop_.now() >= shunned_until_) shunned_.clear();
   address_ = std::exchange(suggested_, {});
-  if (address_.empty()) {
-    const std::vector<Address> known = contacts_.coordinators();
+  if (address_.empty() || address_ == shunned_) {
+    std::vector<Address> known = contacts_.coordinators();
+    if (std::ranges::count(known, shunned_) < std::ssize(known)) std::erase(known, shunned_);
     if (known.empty()) return hang_up("none is listed in the study's directory");
     address_ = known[turn_++ % known.size()];
   }

@@ -34,6 +34,7 @@ class LeaderLink {
   const std::string& trouble() const { return trouble_; }
 
  private:
+  void watch();
   void dial();
   void receive(wire::Message& message);
   void hang_up(const std::string& reason);
@@ -45,6 +46,8 @@ class LeaderLink {
   std::optional<Channel> channel_;
   Address address_;
   Address suggested_;
+  Address shunned_;
+  Time shunned_until_;
   std::vector<Address> learnt_;
   uint64_t turn_;
   uint32_t failures_ = 0;
