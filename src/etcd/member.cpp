@@ -40,12 +40,14 @@ MemberProcess::MemberProcess(const KeeperOptions& options)
     : name_(options.name),
       directory_(std::filesystem::absolute(options.directory)),
       program_(find_etcd(options.program)),
-      ip_(ip_of(options.host)),
+      host_(options.listen.empty() ? ip_of(options.host) : options.host),
+      ip_(options.listen.empty() ? host_ : ip_of(options.listen)),
+      first_port_(options.first_port),
       credentials_(options.credentials),
       disk_(open_disk(directory_)),
       was_alone_(std::ranges::count(disk_->list(), kAloneMark)),
-      client_port_(reserve_port()),
-      peer_port_(reserve_port()) {}
+      client_port_(reserve_port(0)),
+      peer_port_(reserve_port(1)) {}
 
 void MemberProcess::start(const Offer& offer, bool alone) {
   process_.reset();
@@ -61,7 +63,7 @@ void MemberProcess::wipe() {
   std::error_code error;
   std::filesystem::remove_all(path(kData), error);
   if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
-  peer_port_ = reserve_port();
+  if (first_port_ == 0) peer_port_ = reserve_port(1);
 }
 
 void MemberProcess::trim_log() const {
@@ -71,14 +73,16 @@ void MemberProcess::trim_log() const {
   }
 }
 
-MemberProcess::Port MemberProcess::reserve_port() const {
-  Address address{ip_};
+MemberProcess::Port MemberProcess::reserve_port(uint16_t index) const {
+  Address address{ip_, static_cast<uint16_t>(first_port_ ? first_port_ + index : 0)};
   Descriptor reservation = bind_socket(address);
-  return {std::move(reservation), "https://" + address.text()};
+  return {std::move(reservation), "https://" + Address{host_, address.port}.text(),
+          "https://" + address.text()};
 }
 
 void MemberProcess::write_certificates() {
-  const Certificate issued = issue_certificate(credentials_, kEtcdPurpose, {ip_});
+  const Certificate issued =
+      issue_certificate(credentials_, kEtcdPurpose, {host_, ip_, "127.0.0.1"});
   disk_->create("ca.pem")->append(std::array{bytes_of(issued.authority)});
   disk_->create("cert.pem")->append(std::array{bytes_of(issued.certificate)});
   disk_->create("key.pem")->append(std::array{bytes_of(issued.private_key)});
@@ -94,8 +98,8 @@ void MemberProcess::note_alone(bool alone) {
 std::vector<std::string> MemberProcess::command(const Offer& offer, bool alone) const {
   std::vector<std::string> words{
       program_, "--name=" + name_, "--data-dir=" + path(kData),
-      "--listen-client-urls=" + client_url(), "--advertise-client-urls=" + client_url(),
-      "--listen-peer-urls=" + peer_url(), "--initial-advertise-peer-urls=" + peer_url(),
+      "--listen-client-urls=" + client_port_.listen_url, "--advertise-client-urls=" + client_url(),
+      "--listen-peer-urls=" + peer_port_.listen_url, "--initial-advertise-peer-urls=" + peer_url(),
       "--initial-cluster=" + offer.cluster,
       fmt::format("--initial-cluster-token={}-{}", offer.generation.number, offer.generation.token),
       fmt::format("--initial-cluster-state={}", offer.founding ? "new" : "existing"),

@@ -24,7 +24,7 @@ class MemberProcess {
   void start(const Offer& offer, bool alone);
   // Whether its data was last used as the only member, so that it can have outvoted nobody.
   bool was_alone() const { return was_alone_; }
-  // Stops it, deletes its data, and gives it a new peer URL.
+  // Stops it, deletes its data, and gives it a new peer URL unless its ports are fixed.
   void wipe();
   void trim_log() const;
 
@@ -32,9 +32,10 @@ class MemberProcess {
   struct Port {
     Descriptor reservation;
     std::string url;
+    std::string listen_url;
   };
 
-  Port reserve_port() const;
+  Port reserve_port(uint16_t index) const;
   std::string path(std::string_view name) const { return directory_ / name; }
   void write_certificates();
   void note_alone(bool alone);
@@ -43,7 +44,9 @@ class MemberProcess {
   const std::string name_;
   const std::filesystem::path directory_;
   const std::filesystem::path program_;
-  const std::string ip_;
+  const std::string host_;
+  const std::string ip_;  // where it listens
+  const uint16_t first_port_;
   const Credentials credentials_;
   const std::unique_ptr<Disk> disk_;
   bool was_alone_;

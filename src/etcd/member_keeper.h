@@ -17,13 +17,15 @@ namespace quorra {
 struct KeeperOptions {
   std::string name;
   std::filesystem::path directory;  // this keeper's alone; etcd's log is etcd.log there
-  std::string host = "127.0.0.1";   // etcd listens only here, on ports that the kernel chooses
+  std::string host = "127.0.0.1";   // as others reach it
   Credentials credentials;
   // Called on the loop a few times a second; it must not throw. Changing it is all that it takes
   // to add, move, replace or remove a member. While it is empty, the last one stands. A keeper that
   // is not in it stops its member.
   std::function<Roster()> roster;
   std::string program = "etcd";  // looked up in PATH
+  std::string listen;            // the address to bind, if that is not `host`
+  uint16_t first_port = 0;       // etcd takes it and the next; 0: the kernel chooses
 };
 
 // Keeps one etcd member running, as a child process that dies with the keeper, and agrees with the

@@ -67,7 +67,12 @@ MemberChange KeeperView::next_change(const std::vector<EtcdMember>& members) con
     if (starting || (is_blank(keeper) && offer_to(keeper))) return {};
   }
   const auto newcomer = std::ranges::find_if(heard, is_blank);
-  if (newcomer != heard.end() && members.size() < roster.size()) return {.add = *newcomer};
+  if (newcomer != heard.end()) {
+    // On a fixed port, its former self has its URL.
+    const auto former = std::ranges::find(members, newcomer->peer_url, &EtcdMember::peer_url);
+    if (former != members.end()) return {.remove = former->id};
+    if (members.size() < roster.size()) return {.add = *newcomer};
+  }
   if (newcomer == heard.end() && members.size() <= roster.size()) return {};
 
   const auto is_in_use = [this](const EtcdMember& member) {

@@ -58,7 +58,9 @@ class Server::Listener final : public Connection::Owner {
       : config_(std::move(config)),
         address_(Address::parse(config_.bind_address)),
         acceptor_(listen_at(loop_.context(), address_)),
-        url_((config_.credentials.tls ? "https://" : "http://") + address_.text()) {
+        url_(config_.credentials.tls ? "https://" : "http://") {
+    if (!config_.host.empty()) address_.host = config_.host;
+    url_ += address_.text();
     for (const auto& [name, value] : config_.headers) headers_ += name + ": " + value + "\r\n";
     if (!config_.credentials.tls) return;
     // Browsers reach a cluster through a tunnel, under the last two names.

@@ -77,8 +77,8 @@ void be_coordinator(Node& node) {
   FileWitness witness(node.directory().path(), node.duty().name);
   NodeCard card = node.card(*network);
   auto service = node.bind_port(1, node.last_presence().url, [&](uint16_t port) {
-    return std::make_unique<QueryService>(node.directory(), study,
-                                          fmt::format("{}:{}", node.listen_host(), port));
+    return std::make_unique<QueryService>(
+        node.directory(), study, fmt::format("{}:{}", node.listen_host(), port), card.host);
   });
   card.url = service->url();
   const auto coordinator = start_coordinator(
@@ -105,12 +105,15 @@ void be_etcd_member(Node& node) {
     for (const auto& [name, member] : node.etcd_members()) addresses[name] = member.address;
     return addresses;
   };
+  const Duty& duty = node.duty();
   const MemberKeeper keeper(loop, *network,
-                            {.name = node.duty().name,
+                            {.name = duty.name,
                              .directory = node.data_dir(),
-                             .host = node.duty().site.host,
+                             .host = duty.site.host,
                              .credentials = node.directory().credentials(),
-                             .roster = roster});
+                             .roster = roster,
+                             .listen = duty.site.listen,
+                             .first_port = static_cast<uint16_t>(duty.port ? duty.port + 1 : 0)});
   NodeCard card = node.card(*network);
   card.url = keeper.client_url();
   const Ticker follow_member(loop, 50ms, [&] {

@@ -130,7 +130,7 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience)
     bool all_up = true, recovering = false;
     std::string failures;
     for (const json& node : status["nodes"]) {
-      recovering |= node["state"] == "catching-up" || node["state"] == "recovering";
+      recovering |= node["state"] == "recovering";
       if (!is_mine(node)) continue;
       all_up &= is_working(node);
       if (is_working(node) || node["problem"] == "") continue;

@@ -108,9 +108,10 @@ std::optional<http::Response> page_file(const http::Request& request) {
 }
 
 http::ServerConfig server_config(const StudyDirectory& directory, const std::string& address,
-                                 const std::string& instance) {
+                                 const std::string& host, const std::string& instance) {
   // No cookies are used, so letting a page read from any coordinator gives nothing away.
   return {.bind_address = address,
+          .host = host,
           .credentials = directory.credentials(),
           .headers = {{kInstanceHeader, instance},
                       {"Access-Control-Allow-Origin", "*"},
@@ -129,11 +130,12 @@ std::string new_instance() {
 
 class QueryService::Router {
  public:
-  Router(const StudyDirectory& directory, const Study& study, const std::string& bind_address)
+  Router(const StudyDirectory& directory, const Study& study, const std::string& bind_address,
+         const std::string& host)
       : credentials_(directory.credentials()),
         catalogue_(study, directory.layout()),
         instance_(new_instance()),
-        server_(server_config(directory, bind_address, instance_)),
+        server_(server_config(directory, bind_address, host, instance_)),
         viewer_token_(viewer_token(credentials_.secret)),
         session_token_(session_token(credentials_.secret, url(), instance_)) {
     api_access(directory);  // for the certificate that it leaves to clients in other languages
@@ -215,8 +217,8 @@ class QueryService::Router {
 };
 
 QueryService::QueryService(const StudyDirectory& directory, const Study& study,
-                           const std::string& bind_address)
-    : router_(std::make_unique<Router>(directory, study, bind_address)) {}
+                           const std::string& bind_address, const std::string& host)
+    : router_(std::make_unique<Router>(directory, study, bind_address, host)) {}
 
 QueryService::~QueryService() = default;
 

@@ -12,9 +12,10 @@ namespace quorra {
 // Has threads and links to the ranks of its own: the coordinator's loop only reads the ledger.
 class QueryService {
  public:
-  // Binds at once to "host:port"; port 0 lets the kernel choose. Throws UserError.
-  QueryService(const StudyDirectory& directory, const Study& study,
-               const std::string& bind_address);
+  // Binds at once to "host:port"; port 0 lets the kernel choose. `host` is the one for the
+  // URL. Throws UserError.
+  QueryService(const StudyDirectory& directory, const Study& study, const std::string& bind_address,
+               const std::string& host);
   // Destroy it before the coordinator, on the coordinator's loop or once that has stopped.
   ~QueryService();
 
