@@ -24,10 +24,11 @@ constexpr auto kPatienceAtEnd = 5min;
 constexpr size_t kMostFailuresPrinted = 20;
 
 std::string hold_up(const json& status, StartedStudy& started) {
-  if (status["waiting_for"] != "") return status["waiting_for"];
-  if (status["settings"]["paused"] == true) return "the study is paused; `quorra resume` goes on";
+  if (status["waiting_for"] != "") return "Waiting for " + shown(status["waiting_for"]);
+  if (status["settings"]["paused"] == true) return "The study is paused, until `quorra resume`.";
   const std::string problem = started.roster().presence(kLauncherName).problem;
-  return problem.empty() ? read_notice(started.directory().path()) : "the launcher: " + problem;
+  return problem.empty() ? read_notice(started.directory().path())
+                         : "The launcher failed: " + problem;
 }
 
 // Keeps a launcher running until it says that the study has ended. Nothing if interrupted.

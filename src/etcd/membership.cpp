@@ -57,7 +57,10 @@ bool KeeperView::should_give_up(Duration leaderless) const {
   }
   // One that is cut off keeps its data: wiping would bring it no nearer to a quorum.
   if (!anyone_serves && !is_majority(heard.size(), roster)) return false;
-  return leaderless >= (is_majority(comrades, roster) ? kLongPatience : kShortPatience);
+  // The last keeper of a roster that has shrunk may be outnumbered by seats that nobody will fill.
+  const bool stranded = roster.size() == 1 && !self.alone;
+  const bool may_be_slow = is_majority(comrades, roster) && !stranded;
+  return leaderless >= (may_be_slow ? kLongPatience : kShortPatience);
 }
 
 MemberChange KeeperView::next_change(const std::vector<EtcdMember>& members) const {

@@ -140,20 +140,20 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience)
     if (status["serving"] != true) last_not_serving = now;
     if (status["serving"] == true && all_up && status["fully_replicated"] == true) return true;
 
-    const std::string reason = status["waiting_for"].get<std::string>() + failures;
+    const std::string wanted = status["waiting_for"];
+    const std::string reason = (wanted.empty() ? "every node and copy" : wanted) + failures;
     if (now - last_not_serving > kGraceForStragglers) {
-      fmt::print(stderr, "warning: the study is serving, but not at full strength. {}\n", reason);
+      fmt::print(stderr, "warning: the study is serving, but is still waiting for {}\n", reason);
       return true;
     }
     if (std::exchange(last_reason, reason) != reason || recovering) last_progress = now;
-    if (now - began > kQuietStart && !reason.empty() &&
-        std::exchange(last_said, reason) != reason) {
-      fmt::print(stderr, "Waiting: {}\n", reason);
+    if (now - began > kQuietStart && std::exchange(last_said, reason) != reason) {
+      fmt::print(stderr, "Waiting for {}\n", reason);
     }
     if (patience && status["serving"] != true &&
         now - last_progress > (failures.empty() ? *patience : kPatienceWithFailure)) {
-      throw UserError(fmt::format("the study cannot serve: {}\n  The logs are in {}.", reason,
-                                  (directory_.path() / "logs").string()));
+      throw UserError(fmt::format("the study cannot serve. It needs {}\n  The logs are in {}.",
+                                  reason, (directory_.path() / "logs").string()));
     }
   }
   return false;

@@ -95,9 +95,8 @@ void check_memory(const Study& study, const Needs& needs, const Machine& machine
   if (least > machine.memory) {
     throw UserError(fmt::format(
         "the study cannot fit: the {} ranks on this machine need {} of memory, and it has {}.\n"
-        "  Nothing was started. Spread server.ranks over at least {:.0f} such machines (--hosts), "
-        "or lower cells or steps,\n  or choose a smaller estimator or precision. "
-        "`quorra plan` shows the figures.",
+        "  Spread server.ranks over at least {:.0f} such machines (--hosts), "
+        "or lower cells or steps,\n  or choose a smaller estimator or precision.",
         share.here, readable_bytes(least), readable_bytes(machine.memory),
         std::ceil(needs.memory / machine.memory)));
   }
@@ -106,7 +105,7 @@ void check_memory(const Study& study, const Needs& needs, const Machine& machine
   if (staged * share.here > spare) {
     throw UserError(fmt::format(
         "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "
-        "machine,\n  which has {} to spare. Nothing was started. Lower it, or leave it out.",
+        "machine,\n  which has {} to spare. Lower it, or leave it out.",
         readable_bytes(study.server.staging_memory), share.here, readable_bytes(spare)));
   }
 }
@@ -115,7 +114,7 @@ void check_disk(const Needs& needs, const Machine& machine, Share share) {
   if (needs.disk * share.fraction() <= machine.free_disk) return;
   throw UserError(
       fmt::format("the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "
-                  "free.\n  Nothing was started. Name a larger disk with --data-dir, or lower "
+                  "free.\n  Name a larger disk with --data-dir, or lower "
                   "server.checkpoint_log_ratio.",
                   share.here, readable_bytes(needs.disk * share.fraction()),
                   readable_bytes(machine.free_disk)));

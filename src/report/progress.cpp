@@ -74,7 +74,7 @@ void Progress::update(const nlohmann::json& status, const std::string& remark) {
   }
   const bool lasting = !remark.empty() && now - remark_since_ > kPassingRemark;
   if (lasting && !std::exchange(remark_printed_, true)) {
-    std::printf("%sWaiting: %s\n", on_terminal_ ? "\r\033[K" : "", remark.c_str());
+    std::printf("%s%s\n", on_terminal_ ? "\r\033[K" : "", remark.c_str());
   }
   show(lasting);
 }

@@ -52,7 +52,7 @@ json StatusReader::ask_coordinators() {
   try {
     status.update(api_.get("/v1/status"));
   } catch (const ApiError& error) {
-    status["waiting_for"] = error.what();
+    status["waiting_for"] = fmt::format("a coordinator to answer ({})", error.what());
   }
   return status;
 }
@@ -111,7 +111,7 @@ json StatusReader::read() {
   status["nodes"] = std::move(nodes);
   status["stopped"] = !any_running;
   if (!any_running) {
-    status["waiting_for"] = "the servers are not running; `quorra run` or `quorra up` starts them";
+    status["waiting_for"] = "`quorra run` or `quorra up` to start the servers";
   }
   return status;
 }
@@ -127,7 +127,8 @@ std::string readable_status(const json& status, const std::string& page) {
                                  serving                     ? "serving"
                                  : status["stopped"] == true ? "stopped"
                                                              : "not serving");
-  if (status["waiting_for"] != "") text += fmt::format("  {}\n", shown(status["waiting_for"]));
+  if (status["waiting_for"] != "")
+    text += fmt::format("  waiting for {}\n", shown(status["waiting_for"]));
   if (serving) {
     text += fmt::format(
         "  runs    {}\n  epoch   {}, {}\n  page    {}\n", readable_counts(status),

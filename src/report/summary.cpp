@@ -9,14 +9,9 @@ namespace {
 
 using nlohmann::json;
 
-std::string percent(const json& figures, const char* key) {
-  const bool known = figures.is_object() && figures.value(key, json()).is_number();
-  return known ? fmt::format("{:.2f}%", 100 * figures[key].get<double>()) : "-";
-}
-
 std::string remark_on(const json& attempts) {
   if (!attempts.empty() && attempts.back().contains("progress")) {
-    return percent(attempts.back(), "progress") + " sent";
+    return percent(attempts.back()["progress"]) + " sent";
   }
   for (auto attempt = attempts.rbegin(); attempt != attempts.rend(); ++attempt) {
     if (!attempt->contains("reason")) continue;
@@ -52,12 +47,13 @@ std::string readable_accuracy(const json& accuracy) {
   for (const auto& [name, field] : accuracy["fields"].items()) {
     uint64_t series = 0;
     for (const json& figures : field["percentiles"]) {
-      const json bound = field["guaranteed"] == true ? figures["bound"] : json();
-      const json measured = figures.value("measured", json());
-      if (measured.is_object()) series = measured.value("series", uint64_t{0});
-      table.push_back({name, shown(figures["percentile"]), percent(bound, "worst"),
-                       percent(bound, "mean"), percent(series ? measured : json(), "worst"),
-                       percent(series ? measured : json(), "mean")});
+      json bound = field["guaranteed"] == true ? figures["bound"] : json();
+      json measured = figures.value("measured", json());
+      series = measured.is_object() ? measured.value("series", uint64_t{0}) : 0;
+      if (series == 0) measured = json();
+      table.push_back({name, shown(figures["percentile"]), percent(bound["worst"]),
+                       percent(bound["mean"]), percent(measured["worst"]),
+                       percent(measured["mean"])});
     }
     measured_series += series;
   }

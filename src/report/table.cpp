@@ -25,6 +25,10 @@ std::string shown(const nlohmann::json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+std::string percent(const nlohmann::json& share) {
+  return share.is_number() ? fmt::format("{:.2f}%", 100 * share.get<double>()) : "-";
+}
+
 std::string first_line(const std::string& text) { return text.substr(0, text.find('\n')); }
 
 }  // namespace quorra

@@ -12,6 +12,8 @@ using Table = std::vector<std::vector<std::string>>;
 std::string aligned(const Table& table, const std::string& indent = {});
 // A string without its quotes, null as a dash, and a fraction to six digits.
 std::string shown(const nlohmann::json& value);
+// Of a fraction; a dash for null.
+std::string percent(const nlohmann::json& share);
 std::string first_line(const std::string& text);
 
 }  // namespace quorra

@@ -1,0 +1,151 @@
+#include "plan/plan.h"
+
+#include <fmt/format.h>
+
+#include "base/readable.h"
+#include "cli/command.h"
+#include "config/study_file.h"
+#include "plan/forecast.h"
+#include "report/table.h"
+
+namespace quorra {
+namespace {
+
+using nlohmann::json;
+
+struct Options {
+  std::string study_file;
+  uint32_t solver_ranks = 0;
+  double run_time_s = 300;
+  bool as_json = false;
+};
+
+// As in `mpirun -n 64` or `srun --ntasks 64`.
+uint32_t solver_ranks_in(const std::vector<std::string>& command) {
+  for (size_t i = 1; i + 1 < command.size(); ++i) {
+    if (command[i] != "-n" && command[i] != "-np" && command[i] != "--ntasks") continue;
+    return std::max(1, std::atoi(command[i + 1].c_str()));
+  }
+  return 1;
+}
+
+// A sender has a flow to each rank that holds part of its block.
+uint32_t flows_of_run(const Layout& layout, uint32_t senders) {
+  uint32_t flows = 0;
+  for (uint32_t sender = 0; sender < senders; ++sender) {
+    const ShardRange block = layout.block(sender, senders);
+    for (uint32_t rank = 0; rank < layout.home_ranks; ++rank) {
+      const ShardRange home = layout.block(rank, layout.home_ranks);
+      flows += std::max(block.first, home.first) < std::min(block.end, home.end);
+    }
+  }
+  return flows;
+}
+
+std::string why_not_here(const Study& study, const Needs& needs) {
+  const Machine machine = this_machine(".");
+  const Share all{study.server.ranks, study.server.ranks};
+  try {
+    check_memory(study, needs, machine, all);
+    check_disk(needs, machine, all);
+  } catch (const UserError& error) {
+    return error.what();
+  }
+  return "";
+}
+
+json plan_of(const Study& study, const Options& options) {
+  const Layout layout = study.fresh_layout();
+  check_run_count(layout, study.runs.count);
+  const Needs needs = needs_of(study, layout);
+  const uint32_t ranks = study.server.ranks;
+  const uint32_t solver_ranks =
+      options.solver_ranks ? options.solver_ranks : solver_ranks_in(study.runs.command);
+  const uint32_t senders = layout.senders(solver_ranks);
+  const uint32_t at_once = std::min(study.runs.concurrency, study.runs.count);
+  const double runs_per_s = at_once / options.run_time_s;
+  json errors = json::array();
+  for (const PercentileAccuracy& one : forecast_accuracy(layout.estimator, study.runs.count)) {
+    const bool guaranteed = layout.estimator.kind != EstimatorKind::kCompact;
+    errors.push_back({{"percentile", one.percentile},
+                      {"typical", one.measured.mean()},
+                      {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
+  }
+  return {{"run_bytes", needs.run},
+          {"shards", layout.shards()},
+          {"rank_state_bytes", needs.state / ranks},
+          {"rank_least_memory_bytes", needs.memory / ranks},
+          {"rank_full_staging_bytes", needs.staging / ranks},
+          {"rank_disk_bytes", needs.disk / ranks},
+          {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
+          {"solver_ranks", solver_ranks},
+          {"solver_rank_memory_bytes", needs.run / senders},
+          {"flows", uint64_t{flows_of_run(layout, senders)} * at_once},
+          {"duration_s", study.runs.count / runs_per_s},
+          {"errors", errors},
+          {"why_not_on_this_machine", why_not_here(study, needs)}};
+}
+
+void print_plan(const Study& study, const Options& options, const json& plan) {
+  const auto size = [&](const char* key) { return readable_bytes(plan[key]); };
+  const auto each_and_all = [&](const char* what, const char* key, const std::string& per = "") {
+    const double all = plan[key].get<double>() * study.server.ranks;
+    return std::vector<std::string>{what, size(key) + per, readable_bytes(all) + per};
+  };
+  fmt::print("{}: {} runs of {} each; {} in all, which is never stored.\n", study.name,
+             study.runs.count, size("run_bytes"),
+             readable_bytes(plan["run_bytes"].get<double>() * study.runs.count));
+  fmt::print("If a run takes {} (--run-time), the study takes {}.\n\n",
+             readable_time(options.run_time_s), readable_time(plan["duration_s"]));
+  fmt::print(
+      "{}\n",
+      aligned({{"Servers", "each rank", fmt::format("all {}", study.server.ranks)},
+               each_and_all("  estimator state", "rank_state_bytes"),
+               each_and_all("  least memory", "rank_least_memory_bytes"),
+               each_and_all("  staging, to hold every run in flight", "rank_full_staging_bytes"),
+               each_and_all("  disk, with replicas", "rank_disk_bytes"),
+               each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
+               {"  flows", "", shown(plan["flows"])}}));
+  fmt::print(
+      "Solvers, with {} ranks to a run (--solver-ranks)\n  each keeps up to {} until the "
+      "run is acknowledged\n",
+      shown(plan["solver_ranks"]), size("solver_rank_memory_bytes"));
+  if (plan["solver_rank_memory_bytes"] > study.runs.client_memory) {
+    fmt::print(
+        "  That is over runs.client_memory ({}), so a run will wait for staging of its own,\n"
+        "  and be resubmitted if a server fails.\n",
+        readable_bytes(study.runs.client_memory));
+  }
+  Table errors = {{"percentile", "expected", "guaranteed"}};
+  for (const json& one : plan["errors"]) {
+    errors.push_back(
+        {shown(one["percentile"]), percent(one["typical"]), percent(one["typical_bound"])});
+  }
+  fmt::print("\nA typical cell's rank error, from a trial on normal data\n{}\n",
+             aligned(errors, "  "));
+  const std::string problem = plan["why_not_on_this_machine"];
+  fmt::print("On this machine alone, {}\n", problem.empty() ? "it fits." : problem);
+}
+
+Command::Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("study", options->study_file, "The study file")->required();
+  app.add_option("--solver-ranks", options->solver_ranks,
+                 "Of each run; by default, the command's -n");
+  app.add_option("--run-time", options->run_time_s, "The seconds that one run takes")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_flag("--json", options->as_json, "Print one JSON object");
+  return [=] {
+    const Study study = read_study(options->study_file);
+    const json plan = plan_of(study, *options);
+    options->as_json ? fmt::print("{}\n", plan.dump(2)) : print_plan(study, *options, plan);
+    return 0;
+  };
+}
+
+const Command kPlan("plan", "Work out a study's memory, disk, traffic and error beforehand",
+                    define);
+
+}  // namespace
+}  // namespace quorra

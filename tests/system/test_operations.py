@@ -1,0 +1,159 @@
+"""Nodes and hosts join, fail and leave. Each "host" is another loopback address."""
+
+import json
+import random
+import shutil
+import subprocess
+
+from support.cluster import PATIENCE_S, QUORRA, Cluster, wait_until
+from support.studies import check_file, check_live, synthetic_study
+
+ENDLESS = 5000
+
+
+def busy_study(server: dict) -> dict:
+    return synthetic_study(ENDLESS, "--seconds=0.3", changes={"server": server})
+
+
+def expect_progress(cluster: Cluster, before: list[int]) -> list[int]:
+    """Waits for some more runs, and returns the manifest once it and the maps are checked."""
+    cluster.wait_for_committed(cluster.wait_for_committed(0)["committed"] + 5)
+    manifest = check_live(cluster, ENDLESS)
+    assert manifest[: len(before)] == before
+    return manifest
+
+
+def hosts_of(cluster: Cluster, role: str) -> list[str]:
+    return sorted(node["host"] for node in cluster.nodes(role))
+
+
+def test_status_shows_every_node_and_says_why_it_is_not_serving(make_cluster):
+    cluster = make_cluster().up()
+    status = cluster.status()
+    assert (status["epoch"], status["committed"], status["fully_replicated"]) == (0, 0, True)
+    assert status["url"].startswith("http://127.0.0.1:")
+    roles = sorted(node["role"] for node in status["nodes"])
+    assert roles == ["coordinator", "coordinator", "etcd", "rank", "rank", "supervisor"]
+    assert all(node[key] for node in status["nodes"] for key in ("pid", "address", "dir"))
+    with open(f"/proc/{cluster.node('etcd-0')['pid']}/comm") as program:
+        assert program.read() == "etcd\n"
+
+    with cluster.held_down("coordinator-0"), cluster.held_down("coordinator-1"):
+        status = cluster.status()
+        assert not status["serving"] and "coordinator" in status["waiting_for"]
+    cluster.down()
+    assert cluster.processes() == []
+    assert "test: stopped" in cluster.quorra("status").stdout
+
+
+def test_a_node_comes_back_where_it_was_without_its_directory_or_its_supervisor(make_cluster):
+    cluster = make_cluster(busy_study({"ranks": 2})).up()
+    cluster.start_run()
+    manifest = expect_progress(cluster, [])
+    before = cluster.node("rank-1")
+
+    cluster.kill("supervisor-127.0.0.1")
+    with cluster.held_down("rank-1") as directory:
+        shutil.rmtree(directory)
+    expect_progress(cluster, manifest)
+
+    after = cluster.node("rank-1")
+    assert after["pid"] != before["pid"] and after["address"] == before["address"]
+
+
+def test_with_every_copy_lost_the_study_refuses_and_names_what_it_needs(make_cluster):
+    cluster = make_cluster(synthetic_study(5))
+    cluster.run()
+    manifest = check_file(cluster)
+    for rank in ("rank-0", "rank-1"):
+        (cluster.dir / "nodes" / rank).rename(cluster.home / rank)
+
+    result = cluster.run("--timeout", 8, check=False)
+    assert result.returncode == 2 and str(cluster.dir / "nodes" / "rank-0") in result.stderr
+
+    for rank in ("rank-0", "rank-1"):
+        shutil.rmtree(cluster.dir / "nodes" / rank)
+        (cluster.home / rank).rename(cluster.dir / "nodes" / rank)
+    cluster.run()
+    assert check_file(cluster) == manifest
+
+
+def test_a_study_outlives_every_node_that_it_began_with(make_cluster):
+    cluster = make_cluster(busy_study({"ranks": 2, "etcd_members": 3}))
+    cluster.start_run()
+    manifest = expect_progress(cluster, [])
+    originals = [node for node in cluster.nodes() if node["role"] not in ("launcher", "supervisor")]
+    assert "needs 2" in cluster.quorra("drain", "rank-0", check=False).stderr
+
+    for host in ("127.0.0.2", "127.0.0.3", "127.0.0.4"):
+        cluster.quorra("server", "--host", host, "--data-dir", cluster.home / host)
+    cluster.wait_for(lambda s: all(n.get("primaries", 1) for n in s["nodes"]), "a share for each")
+    for node in originals:
+        cluster.quorra("drain", node["name"])
+        shutil.rmtree(node["dir"])
+
+    expect_progress(cluster, manifest)
+    for role in ("rank", "coordinator", "etcd"):
+        assert hosts_of(cluster, role) == ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    assert cluster.status()["runs"]["resubmitted"] == 0
+
+
+def test_a_study_resumes_on_other_numbers_of_ranks_and_on_other_hosts(make_cluster):
+    cluster = make_cluster(busy_study({"ranks": 1}))
+    manifest: list[int] = []
+    for ranks, hosts in ((1, "127.0.0.2"), (4, "127.0.0.3,127.0.0.4"), (2, "127.0.0.5")):
+        cluster.revise({"server": {"ranks": ranks}})
+        run = cluster.start_run("--hosts", hosts, "--remote-shell", "sh -c")
+
+        def settled(status: dict) -> bool:
+            shares = [node["primaries"] for node in status["nodes"] if "primaries" in node]
+            return status["fully_replicated"] and len(shares) == ranks and all(shares)
+
+        cluster.wait_for(settled, f"{ranks} ranks to hold the study")
+        manifest = expect_progress(cluster, manifest)
+        assert sorted(set(hosts_of(cluster, "rank"))) == hosts.split(",")
+        run.terminate()
+        assert run.wait(PATIENCE_S) == 130
+        assert cluster.processes() == []
+
+
+def test_hosts_without_a_shared_disk_found_a_study_and_survive_the_loss_of_the_first(make_cluster):
+    first, second, third = (make_cluster(busy_study({"ranks": 3})) for _ in range(3))
+    # Ports below the kernel's own range, on addresses that no other test has.
+    net = f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
+    first.up("--host", net + "1", "--base-port", 10500, "--ranks", 1, "--no-wait")
+    first.quorra("invite", first.home / "invitation")
+    join = ("server", "--invitation", first.home / "invitation", "--base-port", 10500)
+    second.quorra(*join, "--host", net + "2", "--no-wait")
+    third.quorra(*join, "--host", net + "3")
+
+    wait_until(lambda: len(hosts_of(second, "etcd")) == 3, "an etcd member on each host")
+    ports = {int(node["address"].split(":")[1]) for node in second.wait_until_healthy()["nodes"]}
+    assert ports <= set(range(10500, 10520))
+    second.start_run()
+    manifest = expect_progress(third, [])
+
+    first.kill_everything()
+    shutil.rmtree(first.dir)
+    manifest = expect_progress(third, manifest)
+    third.quorra("drain", net + "1")
+    expect_progress(third, manifest)
+    assert hosts_of(third, "rank") == [net + "2", net + "3"]
+
+    third.down()
+    wait_until(lambda: not second.processes(), "the other host to stop")
+
+
+def test_plan_prices_the_lockgate_study_without_starting_it(make_cluster):
+    runs = {"count": 4000, "concurrency": 300, "command": ["mpirun", "-n", "64", "./solver"]}
+    lockgate = {"cells": 8_000_000, "steps": 120, "runs": runs, "server": {"ranks": 48}}
+    cluster = make_cluster(lockgate)
+    command = [str(QUORRA), "plan", str(cluster.study_file), "--run-time", "300"]
+
+    plan = json.loads(subprocess.check_output([*command, "--json"]))
+
+    assert 2.5e9 < plan["rank_state_bytes"] < 2.7e9
+    assert plan["flows"] == 300 * 48
+    assert plan["rank_bytes_per_s"] == 8_000_000 * 120 * 4 / 48
+    assert "expected" in subprocess.check_output(command, text=True)
+    assert not cluster.dir.exists()

@@ -1,0 +1,177 @@
+"""`quorra run`, from a study file to maps.nc, while solvers and servers are killed."""
+
+import json
+import os
+import pty
+import random
+import signal
+import subprocess
+import time
+
+import pytest
+
+from support.cluster import PATIENCE_S, send_signal, wait_until
+from support.studies import attempts_started, check_file, check_live, solver, synthetic_study
+
+
+def test_attempts_killed_at_the_start_halfway_and_after_the_last_send_leave_no_trace(make_cluster):
+    each_in_turn = 'at=$(echo start halfway end | cut -d" " -f$((QUORRA_RUN % 3 + 1)))'
+    script = each_in_turn + '; exec "$@" --fault=die --fault-attempts=1 --fault-at=$at'
+    cluster = make_cluster(
+        {
+            "fields": {"depth": {}, "speed": {"precision": "float64"}},
+            "runs": {"count": 48, "command": ["sh", "-c", script, "sh", *solver()]},
+            "server": {"ranks": 3},
+        }
+    )
+    cluster.revise({"runs": {"stop_early": False}})
+
+    output = cluster.run().stdout
+
+    assert sorted(check_file(cluster)) == list(range(48))
+    assert "48 of 48 runs counted, 48 resubmitted, 0 failed" in output
+    assert "guaranteed" in output and "\r" not in output
+    assert cluster.processes() == []
+
+
+@pytest.mark.parametrize("fault", ["hang", "freeze"])
+def test_an_attempt_that_stalls_is_resubmitted(make_cluster, fault):
+    options = (f"--fault={fault}", "--fault-at=halfway", "--fault-attempts=1", "--fault-runs=2")
+    timeouts = {"runs": {"silence_timeout": 3, "step_timeout": 4}}
+    cluster = make_cluster(synthetic_study(4, *options, changes=timeouts))
+
+    cluster.run()
+
+    assert sorted(check_file(cluster)) == [0, 1, 2, 3]
+    assert (2, 2) in attempts_started(cluster.dir)
+
+
+def test_a_slow_run_that_is_alive_is_left_alone(make_cluster):
+    script = (
+        "import quorra, time\n"
+        "with quorra.attach(range(1000)) as run:\n"
+        "    for step in range(4):\n"
+        "        time.sleep(9 * (step == 2))\n"
+        "        run.send('depth', step, [1.0] * 1000)\n"
+    )
+    runs = {"count": 1, "silence_timeout": 4, "command": ["/usr/bin/python3", "-c", script]}
+    assert "1 of 1 runs counted, 0 resubmitted" in make_cluster({"runs": runs}).run().stdout
+
+
+def test_runs_that_never_succeed_are_listed_and_the_exit_code_says_so(make_cluster):
+    changes = {
+        "runs": {"max_attempts": 2},
+        "parameters": {"inflow": {"distribution": "uniform", "min": 700, "max": 800}},
+    }
+    cluster = make_cluster(synthetic_study(12, "--fault=die", "--fault-runs=3,7", changes=changes))
+
+    result = cluster.run(check=False)
+
+    assert result.returncode == 1
+    assert sorted(check_file(cluster)) == sorted(set(range(12)) - {3, 7})
+    rows = [line.split() for line in result.stdout.splitlines() if "attempt 2: " in line]
+    assert [row[:3] for row in rows] == [["3", "failed", "2"], ["7", "failed", "2"]]
+    assert all(700 <= float(row[3]) <= 800 for row in rows)
+
+
+def test_a_finished_study_only_writes_its_maps_again_until_it_is_extended(make_cluster):
+    cluster = make_cluster(synthetic_study(6))
+    cluster.run()
+    manifest, started = check_file(cluster), attempts_started(cluster.dir)
+
+    (cluster.dir / "maps.nc").unlink()
+    cluster.run()
+    assert check_file(cluster) == manifest
+    assert attempts_started(cluster.dir) == started
+
+    cluster.revise({"runs": {"count": 10}})
+    cluster.run()
+    extended = check_file(cluster, planned_runs=6)
+    assert extended[:6] == manifest and sorted(extended) == list(range(10))
+
+
+@pytest.mark.parametrize("how", ["ctrl-c", "kill run", "kill everything"])
+def test_a_study_resumes_and_repeats_no_acknowledged_run(make_cluster, how):
+    cluster = make_cluster(synthetic_study(60, "--seconds=0.4"))
+    run = cluster.start_run()
+    cluster.wait_for_committed(8)
+    acknowledged = check_live(cluster)
+    started = {attempt for attempt in attempts_started(cluster.dir) if attempt[0] in acknowledged}
+
+    if how == "ctrl-c":
+        run.send_signal(signal.SIGINT)
+        assert run.wait(PATIENCE_S) == 130
+        assert cluster.processes() == []
+    elif how == "kill run":
+        run.kill()
+        run.wait()
+    else:
+        cluster.kill_everything()
+    cluster.run()
+
+    manifest = check_file(cluster)
+    assert manifest[: len(acknowledged)] == acknowledged and sorted(manifest) == list(range(60))
+    assert {a for a in attempts_started(cluster.dir) if a[0] in acknowledged} == started
+    assert cluster.processes() == []
+
+
+def test_the_servers_of_a_killed_run_do_not_linger(make_cluster):
+    cluster = make_cluster(synthetic_study(1000, "--seconds=0.4"))
+    run = cluster.start_run()
+    cluster.wait_for_committed(1)
+    send_signal(cluster.nodes("supervisor")[0]["pid"], signal.SIGKILL)
+    run.kill()
+    wait_until(lambda: not cluster.processes(), "the orphans to stop by themselves")
+
+
+def test_every_process_may_be_killed_at_any_moment(make_cluster):
+    seed = random.randrange(2**32)
+    print("seed", seed)
+    dice = random.Random(seed)
+    options = ("--seconds=0.5", "--fault=die", "--fault-at=any", "--fault-share=0.2")
+    changes = {"runs": {"max_attempts": 30, "stop_early": False}, "server": {"ranks": 3}}
+    cluster = make_cluster(synthetic_study(400, *options, changes=changes))
+    run = cluster.start_run()
+    cluster.wait_for_committed(1)
+
+    manifest: list[int] = []
+    victims = 2 * [node["name"] for node in cluster.nodes()]
+    for name in dice.sample(victims, len(victims)):
+        time.sleep(dice.uniform(0, 1))
+        cluster.kill(name)
+        if dice.random() < 0.3:
+            earlier, manifest = manifest, check_live(cluster)
+            assert manifest[: len(earlier)] == earlier
+    assert run.poll() is None, "the study ended before the faults did"
+    cluster.quorra("set", "--concurrency", 32)
+
+    assert run.wait(2 * PATIENCE_S) == 0
+    final = check_file(cluster)
+    assert final[: len(manifest)] == manifest and sorted(final) == list(range(400))
+
+
+def test_run_uses_a_cluster_that_is_up_and_leaves_it_up(make_cluster):
+    cluster = make_cluster(synthetic_study(5)).up()
+    pids = [node["pid"] for node in cluster.nodes()]
+
+    cluster.run()
+
+    assert [node["pid"] for node in cluster.nodes()] == pids
+    assert check_live(cluster) == check_file(cluster)
+    runs = json.loads(cluster.quorra("runs", "--json", "--state", "committed").stdout)
+    assert [run["run"] for run in runs] == list(range(5))
+
+
+def test_a_terminal_gets_a_bar_that_is_redrawn(make_cluster):
+    cluster = make_cluster(synthetic_study(8, "--seconds=0.3"))
+    screen, terminal = pty.openpty()
+    run = subprocess.Popen(cluster.command("run", cluster.study_file), stdout=terminal)
+    os.close(terminal)
+    shown = b""
+    with pytest.raises(OSError):  # which is how a terminal says that the program has ended
+        while True:
+            shown += os.read(screen, 4096)
+    os.close(screen)
+
+    assert run.wait() == 0
+    assert "\r██████████" in shown.decode() and "8/8 runs" in shown.decode()
