@@ -1,1 +1,1 @@
-quorra_module(estimator quorra_base fmt::fmt)
+quorra_module(estimator quorra_base fmt::fmt PkgConfig::highway)

@@ -45,7 +45,8 @@ class SlabEstimator final : public Estimator {
  public:
   SlabEstimator(const EstimatorSpec& spec, Precision precision)
       : spec_(spec),
-        sketch_(make_scalar_sketch<Real>(spec)),
+        sketch_(spec.kind == EstimatorKind::kCompact ? make_scalar_sketch<Real>(spec)
+                                                     : make_vector_sketch<Real>(spec)),
         tile_bytes_(sketch_->bytes_per_series() * kTileCells),
         kept_(spec, precision, sketch_->bytes_per_series()) {}
 

@@ -273,8 +273,7 @@ class Lineup {
     const Curve<Real> curve(window);
     const Real rank = best_rank(a, b);
     const Real slack = ((a.high - a.low) + (b.high - b.low)) / (b.rank - a.rank);
-    const bool beside_atom = (window.before.key != a.key && !is_open(window.before, a)) ||
-                             (window.after.key != b.key && !is_open(b, window.after));
+    const bool beside_atom = window.before.key + 1 == a.key || b.key + 1 == window.after.key;
     const bool doubtful =
         now_.runs < tuning::kWitnessOnlyBelowRuns || beside_atom ||
         curve.sparseness() > Real(tuning::kSparseGap) ||

@@ -31,16 +31,14 @@ Reading<Real> exceedance_reading(Real guess, Real fewest, Real most, Real runs) 
 // While a series still holds all of its values.
 template <class Real>
 Reading<Real> read_sorted(std::span<const KeyOf<Real>> sorted, const Probe<Real>& probe) {
-  using enum Statistic::Kind;
-  if (probe.kind == kExceedance) {
+  if (probe.kind == Statistic::Kind::kExceedance) {
     const auto up_to = [&](auto key) -> Real {
       return std::ranges::upper_bound(sorted, key) - sorted.begin();
     };
     const Real most = up_to(probe.threshold);
     return exceedance_reading(most, up_to(probe.surely_not_above), most, probe.runs);
   }
-  const Real rank = probe.kind == kMinimum ? 1 : probe.kind == kMaximum ? probe.runs : probe.target;
-  const auto key = sorted[size_t(rank) - 1];
+  const auto key = sorted[size_t(probe.target) - 1];
   return interval_reading<Real>(key, key, key, 0);
 }
 

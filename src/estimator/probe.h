@@ -39,13 +39,15 @@ struct Probe {
       const double value = std::clamp(statistic.argument, -kLargest, kLargest);
       threshold = to_key<Real>(kNarrowed<Real> ? narrow(value) : value);
       surely_not_above = threshold - (kNarrowed<Real> && threshold != 0);
+    } else {
+      target = kind == Statistic::Kind::kMinimum ? 1 : runs;
     }
   }
 
   Statistic::Kind kind;
   Real runs;
-  // For a percentile: the exact quantile's rank, and percentile / 100 * runs rounded both ways.
-  Real target = 0;
+  Real target = 0;  // the rank of the exact answer, except for exceedance
+  // For a percentile: percentile / 100 * runs, rounded both ways.
   Real position_down = 0, position_up = 0;
   // For exceedance. A value that was narrowed onto the threshold may have been on either side.
   KeyOf<Real> threshold = 0;

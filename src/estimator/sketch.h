@@ -53,4 +53,8 @@ class Sketch {
 template <class Real>
 std::unique_ptr<const Sketch<Real>> make_scalar_sketch(const EstimatorSpec& spec);
 
+// The bracketed kinds only: the same bits, from the processor's widest vectors.
+template <class Real>
+std::unique_ptr<const Sketch<Real>> make_vector_sketch(const EstimatorSpec& spec);
+
 }  // namespace quorra

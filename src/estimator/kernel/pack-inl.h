@@ -1,0 +1,167 @@
+// One number for each of several series, with the operators of a scalar. Like every file here, it
+// is compiled once for each instruction set (see vector_sketch.cpp).
+#if defined(QUORRA_KERNEL_PACK) == defined(HWY_TARGET_TOGGLE)
+#ifdef QUORRA_KERNEL_PACK
+#undef QUORRA_KERNEL_PACK
+#else
+#define QUORRA_KERNEL_PACK
+#endif
+
+#include <hwy/highway.h>
+
+#include "estimator/estimator.h"
+#include "estimator/keys.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+template <class T>
+constexpr hn::CappedTag<T, kTileCells> kTag;
+template <class T>
+constexpr size_t kLanes = hn::MaxLanes(kTag<T>);
+
+// One bool for each series.
+template <class Key>
+struct Flags {
+  hn::Mask<hn::CappedTag<Key, kTileCells>> mask;
+
+  static HWY_INLINE Flags all(bool value) {
+    return {hn::FirstN(kTag<Key>, value ? kLanes<Key> : 0)};
+  }
+  static HWY_INLINE Flags from_bits(uint64_t bits) {
+    bits &= (1 << kLanes<Key>)-1;
+    return {hn::LoadMaskBits(kTag<Key>, reinterpret_cast<const uint8_t*>(&bits))};
+  }
+  HWY_INLINE uint32_t bits() const {
+    uint64_t bits = 0;
+    hn::StoreMaskBits(kTag<Key>, mask, reinterpret_cast<uint8_t*>(&bits));
+    return bits;
+  }
+  HWY_INLINE bool any() const { return !hn::AllFalse(kTag<Key>, mask); }
+  HWY_INLINE Flags operator&(Flags other) const { return {hn::And(mask, other.mask)}; }
+  HWY_INLINE Flags operator|(Flags other) const { return {hn::Or(mask, other.mask)}; }
+  HWY_INLINE Flags operator~() const { return {hn::Not(mask)}; }
+};
+
+template <class T>
+struct Pack {
+  using Vector = hn::Vec<hn::CappedTag<T, kTileCells>>;
+  using Bools = Flags<KeyOf<T>>;
+  Vector v;
+
+  Pack() = default;
+  HWY_INLINE Pack(Vector vector) : v(vector) {}
+  HWY_INLINE Pack(Scalar auto value) : v(hn::Set(kTag<T>, static_cast<T>(value))) {}
+
+  static HWY_INLINE Pack load(const void* from) {
+    return hn::LoadU(kTag<T>, static_cast<const T*>(from));
+  }
+  HWY_INLINE void store(void* to) const { hn::StoreU(v, kTag<T>, static_cast<T*>(to)); }
+
+  HWY_INLINE Pack operator+(Pack other) const { return hn::Add(v, other.v); }
+  HWY_INLINE Pack operator-(Pack other) const { return hn::Sub(v, other.v); }
+  HWY_INLINE Pack operator*(Pack other) const { return hn::Mul(v, other.v); }
+  HWY_INLINE Pack operator/(Pack other) const { return hn::Div(v, other.v); }
+  HWY_INLINE Pack operator&(Pack other) const { return hn::And(v, other.v); }
+  HWY_INLINE Pack operator|(Pack other) const { return hn::Or(v, other.v); }
+  HWY_INLINE Pack operator<<(int bits) const { return hn::ShiftLeftSame(v, bits); }
+  HWY_INLINE Pack operator>>(int bits) const { return hn::ShiftRightSame(v, bits); }
+  HWY_INLINE Pack operator-() const { return hn::Neg(v); }
+
+  HWY_INLINE Bools operator<(Pack other) const { return bools(hn::Lt(v, other.v)); }
+  HWY_INLINE Bools operator>(Pack other) const { return other < *this; }
+  HWY_INLINE Bools operator<=(Pack other) const { return ~(other < *this); }
+  HWY_INLINE Bools operator>=(Pack other) const { return ~(*this < other); }
+  HWY_INLINE Bools operator==(Pack other) const { return bools(hn::Eq(v, other.v)); }
+  HWY_INLINE Bools operator!=(Pack other) const { return ~(*this == other); }
+
+ private:
+  static HWY_INLINE Bools bools(auto mask) { return {hn::RebindMask(kTag<KeyOf<T>>, mask)}; }
+};
+
+template <class T>
+using Like = std::type_identity_t<Pack<T>>;
+
+// where ? yes : no
+template <class T>
+HWY_INLINE Pack<T> pick(Flags<KeyOf<T>> where, Pack<T> yes, Like<T> no) {
+  return hn::IfThenElse(hn::RebindMask(kTag<T>, where.mask), yes.v, no.v);
+}
+template <class T>
+HWY_INLINE Pack<T> min(Pack<T> a, Like<T> b) {
+  return hn::Min(a.v, b.v);
+}
+template <class T>
+HWY_INLINE Pack<T> max(Pack<T> a, Like<T> b) {
+  return hn::Max(a.v, b.v);
+}
+template <class T>
+HWY_INLINE Pack<T> clamp(Pack<T> value, Like<T> low, Like<T> high) {
+  return min(max(value, low), high);
+}
+template <class T>
+HWY_INLINE Pack<T> abs(Pack<T> value) {
+  return hn::Abs(value.v);
+}
+template <class T>
+HWY_INLINE Pack<T> sqrt(Pack<T> value) {
+  return hn::Sqrt(value.v);
+}
+
+// value + where, in one instruction.
+template <class Key>
+HWY_INLINE Pack<Key> plus(Pack<Key> value, Flags<Key> where) {
+  if constexpr (HWY_TARGET <= HWY_AVX3) return pick(where, value + 1, value);
+  return value - hn::VecFromMask(kTag<Key>, where.mask);
+}
+template <class Key>
+HWY_INLINE Pack<Key> minus(Pack<Key> value, Flags<Key> where) {
+  if constexpr (HWY_TARGET <= HWY_AVX3) return pick(where, value - 1, value);
+  return value + hn::VecFromMask(kTag<Key>, where.mask);
+}
+
+// As static_cast and std::bit_cast, between a float and the integer of its size.
+template <class To, class From>
+HWY_INLINE Pack<To> convert(Pack<From> value) {
+  return hn::ConvertTo(kTag<To>, value.v);
+}
+template <class To, class From>
+HWY_INLINE Pack<To> reinterpret(Pack<From> value) {
+  return hn::BitCast(kTag<To>, value.v);
+}
+
+template <class Real>
+HWY_INLINE Pack<KeyOf<Real>> to_key(Pack<Real> value) {
+  const auto bits = reinterpret<KeyOf<Real>>(value);
+  return pick(bits < 0, Pack<KeyOf<Real>>(std::numeric_limits<KeyOf<Real>>::min()) - bits, bits);
+}
+
+template <class Real>
+HWY_INLINE Pack<Real> to_value(Pack<KeyOf<Real>> key) {
+  const auto sign = key & std::numeric_limits<KeyOf<Real>>::min();
+  return reinterpret<Real>(min(abs(key), kLargestKey<Real>) | sign);
+}
+
+template <class Key>
+HWY_INLINE void store_bytes(Pack<Key> small, uint8_t* to) {
+  const hn::Rebind<uint8_t, std::remove_const_t<decltype(kTag<Key>)>> bytes;
+  hn::StoreU(hn::TruncateTo(bytes, reinterpret<std::make_unsigned_t<Key>>(small).v), bytes, to);
+}
+
+template <class Key>
+HWY_INLINE Pack<Key> load_bytes(const uint8_t* from) {
+  using Tag = std::remove_const_t<decltype(kTag<Key>)>;
+  const auto ints =
+      hn::PromoteTo(hn::Rebind<int32_t, Tag>(), hn::LoadU(hn::Rebind<uint8_t, Tag>(), from));
+  if constexpr (sizeof(Key) == 4) {
+    return ints;
+  } else {
+    return hn::PromoteTo(Tag(), ints);
+  }
+}
+
+}  // namespace quorra::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+#endif

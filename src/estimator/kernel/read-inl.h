@@ -1,0 +1,133 @@
+// markers.h for a vector of series.
+#if defined(QUORRA_KERNEL_READ) == defined(HWY_TARGET_TOGGLE)
+#ifdef QUORRA_KERNEL_READ
+#undef QUORRA_KERNEL_READ
+#else
+#define QUORRA_KERNEL_READ
+#endif
+
+#include "estimator/kernel/strip-inl.h"
+#include "estimator/sketch.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::HWY_NAMESPACE {
+
+// Writes the readings of one strip, whose first cell in its tile is `lane`.
+template <class Real, int kMarkers>
+class StripReader {
+ public:
+  using Key = KeyOf<Real>;
+  using Keys = Pack<Key>;
+  using Reals = Pack<Real>;
+  using Bools = Keys::Bools;
+  using List = Unpacked<Real, kMarkers>;
+  using enum Statistic::Kind;
+  static constexpr int kTop = kMarkers + 1;
+
+  static void read(const Words<Real>& words, Strip<Real, kMarkers>& strip, uint32_t runs,
+                   std::span<const Probe<Real>> probes, TileReading<Real>* out, size_t lane) {
+    if (runs <= strip.kWords) {
+      for (const Probe<Real>& probe : probes) read_sorted(strip.state, probe).store(*out++, lane);
+      return;
+    }
+    List list(words, strip, runs);
+    list.learn(words, strip, runs);
+    for (int i = kMarkers; i > 0; --i) {
+      Marker<Real>& marker = list.markers[i];
+      marker.high = min(marker.high, list.markers[i + 1].high);
+      marker.rank = min(marker.rank, marker.high);
+    }
+    for (const Probe<Real>& probe : probes) {
+      if (probe.kind == kPercentile) {
+        percentile(list, probe).store(*out++, lane);
+      } else if (probe.kind == kExceedance) {
+        exceedance(list, probe).store(*out++, lane);
+      } else {
+        const Keys key = probe.kind == kMinimum ? strip.min() : strip.max();
+        interval(key, key, key, 0).store(*out++, lane);
+      }
+    }
+  }
+
+ private:
+  struct Planes {
+    Reals planes[kPlanes];
+    HWY_INLINE void store(TileReading<Real>& out, size_t lane) const {
+      for (size_t i = 0; i < kPlanes; ++i) planes[i].store(&out[i][lane]);
+    }
+  };
+
+  static HWY_INLINE Planes interval(Keys estimate, Keys lower, Keys upper, Reals bound) {
+    if constexpr (kNarrowed<Real>)
+      lower = minus(lower, lower != 0), upper = plus(upper, upper != 0);
+    return {to_value<Real>(estimate), to_value<Real>(lower), to_value<Real>(upper), bound};
+  }
+
+  static HWY_INLINE Reals share_above(Reals count, Real runs, int outwards) {
+    const Reals share = (Reals(runs) - count) / runs;
+    return pick((share > 0) & (share < 1), to_value<Real>(to_key(share) + outwards), share);
+  }
+
+  static HWY_INLINE Planes shares(Reals guess, Reals fewest, Reals most, Real runs) {
+    const Reals lower = share_above(most, runs, -1), upper = share_above(fewest, runs, 1);
+    const Reals estimate = clamp(share_above(guess, runs, 0), lower, upper);
+    return {estimate, lower, upper, max(estimate - lower, upper - estimate) * kRoundUp<Real>};
+  }
+
+  static HWY_INLINE Planes read_sorted(const Keys* sorted, const Probe<Real>& probe) {
+    if (probe.kind != kExceedance) {
+      const Keys key = sorted[size_t(probe.target) - 1];
+      return interval(key, key, key, 0);
+    }
+    Keys fewest = 0, most = 0;
+    for (const Keys& key : std::span(sorted, probe.runs)) {
+      fewest = plus(fewest, key <= probe.surely_not_above);
+      most = plus(most, key <= probe.threshold);
+    }
+    return shares(convert<Real>(most), convert<Real>(fewest), convert<Real>(most), probe.runs);
+  }
+
+  static HWY_INLINE Planes percentile(const List& list, const Probe<Real>& probe) {
+    const Reals target = probe.target;
+    Keys index = 0, below_lower = list.markers[0].key, upper = list.markers[kTop].key;
+    for (const Marker<Real>& marker : list.markers) {
+      index = plus(index, marker.rank < target);
+      below_lower = pick(marker.high < target, marker.key, below_lower);
+      upper = pick(marker.low < target, upper, min(upper, marker.key));
+    }
+    const Window<Real> gap = list.window(index);
+    const Marker<Real>&a = gap.a, &b = gap.b;
+    const Bools stepping = is_open(a, b) & (target < b.rank);
+    Keys estimate = stepping.any() ? pick(stepping, Curve<Real>(gap).key_at(target), b.key) : b.key;
+
+    const Real loose = Real(tuning::kLooseBound) * probe.runs;
+    const Real near = Real(tuning::kSnapShare) * probe.runs;
+    const Reals from_a = target - a.rank, to_b = b.rank - target;
+    estimate =
+        pick((from_a < to_b) & (from_a <= near) & (b.high - target > loose), a.key + 1, estimate);
+    estimate = pick((from_a >= to_b) & (to_b <= near) & (target - a.low > loose), b.key, estimate);
+    estimate = clamp(estimate, below_lower + 1, upper);
+
+    const Reals fewest_up_to = pick(estimate < b.key, a.low, b.low);
+    const Reals most_below = pick(estimate > a.key + 1, b.high, a.high);
+    const Reals ranks =
+        max(Reals(probe.position_up) - fewest_up_to, most_below - probe.position_down);
+    return interval(estimate, below_lower + 1, upper,
+                    max(ranks, 0) * (kRoundUp<Real> / probe.runs));
+  }
+
+  static HWY_INLINE Planes exceedance(const List& list, const Probe<Real>& probe) {
+    const Keys threshold = probe.threshold;
+    Keys index = 0;
+    for (const Marker<Real>& marker : list.markers) index = plus(index, marker.key < threshold);
+    const Window<Real> gap = list.window(index);
+    const Bools inside = (gap.a.key < threshold) & (threshold < gap.b.key);
+    return shares(pick(inside, Curve<Real>(gap).rank_at(threshold), gap.b.rank),
+                  pick(gap.b.key > probe.surely_not_above, gap.a.low, gap.b.low), gap.b.high,
+                  probe.runs);
+  }
+};
+
+}  // namespace quorra::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+#endif
