@@ -74,6 +74,7 @@ class Meter:
         self._nodes: dict[psutil.Process, tuple[str, str]] = {}
         self._usage: dict[psutil.Process, Usage] = {}
         self.find_processes()
+        self.sample()
         self._sampler = Repeater(0.25, self.sample)
 
     def find_processes(self) -> None:
