@@ -106,8 +106,15 @@ std::vector<BundlePtr> ShardStore::records(const LedgerState& ledger, Epoch afte
 }
 
 Epoch ShardStore::stored(const LedgerState& ledger) const {
-  const Epoch base = epoch_of(checkpoint(ledger, ledger.epoch()));
-  return base + static_cast<Epoch>(records(ledger, base, ledger.epoch()).size());
+  Epoch last = epoch_of(checkpoint(ledger, ledger.epoch()));
+  // A rank asks this of every shard after every event, so it is one walk and not records().
+  const std::lock_guard lock(mutex_);
+  for (auto it = records_.lower_bound({last + 1, 0}); it != records_.end(); ++it) {
+    const auto [epoch, proposal] = it->first;
+    if (epoch > last + 1) break;
+    if (ledger.decided(epoch, proposal) && !it->second->damaged()) last = epoch;
+  }
+  return last;
 }
 
 std::optional<Recipe> ShardStore::recipe(const LedgerState& ledger, Epoch epoch) const {

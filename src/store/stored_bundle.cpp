@@ -1,6 +1,14 @@
 #include "store/stored_bundle.h"
 
+#include <algorithm>
+
 namespace quorra {
+namespace {
+
+// A record's sections may be a few bytes each, and reading them one by one costs far more.
+constexpr uint64_t kWindowBytes = 1 << 20;
+
+}  // namespace
 
 template <class Read>
 auto StoredBundle::noting_damage(Read read) const {
@@ -52,9 +60,19 @@ Buffer StoredBundle::read_whole() const {
 
 bool StoredBundle::verify() const {
   try {
-    for (const Extent& extent : extents()) read(extent);
+    Buffer window;
+    uint64_t start = 0;
+    for (const auto& [section, offset] : extents()) {
+      if (offset + section.bytes > start + window.size()) {
+        start = offset;
+        window = read_part(
+            start, std::max<uint64_t>(section.bytes, std::min(kWindowBytes, bytes() - start)));
+      }
+      section.verify(window.view().subspan(offset - start, section.bytes));
+    }
     return true;
   } catch (const CorruptData&) {
+    condemn();
     return false;
   }
 }

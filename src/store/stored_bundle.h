@@ -38,7 +38,7 @@ class StoredBundle {
   Buffer read_whole() const;
   // Unchecked: whoever gathers all the parts verifies them.
   Buffer read_part(uint64_t offset, size_t bytes) const;
-  // Reads all of it, a section at a time, and returns whether it is sound.
+  // Reads all of it, a part at a time, and returns whether it is sound.
   bool verify() const;
   // For when a reader finds that sound-looking contents cannot be right.
   void condemn() const { damaged_ = true; }
