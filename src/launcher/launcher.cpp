@@ -46,6 +46,7 @@ std::optional<Ending> Launcher::step(TimePoint now) {
   if (now_ < resume_at_) return std::nullopt;
   try {
     if (now_ >= next_follow_) follow_the_ledger();
+    start_leftover_claims();
     fence_attempts_without_jobs(*jobs);
     excuse_the_blameless(*jobs);
     end_jobs_without_attempts(*jobs);
@@ -102,6 +103,19 @@ void Launcher::follow_the_ledger() {
     last_outage_ = now_;
   }
   if (config_.runs.stop_early) trial_.review(book_);
+}
+
+// Those whose answer was lost, or whose launcher was killed before it could start them.
+void Launcher::start_leftover_claims() {
+  std::vector<Attempt> leftovers;
+  for (const auto& [run, attempt] : book_.open()) {
+    const JobId id = {run, attempt.number};
+    if (attempt.owner == kOwner && attempt.state == Attempt::State::kClaimed &&
+        !watched_.contains(id) && !workspace_.was_prepared(id)) {
+      leftovers.push_back(attempt);
+    }
+  }
+  start(leftovers);
 }
 
 void Launcher::fence_attempts_without_jobs(const Jobs& jobs) {

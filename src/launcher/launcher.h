@@ -51,6 +51,7 @@ class Launcher {
 
   void watch(const Jobs& jobs);
   void follow_the_ledger();
+  void start_leftover_claims();
   void fence_attempts_without_jobs(const Jobs& jobs);
   std::optional<Fence> verdict_on(const Attempt& attempt, const Jobs& jobs) const;
   bool to_blame(JobId id, const JobStatus& status) const;

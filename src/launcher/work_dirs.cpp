@@ -72,7 +72,7 @@ WorkDirs::WorkDirs(Study study, fs::path study_dir, uint32_t planned_runs)
 JobSpec WorkDirs::prepare(JobId id) try {
   const Placeholders values = placeholders_for(id);
   JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
-  fs::remove_all(spec.work_dir);
+  fs::remove_all(spec.work_dir);  // of an earlier study in this directory
   fs::create_directories(spec.work_dir);
   place_inputs(spec.work_dir, values);
   for (const std::string& argument : study_.runs.command) {
@@ -100,6 +100,8 @@ JobSpec WorkDirs::prepare(JobId id) try {
 } catch (const UserError& error) {
   throw StartRefused(error.what(), true);
 }
+
+bool WorkDirs::was_prepared(JobId id) const { return present(work_dir(id)); }
 
 std::string WorkDirs::describe_parameters(RunId run) {
   const std::string text = table_with(run).describe(run);

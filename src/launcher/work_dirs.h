@@ -14,6 +14,7 @@ class WorkDirs : public Workspace {
   WorkDirs(Study study, std::filesystem::path study_dir, uint32_t planned_runs);
 
   JobSpec prepare(JobId id) override;
+  bool was_prepared(JobId id) const override;
   std::string describe_parameters(RunId run) override;
   std::string quote_log(JobId id, size_t lines) const override;
 

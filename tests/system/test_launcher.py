@@ -163,9 +163,16 @@ def test_a_labs_own_launcher_carries_a_study_through_the_documented_api(
     cluster = make_cluster({"parameters": INFLOW, "runs": {"count": 5, "max_attempts": 2}}).up()
     lines = "assert float(sys.argv[1]) > 0\nif run == 3 or (run, attempt) == (1, 1): os._exit(0)"
     script_solver(cluster, lines)
-    launcher = [sys.executable, ROOT / "examples/own-launcher/launcher.py", cluster.dir]
+    launcher = ROOT / "examples/own-launcher/launcher.py"
     result = subprocess.run(
-        [*launcher, sys.executable, cluster.home / "solver.py", "{inflow}"],
+        [
+            sys.executable,
+            launcher,
+            cluster.dir,
+            sys.executable,
+            cluster.home / "solver.py",
+            "{inflow}",
+        ],
         env=cluster.environment,
         timeout=PATIENCE_S,
     )

@@ -42,6 +42,13 @@ TEST(Launcher, ARestartedLauncherAdoptsItsJobs) {
   EXPECT_EQ(study.started.size(), 40);
 }
 
+TEST(Launcher, AClaimWhoseAnswerWasLostIsStartedAllTheSame) {
+  ModelStudy study({2, 2, 1});
+  study.loses_next_claim_answer = true;
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_THAT(study.started, ::testing::UnorderedElementsAre(JobId{0, 1}, JobId{1, 1}));
+}
+
 TEST(Launcher, AttemptsLostToAStopACrashOrAnOutageDoNotCount) {
   ModelStudy study({8, 4, 1});
   study.run_for(2s);

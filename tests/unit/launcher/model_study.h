@@ -158,6 +158,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   void cancel_all() override { jobs_.clear(); }
 
   JobSpec prepare(JobId) override { return {}; }
+  bool was_prepared(JobId id) const override { return solvers_.contains(id); }
   std::string describe_parameters(RunId) override { return {}; }
   std::string quote_log(JobId, size_t) const override { return "\nits last words"; }
 
