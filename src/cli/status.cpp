@@ -3,19 +3,36 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "http/access.h"
+#include "report/summary.h"
 
 namespace quorra {
 namespace {
 
-int show_status(const std::string& path, bool as_json) {
+// The bounds of this many series take the ranks a fraction of a second to examine.
+constexpr uint64_t kSeriesExamined = 500'000;
+
+// Null if it cannot be had now, which the rest of the status explains.
+nlohmann::json accuracy_of(const StudyDirectory& directory, const nlohmann::json& status) try {
+  if (status["fully_replicated"] != true || status["committed"] == 0) return nullptr;
+  const uint64_t stride =
+      1 + directory.layout().cells * directory.layout().slabs() / kSeriesExamined;
+  return ApiClient(api_access(directory), {}).get(fmt::format("/v1/accuracy?stride={}", stride));
+} catch (const ApiError&) {
+  return nullptr;
+}
+
+int show_status(const std::string& path, bool as_json, bool with_accuracy) {
   const StudyDirectory directory(path);
   StatusReader reader(directory);
   reader.call_other_hosts();
-  const nlohmann::json status = reader.read();
+  nlohmann::json status = reader.read();
+  if (with_accuracy || !as_json) status["accuracy"] = accuracy_of(directory, status);
   if (as_json) {
     fmt::print("{}\n", status.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   } else {
     fmt::print("{}", readable_status(status, reader.page()));
+    if (!status["accuracy"].is_null()) fmt::print("\n{}", readable_accuracy(status["accuracy"]));
   }
   return 0;
 }
@@ -24,7 +41,9 @@ Command::Action define(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto as_json = std::make_shared<bool>();
   app.add_flag("--json", *as_json, "Print one JSON object");
-  return [=] { return show_status(*path, *as_json); };
+  const auto with_accuracy = std::make_shared<bool>();
+  app.add_flag("--accuracy", *with_accuracy, "Include the rank error in the JSON too");
+  return [=] { return show_status(*path, *as_json, *with_accuracy); };
 }
 
 const Command kStatus("status", "Show the study's progress and the health of its nodes", define);

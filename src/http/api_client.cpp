@@ -16,9 +16,8 @@ using Clock = std::chrono::steady_clock;
 
 // A coordinator says who leads at once, so one that does not is frozen or cut off.
 constexpr auto kGreetingTimeout = 2s;
-// Longer than a leader holds back any answer that it has not begun to gather.
-constexpr auto kLedgerTimeout = 15s;
-constexpr auto kGatherTimeout = 10min;
+// Longer than a leader holds back an answer, unless it is gathering one from the ranks.
+constexpr auto kAnswerTimeout = 15s;
 
 bool gathers_from_ranks(std::string_view target) {
   return target.starts_with("/v1/maps") || target.starts_with("/v1/accuracy");
@@ -74,13 +73,19 @@ nlohmann::json ApiClient::post(const std::string& target, const nlohmann::json& 
 std::string ApiClient::get_bytes(const std::string& target) { return call(target, nullptr); }
 
 std::string ApiClient::call(const std::string& target, const nlohmann::json* body) {
-  const Clock::time_point deadline = Clock::now() + patience_;
+  Clock::time_point deadline = Clock::now() + patience_;
   for (std::chrono::milliseconds pause = 20ms;; pause = std::min(2 * pause, 500ms)) {
     const bool fresh = !leads_;
+    const Clock::time_point asked = Clock::now();
     try {
       return call_once(target, body);
     } catch (const ApiError& error) {
       if (!error.temporary()) throw;
+      // Either it has frozen, which greeting it will show, or asking again joins its work.
+      if (leads_ && error.status == 0 && gathers_from_ranks(target) &&
+          Clock::now() - asked >= kAnswerTimeout) {
+        deadline = Clock::now() + patience_;
+      }
       leads_ = false;
       if (!fresh && error.status == 0) continue;  // the leader that we knew has gone
       if (Clock::now() + pause > deadline) throw;
@@ -91,7 +96,7 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
 
 std::string ApiClient::call_once(const std::string& target, const nlohmann::json* body) {
   if (!leads_) find_leader();
-  connection_->set_read_timeout(gathers_from_ranks(target) ? kGatherTimeout : kLedgerTimeout);
+  connection_->set_read_timeout(kAnswerTimeout);
   // Reasons quote solvers' output, which need not be UTF-8.
   constexpr auto kReplace = nlohmann::json::error_handler_t::replace;
   httplib::Result result =

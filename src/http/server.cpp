@@ -1,5 +1,6 @@
 #include "http/server.h"
 
+#include <algorithm>
 #include <mutex>
 #include <thread>
 
@@ -96,9 +97,7 @@ class Server::Listener final : public Connection::Owner {
   void accept() {
     acceptor_.async_accept([this](std::error_code error, tcp::socket tcp) {
       if (error == asio::error::operation_aborted) return;
-      if (error || connections_.size() >= config_.most_connections) {
-        drop_first([](const Connection&) { return true; });
-      }
+      if (error || connections_.size() >= config_.most_connections) make_room();
       if (error) return loop_.after(10ms, [this] { accept(); });  // out of descriptors
       auto socket =
           std::make_unique<Socket>(std::move(tcp), serving_tls_ ? &*serving_tls_ : nullptr);
@@ -106,6 +105,17 @@ class Server::Listener final : public Connection::Owner {
       connections_.try_emplace(id, *this, id, std::move(socket)).first->second.start();
       accept();
     });
+  }
+
+  // Everyone is a stranger at first, so strangers keep a quarter of the places.
+  void make_room() {
+    const auto is_stranger = [](const Connection& one) {
+      return one.phase() == Connection::Phase::kStranger;
+    };
+    const size_t strangers = std::ranges::count_if(
+        connections_, [&](const auto& one) { return is_stranger(one.second); });
+    const bool crowding = 4 * strangers > connections_.size();
+    drop_first([&](const Connection& one) { return is_stranger(one) == crowding; });
   }
 
   // Drops the least deserving of the connections that are `eligible`. Returns false if none is.

@@ -6,6 +6,7 @@
 #include "config/revision.h"
 #include "config/study_file.h"
 #include "directory/files.h"
+#include "mesh/mesh.h"
 #include "plan/plan.h"
 #include "roster/gossip.h"
 #include "roster/site.h"
@@ -72,6 +73,7 @@ StudyDirectory open_or_create(const fs::path& path, const Study& study, const Si
     return directory;
   }
   check_vacant(path, study);
+  if (study.mesh && !study.mesh->is_grid()) read_mesh(study.mesh->file, study.cells);
   const Layout layout = study.fresh_layout();
   check_run_count(layout, study.runs.count);
   if (siting.hosts.empty()) {

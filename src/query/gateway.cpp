@@ -89,7 +89,7 @@ void Gateway::gather(const CallPtr& call, MakeInquiry make, Snapshot snapshot) {
 void Gateway::offload(const CallPtr& call, Task step) {
   loop_.after({}, [this, call, step = std::move(step)]() mutable {
     loop_.offload(
-        Lane::kQuery, [call, step = std::move(step)] { call->attempt(step); }, [] {});
+        Lane::kCompute, [call, step = std::move(step)] { call->attempt(step); }, [] {});
   });
 }
 

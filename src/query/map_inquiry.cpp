@@ -14,6 +14,26 @@ constexpr size_t kMostJsonValues = 1'000'000;
 constexpr size_t kBytesPerJsonValue = 80;  // the value, its node and its text
 constexpr size_t kBytesPerListedNumber = 12;
 
+// Evenly spaced rows of cells in one shard.
+struct Patch {
+  ShardId shard;
+  Range row;        // the first
+  size_t position;  // of its first cell, among those selected
+  uint32_t rows = 1;
+  uint64_t pitch = 0;
+
+  uint64_t cells() const { return rows * row.count; }
+  // Takes in the next row of the selection, if that fits the pattern.
+  bool absorb(const Patch& next) {
+    const uint64_t distance = next.row.first - row.first;
+    if (next.shard != shard || next.row.count != row.count ||
+        (rows > 1 && distance != rows * pitch))
+      return false;
+    pitch = distance / rows++;
+    return true;
+  }
+};
+
 class MapInquiry final : public Inquiry {
  public:
   MapInquiry(const Catalogue& catalogue, const Call& call)
@@ -62,18 +82,22 @@ class MapInquiry final : public Inquiry {
     values_ = std::ranges::copy(head, body_.data()).out;
 
     std::vector<Part> parts;
-    for (size_t row = 0; row < selection_.rows.size(); ++row) plan_row(row, parts);
+    for (const Patch& patch : cut_into_patches()) plan_patch(patch, parts);
     return parts;
   }
 
   void take(size_t part, size_t step_index, ByteView answer) override {
-    const Target& target = targets_[part];
-    const size_t bytes = target.cells * width_;
-    if (answer.size() != selection_.layers() * bytes) throw CorruptData("a map has the wrong size");
-    for (size_t layer = 0; layer < selection_.layers(); ++layer) {
-      const size_t map = layer * selection_.steps.size() + target.first_step + step_index;
-      std::memcpy(values_ + (map * selection_.cells() + target.position) * width_,
-                  answer.data() + layer * bytes, bytes);
+    const auto& [patch, first_step] = targets_[part];
+    const size_t bytes = patch.row.count * width_;
+    if (answer.size() != patch.rows * selection_.layers() * bytes)
+      throw CorruptData("a map has the wrong size");
+    const std::byte* from = answer.data();
+    for (size_t row = 0; row < patch.rows; ++row) {
+      for (size_t layer = 0; layer < selection_.layers(); ++layer, from += bytes) {
+        const size_t map = layer * selection_.steps.size() + first_step + step_index;
+        std::memcpy(values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes,
+                    from, bytes);
+      }
     }
   }
 
@@ -85,36 +109,44 @@ class MapInquiry final : public Inquiry {
   }
 
  private:
-  // Where a part's values go.
-  struct Target {
-    size_t first_step;
-    size_t position;
-    size_t cells;
-  };
+  size_t cell_bytes() const { return selection_.layers() * width_; }
 
-  void plan_row(size_t index, std::vector<Part>& parts) {
-    const Range& row = selection_.rows[index];
-    const size_t cell_bytes = selection_.layers() * width_;
-    for (uint64_t done = 0, cells; done < row.count; done += cells) {
-      const uint64_t first = row.at(done);
-      const ShardId shard = layout_.shard_of(first);
-      const uint64_t in_shard = (layout_.first_cell(shard + 1) - first - 1) / row.stride + 1;
-      cells = std::min({in_shard, row.count - done, kPartBytes / cell_bytes + 1});
-      const MapQuestion question = {selection_.statistics, selection_.planes, first,
-                                    row.at(done + cells - 1) + 1,
-                                    static_cast<uint32_t>(row.stride)};
-      const size_t at_once =
-          std::clamp<size_t>(kPartBytes / (cells * cell_bytes), 1, kMostStepsInPart);
-      for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
-        const size_t count = std::min(at_once, selection_.steps.size() - step);
-        const auto steps = selection_.steps.begin() + step;
-        parts.push_back({{.shard = shard,
-                          .field = field_,
-                          .steps = {steps, steps + count},
-                          .question = question},
-                         count * cells * cell_bytes});
-        targets_.push_back({step, index * row.count + done, cells});
+  std::vector<Patch> cut_into_patches() const {
+    const uint64_t most = kPartBytes / cell_bytes() + 1;
+    std::vector<Patch> patches;
+    size_t position = 0;
+    for (const Range& row : selection_.rows) {
+      for (uint64_t done = 0, cells; done < row.count; done += cells, position += cells) {
+        const uint64_t first = row.at(done);
+        const ShardId shard = layout_.shard_of(first);
+        const uint64_t in_shard = (layout_.first_cell(shard + 1) - first - 1) / row.stride + 1;
+        cells = std::min({in_shard, row.count - done, most});
+        const Patch patch = {shard, {first, cells, row.stride}, position};
+        if (patches.empty() || patches.back().cells() >= most || !patches.back().absorb(patch)) {
+          patches.push_back(patch);
+        }
       }
+    }
+    return patches;
+  }
+
+  void plan_patch(const Patch& patch, std::vector<Part>& parts) {
+    const Range& row = patch.row;
+    const MapQuestion question = {selection_.statistics, selection_.planes, row.first,
+                                  row.at(row.count - 1) + 1, static_cast<uint32_t>(row.stride)};
+    const size_t bytes = patch.cells() * cell_bytes();
+    const size_t at_once = std::clamp<size_t>(kPartBytes / bytes, 1, kMostStepsInPart);
+    for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
+      const size_t count = std::min(at_once, selection_.steps.size() - step);
+      const auto steps = selection_.steps.begin() + step;
+      parts.push_back({{.shard = patch.shard,
+                        .field = field_,
+                        .steps = {steps, steps + count},
+                        .question = question,
+                        .rows = patch.rows,
+                        .row_pitch = patch.pitch},
+                       count * bytes});
+      targets_.emplace_back(patch, step);
     }
   }
 
@@ -137,7 +169,7 @@ class MapInquiry final : public Inquiry {
   Json header_;
   Buffer body_;
   std::byte* values_ = nullptr;
-  std::vector<Target> targets_;
+  std::vector<std::pair<Patch, size_t>> targets_;  // each part's, with its first step
 };
 
 }  // namespace

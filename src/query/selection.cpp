@@ -7,8 +7,7 @@
 namespace quorra::query {
 namespace {
 
-// Each row costs a Read.
-constexpr uint64_t kMostRows = 1 << 16;
+constexpr uint64_t kMostRows = 1 << 18;
 constexpr uint64_t kMostStatistics = 128;
 
 // Of the numbers below `size`.

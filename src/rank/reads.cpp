@@ -28,9 +28,17 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t
     for (uint32_t step : read.steps) {
       const SlabIndex index = layout.slab_index(read.field, step);
       const size_t start = out.size();
-      arithmetic.estimator(index).answer(layout.slab(read.shard, index), runs,
-                                         slabs.rebuild(index).view(), read.question, out);
-      if (out.size() > kMostQueuedBytes) throw UserError("the answer is too large; ask for less");
+      const Buffer slab = slabs.rebuild(index);
+      Question question = read.question;
+      for (uint32_t row = 0; row < read.rows; ++row) {
+        arithmetic.estimator(index).answer(layout.slab(read.shard, index), runs, slab.view(),
+                                           question, out);
+        if (out.size() > kMostQueuedBytes) throw UserError("the answer is too large; ask for less");
+        if (auto* map = std::get_if<MapQuestion>(&question)) {
+          map->first_cell += read.row_pitch;
+          map->end_cell += read.row_pitch;
+        }
+      }
       reply.answer.sizes.push_back(static_cast<uint32_t>(out.size() - start));
     }
     reply.bulk = Buffer::copy_of(out);
@@ -52,6 +60,7 @@ void answer_read(RankContext& context, Visitors& visitors, const Shards& shards,
   const Layout& layout = context.config.layout;
   const LedgerState& ledger = context.decided();
   if (read.shard >= layout.shards() || read.field >= layout.fields.size() ||
+      read.rows > layout.shard_cells ||
       std::ranges::any_of(read.steps, [&](uint32_t step) { return step >= layout.steps; })) {
     return refuse(Status::kBadQuestion, "no such shard, field or step");
   }
@@ -68,6 +77,8 @@ void answer_read(RankContext& context, Visitors& visitors, const Shards& shards,
                ? refuse(Status::kGone, "that epoch is no longer kept")
                : refuse(Status::kUnavailable, "its copy is still catching up");
   }
+  ++context.stats.reads;
+  context.stats.reads_replayed += !state;
   const auto reply = std::make_shared<Reply>(Reply{{read.id}});
   const uint32_t runs = ledger.at(read.epoch).runs;
   context.run(

@@ -60,8 +60,10 @@ std::string readable_accuracy(const json& accuracy) {
   for (const json& warning : accuracy["warnings"]) notes += "warning: " + shown(warning) + "\n";
   return fmt::format(
       "Rank error against the exact quantiles of these {} runs (1% is one percentile point).\n"
-      "The guarantee covers every cell and step; the measurement, {} that kept their values.\n{}{}",
-      shown(accuracy["runs"]), measured_series, aligned(table, "  "), notes);
+      "The bounds are over {}; the measurement, over {} that kept their values.\n{}{}",
+      shown(accuracy["runs"]),
+      accuracy["stride"] == 1 ? "every cell and step" : "a sample of the cells", measured_series,
+      aligned(table, "  "), notes);
 }
 
 }  // namespace quorra

@@ -196,12 +196,15 @@ struct RankStats {
   uint64_t checkpoints = 0;
   uint64_t evictions = 0;
   uint64_t repairs = 0;
+  uint64_t reads = 0;
+  uint64_t reads_replayed = 0;  // of an epoch that was not in memory
   uint64_t staged_bytes = 0;
   uint64_t staging_budget = 0;
   uint64_t stored_bytes = 0;
   uint64_t senders = 0;
   QUORRA_FIELDS(values_folded, syncs, sync_ns, bytes_received, bytes_written, checkpoints,
-                evictions, repairs, staged_bytes, staging_budget, stored_bytes, senders)
+                evictions, repairs, reads, reads_replayed, staged_bytes, staging_budget,
+                stored_bytes, senders)
 };
 
 // All that a rank has to tell the leader.
@@ -285,7 +288,10 @@ struct Read {
   uint32_t field = 0;
   std::vector<uint32_t> steps;
   Question question;
-  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question)
+  // A MapQuestion is asked `rows` times, each `row_pitch` cells further on, and the answers joined.
+  uint32_t rows = 1;
+  uint64_t row_pitch = 0;
+  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch)
 };
 
 // The bulk is the estimator's answer for each step, joined.

@@ -54,6 +54,7 @@ def test_windows_strides_and_boxes_are_parts_of_the_whole_map(study: Cluster) ->
     grid = whole.reshape(*whole.shape[:3], 5, 10, 20)
     boxes: list[tuple[str, Any]] = [
         ("1:18:3,2:9:2,1:4", np.s_[..., 1:4, 2:9:2, 1:18:3]),
+        ("2:5,1:10,0:5", np.s_[..., :, 1:, 2:5]),
         ("0:20:2,0:10,2", np.s_[..., 2, :, ::2]),
         ("7,0:10:3,0:5", np.s_[..., :, ::3, 7]),
     ]
@@ -84,6 +85,7 @@ def test_gauges_are_exact_and_the_error_is_stated(study: Cluster) -> None:
     for row, bound in zip(report["percentiles"], bounds):
         assert row["bound"]["worst"] == pytest.approx(bound.max(), abs=1e-6)
         assert row["measured"]["series"] >= 2 * ENSEMBLE.steps
+    assert "Rank error" in study.quorra("status").stdout
     convergence = viewer.json("/v1/convergence/depth")
     assert convergence["series"] > 0 and convergence["runs"][-1] == len(RUNS)
     assert 0 < convergence["change"][2][-1] < convergence["spread"]

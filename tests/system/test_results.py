@@ -188,6 +188,7 @@ def test_unstructured_mesh_in_any_encoding_reaches_every_tool(
     paraview("write", tmp_path)
     cluster = make_cluster({"mesh": {"file": "mesh.vtu"}})
     mesh = cluster.home / "mesh.vtu"
+    assert "cannot use the mesh" in cluster.quorra("up", cluster.study_file, check=False).stderr
     shutil.copy(tmp_path / "ascii.vtu", mesh)
     play(cluster.up(), [0, 1])
     corners = [np.array(meshes.corners(cell)) for cell in range(meshes.CELLS)]

@@ -19,7 +19,11 @@ from numpy.typing import NDArray
 from quorra.errors import Expired, QuorraError, Unavailable
 
 _GREETING_TIMEOUT_S = 2.0
-_ANSWER_TIMEOUT_S = 600.0
+_ANSWER_TIMEOUT_S = 15.0
+
+
+class _Slow(Exception):
+    """The coordinator has frozen, which greeting it will show; or asking again joins its work."""
 
 
 def _connect(url: str, authority: Path | None) -> http.client.HTTPConnection:
@@ -91,7 +95,7 @@ class Api:
     def is_running(self) -> bool:
         try:
             self._get_from_any("/v1/leader")
-        except Unavailable:
+        except (Unavailable, _Slow):
             return False
         return True
 
@@ -113,6 +117,8 @@ class Api:
         while True:
             try:
                 return self._get_from_any(target)
+            except _Slow:
+                deadline = time.monotonic() + self._patience
             except Unavailable:
                 if time.monotonic() > deadline:
                     raise
@@ -140,7 +146,10 @@ class Api:
                 raise Unavailable(f"{url} refused: {error}") from None
             self._last_url = url if leads else ""
             connection.sock.settimeout(_ANSWER_TIMEOUT_S)
-            return _get(connection, target, token)
+            try:
+                return _get(connection, target, token)
+            except TimeoutError:
+                raise _Slow from None
         except (OSError, http.client.HTTPException) as error:
             raise Unavailable(f"the coordinator at {url} did not answer: {error}") from error
         finally:
