@@ -23,6 +23,11 @@ def expect_progress(cluster: Cluster, before: list[int]) -> list[int]:
     return manifest
 
 
+def private_network() -> str:
+    """The start of some loopback addresses that no other test has, so fixed ports are safe."""
+    return f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
+
+
 def hosts_of(cluster: Cluster, role: str) -> list[str]:
     return sorted(node["host"] for node in cluster.nodes(role))
 
@@ -119,8 +124,7 @@ def test_a_study_resumes_on_other_numbers_of_ranks_and_on_other_hosts(make_clust
 
 def test_hosts_without_a_shared_disk_found_a_study_and_survive_the_loss_of_the_first(make_cluster):
     first, second, third = (make_cluster(busy_study({"ranks": 3})) for _ in range(3))
-    # Ports below the kernel's own range, on addresses that no other test has.
-    net = f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
+    net = private_network()
     first.up("--host", net + "1", "--base-port", 10500, "--ranks", 1, "--no-wait")
     first.quorra("invite", first.home / "invitation")
     join = ("server", "--invitation", first.home / "invitation", "--base-port", 10500)
@@ -142,6 +146,22 @@ def test_hosts_without_a_shared_disk_found_a_study_and_survive_the_loss_of_the_f
 
     third.down()
     wait_until(lambda: not second.processes(), "the other host to stop")
+
+
+def test_a_study_may_use_an_etcd_that_someone_else_runs(make_cluster, tmp_path):
+    host = private_network() + "1"
+    client, peer = f"http://{host}:10530", f"http://{host}:10531"
+    options = {"listen-client-urls": client, "advertise-client-urls": client}
+    options |= {"listen-peer-urls": peer, "data-dir": str(tmp_path / "etcd")}
+    etcd = subprocess.Popen(["etcd", *(f"--{name}={value}" for name, value in options.items())])
+    try:
+        cluster = make_cluster(synthetic_study(5, changes={"server": {"etcd": [client]}}))
+        cluster.run()
+    finally:
+        etcd.kill()
+        etcd.wait()
+    assert sorted(check_file(cluster)) == list(range(5))
+    assert not list(cluster.dir.glob("nodes/etcd*"))
 
 
 def test_plan_prices_the_lockgate_study_without_starting_it(make_cluster):

@@ -59,11 +59,12 @@ def test_a_slow_run_that_is_alive_is_left_alone(make_cluster):
 
 
 def test_runs_that_never_succeed_are_listed_and_the_exit_code_says_so(make_cluster):
+    always_die = ("--fault=die", "--fault-runs=3,7", "--fault-attempts=9")
     changes = {
         "runs": {"max_attempts": 2},
         "parameters": {"inflow": {"distribution": "uniform", "min": 700, "max": 800}},
     }
-    cluster = make_cluster(synthetic_study(12, "--fault=die", "--fault-runs=3,7", changes=changes))
+    cluster = make_cluster(synthetic_study(12, *always_die, changes=changes))
 
     result = cluster.run(check=False)
 
@@ -143,7 +144,7 @@ def test_every_process_may_be_killed_at_any_moment(make_cluster):
             earlier, manifest = manifest, check_live(cluster)
             assert manifest[: len(earlier)] == earlier
     assert run.poll() is None, "the study ended before the faults did"
-    cluster.quorra("set", "--concurrency", 32)
+    cluster.quorra("concurrency", 32)
 
     assert run.wait(2 * PATIENCE_S) == 0
     final = check_file(cluster)
