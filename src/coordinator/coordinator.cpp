@@ -32,6 +32,8 @@ class CoordinatorNode : public Coordinator {
     if (leader_) leader_->pin(epoch, lifetime);
   }
 
+  void step_down() override { election_.resign(1h); }
+
   Health health() const override {
     Health health{.leader = election_.leader(), .coordinators = election_.coordinators()};
     if (leader_) {

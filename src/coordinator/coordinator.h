@@ -87,6 +87,9 @@ class Coordinator {
   // the disk that they hold; reads of an epoch that has been let go fail with Answer::kGone.
   // Those that would last longest are let go last.
   virtual void pin(Epoch epoch, Duration lifetime) = 0;
+  // Before a planned stop: lets another lead without waiting for the lease to lapse, if the loop
+  // runs for a moment longer.
+  virtual void step_down() = 0;
   virtual Health health() const = 0;
 };
 

@@ -50,7 +50,13 @@ bool Election::in_touch() const {
 void Election::resign(Duration pause) {
   bid_.clear();
   abstain_until_ = loop_.now() + pause;
-  if (pause > Duration{}) lease_ = 0;
+  if (pause > Duration{}) {
+    lease_ = 0;
+    if (mandate_) {
+      store_.transact({.expect = {{keys::kLeader, mandate_}}, .erase_prefixes = {keys::kLeader}},
+                      [](const auto&) {});
+    }
+  }
   set_mandate(std::nullopt);
 }
 

@@ -25,7 +25,7 @@ class Election {
 
   // The leader key's value, while it is this coordinator's. Different for each spell.
   const std::optional<std::string>& mandate() const { return mandate_; }
-  // Ends the spell. With a pause, the lease is left to lapse, so that another may lead.
+  // Ends the spell. With a pause, the leader key is given up, so that another may lead.
   void resign(Duration pause);
 
   const std::optional<NodeCard>& leader() const { return leader_; }

@@ -99,6 +99,9 @@ void Leader::step() {
   if (reign_.now() - last_tick_ > kPausedIfLater) roster_.forgive_silence();
   roster_.refresh();
   takeover_.step();
+  if (takeover_.needs_founder() && election_.coordinators().size() > 1) {
+    resign("every rank is empty, and the study was not created on this host", kAbstention);
+  }
   if (takeover_.complete()) govern();
   if (resigned_) return;
   const bool proving = readers_.step(++sequence_);

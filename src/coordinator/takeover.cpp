@@ -97,10 +97,22 @@ std::string Takeover::doubt() const {
   return {};
 }
 
+bool Takeover::needs_founder() const {
+  if (witness_ || stage_ != Stage::kCanvassing || fetching_from_ != 0) return false;
+  const auto answered = [this](const auto& view) { return has_answered(view.second); };
+  return reign_.ledger.head().index == 0 &&
+         std::ranges::count_if(roster_.views(), answered) >= reign_.config.layout.home_ranks;
+}
+
 std::string Takeover::doubt_about_founding() const {
   std::vector<std::string> places;
   for (const auto& [name, rank] : roster_.views()) {
     if (has_answered(rank)) places.push_back(rank.hello.card.host + ":" + rank.hello.card.dir);
+  }
+  const uint32_t wanted = reign_.config.layout.home_ranks;
+  if (!witness_ && places.size() < wanted) {
+    return fmt::format("a rank that has the study's data; or, if it is new, its first {} ranks",
+                       wanted);
   }
   if (witness_ != 0) {
     return fmt::format(
@@ -110,7 +122,6 @@ std::string Takeover::doubt_about_founding() const {
         "them",
         reign_.decided().shards() - 1, fmt::join(places, ", "));
   }
-  const uint32_t wanted = reign_.config.layout.home_ranks;
   if (places.size() >= wanted) return {};
   return fmt::format("the study's first {} ranks to join; {} have", wanted, places.size());
 }

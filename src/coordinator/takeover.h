@@ -19,6 +19,8 @@ class Takeover {
 
   // The reign's ledger is the true one, and etcd has it. If it is empty, the study may be founded.
   bool complete() const { return stage_ == Stage::kComplete; }
+  // The study looks new, but only a coordinator on the host that created it may found it.
+  bool needs_founder() const;
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:

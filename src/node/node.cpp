@@ -69,9 +69,10 @@ std::map<std::string, Presence> Node::etcd_members() const {
   return etcd_members_;
 }
 
-void Node::run(OsLoop& loop) {
+void Node::run(OsLoop& loop, Task take_leave) {
   const Ticker watch(loop, kRound, [&] {
-    if (stop_requested_) loop.stop();
+    if (!stop_requested_) return;
+    take_leave ? std::exchange(take_leave, {})() : loop.stop();
   });
   loop.run();
   loop.finish_work();

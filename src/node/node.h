@@ -44,8 +44,9 @@ class Node {
   void announce(const NodeCard& card);
   std::map<std::string, Presence> etcd_members() const;
 
-  // Runs the loop until it is stopped, or the process is asked to stop.
-  void run(OsLoop& loop);
+  // Runs the loop until it is stopped, or the process is asked to stop. In that case it
+  // calls `take_leave`, if there is one, and runs for a moment longer.
+  void run(OsLoop& loop, Task take_leave = {});
 
  private:
   static uint16_t port_of(const std::string& address);

@@ -94,7 +94,7 @@ void be_coordinator(Node& node) {
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator);
   node.announce(card);
-  node.run(loop);
+  node.run(loop, [&] { coordinator->step_down(); });
 }
 
 void be_etcd_member(Node& node) {
