@@ -1,0 +1,185 @@
+/* One shard's epochs, as in docs/protocol.md: proposing, preparing, deciding and publishing, with
+ * checkpoints, truncation, moves, power cuts, and old or empty disks.
+ *
+ * The promises: an epoch is acknowledged only while all its holders can rebuild it from synced
+ * files; an acknowledged epoch is never lost; and an answer is the state that the ledger names.
+ *
+ * ledger.pml shows that a takeover can replace decided entries but never published ones. This model
+ * takes that as given. Defining WITHOUT_X drops rule X. */
+
+#define RANKS 3
+#define PRIMARY holders[0]
+#define BACKUP holders[1]
+#ifndef EPOCHS
+#define EPOCHS 2
+#endif
+#ifndef PROPOSALS
+#define PROPOSALS 3
+#endif
+#ifndef MOVES
+#define MOVES 1
+#endif
+
+#define ONLY(n) (1 << (n))
+#define HAS(set, n) (((set) >> (n)) & 1)
+
+/* Proposals are numbered from 1, and each number also names the state that it leads to. */
+byte epoch_of[PROPOSALS + 1], proposals, proposal;
+
+/* The leader's ledger. */
+byte named[EPOCHS + 1], decided, published;
+byte holders[2], published_holders[2];
+byte prepared; /* the ranks that have reported the present proposal */
+
+/* Each rank's files: a checkpoint, and sets of records. */
+byte checkpoint[RANKS], synced[RANKS], unsynced[RANKS];
+
+/* One disk may be lost, and with it whatever was acknowledged for it alone. */
+#define NONE 255
+byte lost = NONE, moves;
+
+hidden byte epoch, state, each, believed, sound;
+
+#ifdef WITHOUT_PROPOSAL_IDS
+#define COUNTS(p, e) (epoch_of[p] == e)
+#else
+#define COUNTS(p, e) (named[e] == p)
+#endif
+
+/* Sets `believed` if the rank thinks that it can rebuild `target`, and `sound` if it is right. */
+inline rebuild(rank, target) {
+  epoch = epoch_of[checkpoint[rank]];
+  believed = epoch <= target && COUNTS(checkpoint[rank], epoch);
+  sound = named[epoch] == checkpoint[rank];
+  do
+  :: believed && epoch < target ->
+     epoch++;
+     state = 0;
+     for (each : 1 .. PROPOSALS) {
+       if :: HAS(synced[rank], each) && COUNTS(each, epoch) -> state = each :: else fi
+     }
+     believed = state != 0;
+     sound = sound && state == named[epoch]
+  :: else -> break
+  od;
+  sound = sound && believed
+}
+
+inline forget_proposal() { proposal = 0; prepared = 0 }
+
+active proctype leader() {
+end:
+  do
+  :: d_step {
+       proposals < PROPOSALS && decided == published && decided < EPOCHS ->
+       proposals++; proposal = proposals; epoch_of[proposal] = decided + 1; prepared = 0
+     }
+  :: d_step {
+#ifdef WITHOUT_WAITING_FOR_BACKUPS
+       HAS(prepared, PRIMARY) ->
+#else
+       HAS(prepared, PRIMARY) && HAS(prepared, BACKUP) ->
+#endif
+       decided++; named[decided] = proposal; forget_proposal()
+     }
+  :: d_step { /* publishes; a new holder may still be catching up on an older epoch */
+       decided > published || PRIMARY != published_holders[0] || BACKUP != published_holders[1] ->
+       if
+       :: decided > published ->
+          rebuild(PRIMARY, decided); assert(sound || lost == PRIMARY);
+          rebuild(BACKUP, decided); assert(sound || lost == BACKUP)
+       :: else
+       fi;
+       published = decided; published_holders[0] = PRIMARY; published_holders[1] = BACKUP
+     }
+  :: d_step { /* a takeover loses what was not published */
+       named[decided] = (decided > published -> 0 : named[decided]);
+       decided = published;
+       PRIMARY = published_holders[0]; BACKUP = published_holders[1];
+       forget_proposal()
+     }
+  od
+}
+
+/* A rank takes a holder's place, once it has synced the last epoch. */
+inline replace(place) {
+  rebuild(r, decided);
+#ifdef WITHOUT_CATCHING_UP
+  believed = true;
+#endif
+  if :: believed -> holders[place] = r; moves++; forget_proposal() :: else fi
+}
+
+#define HOLDS(r) (PRIMARY == r || BACKUP == r)
+#define HELD(r) (published_holders[0] == r || published_holders[1] == r)
+
+active [RANKS] proctype rank() {
+  byte r = _pid - 1;
+  d_step { PRIMARY = 0; BACKUP = 1; published_holders[0] = 0; published_holders[1] = 1 };
+end:
+  do
+  :: d_step { proposal != 0 && HOLDS(r) -> unsynced[r] = unsynced[r] | ONLY(proposal) }
+  :: d_step { unsynced[r] != 0 -> synced[r] = synced[r] | unsynced[r]; unsynced[r] = 0 }
+  :: d_step { unsynced[r] != 0 -> unsynced[r] = 0 } /* a power cut */
+  :: d_step {
+#ifdef WITHOUT_SYNCING
+       proposal != 0 && HOLDS(r) && HAS(synced[r] | unsynced[r], proposal) ->
+#else
+       proposal != 0 && HOLDS(r) && HAS(synced[r], proposal) ->
+#endif
+       rebuild(r, decided);
+#ifdef WITHOUT_PROVING_THE_COPY_CURRENT
+       believed = true;
+#endif
+       prepared = prepared | (believed << r)
+     }
+  :: d_step { /* checkpoints, and truncates the log behind the checkpoint */
+#ifdef WITHOUT_CHECKPOINTING_ONLY_THE_PUBLISHED
+#define BEHIND decided
+#else
+#define BEHIND published
+#endif
+       rebuild(r, BEHIND);
+       if
+       :: believed ->
+          assert(sound); /* which is also what the rank would answer */
+          checkpoint[r] = named[BEHIND];
+          for (each : 1 .. PROPOSALS) {
+            if :: epoch_of[each] <= BEHIND -> synced[r] = synced[r] & ~ONLY(each) :: else fi
+          }
+       :: else
+       fi;
+       skip
+     }
+  :: d_step { /* fetches the files of the holder before it */
+       r != PRIMARY || r != BACKUP ->
+       state = (r == PRIMARY -> BACKUP : PRIMARY);
+       synced[r] = synced[r] | synced[state];
+       if
+       :: epoch_of[checkpoint[state]] > epoch_of[checkpoint[r]] -> checkpoint[r] = checkpoint[state]
+       :: else
+       fi
+     }
+  :: d_step { moves < MOVES && !HOLDS(r) -> replace(0); skip }
+  :: d_step { moves < MOVES && !HOLDS(r) -> replace(1); skip }
+  :: d_step { /* drops a copy that it no longer holds */
+#ifdef WITHOUT_DELETING_ONLY_BEHIND_THE_PUBLISHED
+       !HOLDS(r) ->
+#else
+       !HOLDS(r) && !HELD(r) ->
+#endif
+       checkpoint[r] = 0; synced[r] = 0; unsynced[r] = 0
+     }
+  :: atomic { /* an old disk lacks the newest records, and an empty one the checkpoint too */
+       lost == NONE ->
+       lost = r; unsynced[r] = 0;
+       if
+       :: checkpoint[r] = 0; synced[r] = 0
+       :: synced[r] = synced[r] & (ONLY(proposals) - 1)
+       fi
+     }
+  :: d_step { /* an acknowledged epoch is never lost */
+       HELD(r) && lost != r -> rebuild(r, published); assert(sound)
+     }
+  od
+}

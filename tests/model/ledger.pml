@@ -1,0 +1,295 @@
+/* The ledger of docs/protocol.md: deciding, marking, publishing, reading and takeover, while the
+ * voters change, etcd forgets and ranks come back on old or empty disks.
+ *
+ * The promise: whatever has been published is part of everything published or shown later.
+ *
+ * A leader acts on a rank directly, at any time, which stands for messages that are late or lost.
+ * A crash that keeps the disk is a rank that is left alone for a while. Defining WITHOUT_X drops
+ * rule X. test_models.py sets these, and the bounds and faults below. */
+
+#ifndef RANKS
+#define RANKS 3
+#endif
+#ifndef FOUNDERS
+#define FOUNDERS RANKS /* the first voters; the other ranks are spare */
+#endif
+#ifndef FEWEST_VOTERS
+#define FEWEST_VOTERS 1
+#endif
+#ifndef REPLICAS
+#define REPLICAS 2
+#endif
+#ifndef APPENDS
+#define APPENDS 3
+#endif
+#ifndef MOVES
+#define MOVES 2 /* entries that change the voters */
+#endif
+#ifndef ELECTIONS
+#define ELECTIONS 2
+#endif
+#ifndef ETCD_FORGETS
+#define ETCD_FORGETS 0 /* if 1, at any election it may go back to any earlier ledger */
+#endif
+#ifndef REVIVALS
+#define REVIVALS 0 /* times that etcd goes back to a deposed leader that has not timed out */
+#endif
+#ifndef DISK_LOSSES
+#define DISK_LOSSES 0
+#endif
+#ifndef LOST_AT_ONCE
+#define LOST_AT_ONCE (REPLICAS - 1) /* a disk is lost until its rank is vouched again */
+#endif
+
+/* Sets of ranks are bit masks. */
+#define ONLY(r) (1 << (r))
+#define EVERYONE (ONLY(RANKS) - 1)
+#define HAS(set, r) (((set) >> (r)) & 1)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+#define QUORUM(set) (SIZE(set) <= 2 -> 1 : SIZE(set) / 2 + 1)
+#define QUORUM_OF(set, among) (SIZE((set) & (among)) >= QUORUM(set))
+
+/* Entries form a tree, numbered as they are made. A ledger is named by its last entry, and entry 0
+ * founds the study. Within one term there are no branches, so a higher number is a longer ledger. */
+byte parent[APPENDS + 1], term_of[APPENDS + 1], voters[APPENDS + 1];
+byte last_entry;
+#define NEWER(a, b) (term_of[a] > term_of[b] || (term_of[a] == term_of[b] && (a) > (b)))
+
+byte promised[RANKS], mark[RANKS]; /* on each rank's disk */
+byte unvouched;                    /* the ranks that really have lost something */
+
+#define NOBODY 2
+byte etcd_leader, etcd_head;
+
+/* Two coordinators, each of which may lead many times. */
+mtype = { standby, taking_over, leading };
+typedef Coordinator {
+  mtype role = standby;
+  byte term, head;
+  byte known;    /* the last entry that it knows to be published */
+  byte answered; /* the ranks that have promised; once it leads, those that have marked `head` */
+  byte doubted;  /* those that were unvouched when they promised */
+  byte enlisted; /* those whose present process began before its last append */
+};
+Coordinator co[2];
+
+byte published, ever_published = 1; /* the truth: the last such entry, and the set of them */
+byte terms_used, moves, revivals, disk_losses;
+
+hidden byte at, each, echoes, hiding, found;
+
+inline find_in(entry, ledger) {
+  at = ledger;
+  do :: at > entry -> at = parent[at] :: else -> break od;
+  found = (at == entry)
+}
+
+inline choose_up_to(most) {
+  choice = 1;
+  do :: choice < most -> choice++ :: break od
+}
+
+inline resign(who) {
+  co[who].role = standby; co[who].term = 0; co[who].head = 0; co[who].known = 0;
+  co[who].answered = 0; co[who].doubted = 0; co[who].enlisted = 0
+}
+
+inline maybe_forget() {
+  do :: ETCD_FORGETS && etcd_head > 0 -> etcd_head-- :: break od
+}
+
+/* Takeover, step 1. The term is any unused one above etcd's. */
+inline win_election(c) {
+  resign(c);
+  maybe_forget();
+  choose_up_to(ELECTIONS);
+  if
+  :: choice > term_of[etcd_head] && !HAS(terms_used, choice) ->
+     terms_used = terms_used | ONLY(choice);
+     etcd_leader = c;
+     co[c].role = taking_over; co[c].term = choice; co[c].head = etcd_head
+  :: else -> etcd_leader = NOBODY
+  fi;
+  /* A deposed coordinator that has appended nothing can only get in the way. */
+  if :: co[1 - c].role == taking_over -> resign(1 - c) :: else fi
+}
+
+/* Steps 2 and 3. */
+inline collect_promise(c, r) {
+#ifndef WITHOUT_PROMISES
+  promised[r] = co[c].term;
+#endif
+  co[c].answered = co[c].answered | ONLY(r);
+  co[c].doubted = co[c].doubted | (unvouched & ONLY(r));
+  if :: NEWER(mark[r], co[c].head) -> co[c].head = mark[r] :: else fi
+}
+
+/* Step 4. It is given the most knowledge that it could have, and so makes the fewest checks. */
+inline check_nothing_hidden(c) {
+  at = co[c].head;
+  found = true;
+  do
+  :: hiding = SIZE(voters[at] & ~co[c].answered);
+#ifndef WITHOUT_DOUBTING_DISKS
+     if :: hiding > 0 -> hiding = hiding + MIN(REPLICAS - 1, SIZE(voters[at] & co[c].doubted))
+        :: else fi;
+#endif
+     found = found && hiding < QUORUM(voters[at]);
+#ifndef WITHOUT_QUORUM_OF_PROMISES
+     found = found && QUORUM_OF(voters[at], co[c].answered);
+#endif
+#ifdef WITHOUT_ASKING_EARLIER_VOTERS
+     break
+#else
+     if :: HAS(ever_published, at) -> break :: else -> at = parent[at] fi
+#endif
+  od;
+  do :: HAS(ever_published, at) -> break :: else -> at = parent[at] od
+}
+
+/* An entry keeps the voters, or drops one, adds one, or both. */
+inline append(c) {
+  last_entry++;
+  parent[last_entry] = co[c].head;
+  term_of[last_entry] = co[c].term;
+  voters[last_entry] = voters[co[c].head];
+  if
+  :: skip
+  :: moves < MOVES ->
+     choose_up_to(EVERYONE);
+     if
+     :: choice != voters[last_entry] && SIZE(choice) >= FEWEST_VOTERS &&
+        SIZE(choice & ~voters[last_entry]) <= 1 && SIZE(voters[last_entry] & ~choice) <= 1 ->
+        voters[last_entry] = choice; moves++
+     :: else
+     fi
+  fi;
+  etcd_head = last_entry;
+  co[c].head = last_entry; co[c].answered = 0; co[c].doubted = 0; co[c].enlisted = EVERYONE
+}
+
+inline publish_if_marked(c) {
+  at = co[c].head;
+#ifdef WITHOUT_MARKS
+  found = true; /* one mark is enough */
+#else
+  found = (voters[at] & ~co[c].answered) == 0;
+#ifndef WITHOUT_MARKS_OF_EARLIER_VOTERS
+  do
+  :: at != co[c].known -> at = parent[at]; found = found && QUORUM_OF(voters[at], co[c].answered)
+  :: else -> break
+  od;
+#endif
+#endif
+  if
+  :: found ->
+     co[c].known = co[c].head;
+     ever_published = ever_published | ONLY(co[c].head);
+     unvouched = unvouched & ~(co[c].answered & co[c].enlisted);
+     find_in(published, co[c].head);
+     if
+     :: found -> published = co[c].head
+     :: else -> find_in(co[c].head, published); assert(found) /* no two histories */
+     fi
+  :: else
+  fi
+}
+
+inline read(c) {
+  echoes = 0;
+  for (each : 0 .. RANKS - 1) {
+    if :: promised[each] <= co[c].term -> echoes = echoes | ONLY(each) :: else fi
+  }
+#ifdef WITHOUT_ECHOES
+  echoes = EVERYONE;
+#endif
+  assert(!QUORUM_OF(voters[co[c].known], echoes) || co[c].known == published) /* never stale */
+}
+
+#ifdef WITHOUT_ASKING_ETCD
+#define CONFIRMED(c) true
+#else
+#define CONFIRMED(c) (etcd_leader == c)
+#endif
+#define MAY_APPEND(c) (etcd_leader == c && last_entry < APPENDS)
+
+proctype coordinator(byte c) {
+  byte choice;
+end:
+  do
+  :: atomic { SIZE(terms_used >> 1) < ELECTIONS && etcd_leader != c -> win_election(c); choice = 0 }
+  :: atomic {
+       co[c].role == taking_over ->
+       d_step { check_nothing_hidden(c); choice = (found -> at + 1 : 0) };
+       if
+       :: choice > 0 ->
+          co[c].known = choice - 1;
+          d_step { find_in(published, co[c].head); assert(found) }; /* nothing is lost */
+          if :: MAY_APPEND(c) -> co[c].role = leading; append(c) :: else -> resign(c) fi
+       :: else
+       fi;
+       choice = 0
+     }
+  :: atomic {
+       co[c].role == leading && MAY_APPEND(c) && etcd_head == co[c].head -> append(c); choice = 0
+     }
+  :: d_step {
+       co[c].role == leading && CONFIRMED(c) && term_of[co[c].known] == co[c].term -> read(c); skip
+     }
+  :: d_step {
+       revivals < REVIVALS && co[c].role == leading && etcd_leader != c ->
+       revivals++; etcd_leader = c; etcd_head = co[c].head
+     }
+  od
+}
+
+#ifdef WITHOUT_ENLISTING
+#define ENLISTED(c, r) true
+#else
+#define ENLISTED(c, r) HAS(co[c].enlisted, r)
+#endif
+#define LISTENS(r, c) (promised[r] <= co[c].term && !HAS(co[c].answered, r))
+
+proctype link(byte c; byte r) {
+end:
+  do
+  :: d_step { co[c].role == taking_over && LISTENS(r, c) -> collect_promise(c, r) }
+  :: d_step {
+       co[c].role == leading && LISTENS(r, c) && ENLISTED(c, r) ->
+       promised[r] = co[c].term; mark[r] = co[c].head;
+       co[c].answered = co[c].answered | ONLY(r);
+       publish_if_marked(c);
+       skip
+     }
+  od
+}
+
+/* An old disk has any earlier ledger, and the lowest promise that goes with it. */
+proctype disk(byte r) {
+end:
+  do
+  :: atomic {
+       disk_losses < DISK_LOSSES && SIZE(unvouched | ONLY(r)) <= LOST_AT_ONCE &&
+       (r <= disk_losses || r >= FOUNDERS) /* the founders are all alike */ ->
+       disk_losses++;
+       unvouched = unvouched | ONLY(r);
+       co[0].enlisted = co[0].enlisted & ~ONLY(r);
+       co[1].enlisted = co[1].enlisted & ~ONLY(r);
+       do :: mark[r] > 0 -> mark[r]-- :: break od;
+       promised[r] = term_of[mark[r]]
+     }
+  od
+}
+
+init {
+  byte r;
+  atomic {
+    voters[0] = ONLY(FOUNDERS) - 1;
+    co[0].role = leading;
+    co[0].answered = EVERYONE;
+    run coordinator(0);
+    run coordinator(1);
+    for (r : 0 .. RANKS - 1) { run link(0, r); run link(1, r); run disk(r) }
+  }
+}
