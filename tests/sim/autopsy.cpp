@@ -1,0 +1,54 @@
+#include "sim/autopsy.h"
+
+#include "store/mark_file.h"
+#include "store/shard_store.h"
+
+namespace quorra::simulated {
+
+Autopsy::Autopsy(const Cluster& cluster)
+    : replicas_(cluster.shape.replicas), ledger_(cluster.layout.shards()) {
+  World scratch(0);
+  std::map<RankName, SimulatedDisk> copies;
+  for (const RankMachine& rank : cluster.ranks) {
+    SimulatedDisk& copy = copies.try_emplace(rank.name(), scratch).first->second;
+    copy.restore(rank.disk().durable_image());
+    Ledger marks(cluster.layout.shards());
+    const MarkFile file(copy, kStudyId, rank.name(), marks);
+    heads_[rank.name()] = marks.head();
+    const auto age = [](const Head& head) { return std::pair(head.term, head.index); };
+    if (age(marks.head()) > age(ledger_.head())) ledger_ = std::move(marks);
+  }
+  for (auto& [name, copy] : copies) {
+    Volume volume{copy, kStudyId, cluster.layout.slabs()};
+    for (const auto& [shard, store] : ShardStore::recover(volume)) {
+      stored_[{name, shard}] = store->stored(ledger_.decided());
+    }
+  }
+}
+
+bool Autopsy::holds(const RankName& rank, ShardId shard, Epoch epoch) const {
+  const auto found = stored_.find({rank, shard});
+  return (found == stored_.end() ? 0 : found->second) >= epoch;
+}
+
+bool Autopsy::fully_replicated() const {
+  const LedgerState& state = ledger_.decided();
+  for (ShardId shard = 0; shard < state.shards(); ++shard) {
+    if (state.holders(shard).size() < replicas_) return false;
+    for (const RankName& rank : state.holders(shard)) {
+      if (!holds(rank, shard, state.epoch())) return false;
+    }
+  }
+  return true;
+}
+
+bool Autopsy::marks_sound(const RankName& rank) const { return heads_.at(rank) == ledger_.head(); }
+
+bool Autopsy::votes(const RankName& rank) const {
+  return ledger_.electorates().empty() ||
+         std::ranges::any_of(ledger_.electorates(), [&](const Electorate& electorate) {
+           return std::ranges::count(electorate.voters, rank) > 0;
+         });
+}
+
+}  // namespace quorra::simulated

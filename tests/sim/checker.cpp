@@ -1,0 +1,215 @@
+#include "sim/checker.h"
+
+#include <fmt/core.h>
+
+#include "estimator/reference.h"
+#include "sim/autopsy.h"
+
+namespace quorra::simulated {
+namespace {
+
+template <class... Args>
+void require(bool holds, const char* promise, fmt::format_string<Args...> evidence,
+             Args&&... args) {
+  if (!holds) throw Violation(promise, fmt::format(evidence, std::forward<Args>(args)...));
+}
+
+template <class Real>
+Bytes reference_answer(const Layout& layout, std::span<const Token> tokens, SlabIndex slab,
+                       const MapQuestion& question) {
+  std::vector<std::vector<Reading<Real>>> cells;
+  for (uint64_t cell = question.first_cell; cell < question.end_cell; cell += question.stride) {
+    std::vector<Real> values;
+    for (Token token : tokens) values.push_back(static_cast<Real>(value_of(token, slab, cell)));
+    cells.push_back(reference_readings<Real>(layout.estimator, cell, slab % layout.steps, values,
+                                             question.statistics));
+  }
+  Bytes answer;
+  for (size_t statistic = 0; statistic < question.statistics.size(); ++statistic) {
+    for (Plane plane : question.planes) {
+      for (const auto& cell : cells) Encoder(answer).put(cell[statistic][size_t(plane)]);
+    }
+  }
+  return answer;
+}
+
+}  // namespace
+
+Checker::Checker(Cluster& cluster) : cluster_(cluster) {
+  cluster.fabric.on_send = [this](const Node& from, const Address&, ByteView head, const Buffer&) {
+    overhear(from, head);
+  };
+}
+
+void Checker::overhear(const Node& from, ByteView head) {
+  static const auto kOutcome = encode(wire::Message(wire::Outcome{})).front();
+  static const auto kReport = encode(wire::Message(wire::Report{})).front();
+  if (head.empty()) return;
+  if (head.front() == kOutcome && from.address().starts_with("coordinator")) {
+    const auto outcome = decode<wire::Outcome>(head.subspan(1));
+    if (outcome.counted) check_durable(outcome.epoch);
+  } else if (head.front() == kReport && from.address().starts_with("rank")) {
+    check_report(from, decode<wire::Report>(head.subspan(1)));
+  }
+}
+
+void Checker::check_report(const Node& from, const wire::Report& report) {
+  if (report.vouched) vouched_[from.address()] = from.process();
+  const uint64_t one_run = cluster_.layout.run_bytes({0, cluster_.layout.shards()});
+  require(report.stats.staged_bytes <= std::max(cluster_.shape.staging_bytes(), one_run),
+          "bounded staging", "{} has staged {} bytes", from.address(), report.stats.staged_bytes);
+}
+
+void Checker::check_durable(Epoch epoch) {
+  if (epoch <= acknowledged_) return;
+  acknowledged_ = epoch;
+  if (harmed_.size() >= cluster_.shape.replicas) return;
+  const Autopsy disks(cluster_);
+  require(disks.ledger().decided().epoch() >= epoch || !harmed_.empty(), "durable when shown",
+          "no rank has synced the entry of epoch {}", epoch);
+  if (disks.ledger().decided().epoch() < epoch) return;
+  for (ShardId shard = 0; shard < cluster_.layout.shards(); ++shard) {
+    const auto copies = std::ranges::count_if(cluster_.ranks, [&](const RankMachine& rank) {
+      return harmed_.contains(rank.name()) || disks.holds(rank.name(), shard, epoch);
+    });
+    require(copies >= cluster_.shape.replicas, "durable when shown",
+            "{} disks have synced epoch {} of shard {}", copies, epoch, shard);
+  }
+}
+
+void Checker::settle(Token token, Epoch fate) {
+  require(attempts_.contains(token), "only whole runs count", "nobody made token {:x}", token);
+  AttemptRecord& attempt = attempts_.at(token);
+  if (!attempt.fate) told_.push_back(token);
+  require(attempt.fate.value_or(fate) == fate, "stable outcomes",
+          "run {} was given epoch {}, and then {}", attempt.run, attempt.fate.value_or(0), fate);
+  attempt.fate = fate;
+  require(fate == 0 || attempt.sealed, "only whole runs count", "run {} was never sealed",
+          attempt.run);
+}
+
+void Checker::told(Token token, const wire::Outcome& outcome) {
+  settle(token, outcome.counted ? outcome.epoch : 0);
+  const AttemptRecord& attempt = attempts_.at(token);
+  require(outcome.counted || !attempt.admitted || attempt.excused, "no run is lost to a server",
+          "run {} was refused: {}", attempt.run, outcome.reason);
+}
+
+void Checker::shown(const LedgerState& ledger, const Floor& floor) {
+  require(ledger.index() >= floor.index && ledger.epoch() >= floor.epoch, "never stale",
+          "entry {} (epoch {}) was shown after entry {} (epoch {})", ledger.index(), ledger.epoch(),
+          floor.index, floor.epoch);
+  index_ = std::max(index_, ledger.index());
+  check_manifest(ledger);
+  for (Token token : std::span(told_).first(floor.outcomes)) {
+    const Attempt* attempt = ledger.find(token);
+    require(attempt && !attempt->open(), "stable outcomes", "run {} has lost its outcome",
+            attempts_.at(token).run);
+  }
+  for (const auto& [token, record] : attempts_) {
+    const Attempt* attempt = ledger.find(token);
+    if (attempt && !attempt->open()) settle(token, attempt->epoch);
+  }
+  check_durable(ledger.epoch());
+}
+
+void Checker::check_manifest(const LedgerState& ledger) {
+  for (Epoch epoch = 1; epoch <= ledger.epoch(); ++epoch) {
+    if (epoch == epochs_.size()) epochs_.push_back(ledger.at(epoch));
+    require(ledger.decided(epoch, epochs_[epoch].proposal), "one manifest", "epoch {} has changed",
+            epoch);
+  }
+  std::set<RunId> seen;
+  for (RunId run : ledger.manifest(ledger.epoch())) {
+    const Token token = ledger.attempts_at(run).back().token;
+    if (seen.size() == manifest_.size()) manifest_.push_back(token);
+    require(manifest_[seen.size()] == token, "one manifest", "place {} has changed", seen.size());
+    require(seen.insert(run).second, "exactly once", "run {} is listed twice", run);
+    require(attempts_.contains(token) && attempts_.at(token).run == run, "only whole runs count",
+            "run {} has another's token", run);
+  }
+}
+
+std::vector<RunId> Checker::manifest() const {
+  std::vector<RunId> runs;
+  for (Token token : manifest_) runs.push_back(attempts_.at(token).run);
+  return runs;
+}
+
+MapQuestion Checker::question(ShardId shard) const {
+  MapQuestion question{.planes = {Plane::kEstimate, Plane::kLower, Plane::kUpper},
+                       .first_cell = cluster_.layout.first_cell(shard),
+                       .end_cell = cluster_.layout.first_cell(shard + 1),
+                       .stride = 3};
+  for (double percentile : cluster_.layout.estimator.percentiles) {
+    question.statistics.push_back({Statistic::Kind::kPercentile, percentile});
+  }
+  return question;
+}
+
+const Bytes& Checker::expected(Epoch epoch, ShardId shard, SlabIndex slab) {
+  Bytes& answer = expected_[{epoch, shard, slab}];
+  if (answer.empty()) {
+    const Layout& layout = cluster_.layout;
+    const auto tokens = std::span(manifest_).first(epochs_.at(epoch).runs);
+    answer = layout.value_bytes_of(slab) == sizeof(float)
+                 ? reference_answer<float>(layout, tokens, slab, question(shard))
+                 : reference_answer<double>(layout, tokens, slab, question(shard));
+  }
+  return answer;
+}
+
+void Checker::answered(const wire::Read& read, ByteView answer) {
+  Bytes right;
+  for (uint32_t step : read.steps) {
+    const Bytes& part =
+        expected(read.epoch, read.shard, cluster_.layout.slab_index(read.field, step));
+    right.insert(right.end(), part.begin(), part.end());
+  }
+  require(std::ranges::equal(answer, right), "bit for bit",
+          "shard {} at epoch {} is not the estimate of its manifest", read.shard, read.epoch);
+}
+
+void Checker::harm(const RankMachine& rank) { harmed_.insert(rank.name()); }
+
+void Checker::forgive_repaired_disks() {
+  if (harmed_.empty()) return;
+  const Autopsy disks(cluster_);
+  if (disks.ledger().head().index < index_ || !disks.fully_replicated()) return;
+  for (const RankMachine& rank : cluster_.ranks) {
+    const Node& node = rank.node();
+    const bool caught_up =
+        vouched_[node.address()] == node.process() && disks.marks_sound(rank.name());
+    if (caught_up || !disks.votes(rank.name())) harmed_.erase(rank.name());
+  }
+}
+
+std::string Checker::untidiness() const {
+  const Autopsy disks(cluster_);
+  if (!disks.fully_replicated()) return "a copy is missing";
+  const Layout& layout = cluster_.layout;
+  const LedgerState& ledger = disks.ledger().decided();
+  const auto runs = static_cast<uint32_t>(manifest_.size());
+  uint64_t state = 0;
+  for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
+    const Precision precision = layout.fields[layout.field_of(slab)].precision;
+    state += make_estimator(layout.estimator, precision)->state_bytes(layout.slab(0, slab), runs);
+  }
+  // A checkpoint, the log that makes the next one due, and one file that straddles the two.
+  const double allowance = (cluster_.shape.checkpoint_log_ratio + 3) * double(state + 1024);
+  for (const RankMachine& rank : cluster_.ranks) {
+    if (!rank.node().running()) continue;
+    auto files = rank.disk().image();
+    files.erase("marks");
+    uint64_t bytes = 0;
+    for (const auto& [name, contents] : files) bytes += contents.size();
+    const uint32_t held =
+        ledger.voters().contains(rank.name()) ? ledger.voters().at(rank.name()) : 0;
+    if (double(bytes) > held * allowance) {
+      return fmt::format("{} keeps {} bytes for {} shards of {}", rank.name(), bytes, held, state);
+    }
+  }
+  return {};
+}
+
+}  // namespace quorra::simulated

@@ -1,0 +1,84 @@
+// Keeps the true history of a study, from what its clients do and are told, and holds every new
+// event to the invariants. It shares no state with the nodes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <stdexcept>
+
+#include "sim/cluster.h"
+
+namespace quorra::simulated {
+
+// Thrown, out of the World's run, at the first broken promise. The message begins with its name.
+class Violation : public std::runtime_error {
+ public:
+  Violation(const std::string& promise, const std::string& evidence)
+      : std::runtime_error(promise + ": " + evidence) {}
+};
+
+class Checker {
+ public:
+  // How much had been shown to anyone, when a request was made.
+  struct Floor {
+    uint64_t index = 0;
+    Epoch epoch = 0;
+    size_t outcomes = 0;
+  };
+
+  // Watches everything that is sent in the cluster.
+  explicit Checker(Cluster& cluster);
+
+  void started(Token token, RunId run) { attempts_[token].run = run; }
+  void sealed(Token token) { attempts_.at(token).sealed = true; }
+  // The attempt is pinned, or its own machine was at fault, so it may be fenced.
+  void excuse(Token token) { attempts_.at(token).excused = true; }
+  void admitted(Token token) { attempts_.at(token).admitted = true; }
+  void told(Token token, const wire::Outcome& outcome);
+
+  Floor floor() const { return {index_, acknowledged_, told_.size()}; }
+  void shown(const LedgerState& ledger, const Floor& floor);
+  // The one question that readers ask of a shard.
+  MapQuestion question(ShardId shard) const;
+  void answered(const wire::Read& read, ByteView answer);
+
+  // The rank's disk has lost something. It stands in for a copy until forgive_repaired_disks()
+  // finds that the rank has caught up, or is no longer needed, and that no copy is missing.
+  void harm(const RankMachine& rank);
+  void forgive_repaired_disks();
+  const std::set<RankName>& harmed() const { return harmed_; }
+
+  // The latest that has been shown.
+  std::vector<RunId> manifest() const;
+  // The first way in which a cluster at rest holds too little or too much on its disks, or "".
+  std::string untidiness() const;
+
+ private:
+  struct AttemptRecord {
+    RunId run = 0;
+    bool admitted = false;
+    bool sealed = false;
+    bool excused = false;
+    std::optional<Epoch> fate;  // 0 if it was refused
+  };
+
+  void overhear(const Node& from, ByteView head);
+  void check_report(const Node& from, const wire::Report& report);
+  void check_durable(Epoch epoch);
+  void check_manifest(const LedgerState& ledger);
+  void settle(Token token, Epoch fate);
+  const Bytes& expected(Epoch epoch, ShardId shard, SlabIndex slab);
+
+  Cluster& cluster_;
+  std::map<Token, AttemptRecord> attempts_;
+  std::vector<Token> told_;  // those with a fate, in the order in which it was first seen
+  std::vector<Token> manifest_;
+  std::vector<EpochRecord> epochs_{1};
+  uint64_t index_ = 0;
+  Epoch acknowledged_ = 0;
+  std::set<RankName> harmed_;
+  std::map<Address, uint64_t> vouched_;  // the last process there that said it was
+  std::map<std::tuple<Epoch, ShardId, SlabIndex>, Bytes> expected_;
+};
+
+}  // namespace quorra::simulated

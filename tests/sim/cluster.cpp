@@ -1,0 +1,115 @@
+#include "sim/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "rank/rank.h"
+
+namespace quorra::simulated {
+
+RankMachine::RankMachine(Cluster& cluster, RankName name)
+    : cluster_(cluster),
+      name_(std::move(name)),
+      disk_(cluster.world),
+      node_(&cluster.add_node(name_)) {}
+
+void RankMachine::start() {
+  retired_ = false;
+  node_->start([this]() -> std::shared_ptr<void> {
+    disk_.reopen();
+    if (before_recovery) std::exchange(before_recovery, nullptr)();
+    try {
+      return start_rank(*node_, *node_, disk_, cluster_.contacts,
+                        {.card = {name_, node_->address(), "host-" + name_, dir()},
+                         .study_id = kStudyId,
+                         .layout = cluster_.layout,
+                         .staging_bytes = cluster_.shape.staging_bytes(),
+                         .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
+                         .on_exit = [this](const std::string& failure) { stop(failure); }});
+    } catch (const DiskError& error) {
+      stop(error.what());
+      return nullptr;
+    }
+  });
+}
+
+void RankMachine::start_elsewhere() {
+  node_->kill();
+  node_ = &cluster_.add_node(name_);
+  start();
+}
+
+void RankMachine::stop(const std::string& failure) {
+  if (!node_->running()) return;
+  spdlog::info("{} exits: {}", name_, failure);
+  node_->kill();
+  retired_ = failure.empty();
+  cluster_.world.after(1s, [this, node = node_, ended = node_->process()] {
+    if (!retired_ && node == node_ && node_->process() == ended && node_->powered()) start();
+  });
+}
+
+void RankMachine::cut_power() {
+  node_->cut_power();
+  disk_.cut_power();
+}
+
+void RankMachine::swap_disk(const SimulatedDisk::Image& image) {
+  kill();
+  disk_.restore(image);
+}
+
+CoordinatorMachine::CoordinatorMachine(Cluster& cluster, std::string name)
+    : cluster_(cluster),
+      name_(std::move(name)),
+      node_(cluster.add_node(name_)),
+      store_(cluster.etcd.client(node_)) {}
+
+void CoordinatorMachine::start() {
+  const Shape& shape = cluster_.shape;
+  node_.start([&] {
+    auto coordinator = start_coordinator(
+        node_, node_, *store_, cluster_.witness,
+        {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
+         .layout = cluster_.layout,
+         .replicas = shape.replicas,
+         .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
+         .silence_timeout = shape.silence_timeout});
+    coordinator_ = coordinator.get();
+    return coordinator;
+  });
+}
+
+void CoordinatorMachine::call(std::function<void(Coordinator&)> task) {
+  node_.after({}, [this, task = std::move(task)] { task(*coordinator_); });
+}
+
+Cluster::Cluster(const Shape& study) : shape(study), layout(study.layout()), world(study.seed) {
+  while (coordinators.size() < shape.coordinators) {
+    coordinators.emplace_back(*this, fmt::format("coordinator-{}", coordinators.size())).start();
+    contacts.addresses.push_back(coordinators.back().node().address());
+  }
+  while (ranks.size() < shape.ranks) add_rank();
+}
+
+Cluster::~Cluster() {
+  fabric.on_send = nullptr;
+  for (Node& node : nodes) node.start([] { return nullptr; });
+}
+
+Node& Cluster::add_node(const std::string& name) {
+  return nodes.emplace_back(fabric, fmt::format("{}:{}", name, nodes.size()));
+}
+
+RankMachine& Cluster::add_rank() {
+  ranks.emplace_back(*this, fmt::format("rank-{}", ranks.size())).start();
+  return ranks.back();
+}
+
+CoordinatorMachine* Cluster::leader() {
+  for (CoordinatorMachine& machine : coordinators) {
+    if (!machine.node().paused() && machine.health().leading) return &machine;
+  }
+  return nullptr;
+}
+
+}  // namespace quorra::simulated

@@ -1,0 +1,91 @@
+// The shipping ranks and coordinators, on simulated machines.
+#pragma once
+
+#include <deque>
+
+#include "sim/shape.h"
+#include "simulated/directory.h"
+#include "simulated/disk.h"
+#include "simulated/etcd.h"
+
+namespace quorra::simulated {
+
+class Cluster;
+
+class RankMachine {
+ public:
+  RankMachine(Cluster& cluster, RankName name);
+
+  // In place of any process that is running. A rank that stops of its own accord, other than by
+  // retiring, is started again a second later. One that is killed is not.
+  void start();
+  // Like start(), on a new port.
+  void start_elsewhere();
+  void kill() { node_->kill(); }
+  void cut_power();
+  // Kills it, and gives it an old disk; or with {}, an empty one.
+  void swap_disk(const SimulatedDisk::Image& image);
+
+  const RankName& name() const { return name_; }
+  std::string dir() const { return "/data/" + name_; }
+  Node& node() const { return *node_; }
+  SimulatedDisk& disk() { return disk_; }
+  const SimulatedDisk& disk() const { return disk_; }
+  bool retired() const { return retired_; }
+
+  // Optional. Used once, by the next start(), just before recovery begins.
+  Task before_recovery;
+
+ private:
+  void stop(const std::string& failure);
+
+  Cluster& cluster_;
+  RankName name_;
+  SimulatedDisk disk_;
+  Node* node_;
+  bool retired_ = false;
+};
+
+class CoordinatorMachine {
+ public:
+  CoordinatorMachine(Cluster& cluster, std::string name);
+
+  void start();
+  Node& node() const { return node_; }
+  // Runs `task` on the coordinator's loop: late if it is paused, and never if it is dead.
+  void call(std::function<void(Coordinator&)> task);
+  // Nothing much, unless it is running.
+  Health health() const { return node_.running() ? coordinator_->health() : Health{}; }
+
+ private:
+  Cluster& cluster_;
+  std::string name_;
+  Node& node_;
+  std::unique_ptr<MetaStore> store_;
+  Coordinator* coordinator_ = nullptr;
+};
+
+class Cluster {
+ public:
+  // Starts every node.
+  explicit Cluster(const Shape& study);
+  ~Cluster();
+
+  Node& add_node(const std::string& name);
+  RankMachine& add_rank();
+  // The coordinator that believes it leads and is not paused, if any.
+  CoordinatorMachine* leader();
+
+  const Shape shape;
+  const Layout layout;
+  World world;
+  Fabric fabric{world};
+  Etcd etcd{world};
+  SimulatedContacts contacts;
+  SimulatedWitness witness;
+  std::deque<RankMachine> ranks;
+  std::deque<CoordinatorMachine> coordinators;
+  std::deque<Node> nodes;  // last, so that processes end before what they use
+};
+
+}  // namespace quorra::simulated

@@ -1,0 +1,68 @@
+// quorra-sim: runs seeded studies under faults, and prints each seed that breaks a promise.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "sim/simulation.h"
+
+namespace {
+
+using quorra::simulated::Verdict;
+
+std::string last_words;
+
+void name_the_seed(int signal) {
+  [[maybe_unused]] const auto written = write(STDOUT_FILENO, last_words.data(), last_words.size());
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  uint64_t first = 1;
+  uint64_t count = 1;
+  uint64_t most_failures = 10;
+  bool trace = false;
+  bool twice = false;
+  bool tally = false;
+  CLI::App app("Runs seeded studies under faults. To replay a failure: --seed N --trace");
+  app.add_option("--seed", first, "The first seed");
+  app.add_option("--count", count, "How many seeds");
+  app.add_option("--most-failures", most_failures, "Stop after this many");
+  app.add_flag("--trace", trace, "Print every fault, message and log line");
+  app.add_flag("--twice", twice, "Check that each seed replays exactly");
+  app.add_flag("--tally", tally, "Count the faults of each kind");
+  CLI11_PARSE(app, argc, argv);
+
+  spdlog::set_pattern("%v");
+  spdlog::set_level(trace ? spdlog::level::debug : spdlog::level::off);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  std::signal(SIGABRT, name_the_seed);
+  std::signal(SIGSEGV, name_the_seed);
+
+  Verdict total;
+  uint64_t failures = 0;
+  uint64_t seed = first;
+  for (; seed < first + count && failures < most_failures; ++seed) {
+    last_words = fmt::format("seed {}: crash\n", seed);
+    Verdict verdict = quorra::simulated::simulate(seed, trace);
+    if (twice && quorra::simulated::simulate(seed, false).fingerprint != verdict.fingerprint) {
+      verdict.violation = "exact replay: the second history differs";
+    }
+    if (!verdict.violation.empty()) {
+      ++failures;
+      fmt::print("seed {}: {}\n", seed, verdict.violation);
+    }
+    total.elapsed += verdict.elapsed;
+    for (const auto& [name, times] : verdict.tally) total.tally[name] += times;
+  }
+  for (const auto& [name, times] : total.tally) {
+    if (tally) fmt::print("{:>10} {}\n", times, name);
+  }
+  fmt::print("{} seeds, {:.0f} simulated seconds, {} failed\n", seed - first,
+             quorra::seconds(total.elapsed), failures);
+  return failures == 0 ? 0 : 1;
+}

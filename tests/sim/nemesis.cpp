@@ -1,0 +1,337 @@
+#include "sim/nemesis.h"
+
+#include <spdlog/spdlog.h>
+
+namespace quorra::simulated {
+
+const std::vector<Nemesis::Fault> Nemesis::kFaults = {
+    {"kill a rank", &Nemesis::kill_rank},
+    {"cut a rank's power", &Nemesis::cut_rank_power},
+    {"crash mid-write", &Nemesis::crash_mid_write},
+    {"crash in recovery", &Nemesis::crash_in_recovery},
+    {"kill a coordinator", &Nemesis::kill_coordinator},
+    {"cut all power", &Nemesis::cut_all_power},
+    {"pause", &Nemesis::pause},
+    {"isolate", &Nemesis::isolate},
+    {"cut one way", &Nemesis::cut_one_way},
+    {"partition", &Nemesis::partition},
+    {"reset links", &Nemesis::reset_links},
+    {"blacken links", &Nemesis::blacken_links},
+    {"slow a rank", &Nemesis::slow_rank},
+    {"wipe a disk", &Nemesis::wipe_disk},
+    {"restore an old disk", &Nemesis::restore_old_disk},
+    {"flip bits", &Nemesis::flip_bits},
+    {"destroy a machine", &Nemesis::destroy_machine},
+    {"fill a disk", &Nemesis::fill_disk},
+    {"fail syncs", &Nemesis::fail_syncs},
+    {"stop etcd", &Nemesis::stop_etcd},
+    {"confuse etcd", &Nemesis::confuse_etcd},
+    {"make etcd forget", &Nemesis::make_etcd_forget},
+    {"join a rank", &Nemesis::join_rank},
+    {"drain a rank", &Nemesis::drain_rank},
+    {"end a solver", &Nemesis::end_solver},
+};
+
+Nemesis::Nemesis(SimulatedStudy& study, Workload& workload, bool reckless)
+    : study_(study),
+      world_(study.world),
+      workload_(workload),
+      reckless_(reckless),
+      gap_(world_.between(2, 30) * 100ms) {
+  for (uint32_t kinds = world_.between(2, 12); kinds > 0; --kinds) {
+    faults_.push_back(world_.pick(kFaults));
+  }
+  study.fabric.on_send = [this, next = study.fabric.on_send](const Node& from, const Address& to,
+                                                             ByteView head, const Buffer& bulk) {
+    next(from, to, head, bulk);
+    strike_on_message(from);
+  };
+  world_.after(world_.around(gap_), [this] { waiting_for_message_ = true; });
+}
+
+// Commits and takeovers last milliseconds, and faults at random times would nearly always miss
+// them. Messages come in bursts just then, so each fault follows a random message.
+void Nemesis::strike_on_message(const Node& from) {
+  if (!waiting_for_message_ || !world_.chance(0.03)) return;
+  waiting_for_message_ = false;
+  world_.after(world_.around(200us), [this, &from] {
+    for (RankMachine& rank : study_.ranks) {
+      if (&rank.node() == &from) speaker_ = &rank;
+    }
+    do strike();
+    while (world_.chance(0.25));
+    world_.after(world_.around(gap_), [this] { waiting_for_message_ = active_; });
+  });
+}
+
+void Nemesis::strike() {
+  if (!active_) return;
+  RankMachine& sampled = world_.pick(study_.ranks);
+  old_disks_[sampled.name()].push_back(sampled.disk().image());
+  const Fault& fault = world_.pick(faults_);
+  spdlog::info("FAULT: {}", fault.name);
+  ++tally_[fault.name];
+  (this->*fault.inject)();
+  speaker_ = nullptr;
+}
+
+void Nemesis::for_a_while(Task undo) {
+  undos_[++undos_made_] = std::move(undo);
+  const Duration typical[] = {20ms, 1s, 4s, 4s};
+  world_.after(world_.around(world_.pick(typical)), [this, id = undos_made_] {
+    if (auto due = undos_.extract(id)) due.mapped()();
+  });
+}
+
+void Nemesis::relent() {
+  spdlog::info("FAULTS END");
+  active_ = false;
+  for (RankMachine& rank : study_.ranks) rank.before_recovery = nullptr;
+  for (auto& [id, undo] : std::exchange(undos_, {})) undo();
+  study_.checker.forgive_repaired_disks();
+  size_t staying = 0;
+  for (RankMachine& rank : study_.ranks) {
+    staying += !destroyed_.contains(rank.name()) && !drained_.contains(rank.name());
+    const bool needed =
+        !destroyed_.contains(rank.name()) || study_.checker.harmed().contains(rank.name());
+    if (needed && !rank.node().running() && !rank.retired()) rank.start();
+    if (rank.node().running()) rank.disk().reopen();
+  }
+  for (; staying < study_.shape.replicas; ++staying) study_.add_rank();
+}
+
+RankMachine& Nemesis::any_rank() {
+  RankMachine& rank = speaker_ && world_.chance(0.5) ? *speaker_ : world_.pick(study_.ranks);
+  spdlog::info("  on {}", rank.name());
+  return rank;
+}
+
+CoordinatorMachine& Nemesis::any_coordinator() {
+  CoordinatorMachine* leader = study_.leader();
+  CoordinatorMachine& chosen =
+      leader && world_.chance(0.7) ? *leader : world_.pick(study_.coordinators);
+  spdlog::info("  on {}", chosen.node().address());
+  return chosen;
+}
+
+Node& Nemesis::any_server() {
+  return world_.chance(0.6) ? any_rank().node() : any_coordinator().node();
+}
+
+Node& Nemesis::any_node() {
+  const std::vector<Solver*> solvers = workload_.running_solvers();
+  if (solvers.empty() || world_.chance(0.8)) return any_server();
+  Solver& solver = *world_.pick(solvers);
+  spdlog::info("  on {}", solver.node().address());
+  study_.checker.excuse(solver.token());
+  return solver.node();
+}
+
+RankMachine* Nemesis::victim() {
+  Checker& checker = study_.checker;
+  checker.forgive_repaired_disks();
+  RankMachine& rank = any_rank();
+  const size_t others = checker.harmed().size() - checker.harmed().count(rank.name());
+  if (!reckless_ && others + 1 >= study_.shape.replicas) return nullptr;
+  spdlog::info("  harmed");
+  checker.harm(rank);
+  return &rank;
+}
+
+void Nemesis::restart_later(RankMachine& rank) {
+  for_a_while([this, &rank] {
+    if (rank.node().running() || rank.retired() || destroyed_.contains(rank.name())) return;
+    spdlog::info("restarting {}", rank.name());
+    world_.chance(0.5) ? rank.start() : rank.start_elsewhere();
+  });
+}
+
+void Nemesis::arm_crash(RankMachine& rank) {
+  rank.disk().crash_after(world_.below(12), [this, &rank] {
+    spdlog::info("{} crashes", rank.name());
+    rank.kill();
+    // The job in hand runs on, to no effect, before the disk can be touched.
+    world_.after({}, [this, &rank] {
+      if (rank.node().running()) return;
+      if (world_.chance(0.6)) rank.cut_power();
+      restart_later(rank);
+    });
+  });
+}
+
+void Nemesis::kill_rank() {
+  RankMachine& rank = any_rank();
+  rank.kill();
+  restart_later(rank);
+}
+
+void Nemesis::cut_rank_power() {
+  RankMachine& rank = any_rank();
+  rank.cut_power();
+  restart_later(rank);
+}
+
+void Nemesis::crash_mid_write() { arm_crash(any_rank()); }
+
+void Nemesis::crash_in_recovery() {
+  RankMachine& rank = any_rank();
+  rank.kill();
+  rank.before_recovery = [this, &rank] { arm_crash(rank); };
+  restart_later(rank);
+}
+
+void Nemesis::kill_coordinator() {
+  CoordinatorMachine& machine = any_coordinator();
+  world_.chance(0.5) ? machine.node().kill() : machine.node().cut_power();
+  for_a_while([&machine] {
+    if (!machine.node().running()) machine.start();
+  });
+}
+
+void Nemesis::cut_all_power() {
+  study_.cut_all_power();
+  if (world_.chance(0.5)) make_etcd_forget();
+  if (world_.chance(0.5)) {
+    for (Solver* solver : workload_.running_solvers()) solver->kill();
+  }
+  for (RankMachine& rank : study_.ranks) restart_later(rank);
+  for (CoordinatorMachine& machine : study_.coordinators) {
+    for_a_while([&machine] { machine.start(); });
+  }
+}
+
+void Nemesis::pause() {
+  Node& node = any_node();
+  if (node.running()) node.pause();
+  for_a_while([&node] { node.resume(); });
+}
+
+void Nemesis::isolate() {
+  const Address address = any_node().address();
+  study_.fabric.isolate(address);
+  for_a_while([this, address] { study_.fabric.rejoin(address); });
+}
+
+void Nemesis::cut_one_way() {
+  Address from = any_node().address();
+  Address to = world_.chance(0.15) ? Etcd::kAddress : any_server().address();
+  if (world_.chance(0.5)) std::swap(from, to);
+  study_.fabric.cut(from, to);
+  for_a_while([this, from, to] { study_.fabric.heal(from, to); });
+}
+
+// Splits the servers and etcd in two. Clients still reach both sides.
+void Nemesis::partition() {
+  std::vector<Address> sides[2];
+  world_.pick(sides).push_back(Etcd::kAddress);
+  for (const auto& rank : study_.ranks) world_.pick(sides).push_back(rank.node().address());
+  for (const auto& machine : study_.coordinators) {
+    world_.pick(sides).push_back(machine.node().address());
+  }
+  const auto across = [this, left = sides[0], right = sides[1]](bool cut) {
+    for (const Address& a : left) {
+      for (const Address& b : right) {
+        cut ? study_.fabric.cut(a, b) : study_.fabric.heal(a, b);
+        cut ? study_.fabric.cut(b, a) : study_.fabric.heal(b, a);
+      }
+    }
+  };
+  across(true);
+  for_a_while([across] { across(false); });
+}
+
+void Nemesis::reset_links() { study_.fabric.reset_links(any_node(), 0.6); }
+
+void Nemesis::blacken_links() { study_.fabric.blacken_links(any_node(), 0.5); }
+
+void Nemesis::slow_rank() {
+  Node& node = any_rank().node();
+  node.work_time = world_.between(1, 100) * 5ms;
+  for_a_while([&node] { node.work_time = 500us; });
+}
+
+void Nemesis::wipe_disk() {
+  RankMachine* rank = victim();
+  if (!rank) return;
+  rank->swap_disk({});
+  restart_later(*rank);
+}
+
+void Nemesis::restore_old_disk() {
+  RankMachine* rank = victim();
+  if (!rank) return;
+  auto& images = old_disks_[rank->name()];
+  rank->swap_disk(images.empty() ? SimulatedDisk::Image{} : world_.pick(images));
+  restart_later(*rank);
+}
+
+void Nemesis::flip_bits() {
+  RankMachine* rank = victim();
+  if (!rank) return;
+  const std::vector<std::string> names = rank->disk().list();
+  for (uint32_t flips = world_.between(1, 4); flips > 0 && !names.empty(); --flips) {
+    rank->disk().flip_bit(world_.pick(names));
+  }
+  if (world_.chance(0.5)) return;
+  rank->kill();
+  restart_later(*rank);
+}
+
+void Nemesis::destroy_machine() {
+  RankMachine* rank = victim();
+  if (!rank) return;
+  rank->cut_power();
+  rank->swap_disk({});
+  destroyed_.insert(rank->name());
+  if (world_.chance(0.5)) for_a_while([this] { join_rank(); });
+}
+
+void Nemesis::fill_disk() {
+  SimulatedDisk& disk = any_rank().disk();
+  disk.capacity = disk.used_bytes() + world_.below(2000);
+  for_a_while([&disk] { disk.capacity = UINT64_MAX; });
+}
+
+void Nemesis::fail_syncs() {
+  SimulatedDisk& disk = any_rank().disk();
+  disk.failing_syncs = true;
+  for_a_while([&disk] { disk.failing_syncs = false; });
+}
+
+void Nemesis::stop_etcd() {
+  study_.etcd.set_available(false);
+  for_a_while([this] { study_.etcd.set_available(true); });
+}
+
+void Nemesis::confuse_etcd() {
+  study_.etcd.unknown_chance = 0.3;
+  for_a_while([this] { study_.etcd.unknown_chance = 0; });
+}
+
+void Nemesis::make_etcd_forget() {
+  if (reckless_) return;
+  if (world_.chance(0.3)) return study_.etcd.forget_everything();
+  study_.etcd.forget(1 + world_.below(world_.chance(0.5) ? 3 : 30));
+}
+
+void Nemesis::join_rank() {
+  if (study_.ranks.size() < 9) study_.add_rank();
+}
+
+void Nemesis::drain_rank() {
+  const RankName name = any_rank().name();
+  drained_.insert(name);
+  study_.viewer.submit({Drain{name}}, [](const auto&, auto&) {});
+  if (world_.chance(0.5)) for_a_while([this] { join_rank(); });
+}
+
+void Nemesis::end_solver() {
+  const std::vector<Solver*> solvers = workload_.running_solvers();
+  if (solvers.empty()) return;
+  Solver& solver = *world_.pick(solvers);
+  if (world_.chance(0.3)) return solver.abandon();
+  if (world_.chance(0.3)) solver.node().cut_power();
+  solver.kill();
+}
+
+}  // namespace quorra::simulated

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "sim/workload.h"
+
+namespace quorra::simulated {
+
+// Injects random faults, each of which ends after a while. Each seed uses its own few kinds: a
+// fault that is always present hides the bugs that need its absence.
+class Nemesis {
+ public:
+  // Unless `reckless`, fewer than `replicas` disks are in want of repair at any time. If it is, any
+  // number may be, and etcd never forgets.
+  Nemesis(SimulatedStudy& study, Workload& workload, bool reckless);
+
+  // Ends every fault. A destroyed machine comes back, empty, only if the study still needs it.
+  void relent();
+  const std::map<std::string, uint32_t>& tally() const { return tally_; }
+
+ private:
+  struct Fault {
+    const char* name;
+    void (Nemesis::*inject)();
+  };
+  static const std::vector<Fault> kFaults;
+
+  void strike();
+  void strike_on_message(const Node& from);
+  // Calls `undo` later, or on relent().
+  void for_a_while(Task undo);
+  RankMachine& any_rank();
+  CoordinatorMachine& any_coordinator();
+  Node& any_server();
+  Node& any_node();
+  // A rank whose disk may be harmed, which from now on counts as harmed; or null.
+  RankMachine* victim();
+  void restart_later(RankMachine& rank);
+  void arm_crash(RankMachine& rank);
+
+  void kill_rank();
+  void cut_rank_power();
+  void crash_mid_write();
+  void crash_in_recovery();
+  void kill_coordinator();
+  void cut_all_power();
+  void pause();
+  void isolate();
+  void cut_one_way();
+  void partition();
+  void reset_links();
+  void blacken_links();
+  void slow_rank();
+  void wipe_disk();
+  void restore_old_disk();
+  void flip_bits();
+  void destroy_machine();
+  void fill_disk();
+  void fail_syncs();
+  void stop_etcd();
+  void confuse_etcd();
+  void make_etcd_forget();
+  void join_rank();
+  void drain_rank();
+  void end_solver();
+
+  SimulatedStudy& study_;
+  World& world_;
+  Workload& workload_;
+  const bool reckless_;
+  std::vector<Fault> faults_;
+  Duration gap_;
+  bool active_ = true;
+  bool waiting_for_message_ = false;
+  RankMachine* speaker_ = nullptr;  // the rank whose message set off the present fault
+  std::map<uint64_t, Task> undos_;
+  uint64_t undos_made_ = 0;
+  std::map<RankName, std::vector<SimulatedDisk::Image>> old_disks_;
+  std::set<RankName> destroyed_;
+  std::set<RankName> drained_;
+  std::map<std::string, uint32_t> tally_;
+};
+
+}  // namespace quorra::simulated

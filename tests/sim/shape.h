@@ -1,0 +1,32 @@
+#pragma once
+
+#include "env/loop.h"
+#include "study/layout.h"
+
+namespace quorra::simulated {
+
+constexpr uint64_t kStudyId = 0x5717d1;
+
+// A study small enough to simulate in milliseconds, and the cluster that it starts on.
+struct Shape {
+  uint64_t seed = 1;
+  uint32_t ranks = 3;
+  uint32_t replicas = 2;
+  uint32_t coordinators = 2;
+  uint32_t runs = 12;
+  uint32_t shards = 6;
+  uint32_t steps = 3;
+  uint32_t fields = 1;  // the second is in float64
+  EstimatorKind estimator = EstimatorKind::kBracketed;
+  uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
+  double checkpoint_log_ratio = 0.5;
+  Duration silence_timeout = 8s;
+
+  Layout layout() const;
+  uint64_t staging_bytes() const;
+};
+
+// What the attempt sends. No two attempts send the same, even at one run.
+double value_of(Token token, SlabIndex slab, uint64_t cell);
+
+}  // namespace quorra::simulated

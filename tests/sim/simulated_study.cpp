@@ -1,0 +1,127 @@
+#include "sim/simulated_study.h"
+
+#include <fmt/core.h>
+
+namespace quorra::simulated {
+
+Solver& SimulatedStudy::launch(RunId run, Solver::Options options) {
+  return solvers.emplace_back(*this, checker, run, options);
+}
+
+Solver& SimulatedStudy::start_run(RunId run, uint32_t steps, Solver::Options options) {
+  options.stop_after_steps = steps;
+  Solver& solver = launch(run, options);
+  await(fmt::format("run {} to start", run),
+        [&] { return solver.admitted() && solver.steps_sent() == steps; });
+  world.run_for(100ms);
+  return solver;
+}
+
+const wire::Outcome& SimulatedStudy::finish(Solver& solver) {
+  solver.go_on();
+  await(fmt::format("run {} to end", solver.run()), [&] { return solver.outcome().has_value(); });
+  return *solver.outcome();
+}
+
+void SimulatedStudy::complete_runs(RunId first, RunId end) {
+  for (RunId run = first; run < end; ++run) {
+    const wire::Outcome& outcome = finish(launch(run));
+    if (!outcome.counted) throw Violation("progress", "a run was refused: " + outcome.reason);
+  }
+}
+
+std::optional<View> SimulatedStudy::try_view(Duration patience, Duration pin) {
+  const auto view = std::make_shared<std::optional<View>>();
+  for (const Time deadline = world.now() + patience; !*view && world.now() < deadline;) {
+    viewer.view(pin, [view](const View& shown) { *view = shown; });
+    world.run_until([&] { return view->has_value(); }, 500ms);
+  }
+  return *view;
+}
+
+std::optional<Bytes> SimulatedStudy::try_read(const View& view, ShardId shard, uint32_t field) {
+  const auto maps = std::make_shared<std::optional<Bytes>>();
+  const auto waiting = std::make_shared<size_t>(view.holders[shard].size());
+  for (const Address& holder : view.holders[shard]) {
+    viewer.read(view, shard, field, holder, [=](wire::Answer::Status status, ByteView answer) {
+      if (status == wire::Answer::Status::kOk) maps->emplace(answer.begin(), answer.end());
+      --*waiting;
+    });
+  }
+  world.run_until([&] { return *waiting == 0; }, 500ms);
+  return *maps;
+}
+
+std::optional<Snapshot> SimulatedStudy::try_read(const View& view) {
+  Snapshot snapshot{view.manifest};
+  for (ShardId shard = 0; shard < layout.shards(); ++shard) {
+    for (uint32_t field = 0; field < layout.fields.size(); ++field) {
+      const std::optional<Bytes> maps = try_read(view, shard, field);
+      if (!maps) return std::nullopt;
+      snapshot.maps.insert(snapshot.maps.end(), maps->begin(), maps->end());
+    }
+  }
+  return snapshot;
+}
+
+Snapshot SimulatedStudy::query() {
+  for (const Time deadline = world.now() + 60s; world.now() < deadline; world.run_for(200ms)) {
+    const std::optional<View> view = try_view(1s, 2s);
+    if (const auto snapshot = view ? try_read(*view) : std::nullopt) return *snapshot;
+  }
+  throw Violation("progress", "no maps: " + complaint());
+}
+
+void SimulatedStudy::submit(const std::vector<Operation>& operations,
+                            const std::function<void(const LedgerState&)>& reader) {
+  const auto done = std::make_shared<bool>();
+  for (const Time deadline = world.now() + 60s; world.now() < deadline;) {
+    viewer.submit(operations, [done, reader](const LedgerState& ledger, Coordinator&) {
+      if (!std::exchange(*done, true) && reader) reader(ledger);
+    });
+    if (world.run_until([&] { return *done; }, 500ms)) return;
+  }
+  throw Violation("progress", "no leader: " + complaint());
+}
+
+RunState SimulatedStudy::state_of(RunId run) {
+  RunState state{};
+  submit({}, [&](const LedgerState& ledger) { state = ledger.state_of(run); });
+  return state;
+}
+
+void SimulatedStudy::await(const std::string& what, const std::function<bool()>& condition,
+                           Duration patience) {
+  if (world.run_until(condition, patience)) return;
+  throw Violation("progress", fmt::format("waited in vain for {}. {}", what, complaint()));
+}
+
+void SimulatedStudy::await_rest() {
+  std::string untidiness;
+  for (const Time deadline = world.now() + 120s; world.now() < deadline; world.run_for(2s)) {
+    if ((untidiness = checker.untidiness()).empty()) return;
+  }
+  throw Violation("bounded and replicated at rest", untidiness + ". " + complaint());
+}
+
+std::string SimulatedStudy::complaint() {
+  std::string all;
+  for (const CoordinatorMachine& machine : coordinators) all += machine.health().waiting_for;
+  return all;
+}
+
+void SimulatedStudy::cut_all_power() {
+  for (RankMachine& rank : ranks) rank.cut_power();
+  for (CoordinatorMachine& machine : coordinators) machine.node().cut_power();
+}
+
+void SimulatedStudy::start_all() {
+  for (RankMachine& rank : ranks) {
+    if (!rank.node().running() && !rank.retired()) rank.start();
+  }
+  for (CoordinatorMachine& machine : coordinators) {
+    if (!machine.node().running()) machine.start();
+  }
+}
+
+}  // namespace quorra::simulated

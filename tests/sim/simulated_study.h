@@ -1,0 +1,56 @@
+// A whole study in one thread, driven step by step. The checker watches throughout, so any call
+// that lets time pass may throw Violation. So does one that waits in vain.
+#pragma once
+
+#include "sim/solver.h"
+#include "sim/viewer.h"
+
+namespace quorra::simulated {
+
+struct Snapshot {
+  std::vector<RunId> manifest;
+  Bytes maps;
+};
+
+class SimulatedStudy : public Cluster {
+ public:
+  explicit SimulatedStudy(const Shape& study) : Cluster(study) {}
+
+  Solver& launch(RunId run, Solver::Options options = {});
+  // Returns once the run has sent this many steps. It then waits for Solver::go_on().
+  Solver& start_run(RunId run, uint32_t steps, Solver::Options options = {});
+  // Returns at the moment when the solver hears its outcome.
+  const wire::Outcome& finish(Solver& solver);
+  // Runs `first` up to but not including `end`, one after another, each to its acknowledgment.
+  void complete_runs(RunId first, RunId end);
+
+  // Nothing, if no coordinator shows the ledger within `patience`.
+  std::optional<View> try_view(Duration patience, Duration pin = {});
+  // Every map of the view, from whichever holders have it. Nothing if some shard cannot be had.
+  std::optional<Snapshot> try_read(const View& view);
+  // The newest maps. It tries again until it has them.
+  Snapshot query();
+  // Repeats the operations until a leader has published them, and passes on what it then shows.
+  void submit(const std::vector<Operation>& operations,
+              const std::function<void(const LedgerState&)>& reader = nullptr);
+  RunState state_of(RunId run);
+
+  void await(const std::string& what, const std::function<bool()>& condition,
+             Duration patience = 60s);
+  // Until every copy is whole, and no disk keeps more than it should.
+  void await_rest();
+  // What any coordinator says that it is waiting for.
+  std::string complaint();
+  void cut_all_power();
+  // Starts every server that is not running, unless it has retired.
+  void start_all();
+
+  Checker checker{*this};
+  Viewer viewer{*this, checker};
+  std::deque<Solver> solvers;
+
+ private:
+  std::optional<Bytes> try_read(const View& view, ShardId shard, uint32_t field);
+};
+
+}  // namespace quorra::simulated

@@ -1,0 +1,105 @@
+#include "sim/simulation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/nemesis.h"
+#include "sim/trace.h"
+
+namespace quorra::simulated {
+namespace {
+
+Shape random_shape(uint64_t seed) {
+  World dice(~seed);
+  Shape shape{.seed = seed};
+  const uint32_t ranks[] = {1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7};
+  const uint32_t replicas[] = {1, 2, 2, 2, 3, 3};
+  const uint32_t staged_runs[] = {1, 1, 2, 4, 16};
+  const double ratios[] = {0.01, 0.1, 0.5, 2.5};
+  shape.ranks = dice.pick(ranks);
+  shape.replicas = std::min(shape.ranks, dice.pick(replicas));
+  shape.coordinators = dice.between(1, 3);
+  shape.runs = dice.chance(0.1) ? dice.between(34, 48) : dice.between(6, 16);
+  shape.shards = dice.between(1, shape.ranks + 3);
+  shape.steps = dice.between(1, 3);
+  shape.fields = dice.between(1, 2);
+  shape.estimator = static_cast<EstimatorKind>(dice.below(3));
+  shape.staged_runs = dice.pick(staged_runs);
+  shape.checkpoint_log_ratio = dice.pick(ratios);
+  return shape;
+}
+
+void randomise_network(SimulatedStudy& study) {
+  World& world = study.world;
+  if (world.chance(0.3)) study.fabric.latency = world.between(1, 10) * 1ms;
+  if (world.chance(0.3)) study.fabric.window_bytes = 256;
+  if (world.chance(0.1)) study.fabric.bytes_per_second = 2e5;
+  if (world.chance(0.3)) study.fabric.repeat_chance = 0.05;
+  if (world.chance(0.3)) study.etcd.latency = world.between(2, 20) * 1ms;
+}
+
+// The study is to last about as long as the faults do.
+Workload::Options random_load(SimulatedStudy& study, Duration stormy) {
+  World& world = study.world;
+  const Shape& shape = study.shape;
+  const uint32_t concurrency = world.between(1, 1 + shape.runs / 3);
+  return {.concurrency = concurrency,
+          .step_time = stormy * concurrency / (shape.runs * shape.steps * 3),
+          .claims = world.chance(0.5),
+          .pinned_share = world.chance(0.2) ? 0.4 : 0};
+}
+
+void see_it_through(SimulatedStudy& study, Workload& workload) {
+  study.await(
+      "the study to end", [&] { return workload.complete(); }, 240s);
+  study.await("every solver to hear its outcome",
+              [&] { return workload.running_solvers().empty(); });
+  study.await_rest();
+  study.query();
+  // What was acknowledged must also be there after a cold start, with no solver to send it again.
+  if (study.world.chance(0.25)) {
+    study.cut_all_power();
+    study.etcd.forget_everything();
+    study.start_all();
+    study.query();
+  }
+}
+
+// With more disks lost than it can bear, a study may stop. It must then say what it needs.
+bool may_stop(SimulatedStudy& study, const Violation& violation) {
+  const std::string_view promise = violation.what();
+  return study.checker.harmed().size() >= study.shape.replicas &&
+         (promise.starts_with("progress") || promise.starts_with("bounded and replicated")) &&
+         study.complaint().find("/data/rank-") != std::string::npos;
+}
+
+}  // namespace
+
+Verdict simulate(uint64_t seed, bool trace) {
+  SimulatedStudy study(random_shape(seed));
+  const Shape& shape = study.shape;
+  spdlog::info("{} ranks, {} replicas, {} shards, {} runs, staging for {}", shape.ranks,
+               shape.replicas, shape.shards, shape.runs, shape.staged_runs);
+  if (trace) trace_messages(study.fabric);
+  randomise_network(study);
+  const Duration stormy = study.world.between(5, 30) * 1s;
+  Workload workload(study, random_load(study, stormy));
+  Nemesis nemesis(study, workload, study.world.chance(0.05));
+  Verdict verdict;
+  bool stopped = false;
+  try {
+    study.world.run_for(stormy);
+    nemesis.relent();
+    see_it_through(study, workload);
+  } catch (const Violation& violation) {
+    stopped = may_stop(study, violation);
+    if (!stopped) verdict.violation = violation.what();
+  }
+  verdict.fingerprint = study.world.fingerprint();
+  verdict.elapsed = study.world.elapsed();
+  verdict.tally = nemesis.tally();
+  verdict.tally["(studies that rightly stopped)"] = stopped;
+  verdict.tally["(runs committed)"] = static_cast<uint32_t>(study.checker.manifest().size());
+  return verdict;
+}
+
+}  // namespace quorra::simulated

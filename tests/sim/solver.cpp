@@ -1,0 +1,93 @@
+#include "sim/solver.h"
+
+#include <fmt/core.h>
+
+namespace quorra::simulated {
+namespace {
+
+Buffer values_of(const Layout& layout, Token token, SlabIndex slab, ShardRange block) {
+  Bytes bytes;
+  Encoder encoder(bytes);
+  for (uint64_t cell = layout.first_cell(block.first); cell < layout.first_cell(block.end);
+       ++cell) {
+    const double value = value_of(token, slab, cell);
+    layout.value_bytes_of(slab) == sizeof(float) ? encoder.put(static_cast<float>(value))
+                                                 : encoder.put(value);
+  }
+  return Buffer::copy_of(bytes);
+}
+
+}  // namespace
+
+Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
+    : cluster_(cluster),
+      checker_(checker),
+      run_(run),
+      options_(options),
+      node_(cluster.add_node(fmt::format("run-{}", run))),
+      token_(cluster.world.random() | 1) {
+  options_.senders = std::min(options.senders, cluster.layout.shards());
+  checker.started(token_, run);
+  if (options.pinned) checker.excuse(token_);
+  link_.emplace(
+      node_, node_, cluster.contacts, Admit{run, token_, options.claim, options.pinned},
+      AttemptLink::Handlers{[this](const wire::Admitted& admitted) { begin(admitted.routes); },
+                            [this](const wire::Routes& routes) { senders_.front().follow(routes); },
+                            [this](const wire::Outcome& outcome) { end(outcome); }});
+}
+
+void Solver::begin(const wire::Routes& routes) {
+  checker_.admitted(token_);
+  const Layout& layout = cluster_.layout;
+  for (uint32_t part = 0; part < options_.senders; ++part) {
+    Sender::Options options{token_, layout.block(part, options_.senders)};
+    if (options_.pinned) options.keep_bytes = layout.run_bytes(options.block) / layout.slabs();
+    senders_.emplace_back(node_, node_, cluster_.contacts, layout, routes, options);
+  }
+  schedule_step();
+}
+
+void Solver::go_on() {
+  options_.stop_after_steps = UINT32_MAX;
+  if (admitted()) schedule_step();
+}
+
+void Solver::schedule_step() {
+  if (steps_sent_ >= std::min(options_.stop_after_steps, cluster_.layout.steps)) return;
+  if (std::exchange(computing_, true)) return;
+  node_.after(cluster_.world.around(options_.step_time), [this] { send_step(); });
+}
+
+void Solver::send_step() {
+  computing_ = false;
+  const Layout& layout = cluster_.layout;
+  for (uint32_t field = 0; field < layout.fields.size(); ++field) {
+    const SlabIndex slab = layout.slab_index(field, steps_sent_);
+    for (uint32_t part = 0; part < options_.senders; ++part) {
+      senders_[part].add(slab,
+                         values_of(layout, token_, slab, layout.block(part, options_.senders)));
+    }
+  }
+  link_->advance(++steps_sent_ * static_cast<uint32_t>(layout.fields.size()));
+  if (steps_sent_ < layout.steps) return schedule_step();
+  checker_.sealed(token_);
+  link_->seal();
+}
+
+void Solver::kill() {
+  checker_.excuse(token_);
+  node_.kill();
+}
+
+void Solver::abandon() {
+  checker_.excuse(token_);
+  node_.after({}, [this] { link_->abandon("the solver gave up"); });
+}
+
+void Solver::end(const wire::Outcome& outcome) {
+  outcome_ = outcome;
+  node_.kill();
+  checker_.told(token_, outcome);
+}
+
+}  // namespace quorra::simulated

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "client/attempt_link.h"
+#include "client/sender.h"
+#include "sim/checker.h"
+
+namespace quorra::simulated {
+
+// One attempt at a run, on a machine of its own, speaking through the shipping client.
+class Solver {
+ public:
+  struct Options {
+    uint32_t claim = 0;
+    bool pinned = false;  // keeps only about one slab
+    uint32_t senders = 2;
+    Duration step_time = 10ms;
+    uint32_t stop_after_steps = UINT32_MAX;  // then it waits for go_on()
+  };
+
+  Solver(Cluster& cluster, Checker& checker, RunId run, Options options);
+
+  void go_on();
+  void kill();
+  void abandon();
+
+  RunId run() const { return run_; }
+  Token token() const { return token_; }
+  uint32_t claim() const { return options_.claim; }
+  Node& node() const { return node_; }
+  bool admitted() const { return !senders_.empty(); }
+  uint32_t steps_sent() const { return steps_sent_; }
+  const std::optional<wire::Outcome>& outcome() const { return outcome_; }
+  bool counted() const { return outcome_ && outcome_->counted; }
+
+ private:
+  void begin(const wire::Routes& routes);
+  void schedule_step();
+  void send_step();
+  void end(const wire::Outcome& outcome);
+
+  Cluster& cluster_;
+  Checker& checker_;
+  const RunId run_;
+  Options options_;
+  Node& node_;
+  const Token token_;
+  std::optional<AttemptLink> link_;
+  std::deque<Sender> senders_;
+  uint32_t steps_sent_ = 0;
+  bool computing_ = false;
+  std::optional<wire::Outcome> outcome_;
+};
+
+}  // namespace quorra::simulated

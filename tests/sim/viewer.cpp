@@ -1,0 +1,54 @@
+#include "sim/viewer.h"
+
+#include <numeric>
+
+namespace quorra::simulated {
+
+void Viewer::submit(const std::vector<Operation>& operations, LedgerReader reader) {
+  for (CoordinatorMachine& machine : cluster_.coordinators) {
+    machine.call([this, operations, reader](Coordinator& coordinator) {
+      const auto show = [this, reader, &coordinator,
+                         floor = checker_.floor()](const LedgerState* ledger) {
+        if (!ledger) return;
+        checker_.shown(*ledger, floor);
+        reader(*ledger, coordinator);
+      };
+      operations.empty() ? coordinator.read(show) : coordinator.submit(operations, show);
+    });
+  }
+}
+
+void Viewer::view(Duration pin, std::function<void(const View&)> done) {
+  submit({}, [pin, done](const LedgerState& ledger, Coordinator& coordinator) {
+    const auto manifest = ledger.manifest(ledger.epoch());
+    View view{
+        ledger.epoch(), ledger.at(ledger.epoch()).proposal, {manifest.begin(), manifest.end()}};
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+      auto& addresses = view.holders.emplace_back();
+      for (const RankName& rank : ledger.holders(shard)) {
+        addresses.push_back(ledger.members().at(rank).card.address);
+      }
+    }
+    if (pin > 0s) coordinator.pin(view.epoch, pin);
+    done(view);
+  });
+}
+
+void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address& holder,
+                  std::function<void(wire::Answer::Status, ByteView)> done) {
+  wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
+  read.steps.resize(cluster_.layout.steps);
+  std::iota(read.steps.begin(), read.steps.end(), 0);
+  read.question = checker_.question(shard);
+  const auto receive = [this, read, done](wire::Message& message, Buffer bulk) {
+    const wire::Answer::Status status = std::get<wire::Answer>(message).status;
+    if (status == wire::Answer::Status::kOk) checker_.answered(read, bulk.view());
+    done(status, bulk.view());
+    channels_.erase(read.id);
+  };
+  const auto close = [this, id = read.id](const std::string&) { channels_.erase(id); };
+  channels_.try_emplace(read.id, node_.connect(holder), Channel::Handlers{receive, close})
+      .first->second.send(read);
+}
+
+}  // namespace quorra::simulated

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "sim/checker.h"
+#include "wire/channel.h"
+
+namespace quorra::simulated {
+
+// One epoch of the published ledger, as much as a reader needs.
+struct View {
+  Epoch epoch = 0;
+  ProposalId proposal = 0;
+  std::vector<RunId> manifest;
+  std::vector<std::vector<Address>> holders;  // of each shard
+};
+
+// Reads the ledger and the maps as the query service does, and shows the checker all that it gets.
+class Viewer {
+ public:
+  using LedgerReader = std::function<void(const LedgerState&, Coordinator&)>;
+
+  Viewer(Cluster& cluster, Checker& checker)
+      : cluster_(cluster), checker_(checker), node_(cluster.add_node("viewer")) {}
+
+  // Asks every coordinator, even one that is paused or deposed. `reader` is called for each that
+  // answers, which may be none.
+  void submit(const std::vector<Operation>& operations, LedgerReader reader);
+  void view(Duration pin, std::function<void(const View&)> done);
+  // All steps of one field. If the holder stays silent, `done` is never called.
+  void read(const View& view, ShardId shard, uint32_t field, const Address& holder,
+            std::function<void(wire::Answer::Status, ByteView)> done);
+
+ private:
+  Cluster& cluster_;
+  Checker& checker_;
+  Node& node_;
+  uint64_t reads_ = 0;
+  std::map<uint64_t, Channel> channels_;
+};
+
+}  // namespace quorra::simulated

@@ -1,0 +1,65 @@
+#include "sim/workload.h"
+
+namespace quorra::simulated {
+
+Workload::Workload(SimulatedStudy& study, Options options)
+    : study_(study), options_(options), ticker_(study.add_node("launcher"), 400ms, [this] {
+        if (complete_) return;
+        study_.viewer.submit({},
+                             [this](const LedgerState& ledger, Coordinator&) { follow(ledger); });
+        if (!study_.world.chance(0.4)) return;
+        study_.viewer.view(study_.world.around(2s), [this](const View& view) { browse(view); });
+      }) {}
+
+std::vector<Solver*> Workload::running_solvers() {
+  std::vector<Solver*> running;
+  for (const auto& [run, solver] : latest_) {
+    if (solver->node().running()) running.push_back(solver);
+  }
+  return running;
+}
+
+void Workload::follow(const LedgerState& ledger) {
+  complete_ = complete_ || ledger.manifest(ledger.epoch()).size() == study_.shape.runs;
+  size_t active = running_solvers().size();
+  std::vector<Operation> operations;
+  for (RunId run = 0; run < study_.shape.runs; ++run) {
+    const Solver* solver = latest_.contains(run) ? latest_.at(run) : nullptr;
+    if (solver && solver->node().running()) continue;
+    const auto attempt = static_cast<uint32_t>(ledger.attempts_at(run).size());
+    const RunState state = ledger.state_of(run);
+    if (state == RunState::kRunning && options_.claims) {
+      if (solver && solver->claim() >= attempt) {
+        operations.push_back(Fence{run, attempt, "its process ended"});
+      } else {
+        launch(run, attempt);
+        ++active;
+      }
+    } else if (state == RunState::kWaiting && active++ < options_.concurrency) {
+      options_.claims ? operations.push_back(Claim{run, attempt + 1, "sim"}) : launch(run, 0);
+    }
+  }
+  if (!operations.empty()) study_.viewer.submit(operations, [](const auto&, auto&) {});
+}
+
+void Workload::launch(RunId run, uint32_t claim) {
+  World& world = study_.world;
+  latest_[run] = &study_.launch(run, {.claim = claim,
+                                      .pinned = world.chance(options_.pinned_share),
+                                      .senders = world.between(1, 3),
+                                      .step_time = options_.step_time});
+}
+
+void Workload::browse(const View& view) {
+  World& world = study_.world;
+  views_.push_back(view);
+  for (const View* chosen : {&view, &std::as_const(world.pick(views_))}) {
+    const auto shard = static_cast<ShardId>(world.below(view.holders.size()));
+    for (const Address& holder : view.holders[shard]) {
+      study_.viewer.read(*chosen, shard, world.below(study_.shape.fields), holder,
+                         [](auto, auto) {});
+    }
+  }
+}
+
+}  // namespace quorra::simulated
