@@ -1,5 +1,5 @@
 /* One shard's epochs, as in docs/protocol.md: proposing, preparing, deciding and publishing, with
- * checkpoints, truncation, moves, power cuts, and old or empty disks.
+ * checkpoints, truncation, moves, and old or empty disks.
  *
  * The promises: an epoch is acknowledged only while all its holders can rebuild it from synced
  * files; an acknowledged epoch is never lost; and an answer is the state that the ledger names.
@@ -8,8 +8,6 @@
  * takes that as given. Defining WITHOUT_X drops rule X. */
 
 #define RANKS 3
-#define PRIMARY holders[0]
-#define BACKUP holders[1]
 #ifndef EPOCHS
 #define EPOCHS 2
 #endif
@@ -28,11 +26,11 @@ byte epoch_of[PROPOSALS + 1], proposals, proposal;
 
 /* The leader's ledger. */
 byte named[EPOCHS + 1], decided, published;
-byte holders[2], published_holders[2];
+byte primary = 0, backup = 1, published_primary = 0, published_backup = 1;
 byte prepared; /* the ranks that have reported the present proposal */
 
-/* Each rank's files: a checkpoint, and sets of records. */
-byte checkpoint[RANKS], synced[RANKS], unsynced[RANKS];
+/* Each rank's files: a checkpoint, and a set of records. */
+byte checkpoint[RANKS], synced[RANKS];
 
 /* One disk may be lost, and with it whatever was acknowledged for it alone. */
 #define NONE 255
@@ -76,26 +74,26 @@ end:
      }
   :: d_step {
 #ifdef WITHOUT_WAITING_FOR_BACKUPS
-       HAS(prepared, PRIMARY) ->
+       HAS(prepared, primary) ->
 #else
-       HAS(prepared, PRIMARY) && HAS(prepared, BACKUP) ->
+       HAS(prepared, primary) && HAS(prepared, backup) ->
 #endif
        decided++; named[decided] = proposal; forget_proposal()
      }
-  :: d_step { /* publishes; a new holder may still be catching up on an older epoch */
-       decided > published || PRIMARY != published_holders[0] || BACKUP != published_holders[1] ->
+  :: d_step { /* publishes */
+       decided > published || primary != published_primary || backup != published_backup ->
        if
        :: decided > published ->
-          rebuild(PRIMARY, decided); assert(sound || lost == PRIMARY);
-          rebuild(BACKUP, decided); assert(sound || lost == BACKUP)
+          rebuild(primary, decided); assert(sound || lost == primary);
+          rebuild(backup, decided); assert(sound || lost == backup)
        :: else
        fi;
-       published = decided; published_holders[0] = PRIMARY; published_holders[1] = BACKUP
+       published = decided; published_primary = primary; published_backup = backup
      }
   :: d_step { /* a takeover loses what was not published */
        named[decided] = (decided > published -> 0 : named[decided]);
        decided = published;
-       PRIMARY = published_holders[0]; BACKUP = published_holders[1];
+       primary = published_primary; backup = published_backup;
        forget_proposal()
      }
   od
@@ -107,25 +105,20 @@ inline replace(place) {
 #ifdef WITHOUT_CATCHING_UP
   believed = true;
 #endif
-  if :: believed -> holders[place] = r; moves++; forget_proposal() :: else fi
+  if :: believed -> place = r; moves++; forget_proposal() :: else fi
 }
 
-#define HOLDS(r) (PRIMARY == r || BACKUP == r)
-#define HELD(r) (published_holders[0] == r || published_holders[1] == r)
+#define HOLDS(r) (primary == r || backup == r)
+#define HELD(r) (published_primary == r || published_backup == r)
 
 active [RANKS] proctype rank() {
   byte r = _pid - 1;
-  d_step { PRIMARY = 0; BACKUP = 1; published_holders[0] = 0; published_holders[1] = 1 };
 end:
   do
-  :: d_step { proposal != 0 && HOLDS(r) -> unsynced[r] = unsynced[r] | ONLY(proposal) }
-  :: d_step { unsynced[r] != 0 -> synced[r] = synced[r] | unsynced[r]; unsynced[r] = 0 }
-  :: d_step { unsynced[r] != 0 -> unsynced[r] = 0 } /* a power cut */
-  :: d_step {
-#ifdef WITHOUT_SYNCING
-       proposal != 0 && HOLDS(r) && HAS(synced[r] | unsynced[r], proposal) ->
-#else
-       proposal != 0 && HOLDS(r) && HAS(synced[r], proposal) ->
+  :: d_step { /* prepares; a record that is not synced is as good as lost */
+       proposal != 0 && HOLDS(r) ->
+#ifndef WITHOUT_SYNCING
+       synced[r] = synced[r] | ONLY(proposal);
 #endif
        rebuild(r, decided);
 #ifdef WITHOUT_PROVING_THE_COPY_CURRENT
@@ -151,28 +144,27 @@ end:
        fi;
        skip
      }
-  :: d_step { /* fetches the files of the holder before it */
-       r != PRIMARY || r != BACKUP ->
-       state = (r == PRIMARY -> BACKUP : PRIMARY);
+  :: d_step { /* fetches a holder's files */
+       state = (r == primary -> backup : primary);
        synced[r] = synced[r] | synced[state];
        if
        :: epoch_of[checkpoint[state]] > epoch_of[checkpoint[r]] -> checkpoint[r] = checkpoint[state]
        :: else
        fi
      }
-  :: d_step { moves < MOVES && !HOLDS(r) -> replace(0); skip }
-  :: d_step { moves < MOVES && !HOLDS(r) -> replace(1); skip }
+  :: d_step { moves < MOVES && !HOLDS(r) -> replace(primary); skip }
+  :: d_step { moves < MOVES && !HOLDS(r) -> replace(backup); skip }
   :: d_step { /* drops a copy that it no longer holds */
 #ifdef WITHOUT_DELETING_ONLY_BEHIND_THE_PUBLISHED
        !HOLDS(r) ->
 #else
        !HOLDS(r) && !HELD(r) ->
 #endif
-       checkpoint[r] = 0; synced[r] = 0; unsynced[r] = 0
+       checkpoint[r] = 0; synced[r] = 0
      }
   :: atomic { /* an old disk lacks the newest records, and an empty one the checkpoint too */
        lost == NONE ->
-       lost = r; unsynced[r] = 0;
+       lost = r;
        if
        :: checkpoint[r] = 0; synced[r] = 0
        :: synced[r] = synced[r] & (ONLY(proposals) - 1)
