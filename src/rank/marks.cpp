@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace quorra {
+namespace {
+
+constexpr uint64_t kChecksPerScrub = 30;
+
+}  // namespace
 
 Marks::Marks(RankContext& context)
     : context_(context),
@@ -26,7 +31,11 @@ void Marks::receive(const Excerpt& excerpt) {
 void Marks::check_disk() {
   if (std::exchange(busy_, true)) return;
   context_.run(
-      Lane::kCommitDisk, [this] { file_.check_present(); },
+      Lane::kCommitDisk,
+      [this, scrub = ++checks_ % kChecksPerScrub == 0] {
+        file_.check_present();
+        if (scrub) file_.scrub();
+      },
       [this](bool) {
         busy_ = false;
         write_if_behind();

@@ -15,7 +15,7 @@ class Marks {
   bool follows(Term term) const { return term == promised_; }
   void promise(Term term);
   void receive(const Excerpt& excerpt);
-  // Makes sure, in the background, that the marks are still where a restart would find them.
+  // Makes sure, in the background, that the marks are still as a restart should find them.
   void check_disk();
 
   Term synced_promise() const { return synced_promise_; }
@@ -30,6 +30,7 @@ class Marks {
   Term synced_promise_;
   Head marked_;
   bool busy_ = false;
+  uint64_t checks_ = 0;
 };
 
 }  // namespace quorra

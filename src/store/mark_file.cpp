@@ -31,19 +31,21 @@ void append_frame(File& file, const T& value) {
   file.append(pieces);
 }
 
-template <class T>
-T next_frame(Decoder& decoder) {
-  const auto frame = decoder.next<Frame>();
+Bytes next_frame(Decoder& decoder) {
+  auto frame = decoder.next<Frame>();
   if (checksum(frame.contents) != frame.checksum) throw CorruptData("a mark fails its checksum");
-  return decode<T>(frame.contents);
+  return std::move(frame.contents);
+}
+
+Bytes contents_of(const File& file) {
+  Bytes contents(file.size());
+  file.read(0, contents);
+  return contents;
 }
 
 // Empty if it is missing.
 Bytes contents_of(Disk& disk) try {
-  const std::shared_ptr<File> file = disk.open(MarkFile::kName);
-  Bytes contents(file->size());
-  file->read(0, contents);
-  return contents;
+  return contents_of(*disk.open(MarkFile::kName));
 } catch (const CorruptData&) {
   return {};
 }
@@ -64,7 +66,7 @@ Term MarkFile::read(ByteView contents, uint64_t study_id, const RankName& rank, 
   Term promised = 0;
   try {
     Decoder decoder(contents);
-    const auto owner = next_frame<Owner>(decoder);
+    const auto owner = decode<Owner>(next_frame(decoder));
     if (owner.study_id != study_id || owner.rank != rank) {
       throw UserError(
           fmt::format("the directory of {} belongs to {} of {} study, so it was left untouched.\n"
@@ -72,7 +74,7 @@ Term MarkFile::read(ByteView contents, uint64_t study_id, const RankName& rank, 
                       rank, owner.rank, owner.study_id == study_id ? "this" : "another"));
     }
     while (!decoder.rest().empty()) {
-      const auto mark = next_frame<Mark>(decoder);
+      const auto mark = decode<Mark>(next_frame(decoder));
       promised = std::max(promised, mark.promised);
       if (!ledger.merge(mark.excerpt)) break;
     }
@@ -94,6 +96,16 @@ void MarkFile::check_present() const {
     // There is no such file.
   }
   throw DiskError("its files were removed or replaced while it ran");
+}
+
+void MarkFile::scrub() const {
+  try {
+    file_->drop_cache();
+    const Bytes contents = contents_of(*file_);
+    for (Decoder decoder(contents); !decoder.rest().empty();) next_frame(decoder);
+  } catch (const CorruptData&) {
+    throw DiskError("its copy of the ledger is damaged, and will be fetched again on a restart");
+  }
 }
 
 }  // namespace quorra

@@ -31,6 +31,8 @@ class MarkFile {
   void write(const Mark& mark);
   // Throws DiskError if the file has been removed or replaced under the running rank.
   void check_present() const;
+  // Rereads it from the medium, and throws DiskError if it is damaged.
+  void scrub() const;
 
  private:
   Disk& disk_;

@@ -21,6 +21,28 @@ std::vector<ByteView> views_of(std::span<const Buffer> pieces) {
 
 Epoch epoch_of(const BundlePtr& checkpoint) { return checkpoint ? checkpoint->label().epoch : 0; }
 
+std::optional<BundleHeader> header_at(const File& file, uint64_t offset, uint64_t study_id) {
+  try {
+    std::byte raw[BundleHeader::kBytes];
+    file.read(offset, raw);
+    return parse_header(study_id, raw);
+  } catch (const CorruptData&) {
+    return std::nullopt;
+  }
+}
+
+// The first offset from this one on at which a record might begin, or else the file's size.
+uint64_t find_record_mark(const File& file, uint64_t offset) {
+  const Bytes mark = encode(BundleKind::kRecord);
+  for (Bytes chunk; offset + mark.size() <= file.size(); offset += chunk.size() - mark.size() + 1) {
+    chunk.resize(std::min<uint64_t>(1 << 16, file.size() - offset));
+    file.read(offset, chunk);
+    const size_t found = text_of(chunk).find(text_of(mark));
+    if (found != std::string_view::npos) return offset + found;
+  }
+  return file.size();
+}
+
 }  // namespace
 
 std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volume) {
@@ -44,23 +66,21 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
 
 bool ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file) {
   bool any = false;
-  try {
-    for (uint64_t offset = 0; offset < file->size();) {
-      std::byte raw[BundleHeader::kBytes];
-      file->read(offset, raw);
-      const BundleHeader header = parse_header(volume_.study_id, raw);
-      if (header.total_bytes() > file->size() - offset) break;
-      auto bundle = std::make_shared<StoredBundle>(file, name, offset, header, volume_.study_id);
-      offset += bundle->bytes();
-      if (header.label.shard != shard_ || header.sections != volume_.slabs || !bundle->verify()) {
-        ++volume_.damage_found;
-        continue;
-      }
-      index(file, std::move(bundle));
-      any = true;
+  for (uint64_t offset = 0; offset < file->size();) {
+    const std::optional<BundleHeader> header = header_at(*file, offset, volume_.study_id);
+    if (!header) {  // torn or damaged; later records may still be sound
+      offset = find_record_mark(*file, offset + 1);
+      continue;
     }
-  } catch (const CorruptData&) {
-    // A torn tail or a damaged header. Whatever is lost with it is fetched from another holder.
+    if (header->total_bytes() > file->size() - offset) break;
+    auto bundle = std::make_shared<StoredBundle>(file, name, offset, *header, volume_.study_id);
+    offset += bundle->bytes();
+    if (header->label.shard != shard_ || header->sections != volume_.slabs || !bundle->verify()) {
+      ++volume_.damage_found;
+      continue;
+    }
+    index(file, std::move(bundle));
+    any = true;
   }
   return any;
 }
