@@ -121,9 +121,6 @@ end:
        synced[r] = synced[r] | ONLY(proposal);
 #endif
        rebuild(r, decided);
-#ifdef WITHOUT_PROVING_THE_COPY_CURRENT
-       believed = true;
-#endif
        prepared = prepared | (believed << r)
      }
   :: d_step { /* checkpoints, and truncates the log behind the checkpoint */

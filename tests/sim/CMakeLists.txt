@@ -11,3 +11,8 @@ file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cpp)
 add_executable(scenarios_test ${scenarios})
 target_link_libraries(scenarios_test PRIVATE quorra_sim GTest::gmock_main)
 add_test(NAME sim.scenarios COMMAND scenarios_test)
+
+foreach(first RANGE 1 2400 200)
+  add_test(NAME sim.seeds.${first} COMMAND quorra-sim --seed ${first} --count 200)
+endforeach()
+add_test(NAME sim.replay COMMAND quorra-sim --count 50 --twice)

@@ -199,6 +199,7 @@ std::string Checker::untidiness() const {
   const double allowance = (cluster_.shape.checkpoint_log_ratio + 3) * double(state + 1024);
   for (const RankMachine& rank : cluster_.ranks) {
     if (!rank.node().running()) continue;
+    if (!disks.marks_sound(rank.name())) return rank.name() + " lacks part of the ledger";
     auto files = rank.disk().image();
     files.erase("marks");
     uint64_t bytes = 0;

@@ -84,6 +84,7 @@ void CoordinatorMachine::call(std::function<void(Coordinator&)> task) {
 }
 
 Cluster::Cluster(const Shape& study) : shape(study), layout(study.layout()), world(study.seed) {
+  if (!shape.witnessed) witness.ceiling = 1;
   while (coordinators.size() < shape.coordinators) {
     coordinators.emplace_back(*this, fmt::format("coordinator-{}", coordinators.size())).start();
     contacts.addresses.push_back(coordinators.back().node().address());

@@ -20,6 +20,7 @@ struct Shape {
   EstimatorKind estimator = EstimatorKind::kBracketed;
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   double checkpoint_log_ratio = 0.5;
+  bool witnessed = true;  // or else the witness knows only that the study has begun
   Duration silence_timeout = 8s;
 
   Layout layout() const;

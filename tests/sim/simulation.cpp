@@ -25,6 +25,7 @@ Shape random_shape(uint64_t seed) {
   shape.estimator = static_cast<EstimatorKind>(dice.below(3));
   shape.staged_runs = dice.pick(staged_runs);
   shape.checkpoint_log_ratio = dice.pick(ratios);
+  shape.witnessed = dice.chance(0.5);
   return shape;
 }
 

@@ -18,9 +18,12 @@ struct SimulatedContacts final : Contacts {
 
 struct SimulatedWitness final : Witness {
   std::optional<uint64_t> read() override { return index; }
-  void raise(uint64_t published) override { index = std::max(index.value_or(0), published); }
+  void raise(uint64_t published) override {
+    index = std::max(index.value_or(0), std::min(published, ceiling));
+  }
 
   std::optional<uint64_t> index = 0;
+  uint64_t ceiling = UINT64_MAX;  // it falls behind from here on
 };
 
 }  // namespace quorra::simulated

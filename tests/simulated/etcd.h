@@ -20,6 +20,7 @@ class Etcd {
   double unknown_chance = 0;
   // While unavailable it answers nothing. Afterwards every lease starts afresh.
   void set_available(bool available);
+  size_t changes() const { return history_.size(); }
   // Undoes the last `changes` transactions or expiries, like a quorum that lacks them.
   void forget(size_t changes);
   // Like a new cluster.

@@ -1,1 +1,104 @@
+// Every run counts exactly once, whole or not at all.
 #include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+TEST(Commit, RunKilledHalfwayLeavesNoTraceAfterServerRestart) {
+  SimulatedStudy study({.ranks = 3, .steps = 120});
+  study.complete_runs(1, 2);
+  const Snapshot before = study.query();
+
+  study.start_run(2, 60).kill();
+  study.ranks[1].cut_power();
+  study.ranks[1].start();
+  study.world.run_for(2 * study.shape.silence_timeout);
+
+  const Snapshot after = study.query();
+  EXPECT_THAT(after.manifest, ElementsAre(1));
+  EXPECT_EQ(after.maps, before.maps);
+  EXPECT_EQ(study.state_of(2), RunState::kWaiting);
+}
+
+TEST(Commit, RetryCountsWithNoneOfTheDeadAttemptsSteps) {
+  SimulatedStudy study({});
+  study.start_run(0, 2).kill();
+  study.complete_runs(0, 1);
+  EXPECT_THAT(study.query().manifest, ElementsAre(0));  // and the checker compares the bits
+}
+
+TEST(Commit, SecondSolverForOneRunIsRefused) {
+  SimulatedStudy study({});
+  Solver& first = study.start_run(0, 1);
+  EXPECT_THAT(study.finish(study.launch(0)).reason, HasSubstr("still running"));
+  EXPECT_TRUE(study.finish(first).counted);
+  EXPECT_THAT(study.finish(study.launch(0)).reason, HasSubstr("already in the manifest"));
+  EXPECT_THAT(study.query().manifest, ElementsAre(0));
+}
+
+TEST(Commit, FencedSolverThatWakesCannotCount) {
+  SimulatedStudy study({});
+  Solver& sleeper = study.start_run(0, 2);
+  study.checker.excuse(sleeper.token());
+  sleeper.node().pause();
+  study.world.run_for(2 * study.shape.silence_timeout);
+  study.complete_runs(0, 1);
+
+  sleeper.node().resume();
+  EXPECT_FALSE(study.finish(sleeper).counted);
+  EXPECT_THAT(study.query().manifest, ElementsAre(0));
+}
+
+TEST(Commit, WaveOfRunsPassesThroughStagingForOne) {
+  SimulatedStudy study({.ranks = 4, .runs = 40, .staged_runs = 1});
+  for (RunId run = 0; run < 40; ++run) study.launch(run, {.senders = 3});
+  for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
+  EXPECT_THAT(study.query().manifest, SizeIs(40));
+}
+
+TEST(Commit, PinnedRunIsNeverEvictedForOthers) {
+  SimulatedStudy study({.staged_runs = 2});
+  Solver& big = study.start_run(0, 2, {.pinned = true});
+  study.complete_runs(1, 8);
+  EXPECT_TRUE(study.finish(big).counted);
+}
+
+TEST(Commit, PinnedRunLostToAServerIsRunAgainWithoutAStrike) {
+  SimulatedStudy study({.steps = 6});
+  Solver& big = study.start_run(0, 5, {.pinned = true});
+  study.ranks[0].start();
+  EXPECT_FALSE(study.finish(big).counted);
+  study.submit({},
+               [](const LedgerState& ledger) { EXPECT_FALSE(ledger.attempts_at(0)[0].counts); });
+  study.complete_runs(0, 1);
+}
+
+TEST(Commit, DiskUseDoesNotGrowWithTheRunCount) {
+  SimulatedStudy study({.runs = 400, .estimator = EstimatorKind::kCompact});
+  study.complete_runs(0, 400);
+  study.await_rest();
+}
+
+TEST(Reading, PinnedEpochOutlivesCheckpointsUntilThePinEnds) {
+  SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
+  study.complete_runs(0, 3);
+  const View pinned = study.try_view(5s, 60s).value();
+  const Snapshot before = study.try_read(pinned).value();
+
+  for (RunId run = 3; run < 40; ++run) {
+    study.complete_runs(run, run + 1);
+    study.world.run_for(500ms);
+  }
+  EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
+  study.world.run_for(60s);
+  EXPECT_FALSE(study.try_read(pinned));
+}
+
+}  // namespace
+}  // namespace quorra::simulated

@@ -1,0 +1,77 @@
+"""Spin checks the protocol's models: they hold under the faults that docs/protocol.md tolerates,
+they break beyond those, and they break without any one of their rules."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+AMNESIA = "ETCD_FORGETS=1 APPENDS=2"
+AMNESIA_AND_A_DISK = f"{AMNESIA} DISK_LOSSES=1 MOVES=1"
+TWO_DISKS = "DISK_LOSSES=2 LOST_AT_ONCE=2 APPENDS=2 MOVES=1"
+
+TOLERATED = {
+    "epochs, with a lost disk": "epoch",
+    "etcd forgets anything, and no clock is right": f"ledger {AMNESIA} REVIVALS=1",
+    "more disks are lost than replicas allows": f"ledger {TWO_DISKS}",
+    "etcd forgets and a disk is lost, with three voters": f"ledger {AMNESIA_AND_A_DISK}",
+    "the same, with four": f"ledger {AMNESIA} DISK_LOSSES=1 MOVES=0 RANKS=4",
+}
+
+BEYOND_THE_LIMITS = {
+    "etcd forgets and a disk is lost, with two voters": f"ledger {AMNESIA_AND_A_DISK} FOUNDERS=2",
+    "etcd forgets, a disk is lost, and a clock stops": f"ledger {AMNESIA_AND_A_DISK} REVIVALS=1",
+}
+
+# Each rule, and tolerated faults under which the model breaks without it.
+RULES = {
+    "SYNCING": "epoch",
+    "WAITING_FOR_BACKUPS": "epoch",
+    "PROPOSAL_IDS": "epoch",
+    "CATCHING_UP": "epoch",
+    "CHECKPOINTING_ONLY_THE_PUBLISHED": "epoch",
+    "DELETING_ONLY_BEHIND_THE_PUBLISHED": "epoch",
+    "MARKS": f"ledger {AMNESIA}",
+    "MARKS_OF_EARLIER_VOTERS": f"ledger {AMNESIA}",
+    "PROMISES": f"ledger {AMNESIA}",
+    "ASKING_EARLIER_VOTERS": f"ledger {AMNESIA} RANKS=2 FOUNDERS=1 ELECTIONS=3",
+    "ECHOES": f"ledger {AMNESIA} REVIVALS=1",
+    "ASKING_ETCD": f"ledger {TWO_DISKS}",
+    "DOUBTING_DISKS": f"ledger {AMNESIA_AND_A_DISK}",
+    "ENLISTING": f"ledger {AMNESIA_AND_A_DISK}",
+    "QUORUM_OF_PROMISES": f"ledger {AMNESIA_AND_A_DISK} RANKS=4 FEWEST_VOTERS=3 ELECTIONS=3",
+}
+
+
+def holds(configuration: str, folder: Path) -> bool:
+    """Searches every state. The configuration is a model's name, and then its definitions."""
+    model, *definitions = configuration.split()
+    source = Path(__file__).with_name(f"{model}.pml")
+    assert all(definition.split("=")[0] in source.read_text() for definition in definitions)
+    for command in (
+        ["spin", *(f"-D{definition}" for definition in definitions), "-a", str(source)],
+        ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2000", "-o", "pan", "pan.c"],
+    ):
+        subprocess.run(command, cwd=folder, check=True)
+    report = subprocess.run(["./pan", "-w22"], cwd=folder, capture_output=True, text=True).stdout
+    print(report)
+    if "assertion violated" in report:
+        return False
+    assert "errors: 0" in report and not re.search("not completed|too small|MEMLIM", report)
+    return True
+
+
+@pytest.mark.parametrize("faults", TOLERATED)
+def test_promises_hold_when(faults: str, tmp_path: Path) -> None:
+    assert holds(TOLERATED[faults], tmp_path)
+
+
+@pytest.mark.parametrize("faults", BEYOND_THE_LIMITS)
+def test_stated_limit_is_real(faults: str, tmp_path: Path) -> None:
+    assert not holds(BEYOND_THE_LIMITS[faults], tmp_path)
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_promises_break_without(rule: str, tmp_path: Path) -> None:
+    assert not holds(f"{RULES[rule]} WITHOUT_{rule}", tmp_path)

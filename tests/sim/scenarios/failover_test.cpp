@@ -1,0 +1,132 @@
+// The study goes on while machines fail, join and leave.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::SizeIs;
+
+struct Failure {
+  const char* name;
+  void (*inflict)(SimulatedStudy&, Node&);
+};
+const Failure kFailures[] = {
+    {"Killed", [](SimulatedStudy&, Node& node) { node.kill(); }},
+    {"Unplugged", [](SimulatedStudy&, Node& node) { node.cut_power(); }},
+    {"Paused", [](SimulatedStudy&, Node& node) { node.pause(); }},
+    {"Isolated", [](SimulatedStudy& study, Node& node) { study.fabric.isolate(node.address()); }},
+};
+
+class Failover : public testing::TestWithParam<Failure> {
+ protected:
+  // The node fails for good while a run is under way.
+  void expect_prompt_acknowledgment(const std::function<Node&(SimulatedStudy&)>& victim) {
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+      SimulatedStudy study({.seed = seed, .ranks = 4, .coordinators = 3});
+      study.complete_runs(0, 3);
+      Solver& running = study.start_run(3, 2);
+      study.world.run_for(study.world.around(500ms));
+      GetParam().inflict(study, victim(study));
+      const Time failed = study.world.now();
+
+      EXPECT_TRUE(study.finish(running).counted);
+      EXPECT_LT(seconds(study.world.now() - failed), 10) << "seed " << seed;
+      EXPECT_THAT(study.query().manifest, SizeIs(4));
+    }
+  }
+};
+
+TEST_P(Failover, RunSurvivesARank) {
+  expect_prompt_acknowledgment([](auto& study) -> Node& { return study.ranks[1].node(); });
+}
+
+TEST_P(Failover, RunSurvivesTheLeader) {
+  expect_prompt_acknowledgment([](auto& study) -> Node& { return study.leader()->node(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(, Failover, testing::ValuesIn(kFailures),
+                         [](const auto& info) { return info.param.name; });
+
+// The cuts below never heal, and each leaves some way for the study to go on.
+TEST(OneWayCut, StudyGoesOnWhenTwoRanksCannotTalk) {
+  SimulatedStudy study({.ranks = 4, .shards = 12});
+  study.complete_runs(0, 2);
+  study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());
+  study.complete_runs(2, 6);
+}
+
+TEST(OneWayCut, StudyGoesOnWhenARankCannotHearTheLeader) {
+  SimulatedStudy study({.ranks = 4});
+  study.complete_runs(0, 2);
+  study.fabric.cut(study.leader()->node().address(), study.ranks[1].node().address());
+  study.complete_runs(2, 6);
+}
+
+TEST(OneWayCut, LeaderThatHearsNoRanksMakesWay) {
+  SimulatedStudy study({});
+  study.complete_runs(0, 2);
+  const Address leader = study.leader()->node().address();
+  for (const RankMachine& rank : study.ranks) study.fabric.cut(rank.node().address(), leader);
+  study.complete_runs(2, 6);
+}
+
+TEST(Leadership, DeposedLeaderThatWakesShowsNothingEvenIfEtcdGoesBackToIt) {
+  SimulatedStudy study({});
+  study.complete_runs(0, 2);
+  study.world.run_for(1s);
+  Node& deposed = study.leader()->node();
+  const size_t changes_before = study.etcd.changes();
+  deposed.pause();
+  study.complete_runs(2, 4);
+
+  study.etcd.forget(study.etcd.changes() - changes_before);
+  study.viewer.view({}, [](const View& view) { EXPECT_THAT(view.manifest, SizeIs(4)); });
+  deposed.resume();
+  study.complete_runs(4, 5);
+  EXPECT_THAT(study.query().manifest, SizeIs(5));
+}
+
+TEST(Leadership, LongOutageOfEtcdCostsNoRunningSolver) {
+  SimulatedStudy study({});
+  Solver& running = study.start_run(0, 1);
+  study.etcd.set_available(false);
+  running.go_on();
+  study.world.run_for(10 * study.shape.silence_timeout);
+  EXPECT_FALSE(running.outcome());
+
+  study.etcd.set_available(true);
+  EXPECT_TRUE(study.finish(running).counted);
+}
+
+TEST(Elasticity, NewRankTakesItsShare) {
+  SimulatedStudy study({.ranks = 2, .shards = 12});
+  study.complete_runs(0, 4);
+  const RankName newcomer = study.add_rank().name();
+  study.world.run_for(10s);
+  study.submit({}, [&](const LedgerState& ledger) { EXPECT_GE(ledger.voters().at(newcomer), 7); });
+  study.await_rest();
+}
+
+TEST(Elasticity, StudySurvivesTheReplacementOfEveryRank) {
+  SimulatedStudy study({.ranks = 3});
+  study.complete_runs(0, 4);
+  Solver& running = study.start_run(4, 1);
+  for (size_t original = 0; original < 3; ++original) {
+    RankMachine& old = study.ranks[original];
+    if (original < 2) study.add_rank();
+    study.submit({Drain{old.name()}});
+    study.await("a rank to retire", [&] { return old.retired(); });
+    old.swap_disk({});
+  }
+  EXPECT_TRUE(study.finish(running).counted);
+
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  study.start_all();
+  EXPECT_THAT(study.query().manifest, SizeIs(5));
+}
+
+}  // namespace
+}  // namespace quorra::simulated
