@@ -5,6 +5,7 @@
 namespace quorra {
 namespace {
 
+constexpr char kProbeFile[] = "probe";
 constexpr double kScrubBytesPerSecond = 8e6;
 constexpr int kProbePasses = 256;
 
@@ -17,6 +18,10 @@ Shard& next_after(Shards& shards, ShardId& last) {
 }
 
 }  // namespace
+
+Upkeep::Upkeep(RankContext& context, Shards& shards) : context_(context), shards_(shards) {
+  context.volume.disk.remove(kProbeFile);  // left by a crash
+}
 
 void Upkeep::tend() {
   if (shards_.empty()) return;
@@ -33,11 +38,11 @@ void Upkeep::probe(Bytes ballast, Task done) {
   const auto work = [&disk = context_.volume.disk, ballast = std::move(ballast)] {
     uint64_t digest = 0;
     for (int pass = 0; pass < kProbePasses; ++pass) digest = checksum(ballast, digest);
-    const std::shared_ptr<File> file = disk.create("probe");
+    const std::shared_ptr<File> file = disk.create(kProbeFile);
     const ByteView pieces[] = {ballast, std::as_bytes(std::span(&digest, 1))};
     file->append(pieces);
     file->sync();
-    disk.remove("probe");
+    disk.remove(kProbeFile);
   };
   context_.run(Lane::kCommitDisk, work, [this, done](bool) {
     probing_ = false;

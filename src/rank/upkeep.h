@@ -7,7 +7,7 @@ namespace quorra {
 // The background care of a rank's files: checkpoints, truncation and scrubbing.
 class Upkeep {
  public:
-  Upkeep(RankContext& context, Shards& shards) : context_(context), shards_(shards) {}
+  Upkeep(RankContext& context, Shards& shards);
 
   // Starts whatever is due. Call it a few times a second.
   void tend();

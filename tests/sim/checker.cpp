@@ -1,9 +1,10 @@
 #include "sim/checker.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "estimator/reference.h"
 #include "sim/autopsy.h"
+#include "store/mark_file.h"
 
 namespace quorra::simulated {
 namespace {
@@ -17,12 +18,12 @@ void require(bool holds, const char* promise, fmt::format_string<Args...> eviden
 template <class Real>
 Bytes reference_answer(const Layout& layout, std::span<const Token> tokens, SlabIndex slab,
                        const MapQuestion& question) {
+  const Reference<Real> reference(layout.estimator);
   std::vector<std::vector<Reading<Real>>> cells;
   for (uint64_t cell = question.first_cell; cell < question.end_cell; cell += question.stride) {
     std::vector<Real> values;
     for (Token token : tokens) values.push_back(static_cast<Real>(value_of(token, slab, cell)));
-    cells.push_back(reference_readings<Real>(layout.estimator, cell, slab % layout.steps, values,
-                                             question.statistics));
+    cells.push_back(reference.read(cell, slab % layout.steps, values, question.statistics));
   }
   Bytes answer;
   for (size_t statistic = 0; statistic < question.statistics.size(); ++statistic) {
@@ -201,13 +202,14 @@ std::string Checker::untidiness() const {
     if (!rank.node().running()) continue;
     if (!disks.marks_sound(rank.name())) return rank.name() + " lacks part of the ledger";
     auto files = rank.disk().image();
-    files.erase("marks");
+    files.erase(MarkFile::kName);
     uint64_t bytes = 0;
     for (const auto& [name, contents] : files) bytes += contents.size();
     const uint32_t held =
         ledger.voters().contains(rank.name()) ? ledger.voters().at(rank.name()) : 0;
     if (double(bytes) > held * allowance) {
-      return fmt::format("{} keeps {} bytes for {} shards of {}", rank.name(), bytes, held, state);
+      return fmt::format("{} keeps {} bytes for {} shards of {}, in {}", rank.name(), bytes, held,
+                         state, fmt::join(rank.disk().list(), " "));
     }
   }
   return {};

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/autopsy.h"
+
 namespace quorra::simulated {
 
 const std::vector<Nemesis::Fault> Nemesis::kFaults = {
@@ -12,7 +14,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"kill a coordinator", &Nemesis::kill_coordinator},
     {"cut all power", &Nemesis::cut_all_power},
     {"pause", &Nemesis::pause},
-    {"isolate", &Nemesis::isolate},
+    {"isolate", &Nemesis::isolate_a_node},
     {"cut one way", &Nemesis::cut_one_way},
     {"partition", &Nemesis::partition},
     {"reset links", &Nemesis::reset_links},
@@ -27,6 +29,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"stop etcd", &Nemesis::stop_etcd},
     {"confuse etcd", &Nemesis::confuse_etcd},
     {"make etcd forget", &Nemesis::make_etcd_forget},
+    {"turn back time", &Nemesis::turn_back_time},
     {"join a rank", &Nemesis::join_rank},
     {"drain a rank", &Nemesis::drain_rank},
     {"end a solver", &Nemesis::end_solver},
@@ -133,9 +136,40 @@ RankMachine* Nemesis::victim() {
   RankMachine& rank = any_rank();
   const size_t others = checker.harmed().size() - checker.harmed().count(rank.name());
   if (!reckless_ && others + 1 >= study_.shape.replicas) return nullptr;
+  // What is shown next was decided after etcd had been filled again, or the one after that was.
+  const bool etcd_lags = forgot_at_ && checker.floor().index <= *forgot_at_ + 2;
+  if (etcd_lags && only_etcd_or_disks_may_forget()) return nullptr;
   spdlog::info("  harmed");
   checker.harm(rank);
   return &rank;
+}
+
+// The limit in docs/protocol.md: the voters were once so few that lost disks could be a quorum of
+// them, one of them has since been replaced, and the witness does not know of it.
+bool Nemesis::only_etcd_or_disks_may_forget() const {
+  const Autopsy disks(study_);
+  LedgerState state(study_.layout.shards());
+  std::set<RankName> once_among_few;
+  for (uint64_t index = 1; index <= disks.ledger().head().index; ++index) {
+    const auto before = state.voters();
+    state.apply(disks.ledger().entry(index));
+    for (const auto& [name, shards] : before) {
+      if (before.size() <= 2 * (study_.shape.replicas - 1)) once_among_few.insert(name);
+      if (once_among_few.contains(name) && !state.voters().contains(name) &&
+          study_.witness.index < index) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool Nemesis::may_forget() {
+  study_.checker.forgive_repaired_disks();
+  if (reckless_ || (!study_.checker.harmed().empty() && only_etcd_or_disks_may_forget()))
+    return false;
+  forgot_at_ = study_.checker.floor().index;
+  return true;
 }
 
 void Nemesis::restart_later(RankMachine& rank) {
@@ -206,8 +240,9 @@ void Nemesis::pause() {
   for_a_while([&node] { node.resume(); });
 }
 
-void Nemesis::isolate() {
-  const Address address = any_node().address();
+void Nemesis::isolate_a_node() { isolate(any_node().address()); }
+
+void Nemesis::isolate(const Address& address) {
   study_.fabric.isolate(address);
   for_a_while([this, address] { study_.fabric.rejoin(address); });
 }
@@ -309,9 +344,39 @@ void Nemesis::confuse_etcd() {
 }
 
 void Nemesis::make_etcd_forget() {
-  if (reckless_) return;
+  if (!may_forget()) return;
   if (world_.chance(0.3)) return study_.etcd.forget_everything();
   study_.etcd.forget(1 + world_.below(world_.chance(0.5) ? 3 : 30));
+}
+
+// The worst case for a takeover, which chance alone would take millions of seeds to arrange. Some
+// ranks are left behind; later etcd and as many disks as may be go back to that moment, the ranks
+// that remember are cut off, and those that were left behind return.
+void Nemesis::turn_back_time() {
+  std::map<RankMachine*, SimulatedDisk::Image> then;
+  std::vector<RankMachine*> left_behind;
+  for (RankMachine& rank : study_.ranks) then[&rank] = rank.disk().image();
+  for (size_t count = world_.below((study_.ranks.size() + 1) / 2 + 1); count > 0; --count) {
+    left_behind.push_back(&any_rank());
+    left_behind.back()->kill();
+  }
+  for_a_while([=, this, changes = study_.etcd.changes()]() mutable {
+    if (active_ && may_forget()) {
+      study_.etcd.forget(study_.etcd.changes() - std::min(changes, study_.etcd.changes()));
+      for (uint32_t tries = 1; tries < study_.shape.replicas; ++tries) {
+        RankMachine* rank = victim();
+        if (!rank) continue;
+        rank->swap_disk(then[rank]);
+        left_behind.push_back(rank);
+      }
+      for (RankMachine& rank : study_.ranks) {
+        if (std::ranges::count(left_behind, &rank) == 0) isolate(rank.node().address());
+      }
+    }
+    for (RankMachine* rank : left_behind) {
+      if (!rank->retired() && !destroyed_.contains(rank->name())) rank->start();
+    }
+  });
 }
 
 void Nemesis::join_rank() {

@@ -33,6 +33,10 @@ class Nemesis {
   Node& any_node();
   // A rank whose disk may be harmed, which from now on counts as harmed; or null.
   RankMachine* victim();
+  bool only_etcd_or_disks_may_forget() const;
+  // If so, etcd counts from now on as having forgotten.
+  bool may_forget();
+  void isolate(const Address& address);
   void restart_later(RankMachine& rank);
   void arm_crash(RankMachine& rank);
 
@@ -43,7 +47,7 @@ class Nemesis {
   void kill_coordinator();
   void cut_all_power();
   void pause();
-  void isolate();
+  void isolate_a_node();
   void cut_one_way();
   void partition();
   void reset_links();
@@ -58,6 +62,7 @@ class Nemesis {
   void stop_etcd();
   void confuse_etcd();
   void make_etcd_forget();
+  void turn_back_time();
   void join_rank();
   void drain_rank();
   void end_solver();
@@ -74,6 +79,7 @@ class Nemesis {
   std::map<uint64_t, Task> undos_;
   uint64_t undos_made_ = 0;
   std::map<RankName, std::vector<SimulatedDisk::Image>> old_disks_;
+  std::optional<uint64_t> forgot_at_;  // the last entry shown before etcd last forgot
   std::set<RankName> destroyed_;
   std::set<RankName> drained_;
   std::map<std::string, uint32_t> tally_;

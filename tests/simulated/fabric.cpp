@@ -89,6 +89,7 @@ std::unique_ptr<Link> Endpoint::handle() {
 
 void Endpoint::send(Bytes head, const std::vector<Buffer>& bulk) {
   if (closed_) return;
+  if (fabric_.tamper) fabric_.tamper(head);
   Bytes joined;
   for (const Buffer& piece : bulk)
     joined.insert(joined.end(), piece.view().begin(), piece.view().end());

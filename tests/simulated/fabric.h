@@ -25,6 +25,9 @@ class Fabric {
   std::function<void(const Node& from, const std::string& to, ByteView head, const Buffer& bulk)>
       on_send;
 
+  // Optional. May rewrite each frame's head, before that.
+  std::function<void(Bytes& head)> tamper;
+
   // Holds up everything in this one direction, until heal().
   void cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
   void isolate(const std::string& address) { isolated_.insert(address); }
