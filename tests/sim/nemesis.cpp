@@ -35,14 +35,19 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"end a solver", &Nemesis::end_solver},
 };
 
-Nemesis::Nemesis(SimulatedStudy& study, Workload& workload, bool reckless)
+Nemesis::Nemesis(SimulatedStudy& study, Workload& workload, Temper temper)
     : study_(study),
       world_(study.world),
       workload_(workload),
-      reckless_(reckless),
+      reckless_(temper == Temper::kReckless),
       gap_(world_.between(2, 30) * 100ms) {
   for (uint32_t kinds = world_.between(2, 12); kinds > 0; --kinds) {
     faults_.push_back(world_.pick(kFaults));
+  }
+  if (temper == Temper::kForgetful) {
+    faults_.resize(2);
+    faults_.resize(5, {"turn back time", &Nemesis::turn_back_time});
+    gap_ = 4s;
   }
   study.fabric.on_send = [this, next = study.fabric.on_send](const Node& from, const Address& to,
                                                              ByteView head, const Buffer& bulk) {
@@ -78,10 +83,10 @@ void Nemesis::strike() {
   speaker_ = nullptr;
 }
 
-void Nemesis::for_a_while(Task undo) {
+void Nemesis::for_a_while(Task undo, Duration at_least) {
   undos_[++undos_made_] = std::move(undo);
   const Duration typical[] = {20ms, 1s, 4s, 4s};
-  world_.after(world_.around(world_.pick(typical)), [this, id = undos_made_] {
+  world_.after(at_least + world_.around(world_.pick(typical)), [this, id = undos_made_] {
     if (auto due = undos_.extract(id)) due.mapped()();
   });
 }
@@ -242,9 +247,9 @@ void Nemesis::pause() {
 
 void Nemesis::isolate_a_node() { isolate(any_node().address()); }
 
-void Nemesis::isolate(const Address& address) {
+void Nemesis::isolate(const Address& address, Duration at_least) {
   study_.fabric.isolate(address);
-  for_a_while([this, address] { study_.fabric.rejoin(address); });
+  for_a_while([this, address] { study_.fabric.rejoin(address); }, at_least);
 }
 
 void Nemesis::cut_one_way() {
@@ -350,33 +355,37 @@ void Nemesis::make_etcd_forget() {
 }
 
 // The worst case for a takeover, which chance alone would take millions of seeds to arrange. Some
-// ranks are left behind; later etcd and as many disks as may be go back to that moment, the ranks
-// that remember are cut off, and those that were left behind return.
+// ranks are left behind; later etcd and as many disks as may be go back to that moment, the
+// coordinators restart, the ranks that remember are cut off, and those that were left behind
+// return.
 void Nemesis::turn_back_time() {
   std::map<RankMachine*, SimulatedDisk::Image> then;
   std::vector<RankMachine*> left_behind;
   for (RankMachine& rank : study_.ranks) then[&rank] = rank.disk().image();
-  for (size_t count = world_.below((study_.ranks.size() + 1) / 2 + 1); count > 0; --count) {
+  for (size_t count = std::max<size_t>(1, (study_.ranks.size() - 1) / 2); count > 0; --count) {
     left_behind.push_back(&any_rank());
     left_behind.back()->kill();
   }
-  for_a_while([=, this, changes = study_.etcd.changes()]() mutable {
-    if (active_ && may_forget()) {
-      study_.etcd.forget(study_.etcd.changes() - std::min(changes, study_.etcd.changes()));
-      for (uint32_t tries = 1; tries < study_.shape.replicas; ++tries) {
-        RankMachine* rank = victim();
-        if (!rank) continue;
-        rank->swap_disk(then[rank]);
-        left_behind.push_back(rank);
-      }
-      for (RankMachine& rank : study_.ranks) {
-        if (std::ranges::count(left_behind, &rank) == 0) isolate(rank.node().address());
-      }
-    }
-    for (RankMachine* rank : left_behind) {
-      if (!rank->retired() && !destroyed_.contains(rank->name())) rank->start();
-    }
-  });
+  for_a_while(
+      [=, this, changes = study_.etcd.changes()]() mutable {
+        if (active_ && may_forget()) {
+          study_.etcd.forget(study_.etcd.changes() - std::min(changes, study_.etcd.changes()));
+          for (CoordinatorMachine& machine : study_.coordinators) machine.start();
+          for (uint32_t tries = 0; tries < study_.shape.replicas; ++tries) {
+            RankMachine* rank = victim();
+            if (!rank) continue;
+            rank->swap_disk(then[rank]);
+            left_behind.push_back(rank);
+          }
+          for (RankMachine& rank : study_.ranks) {
+            if (std::ranges::count(left_behind, &rank) == 0) isolate(rank.node().address(), 3s);
+          }
+        }
+        for (RankMachine* rank : left_behind) {
+          if (!rank->retired() && !destroyed_.contains(rank->name())) rank->start();
+        }
+      },
+      2s);
 }
 
 void Nemesis::join_rank() {

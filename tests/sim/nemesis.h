@@ -8,9 +8,13 @@ namespace quorra::simulated {
 // fault that is always present hides the bugs that need its absence.
 class Nemesis {
  public:
-  // Unless `reckless`, fewer than `replicas` disks are in want of repair at any time. If it is, any
-  // number may be, and etcd never forgets.
-  Nemesis(SimulatedStudy& study, Workload& workload, bool reckless);
+  enum class Temper {
+    kMixed,      // fewer than `replicas` disks are in want of repair at any time
+    kForgetful,  // likewise, but the faults are few, and mostly turn_back_time()
+    kReckless,   // any number of disks may be, and etcd never forgets
+  };
+
+  Nemesis(SimulatedStudy& study, Workload& workload, Temper temper);
 
   // Ends every fault. A destroyed machine comes back, empty, only if the study still needs it.
   void relent();
@@ -26,7 +30,7 @@ class Nemesis {
   void strike();
   void strike_on_message(const Node& from);
   // Calls `undo` later, or on relent().
-  void for_a_while(Task undo);
+  void for_a_while(Task undo, Duration at_least = {});
   RankMachine& any_rank();
   CoordinatorMachine& any_coordinator();
   Node& any_server();
@@ -36,7 +40,7 @@ class Nemesis {
   bool only_etcd_or_disks_may_forget() const;
   // If so, etcd counts from now on as having forgotten.
   bool may_forget();
-  void isolate(const Address& address);
+  void isolate(const Address& address, Duration at_least = {});
   void restart_later(RankMachine& rank);
   void arm_crash(RankMachine& rank);
 

@@ -49,6 +49,11 @@ Workload::Options random_load(SimulatedStudy& study, Duration stormy) {
           .pinned_share = world.chance(0.2) ? 0.4 : 0};
 }
 
+Nemesis::Temper random_temper(SimulatedStudy& study) {
+  if (!study.shape.witnessed && study.world.chance(0.3)) return Nemesis::Temper::kForgetful;
+  return study.world.chance(0.06) ? Nemesis::Temper::kReckless : Nemesis::Temper::kMixed;
+}
+
 void see_it_through(SimulatedStudy& study, Workload& workload) {
   study.await(
       "the study to end", [&] { return workload.complete(); }, 240s);
@@ -84,7 +89,7 @@ Verdict simulate(uint64_t seed, bool trace) {
   randomise_network(study);
   const Duration stormy = study.world.between(5, 30) * 1s;
   Workload workload(study, random_load(study, stormy));
-  Nemesis nemesis(study, workload, study.world.chance(0.05));
+  Nemesis nemesis(study, workload, random_temper(study));
   Verdict verdict;
   bool stopped = false;
   try {
