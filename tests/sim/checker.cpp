@@ -188,6 +188,7 @@ void Checker::forgive_repaired_disks() {
 std::string Checker::untidiness() const {
   const Autopsy disks(cluster_);
   if (!disks.fully_replicated()) return "a copy is missing";
+  if (disks.ledger().head().index < index_) return "no disk has all of the ledger";
   const Layout& layout = cluster_.layout;
   const LedgerState& ledger = disks.ledger().decided();
   const auto runs = static_cast<uint32_t>(manifest_.size());
