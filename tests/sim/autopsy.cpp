@@ -15,6 +15,9 @@ Autopsy::Autopsy(const Cluster& cluster)
     Ledger marks(cluster.layout.shards());
     const MarkFile file(copy, kStudyId, rank.name(), marks);
     heads_[rank.name()] = marks.head();
+    for (const Electorate& electorate : marks.electorates()) {
+      voters_known_to_[rank.name()].insert(electorate.voters.begin(), electorate.voters.end());
+    }
     const auto age = [](const Head& head) { return std::pair(head.term, head.index); };
     if (age(marks.head()) > age(ledger_.head())) ledger_ = std::move(marks);
   }
@@ -45,9 +48,10 @@ bool Autopsy::fully_replicated() const {
 bool Autopsy::marks_sound(const RankName& rank) const { return heads_.at(rank) == ledger_.head(); }
 
 bool Autopsy::votes(const RankName& rank) const {
-  return ledger_.electorates().empty() ||
-         std::ranges::any_of(ledger_.electorates(), [&](const Electorate& electorate) {
-           return std::ranges::count(electorate.voters, rank) > 0;
+  return ledger_.head().index == 0 ||
+         std::ranges::any_of(ledger_.decided().voters(), [&](const auto& voter) {
+           return voter.first == rank || !voters_known_to_.contains(voter.first) ||
+                  voters_known_to_.at(voter.first).contains(rank);
          });
 }
 

@@ -18,13 +18,14 @@ class Autopsy {
   bool fully_replicated() const;
   // Whether the rank's own ledger is the newest.
   bool marks_sound(const RankName& rank) const;
-  // Whether a takeover would count the rank among the voters.
+  // Whether a takeover that adopts any present voter's ledger might ask for the rank's vote.
   bool votes(const RankName& rank) const;
 
  private:
   uint32_t replicas_;
   Ledger ledger_;
   std::map<RankName, Head> heads_;
+  std::map<RankName, std::set<RankName>> voters_known_to_;
   std::map<std::pair<RankName, ShardId>, Epoch> stored_;
 };
 

@@ -11,7 +11,11 @@ namespace quorra::simulated {
 struct SimulatedContacts final : Contacts {
   explicit SimulatedContacts(std::vector<Address> known = {}) : addresses(std::move(known)) {}
   std::vector<Address> coordinators() override { return addresses; }
-  void learn(const std::vector<Address>& coordinators) override { addresses = coordinators; }
+  void learn(const std::vector<Address>& coordinators) override {
+    for (const Address& address : coordinators) {
+      if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+    }
+  }
 
   std::vector<Address> addresses;
 };
