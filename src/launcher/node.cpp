@@ -5,6 +5,8 @@
 #include <csignal>
 #include <thread>
 
+#include "directory/files.h"
+#include "http/access.h"
 #include "launcher/launcher.h"
 #include "launcher/local_scheduler.h"
 #include "launcher/slurm_scheduler.h"
@@ -14,6 +16,11 @@ namespace quorra {
 namespace {
 
 constexpr auto kStepInterval = std::chrono::milliseconds(20);
+
+// Exists from a launcher's start until it has seen its last job end.
+std::filesystem::path jobs_marker(const StudyDirectory& directory) {
+  return directory.path() / "launcher" / "may-have-jobs";
+}
 
 std::unique_ptr<Scheduler> make_scheduler(const RunsSpec& runs, uint64_t study_id) {
   if (runs.scheduler == SchedulerKind::kLocal) return std::make_unique<LocalScheduler>(study_id);
@@ -41,13 +48,19 @@ void run_launcher(const StudyDirectory& directory, const Study& study, ApiAccess
   WorkDirs work_dirs(study, directory.path(), directory.layout().estimator.planned_runs);
   Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout())},
                     *servers, *scheduler, work_dirs);
-  if (const std::optional<Ending> ending = step_until_done(launcher, directory, stop)) {
-    spdlog::info("the study has ended. {}", ending->message);
-    write_ending(directory.path(), *ending);
-  } else {
-    spdlog::info("stopping, and ending every job");
-    launcher.stop();
-  }
+  if (!stop) replace_file(jobs_marker(directory), "");
+  const std::optional<Ending> ending = step_until_done(launcher, directory, stop);
+  if (!ending) launcher.stop();
+  std::filesystem::remove(jobs_marker(directory));
+  if (!ending) return;
+  spdlog::info("the study has ended. {}", ending->message);
+  write_ending(directory.path(), *ending);
+}
+
+void end_orphaned_jobs(const StudyDirectory& directory, const Study& study) {
+  if (!std::filesystem::exists(jobs_marker(directory))) return;
+  static const std::atomic<bool> kStopAtOnce = true;
+  run_launcher(directory, study, api_access(directory), kStopAtOnce);
 }
 
 }  // namespace quorra

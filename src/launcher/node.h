@@ -15,4 +15,8 @@ namespace quorra {
 void run_launcher(const StudyDirectory& directory, const Study& study, ApiAccess access,
                   const std::atomic<bool>& stop);
 
+// For a stop that comes when the launcher has been killed: does what it would have done. Call it
+// once no launcher is running. It does nothing if the last one ended in good order.
+void end_orphaned_jobs(const StudyDirectory& directory, const Study& study);
+
 }  // namespace quorra

@@ -8,6 +8,7 @@
 
 #include "config/study_file.h"
 #include "http/access.h"
+#include "launcher/node.h"
 #include "report/status.h"
 #include "roster/gossip.h"
 
@@ -42,6 +43,15 @@ std::vector<std::string> remote_command(const std::string& pattern, const std::s
   return words;
 }
 
+void stop_launching(const StudyDirectory& directory, const StudyRoster& roster) {
+  stop_processes(roster, {kLauncherName});
+  try {
+    end_orphaned_jobs(directory, read_study(directory));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: solvers may be left running: {}\n", error.what());
+  }
+}
+
 }  // namespace
 
 FileLock lock_for_setup(const fs::path& path) { return FileLock::take(path / "locks" / "setup"); }
@@ -60,7 +70,7 @@ void stop_here(const StudyDirectory& directory, const std::string& host) {
 
 void bring_down(const StudyDirectory& directory) {
   StudyRoster roster(directory);
-  stop_processes(roster, {kLauncherName});
+  stop_launching(directory, roster);
   try {
     roster.set(Tenure{Tenure::Kind::kDown});
     gossip_once(directory, roster);
@@ -205,7 +215,7 @@ void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kin
 }
 
 StartedStudy::~StartedStudy() {
-  stop_processes(*roster_, {kLauncherName});
+  if (run_lock_) stop_launching(*directory_, *roster_);
   if (stop_at_end_) bring_down(*directory_);
 }
 

@@ -129,6 +129,17 @@ def test_neither_ctrl_c_nor_a_kill_of_everything_costs_an_attempt(
     assert job_processes(cluster) == []
 
 
+def test_stopping_ends_the_jobs_of_a_launcher_that_was_killed(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"count": 2}})
+    script_solver(cluster, "hold()")
+    cluster.start_run()
+    wait_until_holding(cluster, 2)
+    cluster.kill_everything()
+    assert len(job_processes(cluster)) == 2
+    cluster.down()
+    assert job_processes(cluster) == []
+
+
 def test_a_frozen_mpi_job_is_killed_with_all_its_ranks(make_cluster: MakeCluster) -> None:
     mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", "2"]
     solver = [BUILD / "bin" / "quorra-synthetic-solver", "--cells=1000", "--steps=4"]
