@@ -148,6 +148,16 @@ void Restarter::keep(const Duty& duty, const std::vector<std::string>& remote_sh
   child.pid = spawn_detached(words, directory_.log_file(duty.name));
 }
 
+void Restarter::await_newborns() {
+  for (const auto& [name, child] : children_) {
+    while (child.pid && !FileLock::holder(roster_.lock_file(name)) &&
+           Clock::now() - child.started < kGraceOfServers) {
+      std::this_thread::sleep_for(5ms);
+      reap();
+    }
+  }
+}
+
 std::vector<std::string> Restarter::reap() {
   std::vector<std::string> endings;
   for (auto& [name, child] : children_) {

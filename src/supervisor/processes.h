@@ -36,6 +36,8 @@ class Restarter {
   void keep(const Duty& duty, const std::vector<std::string>& remote_shell = {});
   // Collects the children that have ended, and says how each did.
   std::vector<std::string> reap();
+  // Returns once each child holds its lock or has ended. Until then, a stop would overlook it.
+  void await_newborns();
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -140,6 +140,7 @@ void Supervisor::trim_logs() {
 }
 
 void Supervisor::stop_host() {
+  restarter_.await_newborns();
   std::vector<Duty> duties = roster_.duties();
   std::erase_if(duties, [&](const Duty& duty) {
     return duty.site.host != host_ || duty.role == Role::kSupervisor;
