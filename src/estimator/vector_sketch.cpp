@@ -101,10 +101,16 @@ class VectorSketch final : public Sketch<Real> {
     writer.add_rows(batch.rows.data());
   }
 
+  static HWY_INLINE void prefetch_tile(const std::byte* tile) {
+#pragma GCC unroll 32
+    for (size_t line = 0; line < kTileCells * kSeriesBytes; line += 64) __builtin_prefetch(tile + line);
+  }
+
   template <class Source>
   void update_tile(const Advance& advance, size_t cell, Source source, Batch<Real>& batch) const {
     constexpr size_t kStrips = kTileCells / kLanes<Real>;
     const uint32_t phase = phase_of(advance.slab.first_cell + cell, advance.slab.step);
+    if (advance.before) prefetch_tile(advance.before + (cell + kTileCells) * kSeriesBytes);
     State strips[kStrips];
     for (size_t lane = 0; State & strip : strips) {
       if (advance.before) {

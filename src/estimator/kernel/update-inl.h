@@ -7,6 +7,7 @@
 #endif
 
 #include "estimator/code_stream.h"
+#include "estimator/kernel/count-inl.h"
 #include "estimator/kernel/lineup-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -127,43 +128,35 @@ class StripUpdate {
     return found;
   }
 
-  // The inner loop, which keeps the words in registers. Returns the next run to count.
+  // Counts runs until `end`, or until a value escapes. Returns the next run to count.
   HWY_INLINE uint32_t count_until_escape(uint32_t run, uint32_t end) {
-    Strip<Real, kMarkers>& strip = strip_;
     const Source source = source_;
     const size_t lane = lane_;
     CodeRow* const rows = batch_.rows.data();
+    const Keys* const keys = &strip_.key(1);
     const Keys watched = watcher();
-    const Keys floor = plus(strip.min(), strip.key(1) > strip.min());
-    const Keys ceiling = minus(strip.max(), strip.key(kMarkers) < strip.max() - 1);
-    Keys words[kMarkers];
-#pragma GCC unroll 31
-    for (int i = 0; i < kMarkers; ++i) words[i] = strip.word(i + 1);
-
+    const Keys floor = plus(strip_.min(), strip_.key(1) > strip_.min());
+    const Keys ceiling = minus(strip_.max(), strip_.key(kMarkers) < strip_.max() - 1);
     Keys code;
     Bools escaped;
     do {
-      if constexpr (Source::kHasCodes) {
-        code = load_bytes<Key>(&rows[run][lane]);
-#pragma GCC unroll 31
-        for (int i = 0; i < kMarkers; ++i) words[i] = plus(words[i], code < i + 1);
-        escaped = logged_escapes(run);
-      } else {
-        const Keys x = source.keys(run, lane), just_below = x - 1;
-        code = kMarkers;
-#pragma GCC unroll 31
-        for (int i = 0; i < kMarkers; ++i) {
-          const Bools counted = just_below < strip.key(i + 1);
-          words[i] = plus(words[i], counted);
-          code = minus(code, counted);
+      Tally<Key, kMarkers> tally;
+      const uint32_t full = std::min(end, run + tally.kCapacity);
+      do {
+        if constexpr (Source::kHasCodes) {
+          code = load_bytes<Key>(&rows[run][lane]);
+          escaped = logged_escapes(run);
+        } else {
+          const Keys x = source.keys(run, lane);
+          code = count_below<kMarkers>(keys, x);
+          store_bytes(code, &rows[run][lane]);
+          escaped = (clamp(x, floor, ceiling) != x) | (code == watched);
         }
-        store_bytes(code, &rows[run][lane]);
-        escaped = (x < floor) | (x > ceiling) | (code == watched);
-      }
-    } while (++run < end && !escaped.any());
+        tally.add(code);
+      } while (++run < full && !escaped.any());
+      tally.add_to(&strip_.word(1));
+    } while (run < end && !escaped.any());
 
-#pragma GCC unroll 31
-    for (int i = 0; i < kMarkers; ++i) strip.word(i + 1) = words[i];
     if (escaped.any()) {
       if constexpr (!Source::kHasCodes) batch_.escaped[run - 1] |= escaped.bits() << lane;
       lineup(run - 1).escape(escaped, source.keys(run - 1, lane), pick(code == watched, code, 0));
