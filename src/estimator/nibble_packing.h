@@ -1,4 +1,4 @@
-// Stores words of sixteen 4-bit codes.
+// Stores words of sixteen 4-bit codes, in less room where neighbouring cells have similar codes.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,7 @@ namespace quorra {
 // Appends to `out`.
 void pack_nibbles(std::span<const uint64_t> words, Bytes& out);
 
-// Fills `words` from the start of `bytes`, and returns the rest. Throws CorruptData if too short.
+// Fills `words` from the start of `bytes`, and returns the rest. Throws CorruptData.
 ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words);
 
 }  // namespace quorra

@@ -103,7 +103,8 @@ class VectorSketch final : public Sketch<Real> {
 
   static HWY_INLINE void prefetch_tile(const std::byte* tile) {
 #pragma GCC unroll 32
-    for (size_t line = 0; line < kTileCells * kSeriesBytes; line += 64) __builtin_prefetch(tile + line);
+    for (size_t line = 0; line < kTileCells * kSeriesBytes; line += 64)
+      __builtin_prefetch(tile + line);
   }
 
   template <class Source>
