@@ -18,6 +18,7 @@ struct Options {
   std::string invitation;
   Site site;
   std::map<Role, uint32_t> to_add;
+  std::vector<std::string> to_replace;
   bool no_wait = false;
   bool foreground = false;
 };
@@ -50,11 +51,16 @@ Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& o
   const Site site = complete_site(roster, options.site);
   check_reachable(roster, site);
   std::map<Role, uint32_t> to_add = usual_additions(roster, site);
-  if (!options.to_add.empty()) to_add.erase(Role::kRank);
+  if (!options.to_add.empty() || !options.to_replace.empty()) to_add.erase(Role::kRank);
   for (const auto& [role, count] : options.to_add) to_add[role] = count;
-  check_room(directory, roster, read_study(directory), site, to_add[Role::kRank]);
+  check_room(directory, roster, read_study(directory), site,
+             to_add[Role::kRank] + options.to_replace.size());
 
   settle(roster, site);
+  for (const std::string& name : options.to_replace) {
+    replace_rank(roster, name, site);
+    fmt::print("Replaced {}\n", name);
+  }
   for (const auto& [role, count] : to_add) {
     for (uint32_t i = 0; i < count; ++i) {
       fmt::print("Added {}\n", add_node(roster, role, site, true));
@@ -110,6 +116,8 @@ Command::Action define(CLI::App& app) {
   add_count("--ranks", Role::kRank, "ranks; 1 unless another count is given");
   add_count("--coordinators", Role::kCoordinator, "coordinators; 1 on a new host");
   add_count("--etcd", Role::kEtcd, "etcd members; 1 on a new host");
+  app.add_option("--replace", options->to_replace,
+                 "Ranks whose machines are gone for good: start them here, empty");
   app.add_flag("--no-wait", options->no_wait, "Return before the nodes are ready");
   app.add_flag("--foreground", options->foreground, "Stay until stopped, and then stop this host");
   return [=] { return serve(*options); };

@@ -158,7 +158,8 @@ std::string Takeover::doubt_about(const Electorate& electorate) const {
   }
   return fmt::format(
       "{}, with shards {}. Too many ranks are missing or empty to be sure of what was "
-      "acknowledged. Start them with their directories; {} at most may come back empty",
+      "acknowledged. Start them with their directories; {} at most may come back empty, or be "
+      "started on another machine with `quorra server --replace RANK`",
       describe_ranks(reign_.decided(), silent_or_blank), describe_shards(shards), losable);
 }
 

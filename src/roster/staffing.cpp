@@ -86,6 +86,17 @@ std::string add_node(StudyRoster& roster, Role role, const Site& site, bool join
   }
 }
 
+void replace_rank(StudyRoster& roster, const std::string& name, const Site& site) {
+  std::optional<Duty> duty = roster.duty(name);
+  if (!duty || duty->role != Role::kRank || duty->state == Duty::State::kRetired) {
+    throw UserError(fmt::format(
+        "the study has no rank called {}, so it was not replaced.\n  `quorra status` lists them.",
+        name));
+  }
+  duty->site.data_dir = site.data_dir;
+  move_to(roster, *duty, site);
+}
+
 void adopt_abandoned_nodes(StudyRoster& roster, const std::vector<Site>& sites,
                            const std::set<std::string>& answering) {
   for (Duty supervisor : active(roster, Role::kSupervisor)) {

@@ -20,6 +20,8 @@ void settle(StudyRoster& roster, const Site& site);
 // Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
 // so a `joining` node's name has its host in it.
 std::string add_node(StudyRoster& roster, Role role, const Site& site, bool joining);
+// Moves a rank whose machine is gone to `site`, with its name and its vote but not its data.
+void replace_rank(StudyRoster& roster, const std::string& name, const Site& site);
 // Deals out over `sites` the nodes of other hosts that have stopped and are not `answering`, if
 // their data can be seen from here. This is how a study moves to a new allocation.
 void adopt_abandoned_nodes(StudyRoster& roster, const std::vector<Site>& sites,

@@ -148,6 +148,28 @@ def test_hosts_without_a_shared_disk_found_a_study_and_survive_the_loss_of_the_f
     wait_until(lambda: not second.processes(), "the other host to stop")
 
 
+def test_a_rank_that_a_cold_start_waits_for_may_be_replaced_on_another_host(make_cluster):
+    first, second, third = hosts = [make_cluster(busy_study({"ranks": 3})) for _ in range(3)]
+    net = private_network()
+    first.up("--host", net + "1", "--base-port", 10500, "--ranks", 1, "--no-wait")
+    first.quorra("invite", first.home / "invitation")
+    join = ("server", "--invitation", first.home / "invitation", "--base-port", 10500)
+    second.quorra(*join, "--host", net + "2", "--no-wait")
+    third.quorra(*join, "--host", net + "3")
+    second.start_run()
+    manifest = expect_progress(third, [])
+
+    for host in hosts:
+        host.kill_everything()
+    shutil.rmtree(first.dir)
+    second.quorra("server", "--host", net + "2", "--no-wait")
+    third.quorra("server", "--host", net + "3", "--no-wait")
+    wait_until(lambda: "--replace" in (third.status()["waiting_for"] or ""), "the remedy")
+
+    third.quorra("server", "--host", net + "3", "--replace", "rank-0")
+    assert check_live(third, ENDLESS)[: len(manifest)] == manifest
+
+
 def test_a_study_may_use_an_etcd_that_someone_else_runs(make_cluster, tmp_path):
     host = private_network() + "1"
     client, peer = f"http://{host}:10530", f"http://{host}:10531"
