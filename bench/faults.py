@@ -1,0 +1,91 @@
+"""A paced study on 6 ranks under mixed faults, held against every promise by tests/audit."""
+
+import argparse
+import json
+import random
+import shutil
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any, Iterator
+
+from audit.check import report
+from audit.checker.history import History
+from audit.rig.faults import FAULTS, Fault
+from audit.rig.rig import Rig, why_not_isolated
+from harness import note, percentile
+from support.cluster import BUILD
+
+LEAST_FAULTS = 30
+
+
+def mixed_faults(seed: int, seconds: float) -> Iterator[Fault]:
+    """Every kind in a random order, again and again, until the time is up."""
+    obstacle = why_not_isolated()
+    if obstacle:
+        note(f"Leaving out partitions, full disks and power cuts: {obstacle}")
+    kinds = [fault for fault in FAULTS.values() if not (obstacle and fault.needs_root)]
+    chance, deadline = random.Random(seed), time.monotonic() + seconds
+    order = [fault for _ in range(100) for fault in chance.sample(kinds, len(kinds))]
+    for count, fault in enumerate(order):
+        if count >= LEAST_FAULTS and time.monotonic() > deadline:
+            return
+        yield fault
+
+
+def failover_figures(history: History) -> dict[str, Any]:
+    """From each fault to the acknowledgment of a run that called finish after it."""
+    by_kind, by_scope = defaultdict(list), defaultdict(list)
+    for event in history["fault"]:
+        if acknowledged := history.first_acknowledgment_begun_after(event["at"]):
+            seconds = round(acknowledged - event["at"], 2)
+            by_kind[event["fault"]].append(seconds)
+            by_scope[event["scope"]].append(seconds)
+    return {
+        "faults": len(history["fault"]),
+        "failover_p99_s": percentile(by_scope["node"], 99),
+        "host_failover_p99_s": percentile(by_scope["host"], 99),
+        "failover_s": dict(sorted(by_kind.items())),
+    }
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="default: fresh")
+    parser.add_argument("--seconds", type=float, default=540, help="when to stop striking")
+    parser.add_argument(
+        "--only", nargs="+", choices=FAULTS, metavar="FAULT", help="these, in order"
+    )
+    parser.add_argument("--rate", type=float, default=8, help="runs started each second")
+    parser.add_argument("--cells", type=int, default=8009)
+    parser.add_argument("--replicas", type=int, default=2)
+    parser.add_argument("--scratch", type=Path, default=BUILD, help="where the study goes")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    home = Path(tempfile.mkdtemp(prefix="faults-", dir=options.scratch)).resolve()
+    note(f"Seed {options.seed}, in {home}")
+    study = {"cells": options.cells, "server": {"replicas": options.replicas}}
+    chosen = [FAULTS[name] for name in options.only or ()]
+    began = time.monotonic()
+    rig = Rig(home, options.seed, study, options.rate)
+    with rig.playing():
+        for fault in chosen or mixed_faults(options.seed, options.seconds):
+            note(f"{time.monotonic() - began:4.0f} s: {fault.name}")
+            fault.play(rig)
+    history = rig.history()
+    figures = {"seed": options.seed, **report(history), **failover_figures(history)}
+    if figures["violations"]:
+        note(f"The study, its logs and the record are kept in {home}")
+    else:
+        shutil.rmtree(home)
+    print(json.dumps(figures | {"wall_s": round(time.monotonic() - began)}))
+    sys.exit(1 if figures["violations"] else 0)
+
+
+if __name__ == "__main__":
+    main()

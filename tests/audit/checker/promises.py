@@ -1,0 +1,163 @@
+"""One function for each promise, which yields its violations. docs/guarantees.md lists them."""
+
+import bisect
+import itertools
+import re
+from collections import Counter, defaultdict
+from typing import Callable, Iterator
+
+from audit.checker.history import History
+from audit.checker.maps import exact_maps, stated_error
+from audit.recorder.events import Event
+from audit.recorder.solver import POISONED
+from audit.recorder.values import digest
+
+
+def acknowledged_runs_stay(history: History) -> Iterator[str]:
+    """An acknowledged attempt counts for ever, from the epoch that it was told."""
+    for told in history.verdicts:
+        attempt = history.committed.get(told.run, {}).get("attempt")
+        epoch = history.epoch_of.get(told.run)
+        if told.epoch and (told.attempt, told.epoch) != (attempt, epoch):
+            yield f"{told}, but in the end attempt {attempt} counts, from epoch {epoch}"
+
+
+def counted_once(history: History) -> Iterator[str]:
+    """At most one attempt at a run counts, and the manifest names exactly the runs that do."""
+    attempts = (attempt for run in history.final["runs"] for attempt in run["attempts"])
+    lists = {
+        "is in the manifest": history.final["manifest"],
+        "was acknowledged to a solver": [event["run"] for event in history.acknowledgments],
+        "was committed": [a["run"] for a in attempts if a["state"] == "committed"],
+    }
+    for what, runs in lists.items():
+        yield from (f"run {run} {what} {n} times" for run, n in Counter(runs).items() if n > 1)
+    for run in set(history.final["manifest"]) ^ set(history.committed):
+        yield f"the manifest and the list of runs disagree about run {run}"
+
+
+def dead_attempts_never_count(history: History) -> Iterator[str]:
+    """Only an attempt that called finish can count, and none that anyone was told had ended."""
+    for told in history.verdicts:
+        if not told.epoch and history.committed.get(told.run, {}).get("attempt") == told.attempt:
+            yield f"{told} that it would never count, but it does"
+    for run in history.final["manifest"]:
+        winner = history.winners.get(run)
+        if winner is None and not history.conditions.records_lost:
+            yield f"run {run} counts, by an attempt that never called finish"
+        elif winner and winner["plan"] in POISONED:
+            yield f"run {run} counts, by a '{winner['plan']}' attempt"
+
+
+def launchers_are_told(history: History) -> Iterator[str]:
+    """Every attempt's end is announced, once, and in the same order by every leader."""
+
+    def brief(attempts: list[Event]) -> list[tuple[int, int, str]]:
+        return [(attempt["run"], attempt["attempt"], attempt["state"]) for attempt in attempts]
+
+    feed = brief(history.final["ended"])
+    announced = Counter((run, attempt) for run, attempt, _ in feed)
+    begun = {(e["run"], e["attempt"]) for e in history["claimed"] + history["attached"]}
+    for run, attempt in sorted(begun | set(announced)):
+        if (times := announced[run, attempt]) != 1:
+            yield f"the end of run {run}, attempt {attempt} was announced {times} times"
+    heard: dict[str, list[tuple[int, int, str]]] = defaultdict(list)
+    for event in history["notices"]:
+        heard[event["follower"]] += brief(event["attempts"])
+    for follower, notices in heard.items():
+        if notices != feed[: len(notices)]:
+            yield f"launcher {follower} heard notices that are not the start of the last list"
+
+
+def claims_are_exclusive(history: History) -> Iterator[str]:
+    """An attempt is granted to one owner, and admits one solver."""
+    for kind in ("claimed", "attached"):
+        times = Counter((event["run"], event["attempt"]) for event in history[kind])
+        for (run, attempt), n in times.items():
+            if n > 1:
+                yield f"run {run}, attempt {attempt} was {kind} {n} times"
+
+
+def manifests_only_grow(history: History) -> Iterator[str]:
+    """An epoch has one manifest for ever, which starts every later one."""
+    lengths, manifest = history.final["epochs"], history.final["manifest"]
+    if lengths != sorted(lengths) or lengths[-1] != len(manifest):
+        yield "the epochs' lengths do not rise to that of the last manifest"
+    for epoch, runs, shown in {(a["epoch"], a["runs"], a["manifest"]) for a in history["answer"]}:
+        if lengths[epoch : epoch + 1] != [runs] or shown != digest(manifest[:runs]):
+            yield f"epoch {epoch} was shown with {runs} runs, which are not its runs in the end"
+
+
+def answers_are_fresh(history: History) -> Iterator[str]:
+    """An answer is of the epoch asked for; or no older than anything said before the question."""
+    said = [(answer["at"], answer["epoch"]) for answer in history["answer"]]
+    said = sorted(said + [(told.at, told.epoch) for told in history.verdicts if told.epoch])
+    times = [at for at, _ in said]
+    newest = [0, *itertools.accumulate((epoch for _, epoch in said), max)]
+    for answer in history["answer"]:
+        known = newest[bisect.bisect_left(times, answer["asked"] - history.conditions.clock_skew_s)]
+        what = f"{answer.get('url')} was asked at {answer['asked']:.3f} and gave {answer['epoch']}"
+        if answer["pinned"] is None and answer["epoch"] < known:
+            yield f"{what}, after epoch {known} was known"
+        elif answer["pinned"] not in (None, answer["epoch"]):
+            yield f"{what}, not the pinned epoch {answer['pinned']}"
+
+
+def no_run_lost_to_servers(history: History) -> Iterator[str]:
+    """A solver that does nothing wrong is acknowledged, whatever happens to the servers."""
+    if not history.conditions.solvers_cut_off:
+        for e in history.lost:
+            yield f"run {e['run']}/{e['claim']} at {e['at']:.3f}: {e['status']}: {e['error']}"
+
+
+def study_goes_on(history: History) -> Iterator[str]:
+    """Nothing hangs, no right request is called wrong, and every run that was begun counts."""
+    yield from (f"hang at {event['at']:.3f}: {event['what']}" for event in history["hang"])
+    for event in history["http-error"]:
+        yield f"{event['url']} gave {event['status']} for {event['route']}: {event['error']}"
+    for run in history.final["runs"] if history["final"] else []:
+        if run["state"] != "committed":
+            yield f"run {run['run']} was begun, and is {run['state']} in the end"
+
+
+def refuses_without_copies(history: History) -> Iterator[str]:
+    """With no copy of a shard, nothing is acknowledged or shown, and the status says what to do."""
+    for outage in history["outage"]:
+        began, ended = outage["began"], outage["at"]
+        if (history.first_acknowledgment_begun_after(began) or ended) < ended:
+            yield "a run was acknowledged while shards had no copy"
+        for answer in history["answer"]:
+            if (
+                "values" in answer
+                and answer["runs"]
+                and began < answer["asked"] < answer["at"] < ended
+            ):
+                yield f"a map of epoch {answer['epoch']} was shown while shards had no copy"
+        text = outage["explanation"]
+        if not re.search(r"shards? \d", text) or not any(d in text for d in outage["directories"]):
+            yield f"the refusal does not name shards and directories: {text!r}"
+
+
+PROMISES: tuple[Callable[[History], Iterator[str]], ...] = (
+    acknowledged_runs_stay,
+    counted_once,
+    dead_attempts_never_count,
+    launchers_are_told,
+    claims_are_exclusive,
+    manifests_only_grow,
+    answers_are_fresh,
+    exact_maps,
+    stated_error,
+    no_run_lost_to_servers,
+    study_goes_on,
+    refuses_without_copies,
+)
+
+
+def violations(history: History) -> dict[str, list[str]]:
+    """By promise, leaving out those that were kept."""
+    if not history["final"] or not history.acknowledgments:
+        unfinished = "the record has no acknowledgment, or no final reading"
+        return {study_goes_on.__name__: [*study_goes_on(history), unfinished]}
+    found = {promise.__name__: list(promise(history)) for promise in PROMISES}
+    return {name: broken for name, broken in found.items() if broken}

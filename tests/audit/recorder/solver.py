@@ -1,0 +1,148 @@
+"""One attempt at $QUORRA_RUN, through the C interface: RECORD PLAN SECONDS CELLS."""
+
+import ctypes
+import itertools
+import os
+import random
+import signal
+import sys
+import threading
+import time
+from array import array
+from ctypes import c_char_p, c_int64, c_size_t, c_void_p
+from pathlib import Path
+from typing import Any
+
+from audit.recorder.events import Log
+from audit.recorder.values import POISON, noise, salt_of
+
+STATUSES = ("counted", "bad-input", "refused", "abandoned", "unknown", "failed")
+
+# These must never count, and send poison.
+POISONED = {
+    "dies": "is killed at some step, or after its last",
+    "abandons": "gives up at some step, or after its last",
+    "sends-nan": "sends a NaN in its last step, and tries to finish",
+    "zombie": "freezes, is fenced, wakes and tries to finish",
+    "late": "starts after its claim was fenced",
+    "repeat": "starts, with no claim, after its run was acknowledged",
+}
+# These may count.
+SOUND = {
+    "honest": "must count, whatever happens to the servers",
+    "dies-finishing": "is killed while it waits for the acknowledgment",
+    "raced": "is fenced at about the time that it finishes",
+    "twin": "is one of two processes with the same claim",
+}
+
+
+def load_library() -> ctypes.CDLL:
+    build = Path(os.environ.get("QUORRA_BUILD", Path(__file__).resolve().parents[3] / "build"))
+    built = build / "lib" / "libquorra.so"
+    library = ctypes.CDLL(str(built) if built.exists() else "libquorra.so.0")
+    for name in ("attempt", "epoch", "cell_count", "step_count"):
+        getattr(library, f"quorra_{name}").restype = c_int64
+    library.quorra_error.restype = library.quorra_field_name.restype = c_char_p
+    return library
+
+
+def die() -> None:
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+class Attempt:
+    def __init__(self, log: Log, plan: str, cells: int) -> None:
+        self._log, self._plan, self._cells = log, plan, cells
+        self._library = load_library()
+        self._handle = c_void_p()
+        self._who: dict[str, Any] = {
+            "process": os.urandom(6).hex(),
+            "plan": plan,
+            "run": int(os.environ["QUORRA_RUN"]),
+            "claim": int(os.environ.get("QUORRA_CLAIM", 0)),
+        }
+
+    def play(self, seconds: float) -> bool:
+        """Returns whether the run was acknowledged."""
+        self._note("started")
+        status = self._attach() or self._send_all(seconds) or self._finish()
+        error = self._library.quorra_error().decode(errors="replace") if status else ""
+        epoch = 0 if status else self._library.quorra_epoch(self._handle)
+        self._note("outcome", status=STATUSES[status], epoch=epoch, error=error)
+        self._library.quorra_detach(self._handle)
+        return not status
+
+    def _note(self, kind: str, **members: Any) -> None:
+        self._log.write(kind, **self._who, **members)
+
+    def _attach(self) -> int:
+        ids = array("q", range(self._cells))
+        status = self._library.quorra_attach(
+            None,
+            None,
+            c_void_p(ids.buffer_info()[0]),
+            c_size_t(len(ids)),
+            ctypes.byref(self._handle),
+        )
+        if not status:
+            attempt = self._library.quorra_attempt(self._handle)
+            mark = self._who["process"] if self._plan == "twin" else ""
+            self._who |= {"attempt": attempt, "salt": salt_of(self._who["run"], attempt) + mark}
+            self._note("attached")
+        return status
+
+    def _send_all(self, seconds: float) -> int:
+        steps = self._library.quorra_step_count(self._handle)
+        names = (
+            self._library.quorra_field_name(self._handle, c_size_t(i)) for i in itertools.count()
+        )
+        fields = list(itertools.takewhile(bool, names))
+        fatal_step = random.randrange(steps)
+        for step in range(steps):
+            time.sleep(seconds / steps)
+            for field in fields:
+                values = self._values(field.decode(), step)
+                if self._plan == "sends-nan" and step == steps - 1:
+                    values[-1] = float("nan")
+                address, count = c_void_p(values.buffer_info()[0]), c_size_t(len(values))
+                if status := self._library.quorra_send_f64(
+                    self._handle, field, c_int64(step), address, count
+                ):
+                    return status
+            if step == fatal_step and self._misbehave():
+                return STATUSES.index("abandoned")
+        return 0
+
+    def _values(self, field: str, step: int) -> "array[float]":
+        if self._plan in POISONED:
+            return array("d", [random.choice((POISON, -POISON))]) * self._cells
+        return array("d", array("i", noise(self._who["salt"], field, step, self._cells)))
+
+    def _misbehave(self) -> bool:
+        """Returns whether the attempt was abandoned."""
+        if self._plan in ("dies", "abandons", "zombie"):
+            time.sleep(0.1)  # for the poison to reach the servers
+        if self._plan == "dies":
+            die()
+        elif self._plan == "zombie":
+            os.kill(os.getpid(), signal.SIGSTOP)
+        elif self._plan == "abandons":
+            self._library.quorra_abandon(self._handle, b"as planned")
+        return self._plan == "abandons"
+
+    def _finish(self) -> int:
+        self._note("finishing")
+        if self._plan == "dies-finishing":
+            threading.Timer(random.expovariate(20), die).start()
+        return self._library.quorra_finish(self._handle)
+
+
+def main() -> None:
+    """PLAN may be a list such as honest,honest,dies, to choose from."""
+    record, plans, seconds, cells = sys.argv[1:]
+    attempt = Attempt(Log(Path(record)), random.choice(plans.split(",")), int(cells))
+    sys.exit(0 if attempt.play(float(seconds)) else 1)
+
+
+if __name__ == "__main__":
+    main()

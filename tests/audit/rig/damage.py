@@ -1,0 +1,40 @@
+"""What can happen to a node's directory. It needs no knowledge of the files in it."""
+
+import contextlib
+import os
+import random
+import shutil
+from pathlib import Path
+
+
+def files_in(directory: Path) -> list[Path]:
+    return sorted(path for path in directory.rglob("*") if path.is_file())
+
+
+def wipe(directory: Path) -> None:
+    shutil.rmtree(directory)
+
+
+def restore(directory: Path, copy: Path) -> None:
+    shutil.rmtree(directory, ignore_errors=True)
+    shutil.move(copy, directory)
+
+
+def tear(directory: Path, chance: random.Random) -> None:
+    """Cuts the tails off most files, and ends some with zeros or rubbish."""
+    for path in files_in(directory):
+        if chance.random() < 0.7:
+            os.truncate(path, max(path.stat().st_size - chance.randint(1, 2000), 0))
+            with path.open("ab") as file:
+                file.write(chance.choice((b"", bytes(512), chance.randbytes(100))))
+
+
+def flip_bits(directory: Path, chance: random.Random) -> None:
+    """One bit in each of most files, in place. The node may be running."""
+    for path in files_in(directory):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+            size = os.fstat(file.fileno()).st_size
+            if size and chance.random() < 0.7:
+                offset = chance.randrange(size)
+                byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << chance.randrange(8)
+                os.pwrite(file.fileno(), bytes([byte]), offset)

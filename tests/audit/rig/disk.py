@@ -1,0 +1,90 @@
+"""A real file system on a loop device, which can fill up, fail and lose power. Needs root."""
+
+import contextlib
+import fcntl
+import functools
+import os
+import shutil
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Iterator
+
+from support.cluster import wait_until
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+WITHOUT_FLUSHING = struct.pack("I", 2)
+
+
+class Disk:
+    def __init__(self, path: Path, size: str = "2G") -> None:
+        self.path = path
+        self._image = path.with_suffix(".image")
+        path.mkdir(parents=True)
+        # No room is kept for root; and nothing is flushed early, to excuse a missing sync.
+        self._run("mkfs.ext4", "-qm0", "-Elazy_journal_init", self._image, size)
+        self._mount()
+
+    def fail(self) -> None:
+        """Drops all that has not been synced. Every call then gives EIO, until `remount`."""
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+        finally:
+            os.close(descriptor)
+
+    def remount(self) -> None:
+        self._unmount()
+        self._mount()
+
+    @contextlib.contextmanager
+    def full(self) -> Iterator[None]:
+        filler = self.path / "filler"
+        with filler.open("wb") as file:
+            size, piece = 0, 1 << 30
+            while piece >= 4096:
+                try:
+                    os.posix_fallocate(file.fileno(), size, piece)
+                    size += piece
+                except OSError:
+                    piece //= 4
+        try:
+            yield
+        finally:
+            filler.unlink()
+
+    def close(self) -> None:
+        """Leaves the files in an ordinary folder, to be looked at."""
+        kept = self.path.with_suffix(".kept")
+        with contextlib.suppress(OSError):
+            shutil.copytree(self.path, kept, ignore=shutil.ignore_patterns("member", "filler"))
+        self._run("umount", "--lazy", self.path)
+        self._image.unlink()
+        if kept.exists():
+            kept.replace(self.path)
+
+    def _mount(self) -> None:
+        self._run(
+            "mount", "-oloop,noinit_itable,noauto_da_alloc,commit=600", self._image, self.path
+        )
+
+    def _unmount(self) -> None:
+        command = ["umount", str(self.path)]
+        wait_until(
+            lambda: not subprocess.run(command, capture_output=True).returncode, "a disk to be idle"
+        )
+
+    @staticmethod
+    def _run(*command: object) -> None:
+        subprocess.run(list(map(str, command)), check=True, capture_output=True)
+
+
+@functools.cache
+def why_no_disks() -> str:
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            Disk(Path(folder) / "trial", "16M").close()
+        except (OSError, subprocess.CalledProcessError) as error:
+            return f"cannot mount a loop device: {error}"
+    return ""

@@ -1,0 +1,183 @@
+"""A study on several hosts, under the recorder's load, for faults to strike."""
+
+import contextlib
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any, Callable, Iterator, Mapping, Optional
+
+from audit.checker.history import History
+from audit.recorder.events import Event, Log, parse, read_folder
+from audit.rig.disk import why_no_disks
+from audit.rig.host import Host, Target
+from audit.rig.network import Network, why_no_namespaces
+from support.cluster import PATIENCE_S, Argument, merged, wait_until
+
+RANKS_PER_HOST = 2
+STUDY: dict[str, Any] = {
+    "name": "audit",
+    "seed": 11,
+    "cells": 3001,
+    "steps": 3,
+    "fields": {"depth": {}, "speed": {"precision": "float64"}},
+    "runs": {"count": 10_000, "concurrency": 1000, "max_attempts": 1000},
+    # Frequent checkpoints, so that faults strike them.
+    "server": {"ranks": 6, "replicas": 2, "coordinators": 1, "checkpoint_log_ratio": 0.2},
+}
+
+
+def why_not_isolated() -> str:
+    """Why hosts cannot have networks and disks of their own here, if they cannot."""
+    return why_no_namespaces() or why_no_disks()
+
+
+class Rig:
+    """Three hosts, each with two ranks, a coordinator and an etcd member, and one for clients.
+
+    They share no files. A wait that runs out raises TimeoutError; `playing` records it as a hang.
+    """
+
+    def __init__(self, home: Path, seed: int, changes: Mapping[str, Any] = {}, rate: float = 5):
+        self.home, self.random, self._rate = home, random.Random(seed), rate
+        self.records = home / "records"
+        self.log = Log(self.records / "faults.jsonl")
+        self._study = merged(STUDY, changes)
+        self._cleanup = contextlib.ExitStack()
+        self._network = None if why_not_isolated() else Network()
+        self._recorder: Optional[subprocess.Popen[bytes]] = None
+        self._read_to: dict[Path, int] = {}
+        self._recent: list[Event] = []
+        self._host_count = 0
+        self.hosts: list[Host] = []
+
+    @contextlib.contextmanager
+    def playing(self) -> Iterator["Rig"]:
+        """Starts the study and the load; afterwards takes the final reading, and stops all."""
+        with self._cleanup:
+            try:
+                self._start()
+                yield self
+                self._finish()
+            except TimeoutError as error:
+                self.log.write("hang", what=str(error), status=self.clients.status())
+
+    def history(self) -> History:
+        return History(read_folder(self.records))
+
+    # ---- Hosts and nodes ----
+
+    def add_host(self) -> Host:
+        host = self._new_host()
+        self._join(host, "--ranks", RANKS_PER_HOST)
+        self.hosts.append(host)
+        return host
+
+    def nodes(self, role: str, host: Optional[Host] = None, state: str = "") -> list[Target]:
+        hosts = {each.address: each for each in ([host] if host else self.hosts)}
+        return [
+            Target(hosts[node["host"]], node["name"], Path(node["dir"]))
+            for node in self.clients.wait_for(lambda status: True, "a leader")["nodes"]
+            if node["role"] == role and node["host"] in hosts and node["state"] != "retired"
+            if state in ("", node["state"])
+        ]
+
+    def any(self, role: str, host: Optional[Host] = None) -> Target:
+        """`role` may also be leader or standby."""
+        state = role if role in ("leader", "standby") else ""
+        found = wait_until(lambda: self.nodes("coordinator" if state else role, host, state), role)
+        return self.random.choice(found)
+
+    # ---- The load ----
+
+    def start_load(self) -> None:
+        seed = self.random.getrandbits(32)
+        self._record("load", "--seconds", 3600, "--rate", self._rate, "--seed", seed)
+
+    def kill_load(self) -> None:
+        if self._recorder and self._recorder.poll() is None:
+            os.killpg(self._recorder.pid, signal.SIGKILL)
+            self._recorder.wait()
+
+    def await_acknowledgment(self, timeout: float = PATIENCE_S) -> None:
+        """Of a run that calls finish from now on."""
+        began = time.time()
+        self._recent.clear()
+
+        def acknowledged() -> Optional[float]:
+            self._recent += self._news()
+            return History(self._recent).first_acknowledgment_begun_after(began)
+
+        wait_until(acknowledged, "an acknowledgment", timeout)
+
+    def await_health(self) -> None:
+        """Until every copy is made again, so that the next fault is within what is promised."""
+        self.await_acknowledgment()
+        self.await_status(self._healthy, "every node to be up, and every copy made")
+        self.await_acknowledgment()
+        self.await_status(self._healthy, "every node to stay up")
+
+    def await_status(
+        self, condition: Callable[[dict[str, Any]], Any], what: str, timeout: float = PATIENCE_S
+    ) -> None:
+        wait_until(lambda: condition(self.clients.status()), what, timeout)
+
+    def _healthy(self, status: dict[str, Any]) -> bool:
+        nodes = [node for node in status["nodes"] if node["state"] != "retired"]
+        well = all(node["state"] in ("up", "leader", "standby") for node in nodes)
+        return status["serving"] and status["fully_replicated"] and well
+
+    def _news(self) -> list[Event]:
+        events = []
+        for file in self.records.glob("*.jsonl"):
+            with file.open("rb") as stream:
+                stream.seek(self._read_to.get(file, 0))
+                events += parse(stream.read())
+                self._read_to[file] = stream.tell()
+        return events
+
+    def _record(self, *arguments: object) -> "subprocess.Popen[bytes]":
+        where = ("--dir", self.clients.dir, "--records", self.records)
+        command = [sys.executable, "-S", "-m", "audit.record", *map(str, arguments + where)]
+        self._recorder = subprocess.Popen(
+            self.clients.prefix + command, env=self.clients.environment, process_group=0
+        )
+        return self._recorder
+
+    # ---- Beginning and end ----
+
+    def _new_host(self) -> Host:
+        self._host_count += 1
+        namespace = self._network.add() if self._network else None
+        home = self.home / f"host{self._host_count}"
+        host = Host(home, self._study, self._host_count, namespace)
+        self._cleanup.callback(host.close)
+        return host
+
+    def _join(self, host: Host, *counts: Argument) -> None:
+        invitation = host.home / "invitation"
+        self.hosts[-1].quorra("invite", invitation)
+        host.quorra("server", "--invitation", invitation, *host.site, "--no-wait", *counts)
+
+    def _start(self) -> None:
+        if self._network:
+            self._cleanup.callback(self._network.close)
+        self.clients = self._new_host()
+        self.hosts.append(self._new_host())
+        self.hosts[0].up(*self.hosts[0].site, "--ranks", RANKS_PER_HOST, "--no-wait")
+        while len(self.hosts) * RANKS_PER_HOST < self._study["server"]["ranks"]:
+            self.add_host()
+        self._join(self.clients, "--ranks", 0, "--coordinators", 0, "--etcd", 0)
+        self.await_status(self._healthy, "the study to start")
+        self._cleanup.callback(self.kill_load)
+        self.start_load()
+        self.await_health()
+
+    def _finish(self) -> None:
+        assert self._recorder and self._recorder.poll() is None
+        self._recorder.terminate()
+        if self._recorder.wait() or self._record("finish").wait():
+            raise TimeoutError("the recorder gave up")

@@ -1,0 +1,250 @@
+"""The checker can fail: each test doctors a true record as a broken system would have left it."""
+
+import base64
+import copy
+import subprocess
+import sys
+from pathlib import Path
+from typing import Callable, Sequence
+
+import numpy as np
+import pytest
+
+from audit.checker.history import Conditions, History
+from audit.checker.promises import PROMISES, violations
+from audit.recorder.events import Event, parse, read_folder
+from audit.recorder.values import POISON, digest, noise
+from audit.rig.rig import STUDY
+from support.cluster import Cluster, merged, wait_until
+from support.reference import PERCENTILES, Array, reference_readings
+
+Record = list[Event]
+
+
+@pytest.fixture
+def true_record(tmp_path: Path) -> Record:
+    study = merged(STUDY, {"cells": 100, "steps": 2, "server": {"ranks": 2}})
+    with Cluster(tmp_path, study).up() as cluster:
+        command = [sys.executable, "-S", "-m", "audit.record", "--dir", str(cluster.dir)]
+        command += ["--records", str(tmp_path / "records"), "--seed=1", "--run-seconds=0.2"]
+
+        def enough() -> bool:
+            history = History(read_folder(tmp_path / "records"))
+            fenced = any(not verdict.epoch for verdict in history.verdicts)
+            pinned = any(answer["pinned"] for answer in history["answer"])
+            return fenced and pinned and len(history.acknowledgments) >= 20
+
+        with subprocess.Popen([*command, "load", "--rate=10"], env=cluster.environment) as load:
+            wait_until(enough, "a record with something of each kind")
+            load.terminate()
+        subprocess.run([*command, "finish"], env=cluster.environment, check=True)
+    return read_folder(tmp_path / "records")
+
+
+def sent(history: History, answer: Event) -> Array:
+    salts = map(history.salt, history.final["manifest"])
+    rows = [noise(salt, answer["field"], answer["step"], 100) for salt in salts]
+    return np.array([np.frombuffer(row, "i4") for row in rows], float)
+
+
+def refold(history: History, change: Callable[[Array], Array], cells: Sequence[int]) -> None:
+    """The last map, had `cells` been fed other values."""
+    answer = next(a for a in reversed(history["answer"]) if a.get("field") == "depth")
+    maps = np.frombuffer(base64.b64decode(answer["values"]), "f4").reshape(5, 4, 100).copy()
+    maps[:, :, cells] = reference_readings(
+        change(sent(history, answer))[:, cells],
+        cells,
+        answer["step"],
+        [("percentile", percentile) for percentile in PERCENTILES],
+        planned_runs=STUDY["runs"]["count"],
+        seed=STUDY["seed"],
+    ).transpose(1, 0, 2)
+    answer["values"] = base64.b64encode(maps.tobytes()).decode()
+
+
+def edit_map(history: History, edit: Callable[[Array], None]) -> None:
+    answer = next(a for a in reversed(history["answer"]) if a.get("field") == "speed")
+    maps = np.frombuffer(base64.b64decode(answer["values"]), "f8").reshape(5, 4, 100).copy()
+    edit(maps)
+    answer["values"] = base64.b64encode(maps.tobytes()).decode()
+
+
+def last_acknowledged_run_is_lost(h: History) -> None:
+    h.final["manifest"].remove(h.acknowledgments[-1]["run"])
+
+
+def run_moves_to_another_epoch(h: History) -> None:
+    h.acknowledgments[0]["epoch"] += 1
+
+
+def run_is_listed_twice(h: History) -> None:
+    h.final["manifest"].append(h.final["manifest"][0])
+
+
+def two_solvers_are_acknowledged(h: History) -> Event:
+    return h.acknowledgments[0] | {"process": "another"}
+
+
+def run_counts_without_finishing(h: History) -> None:
+    h.final["manifest"].append(STUDY["runs"]["count"])
+
+
+def fenced_attempt_counts(h: History) -> Event:
+    counted = h.acknowledgments[0]
+    attempt = {"run": counted["run"], "attempt": counted["attempt"], "state": "fenced"}
+    return {"kind": "fenced", "at": counted["at"], "attempts": [attempt]}
+
+
+def zombie_counts(h: History) -> None:
+    h.acknowledgments[0]["plan"] = "zombie"
+
+
+def death_is_never_announced(h: History) -> None:
+    h.final["ended"].remove(next(a for a in h.final["ended"] if a["state"] == "fenced"))
+
+
+def notice_is_skipped(h: History) -> None:
+    del h["notices"][0]["attempts"][0]
+
+
+def claim_is_granted_twice(h: History) -> Event:
+    return h["claimed"][0] | {"owner": "another"}
+
+
+def manifest_is_reordered(h: History) -> None:
+    h["answer"][-1]["manifest"] = digest(h.final["manifest"][::-1])
+
+
+def deposed_leader_answers(h: History) -> Event:
+    old = next(answer for answer in h["answer"] if answer["pinned"] is None)
+    return old | {"asked": h.final["at"] + 1, "at": h.final["at"] + 2}
+
+
+def pin_slips(h: History) -> None:
+    next(answer for answer in h["answer"] if answer["pinned"])["pinned"] -= 1
+
+
+def run_is_folded_twice_in_one_cell(h: History) -> None:
+    refold(h, lambda values: np.vstack([values, values[-1]]), [37])
+
+
+def dead_attempt_leaves_a_step_in_one_cell(h: History) -> None:
+    refold(h, lambda values: np.vstack([values[:-1], np.full(100, POISON)]), [37])
+
+
+def half_the_cells_are_an_epoch_behind(h: History) -> None:
+    refold(h, lambda values: values[: h.final["epochs"][-2]], range(50))
+
+
+def one_bit_is_wrong(h: History) -> None:
+    def flip(maps: Array) -> None:
+        maps.view("u8")[2, 0, 5] ^= np.uint64(1)
+
+    edit_map(h, flip)
+
+
+def last_map_is_not_read(h: History) -> None:
+    for answer in h["answer"]:
+        if answer.get("step"):
+            answer["kind"] = "nothing"
+
+
+def interval_misses_the_quantile(h: History) -> None:
+    edit_map(h, lambda maps: maps[2, 1].fill(2.0**31))
+
+
+def rank_error_is_understated(h: History) -> None:
+    edit_map(h, lambda maps: maps[2, 0].fill(2.0**31))
+
+
+def honest_solver_is_refused(h: History) -> Event:
+    return {
+        **h["started"][0],
+        "kind": "outcome",
+        "plan": "honest",
+        "status": "refused",
+        "error": "",
+    }
+
+
+def run_is_left_waiting(h: History) -> None:
+    h.final["runs"][0]["state"] = "waiting"
+
+
+def solver_hangs(h: History) -> Event:
+    return {"kind": "hang", "at": 0, "what": "a solver"}
+
+
+def study_never_answers_again(h: History) -> None:
+    h.final["kind"] = "nothing"
+
+
+def outage(h: History, began: float, explanation: str) -> Event:
+    members = {"began": began, "explanation": explanation, "directories": ["/data/rank-1"]}
+    return {"kind": "outage", "at": h.final["at"] + 2, **members}
+
+
+def study_goes_on_without_copies(h: History) -> Event:
+    return outage(h, 0, "shard 3 needs /data/rank-1")
+
+
+def refusal_names_nothing(h: History) -> Event:
+    return outage(h, h.final["at"], "waiting")
+
+
+DOCTORS: dict[str, list[Callable[[History], object]]] = {
+    "acknowledged_runs_stay": [last_acknowledged_run_is_lost, run_moves_to_another_epoch],
+    "counted_once": [run_is_listed_twice, two_solvers_are_acknowledged],
+    "dead_attempts_never_count": [
+        run_counts_without_finishing,
+        fenced_attempt_counts,
+        zombie_counts,
+    ],
+    "launchers_are_told": [death_is_never_announced, notice_is_skipped],
+    "claims_are_exclusive": [claim_is_granted_twice],
+    "manifests_only_grow": [manifest_is_reordered],
+    "answers_are_fresh": [deposed_leader_answers, pin_slips],
+    "exact_maps": [
+        run_is_folded_twice_in_one_cell,
+        dead_attempt_leaves_a_step_in_one_cell,
+        half_the_cells_are_an_epoch_behind,
+        one_bit_is_wrong,
+        last_map_is_not_read,
+    ],
+    "stated_error": [interval_misses_the_quantile, rank_error_is_understated],
+    "no_run_lost_to_servers": [honest_solver_is_refused],
+    "study_goes_on": [run_is_left_waiting, solver_hangs, study_never_answers_again],
+    "refuses_without_copies": [study_goes_on_without_copies, refusal_names_nothing],
+}
+
+
+def doctored(record: Record, doctor: Callable[[History], object]) -> Record:
+    """A doctor changes events in place, or returns one more."""
+    events = copy.deepcopy(record)
+    added = doctor(History(events))
+    return events + [added] if isinstance(added, dict) else events
+
+
+def test_each_broken_promise_is_caught(true_record: Record) -> None:
+    """One test, so that the record is made once."""
+    assert not violations(History(true_record))
+    assert set(DOCTORS) == {promise.__name__ for promise in PROMISES}
+    for promise, doctors in DOCTORS.items():
+        for doctor in doctors:
+            assert promise in violations(History(doctored(true_record, doctor))), doctor.__name__
+
+    unchanged = doctored(true_record, lambda h: refold(h, lambda values: values, range(100)))
+    assert not violations(History(unchanged)), "the doctors' own fold is wrong"
+
+    stale = doctored(true_record, deposed_leader_answers)
+    assert not violations(History(stale, Conditions(clock_skew_s=1000)))
+    first_run = next(
+        e["run"] for e in History(true_record).acknowledgments if e["plan"] == "honest"
+    )
+    unwitnessed = [event for event in true_record if event.get("run") != first_run]
+    assert "dead_attempts_never_count" in violations(History(unwitnessed))
+    assert not violations(History(unwitnessed, Conditions(records_lost=True)))
+
+
+def test_a_line_torn_by_a_killed_writer_costs_no_other() -> None:
+    assert parse(b'\n{"a": 1}\n{"b"\n{"c": 3}') == [{"a": 1}, {"c": 3}]

@@ -1,0 +1,94 @@
+"""Every fault, on real processes under load. `scripts/bench faults` mixes them afresh."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any, Callable, Mapping
+
+import pytest
+import xarray
+
+from audit.checker.history import History
+from audit.checker.promises import violations
+from audit.recorder.events import read_folder
+from audit.recorder.launcher import solver_command
+from audit.rig.faults import FAULTS
+from audit.rig.rig import STUDY, Rig, why_not_isolated
+from support.cluster import Cluster, merged, wait_until
+
+SEED = int(os.environ.get("QUORRA_AUDIT_SEED", 1))
+pytestmark = pytest.mark.timeout(900)
+
+
+def audit(home: Path, faults: list[str], changes: Mapping[str, Any] = {}) -> None:
+    if any(FAULTS[name].needs_root for name in faults) and why_not_isolated():
+        pytest.skip(why_not_isolated())
+    rig = Rig(home, SEED, changes, rate=4)
+    with rig.playing():
+        for name in faults:
+            FAULTS[name].play(rig)
+    assert not violations(rig.history()), f"the study and its record are in {home}"
+
+
+SCENARIOS = {
+    "processes": """rank_killed rank_down rank_stopped leader_killed leader_deposed_and_woken
+        standby_down supervisor_killed etcd_stopped everything_killed""",
+    "directories": """rank_wiped rank_restored rank_torn rank_bits_flipped etcd_wiped etcd_restored
+        rank_bits_flipped_while_running rank_killed_while_recovering too_many_disks_lost""",
+    "amnesia": "etcd_amnesia rank_restored_as_leader_and_etcd_forget leader_down",
+    "disks": "disk_full disk_failing host_loses_power everything_loses_power",
+    "partitions": """host_cut_off leader_cut_off_with_the_clients host_deaf host_mute
+        two_hosts_cut_apart every_host_cut_off""",
+    "unreachable": "host_cut_from_the_clients",
+    "membership": """rank_joins_and_one_is_drained as_many_disks_lost_as_allowed
+        oldest_host_replaced oldest_host_replaced oldest_host_replaced
+        host_destroyed_and_replaced""",
+}
+
+
+def test_no_fault_is_left_out() -> None:
+    assert set(" ".join(SCENARIOS.values()).split()) == set(FAULTS)
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_every_promise_is_kept_under_faults(tmp_path: Path, scenario: str) -> None:
+    audit(tmp_path, SCENARIOS[scenario].split())
+
+
+def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:
+    audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 3, {"server": {"replicas": 3}})
+
+
+def test_a_killed_launcher_neither_loses_nor_doubles_a_run(
+    tmp_path: Path, make_cluster: Callable[..., Cluster]
+) -> None:
+    records, count = tmp_path / "records", 80
+    plans = "honest," * 7 + "dies,abandons,dies-finishing"
+    command = solver_command(records / "solvers.jsonl", plans, 1, STUDY["cells"])
+    runs = {"count": count, "concurrency": 8, "command": command}
+    cluster = make_cluster(merged(STUDY, {"runs": runs, "server": {"ranks": 3}}))
+
+    def history() -> History:
+        return History(read_folder(records))
+
+    def await_acknowledgments(number: int) -> None:
+        wait_until(lambda: len(history().acknowledgments) >= number, f"{number} runs")
+
+    cluster.start_run()
+    for number in (5, 15, 25, 35):
+        await_acknowledgments(number)
+        cluster.kill(cluster.nodes("launcher")[0]["name"])
+    await_acknowledgments(45)
+    cluster.kill_everything()
+    assert cluster.start_run().wait() == 0
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        exported = list(maps["run"].values)
+
+    cluster.up()
+    finish = [sys.executable, "-m", "audit.record", "finish", "--records", str(records)]
+    subprocess.run([*finish, "--dir", str(cluster.dir)], env=cluster.environment, check=True)
+    assert not violations(history())
+    assert history().final["manifest"] == exported and len(exported) == count
+    started = [(event["run"], event["claim"]) for event in history()["started"]]
+    assert len(set(started)) == len(started)
