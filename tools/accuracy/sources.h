@@ -1,0 +1,39 @@
+// Series to try the estimators on, and the orders in which their runs may finish.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <random>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace quorra::accuracy {
+
+using Series = std::vector<double>;  // as the solver sent it
+
+struct Source {
+  std::string name;
+  uint32_t cells;
+  // Consecutive cells' values, as [cell][run]. Thread-safe.
+  std::function<std::vector<Series>(uint32_t first_cell, uint32_t cells)> series;
+};
+
+// The synthetic solvers' families, and some harsher ones.
+std::vector<Source> synthetic_sources(uint32_t cells, uint32_t runs, uint64_t seed);
+
+// From a file of doubles, as [cell][run].
+Source file_source(std::string name, const std::string& path, uint32_t runs);
+
+enum class Order { kRandom, kCompletion, kSorted, kAdversarial };
+constexpr std::array<std::string_view, 4> kOrderNames = {"random", "completion", "sorted",
+                                                         "adversarial"};
+
+// `drawn` is in random order, and `ascending` holds its indices by value. `variant` picks the
+// direction: whether large values finish late or early, or whether values close in or spread out.
+Series reorder(const Series& drawn, std::span<const uint32_t> ascending, Order order, bool variant,
+               std::mt19937_64& random);
+
+}  // namespace quorra::accuracy
