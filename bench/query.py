@@ -106,6 +106,8 @@ def measure(workload: QueryWorkload) -> Figures:
             **_ingest_shares(study, workload),
             **study.check(),
         }
+        totals = study.rank_totals()
+        figures["replayed_share_of_reads"] = totals["reads_replayed"] / totals["reads"]
     long = dataclasses.replace(workload, cells=workload.series_cells, steps=workload.series_steps)
     with Study(long) as study:
         study.play(range(_WARM_UP_RUNS))

@@ -154,30 +154,46 @@ class SlabEstimator final : public Estimator {
 
     const auto probes = probes_for(question.statistics, state.runs);
     std::vector<TileReading<Real>> readings(probes.size());
-    for (size_t done = 0; done < count;) {
+    const Buffer scratch = Buffer::allocate(stride > 1 ? tile_bytes_ : 0);
+    for (size_t done = 0, taken; done < count; done += taken) {
       const size_t cell = first - origin + done * stride;
-      const size_t lane = cell % kTileCells;
-      const size_t taken = std::min(count - done, (kTileCells - lane + stride - 1) / stride);
-      read(state, cell / kTileCells, probes, readings);
+      const size_t lane = stride > 1 ? 0 : cell % kTileCells;
+      taken = std::min(count - done, kTileCells - lane);
+      if (stride > 1 && state.runs > 0) {
+        gather_tile(state, cell, stride, taken, scratch.data());
+        sketch_->read(scratch.data(), state.runs, probes, readings.data());
+      } else {
+        read(state, cell / kTileCells, probes, readings);
+      }
       size_t offset = start + done * sizeof(Real);
       for (const TileReading<Real>& reading : readings) {
         for (const Plane plane : question.planes) {
-          copy_lanes(&reading[size_t(plane)][lane], taken, stride, &out[offset]);
+          copy_lanes(&reading[size_t(plane)][lane], taken, &out[offset]);
           offset += count * sizeof(Real);
         }
       }
-      done += taken;
     }
   }
 
-  static void copy_lanes(const Real* from, size_t count, size_t stride, std::byte* to) {
-    if (count == kTileCells) {
-      std::memcpy(to, from, kTileCells * sizeof(Real));
-      return;
+  // Makes one tile of scattered cells, since reading a tile costs the same however few are wanted.
+  void gather_tile(const State& state, size_t first, size_t stride, size_t count,
+                   std::byte* tile) const {
+    constexpr size_t kRowBytes = kTileCells * sizeof(Real);
+    const size_t tile_bytes = tile_bytes_;
+    for (size_t lane = 0; lane < kTileCells; ++lane) {
+      const size_t cell = first + std::min(lane, count - 1) * stride;
+      const std::byte* from =
+          &state.bytes[cell / kTileCells * tile_bytes + cell % kTileCells * sizeof(Real)];
+      for (size_t row = 0; row < tile_bytes; row += kRowBytes) {
+        std::memcpy(tile + row + lane * sizeof(Real), from + row, sizeof(Real));
+      }
     }
-    for (size_t i = 0; i < count; ++i) {
-      std::memcpy(to + i * sizeof(Real), from + i * stride, sizeof(Real));
-    }
+  }
+
+  static void copy_lanes(const Real* from, size_t count, std::byte* to) {
+    // A constant size is one instruction.
+    count == kTileCells ? std::memcpy(to, from, kTileCells * sizeof(Real))
+                        : std::memcpy(to, from, count * sizeof(Real));
   }
 
   void answer(const State& state, const AccuracyQuestion& question, Bytes& out) const {
