@@ -39,10 +39,10 @@ def _time_requests(
     study: Study, seconds: float, name: str, choose: Callable[[], tuple[range, range]]
 ) -> Figures:
     """Asks for the chosen steps and cells, one request after another, under full ingest."""
-    committed = study.api.status()["committed"]
+    acknowledged = len(study.attempts().counted)
     hosts = study.start_runs(stop_after=seconds)
     deadline = time.monotonic() + seconds
-    study.wait_for_committed(committed + 1)
+    study.wait_for_acknowledged(acknowledged + 1)
     times: list[float] = []
     samples = []
     while not times or time.monotonic() < deadline:
