@@ -19,7 +19,8 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::json;
 
-constexpr auto kPoll = 200ms;
+constexpr auto kPoll = 50ms;
+constexpr int kPollsPerStatus = 20;  // each costs a round of etcd and of every rank
 constexpr auto kPatienceAtEnd = 5min;
 constexpr size_t kMostFailuresPrinted = 20;
 
@@ -41,13 +42,16 @@ std::optional<Ending> launch_all(StartedStudy& started) {
   StatusReader reader(directory);
   fmt::print("Watch it at {}\n", reader.page());
   Progress progress;
-  for (const auto& stop_requested = catch_stop_signals(); !stop_requested;) {
+  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  for (int poll = 0; !stop_requested; poll = (poll + 1) % kPollsPerStatus) {
     started.supervisors().keep();
     restarter.reap();
     const std::optional<Ending> ending = read_ending(directory.path());
     if (!ending) restarter.keep(launcher);
-    const json status = reader.ask_coordinators();
-    progress.update(status, hold_up(status, started));
+    if (poll == 0 || ending) {
+      const json status = reader.ask_coordinators();
+      progress.update(status, hold_up(status, started));
+    }
     if (ending) return ending;
     std::this_thread::sleep_for(kPoll);
   }

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "http/access.h"
+#include "operate/results.h"
 #include "report/summary.h"
 
 namespace quorra {
@@ -9,7 +10,9 @@ namespace {
 
 int list_runs(const std::string& path, const std::vector<std::string>& states, bool as_json) {
   const std::string filter = states.empty() ? "" : fmt::format("?state={}", fmt::join(states, ","));
-  ApiClient api(api_access(StudyDirectory(path)), std::chrono::seconds(5));
+  const StudyDirectory directory(path);
+  const auto servers = start_if_stopped(directory);
+  ApiClient api(api_access(directory));
   const nlohmann::json runs = api.get("/v1/runs" + filter)["runs"];
   fmt::print("{}", as_json ? runs.dump(2) + "\n" : readable_runs(runs));
   return 0;

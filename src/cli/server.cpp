@@ -48,7 +48,7 @@ std::map<Role, uint32_t> usual_additions(const StudyRoster& roster, const Site& 
 
 Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& options) {
   gossip_once(directory, roster);
-  const Site site = complete_site(roster, options.site);
+  const Site site = local_site(roster, options.site);
   check_reachable(roster, site);
   std::map<Role, uint32_t> to_add = usual_additions(roster, site);
   if (!options.to_add.empty() || !options.to_replace.empty()) to_add.erase(Role::kRank);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -23,10 +24,19 @@ namespace fs = std::filesystem;
                   action, path.string(), std::strerror(error)));
 }
 
+void sync_name_of(const fs::path& path) {
+  const int folder = ::open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+  if (folder < 0) return;
+  ::fsync(folder);
+  ::close(folder);
+}
+
 void make_folder_of(const fs::path& path) {
-  std::error_code error;
-  fs::create_directories(fs::absolute(path).parent_path(), error);
-  if (error) fail("create", path.parent_path(), error.value());
+  const fs::path folder = fs::absolute(path).parent_path();
+  if (::access(folder.c_str(), F_OK) == 0) return;
+  make_folder_of(folder);
+  if (::mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) fail("create", folder, errno);
+  sync_name_of(folder);
 }
 
 bool write_and_sync(int descriptor, std::string_view contents) {
@@ -90,10 +100,7 @@ void replace_file(const fs::path& path, std::string_view contents, int mode) {
     ::unlink(draft.c_str());
     fail("write", path, error);
   }
-  if (const int names = ::open(folder.c_str(), O_RDONLY | O_CLOEXEC); names >= 0) {
-    ::fsync(names);
-    ::close(names);
-  }
+  sync_name_of(path);
 }
 
 FileLock::FileLock(const fs::path& path) : path_(path) {

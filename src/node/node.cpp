@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "config/study_file.h"
+#include "os/os_disk.h"
 #include "supervisor/processes.h"
 
 namespace quorra {
@@ -30,8 +31,11 @@ Node::Node(const StudyDirectory& directory, const std::string& name)
       data_dir_(roster_.data_dir(duty_)),
       last_presence_(roster_.presence(name)),
       stop_requested_(catch_stop_signals()) {
-  std::error_code ignored;  // a role that needs the directory says so
-  std::filesystem::create_directories(data_dir_, ignored);
+  try {
+    if (duty_.role != Role::kLauncher) open_disk(data_dir_);  // creates it, for its owner alone
+  } catch (const UserError&) {
+    // A role that needs the directory says so.
+  }
   exchange_with_roster();
   housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
 }

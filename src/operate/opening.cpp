@@ -8,7 +8,6 @@
 #include "directory/files.h"
 #include "mesh/mesh.h"
 #include "plan/plan.h"
-#include "roster/gossip.h"
 #include "roster/site.h"
 #include "roster/staffing.h"
 
@@ -51,6 +50,13 @@ void set_count(StudyRoster& roster, Role role, size_t wanted, const std::vector<
   }
 }
 
+Site asked_site(const Study& study, const Siting& siting) {
+  Site asked = siting.site;
+  if (asked.host.empty()) asked.host = study.server.host;
+  if (asked.base_port == 0) asked.base_port = study.server.base_port;
+  return asked;
+}
+
 std::vector<Site> server_sites(const StudyRoster& roster, const Siting& siting, Site site) {
   if (siting.hosts.empty()) return {complete_site(roster, site)};
   std::vector<Site> sites;
@@ -86,17 +92,17 @@ StudyDirectory open_or_create(const fs::path& path, const Study& study, const Si
   return StudyDirectory::create(path, study);
 }
 
+Site site_here(const StudyRoster& roster, const Study& study, const Siting& siting) {
+  return local_site(roster, asked_site(study, siting));
+}
+
 std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const Study& study,
-                        const Siting& siting) {
-  Site asked = siting.site;
-  if (asked.host.empty()) asked.host = study.server.host;
-  if (asked.base_port == 0) asked.base_port = study.server.base_port;
-  const Site here = complete_site(roster, asked);
-  std::vector<Site> sites = server_sites(roster, siting, asked);
+                        const Siting& siting, const std::set<std::string>& answering) {
+  const Site here = site_here(roster, study, siting);
+  std::vector<Site> sites = server_sites(roster, siting, asked_site(study, siting));
   const bool founding = !roster.study_texts();
   const uint32_t ranks_before = last_started(directory, roster).server.ranks;
 
-  const std::set<std::string> answering = gossip_once(directory, roster);
   for (const Site& site : sites) settle(roster, site);
   if (!siting.ranks) adopt_abandoned_nodes(roster, sites, answering);
   settle(roster, here);

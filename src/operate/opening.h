@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,11 +23,14 @@ struct Siting {
 StudyDirectory open_or_create(const std::filesystem::path& path, const Study& study,
                               const Siting& siting);
 
+Site site_here(const StudyRoster& roster, const Study& study, const Siting& siting);
+
 // Gives the roster the nodes that the study file asks for. Only counts that the file has changed
 // are applied, so that what `quorra server` and `quorra drain` did stands. Returns the sites whose
-// supervisors should now be started, this machine's first.
+// supervisors should now be started, this machine's first. Hosts that are `answering` keep their
+// nodes.
 std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const Study& study,
-                        const Siting& siting);
+                        const Siting& siting, const std::set<std::string>& answering);
 
 // Refuses if the site, which is this machine, cannot hold its ranks and `more`.
 void check_room(const StudyDirectory& directory, const StudyRoster& roster, const Study& study,

@@ -11,6 +11,7 @@
 #include "launcher/node.h"
 #include "report/status.h"
 #include "roster/gossip.h"
+#include "roster/staffing.h"
 
 namespace quorra {
 namespace {
@@ -31,6 +32,24 @@ std::vector<Duty> running_here(const StudyRoster& roster, const std::string& hos
     return (!host.empty() && duty.site.host != host) || !local_pid(roster, duty.name);
   });
   return duties;
+}
+
+void check_not_in_use(const StudyDirectory& directory, const StudyRoster& roster, const Site& here,
+                      const std::set<std::string>& answering) {
+  const Tenure tenure = roster.tenure();
+  std::string where;
+  if (const auto pid = FileLock::holder(roster.lock_file(StudyRoster::kRunLock))) {
+    where = fmt::format("process {}", *pid);
+  } else if (tenure.kind == Tenure::Kind::kRun && tenure.host != here.host &&
+             answering.contains(tenure.host) && !uses_this_directory(roster, tenure.host)) {
+    where = "on " + tenure.host;
+  } else {
+    return;
+  }
+  throw UserError(
+      fmt::format("{0} is in use by another `quorra run` ({1}).\n  Nothing was changed. Watch it "
+                  "with `quorra status --dir {0}`, or stop it first.",
+                  directory.path().string(), where));
 }
 
 std::vector<std::string> remote_command(const std::string& pattern, const std::string& host) {
@@ -191,23 +210,29 @@ void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kin
   const FileLock setup = lock_for_setup(path);
   directory_ = open_or_create(path, study_, siting);
   StudyRoster& roster = roster_.emplace(*directory_);
-  const fs::path run_lock = roster.lock_file(StudyRoster::kRunLock);
-  if (const std::optional<int> pid = FileLock::holder(run_lock)) {
-    throw UserError(
-        fmt::format("{0} is in use by another `quorra run` (process {1}).\n  Nothing was changed. "
-                    "Watch it with `quorra status --dir {0}`, or stop it first.",
-                    directory_->path().string(), *pid));
-  }
+  std::set<std::string> answering = gossip_once(*directory_, roster);
+  site_ = site_here(roster, study_, siting);
+  check_not_in_use(*directory_, roster, site_, answering);
 
   // What a killed `quorra run` left behind is on its way down, so it is of no use.
   const bool was_up =
       roster.tenure().kind == Tenure::Kind::kUp && !running_here(roster, {}).empty();
+  if (was_up && !siting.site.host.empty() && running_here(roster, site_.host).empty()) {
+    throw UserError(
+        fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "
+                    "down` first to move it, or `quorra server` to add a host.",
+                    site_.host));
+  }
   stop_processes(roster, {kLauncherName});
-  if (!was_up) stop_here(*directory_);
-  if (tenure == Tenure::Kind::kRun) run_lock_ = FileLock::take(run_lock);
+  if (!was_up) {
+    for (const Duty& duty : running_here(roster, {})) answering.erase(duty.site.host);
+    stop_here(*directory_);
+  }
+  if (tenure == Tenure::Kind::kRun) {
+    run_lock_ = FileLock::take(roster.lock_file(StudyRoster::kRunLock));
+  }
 
-  std::vector<Site> sites = staff(*directory_, roster, study_, siting);
-  site_ = sites.front();
+  std::vector<Site> sites = staff(*directory_, roster, study_, siting, answering);
   if (!was_up) roster.set(Tenure{tenure, site_.host});
   supervisors_.emplace(*directory_, roster, std::move(sites), siting.remote_shell);
   supervisors_->keep();

@@ -92,4 +92,14 @@ Site complete_site(const StudyRoster& roster, Site site) {
   return site;
 }
 
+Site local_site(const StudyRoster& roster, Site site) {
+  site = complete_site(roster, site);
+  const std::string& address = site.listen.empty() ? site.host : site.listen;
+  if (is_this_machine(address)) return site;
+  throw UserError(
+      fmt::format("{} is not a name or address of this machine.\n  Nothing was started. Give one "
+                  "that is, or \"auto\", as --host or server.host.",
+                  address));
+}
+
 }  // namespace quorra

@@ -13,4 +13,7 @@ bool is_loopback(const std::string& host);
 // UserError.
 Site complete_site(const StudyRoster& roster, Site site);
 
+// The same, for a site that must be this machine.
+Site local_site(const StudyRoster& roster, Site site);
+
 }  // namespace quorra
