@@ -78,7 +78,7 @@ def check_values(records: Records, violations: list[str]) -> Figures:
         final = list(pool.map(recompute, _pieces(records.final)))
         along = list(pool.map(recompute, (p for answer in earlier for p in _pieces(answer))))
     violations += [result for result in final + along if isinstance(result, str)]
-    errors = np.hstack([r for r in final if not isinstance(r, str)] or [[[np.nan]]])
+    errors = np.hstack([r for r in final if not isinstance(r, str)] or [np.full((1, 1), np.nan)])
     return {
         "checked_pairs": errors.shape[1],
         "answers_recomputed": len(earlier),

@@ -59,7 +59,7 @@ def reference_readings(
     readings = np.empty((series, len(statistics), 4), precision)
 
     def read(part: slice) -> None:
-        arrays = [
+        arrays: list[Array] = [
             np.array(percentiles, np.float64),
             np.array([STATISTICS.index(name) for name, _ in statistics], np.uint8),
             np.array([argument for _, argument in statistics], np.float64),
