@@ -54,6 +54,32 @@ Nemesis::Temper random_temper(SimulatedStudy& study) {
   return study.world.chance(0.06) ? Nemesis::Temper::kReckless : Nemesis::Temper::kMixed;
 }
 
+// Whatever state the faults have left behind, one more failure, which never ends, must be borne.
+void fail_one_node_for_good(SimulatedStudy& study) {
+  const RunId run = study.shape.runs;
+  size_t staying = 0;
+  study.submit({Settings{run + 1, run + 1, 1000}}, [&](const LedgerState& ledger) {
+    staying = std::ranges::count_if(study.ranks, [&](const RankMachine& rank) {
+      return rank.node().running() && !ledger.members().at(rank.name()).draining;
+    });
+  });
+  CoordinatorMachine* leader = study.leader();
+  const bool spare_leader = leader && study.shape.coordinators > 1;
+  const bool spare_rank = study.shape.replicas > 1 && staying > study.shape.replicas;
+  if (!spare_leader && !spare_rank) return;
+  Solver& solver = study.start_run(run, 0);
+  solver.go_on();
+  study.world.run_for(study.world.around(20ms));
+  Node& node = spare_rank && (!spare_leader || study.world.chance(0.6))
+                   ? study.world.pick(study.ranks).node()
+                   : leader->node();
+  spdlog::info("LAST FAULT on {}", node.address());
+  study.world.chance(0.5) ? node.kill() : study.fabric.isolate(node.address());
+  study.await(
+      "a failover", [&] { return solver.counted(); }, 10s);
+  study.query();
+}
+
 void see_it_through(SimulatedStudy& study, Workload& workload) {
   study.await(
       "the study to end", [&] { return workload.complete(); }, 240s);
@@ -67,6 +93,8 @@ void see_it_through(SimulatedStudy& study, Workload& workload) {
     study.etcd.forget_everything();
     study.start_all();
     study.query();
+  } else if (study.world.chance(0.5)) {
+    fail_one_node_for_good(study);
   }
 }
 
