@@ -16,7 +16,7 @@ SAMPLED_SERIES = 20_000
 
 def main(path: str) -> int:
     maps = xarray.open_dataset(path)
-    ensemble = Ensemble("spillway", maps.sizes["cell"], maps.sizes["step"], columns=200)
+    ensemble = Ensemble("spillway", maps.sizes["cell"], maps.sizes["step"])
     random = np.random.default_rng(0)
     steps = random.integers(ensemble.steps, size=SAMPLED_SERIES)
     cells = random.integers(ensemble.cells, size=SAMPLED_SERIES)

@@ -1,0 +1,72 @@
+// The HTTP API (docs/http-api.md), asked of whichever coordinator answers.
+
+const PATIENCE_MS = 120_000;
+const ARRAY_TYPES = {
+  uint8: Uint8Array,
+  uint32: Uint32Array,
+  float32: Float32Array,
+  float64: Float64Array,
+};
+
+// The coordinator answered, but not with what was asked for.
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+// A binary answer's JSON, with `array(...)` to view the values that follow it.
+export function unframe(buffer) {
+  const length = new DataView(buffer).getUint32(0, true);
+  const header = JSON.parse(new TextDecoder().decode(new Uint8Array(buffer, 4, length)));
+  const array = ({ dtype, offset = 0, count }) =>
+    new ARRAY_TYPES[dtype](buffer, 4 + length + offset, count);
+  return { header, array };
+}
+
+export class Api {
+  #origins = [location.origin]; // the one in use comes first
+  #inUse = new AbortController();
+
+  // The page's link at a coordinator.
+  linkAt(origin) {
+    return new URL(".", origin + location.pathname).href;
+  }
+
+  learn(origins) {
+    this.#origins = [...new Set([this.#origins[0], ...origins, location.origin])];
+  }
+
+  // Turns to the next coordinator, and gives up on all that was asked of this one.
+  moveOn() {
+    this.#origins.push(this.#origins.shift());
+    this.#inUse.abort(new Error("the coordinator stopped answering."));
+    this.#inUse = new AbortController();
+  }
+
+  async bytes(route, parameters = {}, signal = AbortSignal.timeout(PATIENCE_MS)) {
+    const url = `${this.linkAt(this.#origins[0])}v1/${route}?${new URLSearchParams(parameters)}`;
+    const response = await fetch(url, { signal: AbortSignal.any([signal, this.#inUse.signal]) });
+    if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
+    return response.arrayBuffer();
+  }
+
+  async json(...request) {
+    return JSON.parse(new TextDecoder().decode(await this.bytes(...request)));
+  }
+
+  // The answer's JSON, its size in `bytes`, and `layers`: one array for each statistic and plane.
+  async maps({ field, ...parameters }, signal) {
+    const buffer = await this.bytes(`maps/${field}`, parameters, signal);
+    const { header, array } = unframe(buffer);
+    const [statistics, planes, steps, cells] = header.shape;
+    const values = array(header);
+    const layers = Array.from({ length: statistics * planes }, (_, i) =>
+      values.subarray(i * steps * cells, (i + 1) * steps * cells),
+    );
+    return { ...header, layers, bytes: buffer.byteLength };
+  }
+}

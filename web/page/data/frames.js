@@ -1,0 +1,108 @@
+// A frame is all that the page shows of one epoch: the map, the chosen cell and the manifest. It is
+// put together out of sight, and replaces the last one whole.
+import { paint } from "../map/paint.js";
+import { EpochReader } from "./epoch_reader.js";
+import { QUANTITIES, evaluate } from "./quantities.js";
+
+const SAMPLED_CELLS = 8192;
+const SAMPLED_STEPS = 12;
+const OUTLYING_SHARE = 0.0005;
+
+export class Frames {
+  #study;
+  #surface;
+  #current;
+  #earlier;
+  #automatic = {}; // the colour bar's range, and what it was chosen for
+
+  constructor(api, study, surface) {
+    this.#study = study;
+    this.#surface = surface;
+    this.#current = new EpochReader(api);
+    this.#earlier = new EpochReader(api);
+  }
+
+  // `view` is the camera's. `newest` is the status's {epoch, committed}.
+  async load(choice, view, newest, signal) {
+    const { field, held } = choice;
+    const quantity = QUANTITIES[choice.quantity];
+    const plane = this.#surface.plane(choice);
+    const patches = await plane.patches(view);
+    const ask = (selection) => ({ field, ...quantity.ask(choice), ...selection });
+    const maps = patches.map((patch) => ask(patch.select(choice.step)));
+
+    // The range is chosen for all timesteps, and again only when the manifest is a tenth longer.
+    const growth = held ?? Math.floor(Math.log(newest.committed) / Math.log(1.1));
+    const purpose = JSON.stringify([ask(), choice.quantity, choice.reference, growth]);
+    if (purpose !== this.#automatic.purpose) maps.push(ask(this.#sample()));
+
+    const earlier = quantity.compares
+      ? await this.#earlier.readAt(maps, choice.reference, signal)
+      : [];
+    const wanted = choice.cell === null ? maps : [...maps, this.#series(choice)];
+    const answers = await (held === null
+      ? this.#current.readNewest(wanted, newest.epoch, signal)
+      : this.#current.readAt(wanted, held, signal));
+    const readings = maps.map((_, i) =>
+      evaluate(quantity, [...answers[i].layers, ...(earlier[i]?.layers ?? [])]),
+    );
+    if (readings.length > patches.length) {
+      this.#automatic = { purpose, range: quantity.range(...extremes(readings.pop().values)) };
+    }
+
+    const { epoch, runs, manifest } = answers[0];
+    const { units } = this.#study.fields.find(({ name }) => name === field);
+    const scale = {
+      range: limited(this.#automatic.range, choice),
+      name: quantity.legend ?? field,
+      palette: quantity.palette(choice),
+      units: quantity.units ?? units,
+    };
+    return {
+      choice,
+      plane,
+      epoch,
+      runs,
+      manifest,
+      units,
+      scale,
+      title: quantity.title(choice, units, earlier[0]),
+      pictures: patches.map((patch, i) => paint(patch, readings[i], scale)),
+      series: answers[maps.length],
+    };
+  }
+
+  // The stride shares no factor with the number of cells, or it could follow one column of a grid.
+  #sample() {
+    const { cells, steps } = this.#study;
+    let stride = Math.ceil(cells / SAMPLED_CELLS);
+    while (commonFactor(stride, cells) > 1) ++stride;
+    const stepStride = Math.ceil(steps / SAMPLED_STEPS);
+    return {
+      cells: `0:${cells}:${stride}`,
+      steps: `${(steps - 1) % stepStride}:${steps}:${stepStride}`,
+    };
+  }
+
+  #series({ field, cell }) {
+    const planes = this.#study.guaranteed ? "estimate,lower,upper" : "estimate";
+    return { field, cells: cell, planes };
+  }
+}
+
+const commonFactor = (a, b) => (b === 0 ? a : commonFactor(b, a % b));
+
+// A few wild cells must not wash out the map; but a few cells may be all that it has to show.
+function extremes(values) {
+  const sorted = values.filter(Number.isFinite).sort();
+  const outlying = Math.floor(sorted.length * OUTLYING_SHARE);
+  const most = [sorted[outlying], sorted.at(-1 - outlying)];
+  return most[0] < most[1] ? most : [sorted[0], sorted.at(-1)];
+}
+
+function limited([least, greatest], { low, high }) {
+  const span = greatest - least;
+  const from = low ?? (high !== null && high <= least ? high - span : least);
+  const to = high ?? greatest;
+  return [from, to > from ? to : from + span];
+}

@@ -1,0 +1,165 @@
+// The live page (docs/page.md). This file ties its parts together.
+import { firstChoice, recordInAddress } from "./choice.js";
+import { connectControls, showControls } from "./controls.js";
+import { Api, sleep } from "./data/api.js";
+import { Feed } from "./data/feed.js";
+import { Frames } from "./data/frames.js";
+import { History, isExpiry } from "./data/history.js";
+import { Monitor } from "./data/monitor.js";
+import { QUANTITIES } from "./data/quantities.js";
+import { byId } from "./dom.js";
+import { MapView } from "./map/map_view.js";
+import { counted } from "./numbers.js";
+import { showCell } from "./panels/cell.js";
+import { showConnection } from "./panels/connection.js";
+import { ConvergencePanel } from "./panels/convergence.js";
+import { showManifest } from "./panels/manifest.js";
+import { RunsPanel } from "./panels/runs.js";
+import { ServersPanel } from "./panels/servers.js";
+import { openSurface } from "./surfaces/surface.js";
+
+const NOTICE_MS = 10_000;
+const RESTS_PER_POLL = 10;
+
+class Page {
+  monitor = new Monitor();
+  feed = new Feed();
+  frame = null; // on screen
+  notice = "";
+  #api = new Api();
+  history = new History(this.#api);
+  #convergence = new ConvergencePanel(this.#api);
+  #frames;
+  #map;
+  #noticeTimer;
+  #addressTimer;
+
+  async start() {
+    this.#followStatus();
+    await this.#insist(() => this.#openStudy());
+    this.choice = firstChoice(this.study, this.surface);
+    this.#frames = new Frames(this.#api, this.study, this.surface);
+    this.#map = new MapView(this.study, {
+      onMoved: () => this.feed.refresh(),
+      onPicked: ({ cell, step = this.choice.step }) => this.choose({ cell, step }),
+    });
+    connectControls(this);
+    showControls(this);
+
+    while (!this.monitor.served) await sleep(50);
+    poll(500, () => this.#convergence.update());
+    poll(5000, () => this.#keepEpochs());
+    const behind = () => this.choice.held === null && this.frame?.epoch < this.monitor.served.epoch;
+    this.feed.run((signal) => this.#load(signal), behind);
+  }
+
+  choose(changes) {
+    this.choice = { ...this.choice, ...changes };
+    byId("map").ariaBusy = true;
+    showControls(this);
+    this.feed.refresh();
+    // Browsers limit how often the address may change.
+    clearTimeout(this.#addressTimer);
+    this.#addressTimer = setTimeout(() => recordInAddress(this.choice), 300);
+  }
+
+  #followStatus() {
+    const runs = new RunsPanel(this.#api);
+    const servers = new ServersPanel(this.#api);
+    this.monitor.run(this.#api, () => {
+      const { status } = this.monitor;
+      servers.show(status);
+      if (status.serving) runs.showCounts(status.runs);
+    });
+    poll(1500, () => runs.update());
+    setInterval(() => showConnection(this), 200);
+  }
+
+  async #openStudy() {
+    const study = (this.study = await this.#api.json("study"));
+    document.title = `${study.name} · Quorra`;
+    byId("name").textContent = study.name;
+    byId("size").textContent =
+      `${counted(study.cells, "cell")}, ${counted(study.steps, "timestep")}`;
+    const unhurried = new AbortController().signal; // a large mesh may take minutes to arrive
+    this.surface = await openSurface(
+      study,
+      study.mesh && (await this.#api.bytes("mesh", {}, unhurried)),
+    );
+  }
+
+  async #insist(task) {
+    for (;;) {
+      try {
+        return await task();
+      } catch (error) {
+        this.#announce(`The study cannot be opened yet: ${error.message}`);
+        await sleep(1000);
+      }
+    }
+  }
+
+  async #load(signal) {
+    const newest = this.monitor.served;
+    if (QUANTITIES[this.choice.quantity].compares && !this.choice.reference) {
+      await this.history.update();
+      const reference = this.history.before(this.choice.held ?? newest.epoch, 0.5);
+      this.choice = { ...this.choice, reference };
+    }
+    const { choice } = this;
+    const view = this.#map.viewOf(this.surface.plane(choice));
+    try {
+      this.#show(await this.#frames.load(choice, view, newest, signal));
+    } catch (error) {
+      if (!isExpiry(error)) throw error;
+      this.#leaveExpiredEpoch(choice, error);
+    }
+  }
+
+  #show(frame) {
+    this.frame = frame;
+    this.#map.show(frame);
+    byId("map").ariaBusy = frame.choice !== this.choice;
+    showCell(frame, this.study, this.surface);
+    showManifest(frame, this.study, this.monitor.served.runs.total);
+    this.#convergence.show(frame);
+    showControls(this);
+  }
+
+  // The reference is the older of the two, so it is the first to go.
+  #leaveExpiredEpoch({ quantity, reference, held }, error) {
+    const newest = held ?? this.monitor.served.epoch;
+    if (QUANTITIES[quantity].compares && reference < newest) {
+      this.#announce("The ranks no longer keep that epoch, so the change is since a later one.");
+      this.choose({ reference: this.history.lose(reference, newest) });
+    } else if (held !== null) {
+      this.#announce(`The ranks no longer keep epoch ${held}, so the page is live again.`);
+      this.choose({ held: null });
+    } else {
+      throw error;
+    }
+  }
+
+  async #keepEpochs() {
+    const { held, reference } = this.choice;
+    await this.history.pin([held, reference].filter((epoch) => epoch !== null));
+    if (reference !== null) await this.history.update();
+  }
+
+  #announce(text) {
+    this.notice = text;
+    clearTimeout(this.#noticeTimer);
+    this.#noticeTimer = setTimeout(() => (this.notice = ""), NOTICE_MS);
+  }
+}
+
+// A slow task is repeated less often. If one fails, the monitor says why.
+async function poll(periodMs, task) {
+  for (;;) {
+    const start = performance.now();
+    await task().catch((error) => console.debug(error));
+    await sleep(Math.min(periodMs + RESTS_PER_POLL * (performance.now() - start), 20_000));
+  }
+}
+
+new Page().start();

@@ -1,0 +1,105 @@
+// Which part of a plane is on screen. Pairs are [across, up]; pixels count down from the top left.
+import { clamp } from "../numbers.js";
+
+const MARGIN = { left: 66, right: 104, top: 50, bottom: 44 };
+const THINNEST = 0.3; // of the room, however long and thin the plane is
+const MOST_ZOOM = 1e6;
+
+export class Camera {
+  box = { left: 0, top: 0, width: 1, height: 1 }; // the plot, in pixels
+  #bounds = [];
+  #fitted; // pixels for each unit, when the whole plane is shown
+  #zoom;
+  #centre;
+
+  // Keeps the view, unless the plane has other bounds than the last.
+  frame({ bounds, toScale }, width, height) {
+    const spans = bounds.map(([low, high]) => high - low);
+    const room = [width - MARGIN.left - MARGIN.right, height - MARGIN.top - MARGIN.bottom].map(
+      (pixels) => Math.max(pixels, 40),
+    );
+    const stretched = spans.map((span, axis) => room[axis] / span);
+    this.#fitted = toScale ? stretched.map(() => Math.min(...stretched)) : stretched;
+    const size = spans.map((span, axis) =>
+      Math.max(span * this.#fitted[axis], THINNEST * room[axis]),
+    );
+    this.box = {
+      left: Math.round(MARGIN.left + (room[0] - size[0]) / 2),
+      top: Math.round(MARGIN.top + (room[1] - size[1]) / 2),
+      width: size[0],
+      height: size[1],
+    };
+    const same = String(bounds) === String(this.#bounds);
+    this.#bounds = bounds;
+    if (same) this.#lookAt(this.#centre);
+    else this.fit();
+  }
+
+  fit() {
+    this.#zoom = 1;
+    this.#lookAt([0, 0]);
+  }
+
+  pan(right, down) {
+    const [across, up] = this.#centre;
+    this.#lookAt([across - right / this.#scale(0), up + down / this.#scale(1)]);
+  }
+
+  // Leaves in place what is under `pixel`.
+  zoom(factor, pixel = this.toPixel(this.#centre)) {
+    const before = this.toPlace(pixel);
+    this.#zoom = clamp(this.#zoom * factor, 1, MOST_ZOOM);
+    const after = this.toPlace(pixel);
+    this.#lookAt(this.#centre.map((centre, axis) => centre + before[axis] - after[axis]));
+  }
+
+  // [low, high] along each axis.
+  get extent() {
+    return this.#centre.map((centre, axis) => [
+      centre - this.#reach(axis),
+      centre + this.#reach(axis),
+    ]);
+  }
+
+  // What a plane needs to choose its patches.
+  get view() {
+    const pixels = [this.box.width, this.box.height].map(
+      (size) => size * Math.min(devicePixelRatio, 1.5),
+    );
+    return { extent: this.extent, pixels, zoomed: this.#zoom > 1 };
+  }
+
+  toPixel([across, up]) {
+    const { left, top, width, height } = this.box;
+    return [
+      left + width / 2 + (across - this.#centre[0]) * this.#scale(0),
+      top + height / 2 - (up - this.#centre[1]) * this.#scale(1),
+    ];
+  }
+
+  toPlace([x, y]) {
+    const [middleX, middleY] = this.toPixel(this.#centre);
+    const [across, up] = this.#centre;
+    return [across + (x - middleX) / this.#scale(0), up - (y - middleY) / this.#scale(1)];
+  }
+
+  sees([x, y]) {
+    const { left, top, width, height } = this.box;
+    return x >= left && x <= left + width && y >= top && y <= top + height;
+  }
+
+  #scale(axis) {
+    return this.#fitted[axis] * this.#zoom;
+  }
+
+  #reach(axis) {
+    return [this.box.width, this.box.height][axis] / 2 / this.#scale(axis);
+  }
+
+  #lookAt(place) {
+    this.#centre = this.#bounds.map(([low, high], axis) => {
+      const reach = Math.min(this.#reach(axis), (high - low) / 2);
+      return clamp(place[axis], low + reach, high - reach);
+    });
+  }
+}

@@ -1,0 +1,133 @@
+// The map on the page: it shows a frame, and follows the pointer. Panning and zooming
+// move the pictures that it has at once; finer ones are asked for when the hand rests.
+import { zeroName } from "../data/quantities.js";
+import { byId, download, sharpContext } from "../dom.js";
+import { figure, withUnits } from "../numbers.js";
+import { Camera } from "./camera.js";
+import { captionOf, drawFigure } from "./figure.js";
+import { readAt } from "./paint.js";
+
+const REST_MS = 90;
+const CLICK_SLACK_PX = 4;
+const SAVED_DENSITY = 3;
+
+export class MapView {
+  #canvas = byId("map");
+  #camera = new Camera();
+  #study;
+  #handlers;
+  #frame = null;
+  #pointer = null;
+  #resting;
+  #drawing;
+
+  // `handlers` are onMoved() and onPicked({cell, step}), where only some planes give a step.
+  constructor(study, handlers) {
+    this.#study = study;
+    this.#handlers = handlers;
+    new ResizeObserver(() => this.#move(() => this.#aim(this.#camera, this.#frame.plane))).observe(
+      this.#canvas,
+    );
+    this.#followPointer();
+    byId("zoom-in").onclick = () => this.#move((camera) => camera.zoom(2));
+    byId("zoom-out").onclick = () => this.#move((camera) => camera.zoom(0.5));
+    byId("fit").onclick = () => this.#move((camera) => camera.fit());
+    byId("save").onclick = () => this.#frame && this.#save();
+  }
+
+  // The view that `plane` will have when it is shown.
+  viewOf(plane) {
+    const same = String(plane.bounds) === String(this.#frame?.plane.bounds);
+    return (same ? this.#camera : this.#aim(new Camera(), plane)).view;
+  }
+
+  show(frame) {
+    this.#frame = frame;
+    this.#aim(this.#camera, frame.plane);
+    this.#canvas.ariaLabel = `${frame.title}. ${captionOf(frame, this.#study)}`;
+    this.#draw();
+  }
+
+  get #size() {
+    return [this.#canvas.clientWidth, this.#canvas.clientHeight];
+  }
+
+  #aim(camera, plane) {
+    camera.frame(plane, ...this.#size);
+    return camera;
+  }
+
+  #draw() {
+    cancelAnimationFrame(this.#drawing);
+    drawFigure(sharpContext(this.#canvas, ...this.#size), this.#frame, this.#camera, this.#study);
+    this.#showReadout();
+  }
+
+  #move(change) {
+    if (!this.#frame) return;
+    change(this.#camera);
+    cancelAnimationFrame(this.#drawing);
+    this.#drawing = requestAnimationFrame(() => this.#draw());
+    clearTimeout(this.#resting);
+    this.#resting = setTimeout(this.#handlers.onMoved, REST_MS);
+  }
+
+  #followPointer() {
+    const canvas = this.#canvas;
+    const pixelOf = (event) => [event.offsetX, event.offsetY];
+    let travelled = null; // since the button went down
+    canvas.onpointerdown = (event) => {
+      canvas.setPointerCapture(event.pointerId);
+      [this.#pointer, travelled] = [pixelOf(event), 0];
+    };
+    canvas.onpointermove = (event) => {
+      const last = this.#pointer;
+      this.#pointer = pixelOf(event);
+      if (travelled === null) return this.#showReadout();
+      const shift = this.#pointer.map((now, axis) => now - last[axis]);
+      travelled += Math.hypot(...shift);
+      this.#move((camera) => camera.pan(...shift));
+    };
+    canvas.onpointerup = () => {
+      const reading = travelled !== null && travelled < CLICK_SLACK_PX && this.#underPointer();
+      if (reading) this.#handlers.onPicked(reading);
+      travelled = null;
+    };
+    canvas.onpointerleave = () => {
+      this.#pointer = travelled = null;
+      this.#showReadout();
+    };
+    canvas.onwheel = (event) => {
+      if (!this.#camera.sees(pixelOf(event))) return;
+      event.preventDefault();
+      const pixels = event.deltaY * (event.deltaMode === event.DOM_DELTA_PIXEL ? 1 : 30);
+      this.#move((camera) => camera.zoom(2 ** (-pixels / 300), pixelOf(event)));
+    };
+  }
+
+  #underPointer() {
+    if (!this.#frame?.runs || !this.#pointer || !this.#camera.sees(this.#pointer)) return null;
+    return readAt(this.#frame.pictures, this.#camera.toPlace(this.#pointer));
+  }
+
+  #showReadout() {
+    const readout = byId("readout");
+    const reading = this.#underPointer();
+    readout.hidden = !reading;
+    if (!reading) return;
+    const value = withUnits(figure(reading.value, 5), this.#frame.scale.units);
+    const remark = reading.zero ? ` (${zeroName(this.#frame.choice.field)})` : "";
+    const step = "step" in reading ? `, step ${reading.step}` : "";
+    readout.textContent = `${value}${remark}\ncell ${reading.cell}${step}`;
+    [readout.style.left, readout.style.top] = this.#pointer.map((pixels) => `${pixels}px`);
+  }
+
+  #save() {
+    const canvas = document.createElement("canvas");
+    const context = sharpContext(canvas, ...this.#size, SAVED_DENSITY);
+    drawFigure(context, this.#frame, this.#camera, this.#study);
+    const { choice, epoch } = this.#frame;
+    const name = `${this.#study.name}-${choice.field}-step${choice.step}-epoch${epoch}.png`;
+    canvas.toBlob((blob) => download(name, blob));
+  }
+}

@@ -1,0 +1,59 @@
+// Turns a patch's values into a picture. The work grows with the screen, and not with the mesh.
+import { PALETTES, SHADES, ZERO_COLOUR } from "./palettes.js";
+
+const EDGE_OPACITY = 215;
+
+const packed = (rgb) => new Uint32Array(Uint8Array.of(...rgb, 255).buffer)[0];
+
+// `patch` is described in surfaces/surface.js. The picture's first row is the lowest.
+export function paint(patch, { values, zero }, { range: [low, high], palette }) {
+  const { width, height, positions } = patch;
+  const colours = Uint32Array.from(PALETTES[palette], packed);
+  const zeroColour = packed(ZERO_COLOUR);
+  const shadesPerUnit = SHADES / (high - low);
+  const image = new ImageData(width, height);
+  const pixels = new Uint32Array(image.data.buffer);
+  let [below, above, zeros] = [false, false, false];
+  for (let pixel = 0; pixel < pixels.length; ++pixel) {
+    const at = positions ? positions[pixel] : pixel;
+    if (at < 0) continue;
+    const value = values[at];
+    if (zero[at]) {
+      pixels[pixel] = zeroColour;
+      zeros = true;
+    } else if (!Number.isNaN(value)) {
+      below ||= value < low;
+      above ||= value > high;
+      const shade = Math.min(Math.max((value - low) * shadesPerUnit, 0), SHADES - 1);
+      pixels[pixel] = colours[shade | 0];
+    }
+  }
+  if (patch.outlined) outlineCells(image, positions);
+
+  const canvas = new OffscreenCanvas(width, height);
+  canvas.getContext("2d").putImageData(image, 0, 0);
+  return { patch, values, zero, canvas, below, above, zeros };
+}
+
+function outlineCells({ data, width }, positions) {
+  for (let pixel = width; pixel < positions.length; ++pixel) {
+    const cell = positions[pixel];
+    const onEdge = cell !== positions[pixel - 1] || cell !== positions[pixel - width];
+    if (onEdge && data[4 * pixel + 3]) data[4 * pixel + 3] = EDGE_OPACITY;
+  }
+}
+
+// The cell that the finest picture shows at `place`, and its value; or null.
+export function readAt(pictures, place) {
+  for (const { patch, values, zero } of pictures.toReversed()) {
+    const [column, row] = [patch.width, patch.height].map((size, axis) => {
+      const [low, high] = patch.extent[axis];
+      return Math.floor(((place[axis] - low) / (high - low)) * size);
+    });
+    if (column < 0 || column >= patch.width || row < 0 || row >= patch.height) continue;
+    const pixel = row * patch.width + column;
+    const at = patch.positions ? patch.positions[pixel] : pixel;
+    return at < 0 ? null : { ...patch.identify(at), value: values[at], zero: zero[at] === 1 };
+  }
+  return null;
+}

@@ -1,0 +1,64 @@
+// Numbers as people read them.
+
+export const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
+
+export const count = (number) => number.toLocaleString("en-US");
+
+export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+export function figure(value, digits = 4) {
+  if (Number.isNaN(value)) return "–";
+  const rounded = Number(value.toPrecision(digits));
+  const size = Math.abs(rounded);
+  const plain = size === 0 || (size >= 1e-4 && size < 1e7);
+  return (plain ? String(rounded) : rounded.toExponential().replace("e+", "e")).replace(/^-/, "−");
+}
+
+// Coordinates and ticks, which may differ only in their last digits.
+export const exactly = (value) => figure(value, 11);
+
+// CF writes "1" for a quantity without units.
+const hasUnits = (units) => units && units !== "1";
+export const withUnits = (text, units) => (hasUnits(units) ? `${text} ${units}` : text);
+export const axisLabel = (name, units) => (hasUnits(units) ? `${name} (${units})` : name);
+
+export function bytes(number) {
+  const power = clamp(Math.floor(Math.log10(number) / 3), 0, 4);
+  return `${figure(number / 1000 ** power, 3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+// The least of 1, 2 and 5 times a power of ten that is no less than `least`.
+export function roundStep(least) {
+  const decade = 10 ** Math.floor(Math.log10(least));
+  return [1, 2, 5, 10].find((factor) => factor * decade >= least * 0.999999) * decade;
+}
+
+// At most about `most` round numbers from `low` to `high`.
+export function ticks(low, high, most, leastStep = 0) {
+  const step = Math.max(roundStep((high - low) / Math.max(most, 1)), leastStep);
+  const first = Math.ceil(low / step - 1e-6);
+  const length = Math.floor(high / step + 1e-6) - first + 1;
+  return Array.from({ length }, (_, i) => (first + i) * step);
+}
+
+// Round ends that enclose `low` and `high`, and differ.
+export function roundRange(low, high) {
+  if (!Number.isFinite(high - low)) return [0, 1];
+  const step = roundStep((high - low || Math.abs(high) || 10) / 20);
+  const first = Math.floor(low / step);
+  return [first * step, Math.max(Math.ceil(high / step), first + 1) * step];
+}
+
+// Timesteps as an axis: the middle of step n lies at its time, or at n if the study has no times.
+export function timeAxis({ time, steps }) {
+  const { start, step, units } = time ?? { start: 0, step: 1, units: "" };
+  const axis = { name: time ? "t" : "step", units, whole: !time, count: steps };
+  return { ...axis, origin: start - step / 2, spacing: step };
+}
+
+export const middleOf = (axis, index) => axis.origin + (index + 0.5) * axis.spacing;
+
+export const indexAt = (axis, place) =>
+  clamp(Math.floor((place - axis.origin) / axis.spacing), 0, axis.count - 1);
+
+export const placeOn = (axis, place) => withUnits(`${axis.name} = ${figure(place, 8)}`, axis.units);

@@ -1,0 +1,51 @@
+// Says whether what is on screen can be trusted to be current, and if not, why.
+import { byId, fill } from "../dom.js";
+import { count, counted } from "../numbers.js";
+
+const SILENCE_MS = 4000;
+const SLOW_LOAD_MS = 1500;
+
+const finished = ({ runs }) => runs.waiting + runs.running === 0;
+
+// [label, tone, warning]
+function judge({ monitor, feed, frame, notice }) {
+  const { status, served, servedAt } = monitor;
+  const shown = frame ? ` This is epoch ${frame.epoch}, with ${counted(frame.runs, "run")}.` : "";
+  const heard = servedAt
+    ? ` The study was last heard from at ${servedAt.toLocaleTimeString()}.`
+    : "";
+  if (monitor.disconnected) {
+    const why = monitor.refusal
+      ? `The coordinator says: ${monitor.refusal}`
+      : "No coordinator answers.";
+    const remedy = " Still trying. If the study has ended, `quorra view` serves it again.";
+    return ["Disconnected", "bad", why + heard + shown + remedy];
+  }
+  if (monitor.unansweredMs > SILENCE_MS) {
+    return ["Stale", "warn", `The coordinator is not answering.${heard}${shown}`];
+  }
+  if (!status) return ["Connecting", "", ""];
+  if (!status.serving) {
+    return ["Stale", "warn", `The study is waiting for ${status.waiting_for}.${heard}${shown}`];
+  }
+  if (feed.problem) return ["Stale", "warn", `The map cannot be updated: ${feed.problem}${shown}`];
+  if (!frame || feed.busyMs > SLOW_LOAD_MS) return ["Loading", "", notice];
+  if (frame.choice.held !== null) return [`Held at epoch ${frame.epoch}`, "warn", notice];
+  if (finished(served) && frame.epoch >= served.epoch) return ["Complete", "good", notice];
+  const waiting = status.waiting_for && `The study is waiting for ${status.waiting_for}.`;
+  return [served.settings.paused ? "Paused" : "Live", "good", notice || waiting];
+}
+
+export function showConnection(page) {
+  const [label, tone, warning] = judge(page);
+  fill(byId("connection"), label);
+  byId("connection").className = `badge ${tone}`;
+  fill(byId("warning"), warning);
+  Object.assign(byId("warning"), { hidden: !warning, className: tone === "bad" ? tone : "warn" });
+
+  const runs = page.monitor.served?.runs;
+  if (!runs) return;
+  const failed = runs.failed ? `, ${count(runs.failed)} failed` : "";
+  fill(byId("tally"), `${count(runs.committed)} of ${counted(runs.total, "run")}${failed}`);
+  byId("progress").value = runs.committed / Math.max(runs.total, 1);
+}

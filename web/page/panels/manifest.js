@@ -1,0 +1,43 @@
+// The runs behind the map on screen: a square for each of the study's runs, and their ids.
+import { byId, download, fill, sharpContext } from "../dom.js";
+import { counted } from "../numbers.js";
+
+let shown = "";
+
+export function showManifest({ epoch, runs, manifest }, study, total) {
+  const canvas = byId("manifest-chart");
+  const wanted = String([epoch, total, canvas.clientWidth]);
+  if (wanted === shown) return;
+  shown = wanted;
+  fill(byId("manifest-size"), `${counted(runs, "run")}, epoch ${epoch}`);
+  fill(byId("manifest-runs"), asRanges(manifest));
+  drawSquares(canvas, new Set(manifest), total);
+  byId("manifest-save").onclick = () => {
+    const text = JSON.stringify({ study: study.name, epoch, manifest });
+    download(`${study.name}-epoch${epoch}-manifest.json`, new Blob([text]));
+  };
+}
+
+// Such as "0–3, 7".
+function asRanges(manifest) {
+  const ranges = [];
+  for (const run of Uint32Array.from(manifest).sort()) {
+    if (ranges.at(-1)?.last === run - 1) ranges.at(-1).last = run;
+    else ranges.push({ first: run, last: run });
+  }
+  return ranges.map(({ first, last }) => (first === last ? first : `${first}–${last}`)).join(", ");
+}
+
+function drawSquares(canvas, included, total) {
+  const [width, height] = [canvas.clientWidth, canvas.clientHeight];
+  const context = sharpContext(canvas, width, height);
+  context.clearRect(0, 0, width, height);
+  let columns = Math.max(Math.ceil(Math.sqrt((total * width) / height)), 16);
+  while (Math.ceil(total / columns) * (width / columns) > height) ++columns;
+  const pitch = width / columns;
+  const side = pitch > 4 ? pitch - 1 : pitch;
+  for (let run = 0; run < total; ++run) {
+    context.fillStyle = included.has(run) ? "#2f83c5" : "#e3e8ed";
+    context.fillRect((run % columns) * pitch, Math.floor(run / columns) * pitch, side, side);
+  }
+}

@@ -1,0 +1,61 @@
+// The runs in each state now, with the reason for every attempt that was lost.
+import { badge, byId, fill, html, note, offerButtons, table } from "../dom.js";
+import { count, figure } from "../numbers.js";
+
+const STATES = ["waiting", "running", "resubmitted", "failed"];
+const TONES = { committed: "good", failed: "bad", running: "", waiting: "" };
+const MOST_LISTED = 200;
+
+export class RunsPanel {
+  #api;
+  #counts = null;
+  #chosen = null;
+
+  constructor(api) {
+    this.#api = api;
+  }
+
+  // Until the viewer chooses, the most troubling state that any run is in.
+  get #state() {
+    return this.#chosen ?? STATES.findLast((state) => this.#counts[state] > 0) ?? "running";
+  }
+
+  showCounts(counts) {
+    this.#counts = counts;
+    const choices = STATES.map((state) => [state, `${count(counts[state])} ${state}`]);
+    offerButtons(byId("run-states"), choices, this.#state, (state) => {
+      this.#chosen = state;
+      this.showCounts(this.#counts);
+      this.update().catch((error) => fill(byId("run-list"), note(error.message)));
+    });
+  }
+
+  async update() {
+    if (!this.#counts) return;
+    const state = this.#state;
+    const { runs, next } = await this.#api.json("runs", { state, limit: MOST_LISTED });
+    if (state !== this.#state) return;
+    if (runs.length === 0) return fill(byId("run-list"), note(`No run is ${state}.`));
+    const parameters = Object.keys(runs[0].parameters);
+    const rows = runs.map((run) => [
+      String(run.run),
+      badge(run.state, TONES[run.state]),
+      html("div", {}, ...run.attempts.flatMap(describeAttempt)),
+      ...parameters.map((name) => describeParameter(run.parameters[name])),
+    ]);
+    const rest =
+      next === null ? [] : [note(`The first ${MOST_LISTED}. \`quorra runs\` lists all.`)];
+    fill(byId("run-list"), table(["Run", "Now", "Attempts", ...parameters], rows), ...rest);
+  }
+}
+
+const describeParameter = (value) => (typeof value === "number" ? figure(value, 6) : value);
+
+function describeAttempt({ attempt, state, reason, progress }) {
+  const text = {
+    claimed: "starting",
+    live: `${Math.round(100 * progress)}% sent`,
+    fenced: reason,
+  }[state];
+  return text ? [html("div", {}, html("span", { class: "quiet" }, `#${attempt} `), text)] : [];
+}
