@@ -7,7 +7,6 @@ namespace quorra::query {
 namespace {
 
 constexpr uint64_t kSeriesInPart = 1 << 18;
-constexpr size_t kCostPerSeries = 32;
 
 Json summary_json(const AccuracySummary& summary) {
   Json percentiles = Json::array();
@@ -57,20 +56,19 @@ class AccuracyInquiry final : public Inquiry {
     return size_t{layout_.shards()} * layout_.slabs() * sizeof(uint32_t);
   }
 
-  std::vector<Part> plan(const Snapshot& snapshot) override {
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     report_ = snapshot.describe(false);
-    std::vector<Part> parts;
+    std::vector<wire::Read> parts;
     const uint64_t series = layout_.shard_cells / stride_ + kTileCells;
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
       for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
         const uint32_t step = slab % layout_.steps;
-        if (step == 0 || parts.back().cost >= kSeriesInPart * kCostPerSeries) {
+        if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {
           fields_.push_back(layout_.field_of(slab));
           parts.push_back(
-              {{.shard = shard, .field = fields_.back(), .question = AccuracyQuestion{stride_}}});
+              {.shard = shard, .field = fields_.back(), .question = AccuracyQuestion{stride_}});
         }
-        parts.back().read.steps.push_back(step);
-        parts.back().cost += series * kCostPerSeries;
+        parts.back().steps.push_back(step);
       }
     }
     return parts;

@@ -1,12 +1,13 @@
 #include "query/answers.h"
 
+#include <set>
+
 namespace quorra::query {
 namespace {
 
 constexpr size_t kMostGathering = 64;  // which bounds the Reads that one rank has to hold
 constexpr size_t kMostKept = 1024;
 constexpr Duration kKeptFor = 3s;  // a few polls
-constexpr Duration kLongestWait = 10s;
 
 }  // namespace
 
@@ -15,38 +16,36 @@ Answers::Answers(Loop& loop, Gatherer& gatherer, size_t budget, Task reclaim)
       gatherer_(gatherer),
       budget_(budget),
       reclaim_(std::move(reclaim)),
-      recheck_(
-          loop, [this] { admit_waiting(); }, 10ms),
-      ticker_(loop, 500ms, [this] { tick(); }) {}
+      recheck_(loop, std::bind_front(&Answers::wake_waiting, this), 10ms),
+      ticker_(loop, 1s, [this] { tick(); }) {}
 
 void Answers::get(const std::string& question, Snapshot snapshot, std::unique_ptr<Inquiry> inquiry,
-                  Receiver receiver) {
+                  Receiver receiver, Task ask_again) {
   const Key key(snapshot.epoch, question);
   if (const auto found = kept_.find(key); found != kept_.end()) {
     ++counts_->shared;
     found->second.used = loop_.now();
     return receiver(found->second.response);
   }
-  const size_t memory = inquiry->memory(snapshot);
-  std::vector<Receiver>& receivers = receivers_[key];
-  receivers.push_back(std::move(receiver));
-  if (receivers.size() > 1) {
+  if (const auto found = gathering_.find(key); found != gathering_.end()) {
     ++counts_->shared;
-    return;
+    return found->second->receivers.push_back(std::move(receiver));
   }
-  waiting_.emplace(memory,
-                   new Work{key, std::move(snapshot), std::move(inquiry), memory, loop_.now()});
-  admit_waiting();
+  const size_t memory = inquiry->memory(snapshot);
+  if (!has_turn(snapshot.recent, snapshot.epoch) || !make_room(memory)) {
+    waiting_.push_back({memory, snapshot.recent, std::move(ask_again)});
+    return recheck_.request();
+  }
+  gather(std::make_shared<Work>(
+      Work{key, std::move(snapshot), std::move(inquiry), memory, {std::move(receiver)}}));
 }
 
-void Answers::admit_waiting() {
-  while (!waiting_.empty() && gathering_ < kMostGathering) {
-    if (!make_room(waiting_.begin()->first)) {
-      reclaim_();
-      return recheck_.request();
-    }
-    gather(waiting_.extract(waiting_.begin()).mapped());
+bool Answers::has_turn(bool recent, std::optional<Epoch> epoch) const {
+  std::set<Epoch> others;
+  for (const auto& [key, work] : gathering_) {
+    if (recent && work->snapshot.recent && key.first != epoch) others.insert(key.first);
   }
+  return gathering_.size() < kMostGathering && others.size() < kMostRecentEpochs;
 }
 
 bool Answers::make_room(size_t bytes) {
@@ -57,7 +56,8 @@ bool Answers::make_room(size_t bytes) {
 }
 
 void Answers::gather(const std::shared_ptr<Work>& work) {
-  ++gathering_;
+  std::vector<wire::Read> reads = work->inquiry->plan(work->snapshot);
+  gathering_[work->key] = work;
   ++counts_->gathered;
   counts_->bytes += work->memory;
   const auto take = [work](size_t part, size_t step_index, ByteView answer) {
@@ -73,14 +73,13 @@ void Answers::gather(const std::shared_ptr<Work>& work) {
   const auto done = [this, work, build_body](std::optional<http::Error> error) {
     work->error = std::move(error);
     if (work->error) return finish(*work);
-    loop_.offload(Lane::kQuery, build_body, [this, work] { finish(*work); });
+    loop_.offload(Lane::kCompute, build_body, [this, work] { finish(*work); });
   };
-  gatherer_.start({work->snapshot.epoch, work->snapshot.proposal,
-                   work->inquiry->plan(work->snapshot), take, done});
+  gatherer_.start({work->snapshot.epoch, work->snapshot.proposal, std::move(reads), take, done});
 }
 
 void Answers::finish(Work& work) {
-  --gathering_;
+  gathering_.erase(work.key);
   counts_->bytes += work.body.size();
   counts_->bytes -= work.memory;
   http::Response response = {.content_type = work.inquiry->content_type()};
@@ -89,25 +88,35 @@ void Answers::finish(Work& work) {
     counts->bytes -= body->size();
     delete body;
   });
-  if (!work.error) kept_[work.key] = {response, loop_.now()};
-  deliver(work.key, work.error ? work.error->response() : response);
-  admit_waiting();
+  if (work.error) {
+    response = work.error->response();
+  } else {
+    kept_[work.key] = {response, loop_.now()};
+  }
+  for (const Receiver& receiver : work.receivers) receiver(response);
+  wake_waiting();
 }
 
-void Answers::deliver(const Key& key, const http::Response& response) {
-  const auto entry = receivers_.extract(key);
-  for (const Receiver& receiver : entry.mapped()) receiver(response);
+// Memory comes back on the server's thread, without notice, so this polls.
+void Answers::wake_waiting() {
+  bool short_of_memory = false;
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    const bool turn = has_turn(waiting.recent, std::nullopt);
+    if (turn && make_room(waiting.memory)) {
+      waiting.ask_again();
+    } else {
+      short_of_memory |= turn;
+      waiting_.push_back(std::move(waiting));
+    }
+  }
+  if (!short_of_memory) return;
+  reclaim_();
+  recheck_.request();
 }
 
 void Answers::tick() {
   std::erase_if(kept_, [&](const auto& kept) { return loop_.now() - kept.second.used > kKeptFor; });
-  const http::Error busy(503,
-                         "too many answers are being gathered or sent. Ask again, or for less.");
-  std::erase_if(waiting_, [&](const auto& waiting) {
-    const bool late = loop_.now() - waiting.second->asked > kLongestWait;
-    if (late) deliver(waiting.second->key, busy.response());
-    return late;
-  });
+  for (const Waiting& waiting : std::exchange(waiting_, {})) waiting.ask_again();
 }
 
 }  // namespace quorra::query

@@ -33,6 +33,7 @@ class Call {
   Json body(const std::vector<std::string>& members) const;
 
   const http::Request request;
+  const Time arrived = std::chrono::steady_clock::now();
   std::string argument;  // the last part of a path like /v1/maps/FIELD
   Health health;         // when the request arrived
 

@@ -63,7 +63,7 @@ class ConvergenceInquiry final : public Inquiry {
   }
 
   // Windows at the same scattered places in every epoch, each expected to hold one kept series.
-  std::vector<Part> plan(const Snapshot& snapshot) override {
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe(false);
     runs_ = snapshot.manifest.size();
     const uint64_t width = std::min<uint64_t>(period_, layout_.shard_cells);
@@ -75,15 +75,14 @@ class ConvergenceInquiry final : public Inquiry {
       const double golden = std::fmod((i + 0.5) * std::numbers::phi, 1.0);
       windows.emplace((i + 0.5) / count * across, golden * layout_.steps);
     }
-    std::vector<Part> parts;
+    std::vector<wire::Read> parts;
     for (const auto& [window, step] : windows) {
       const auto shard = static_cast<ShardId>(window / per_shard);
       const uint64_t first = layout_.first_cell(shard) + window % per_shard * width;
-      parts.push_back({{.shard = shard,
-                        .field = field_,
-                        .steps = {step},
-                        .question = KeptQuestion{first, first + width}},
-                       runs_ * sizeof(double)});
+      parts.push_back({.shard = shard,
+                       .field = field_,
+                       .steps = {step},
+                       .question = KeptQuestion{first, first + width}});
     }
     kept_.resize(parts.size());
     return parts;

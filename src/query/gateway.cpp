@@ -6,6 +6,7 @@ namespace quorra::query {
 namespace {
 
 constexpr size_t kAnswerBudget = 3 * kMostAnswerBytes;
+constexpr Duration kLongestWait = 10s;  // for room to gather
 
 // Requests with the same one get the same body at the same epoch.
 std::string question_of(const http::Request& request) {
@@ -67,7 +68,10 @@ Snapshot Gateway::snapshot(const Call& call, const LedgerState& ledger, Duration
   }
   coordinator_.pin(epoch, pin_lifetime);
   const std::span<const RunId> manifest = ledger.manifest(epoch);
-  return {epoch, ledger.at(epoch).proposal, {manifest.begin(), manifest.end()}};
+  return {epoch,
+          ledger.at(epoch).proposal,
+          {manifest.begin(), manifest.end()},
+          epoch + 1 >= ledger.epoch()};
 }
 
 void Gateway::inquire(const CallPtr& call, MakeInquiry make) {
@@ -83,7 +87,13 @@ void Gateway::gather(const CallPtr& call, MakeInquiry make, Snapshot snapshot) {
     if (response.status != 410 || call->text("epoch")) return call->reply(response);
     call->fail({503, "the newest epoch was let go while it was being read. Ask again."});
   };
-  answers_.get(question_of(call->request), std::move(snapshot), make(catalogue, *call), receive);
+  const auto ask_again = [=, this] {
+    if (loop_.now() - call->arrived < kLongestWait)
+      return after({}, call, [=, this] { inquire(call, make); });
+    call->fail({503, "too many answers are being gathered or sent. Ask again, or for less."});
+  };
+  answers_.get(question_of(call->request), std::move(snapshot), make(catalogue, *call), receive,
+               ask_again);
 }
 
 void Gateway::offload(const CallPtr& call, Task step) {

@@ -9,13 +9,12 @@ namespace {
 
 using Status = wire::Answer::Status;
 
-// Wide enough for a whole map. A rank holds on to the state that a Read names, whereas one that
-// arrives two epochs later must be answered by replaying the log.
+// Wide enough for any usual job at once: a rank holds on to the state that a Read names, whereas it
+// must replay its log for one that arrives two epochs later. The answers' bytes are budgeted apart.
 constexpr size_t kMostReads = 4096;
-constexpr size_t kWindowBytes = 96 << 20;
 
 void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView bulk) {
-  if (answer.sizes.size() != job.parts[part].read.steps.size() ||
+  if (answer.sizes.size() != job.parts[part].steps.size() ||
       std::accumulate(answer.sizes.begin(), answer.sizes.end(), size_t{0}) != bulk.size()) {
     throw CorruptData("its sizes do not add up");
   }
@@ -47,7 +46,7 @@ void Gatherer::start(Job job) {
 }
 
 void Gatherer::queue(Running& running, size_t part) {
-  const std::vector<Address>& holders = placement_->holders[running.job.parts[part].read.shard];
+  const std::vector<Address>& holders = placement_->holders[running.job.parts[part].shard];
   running.windows[holders[running.tries[part].count % holders.size()]].queued.push_back(part);
 }
 
@@ -55,13 +54,12 @@ void Gatherer::send_queued(uint64_t job) {
   if (!jobs_.contains(job)) return;
   Running& running = jobs_.at(job);
   for (auto& [address, window] : running.windows) {
-    while (!window.queued.empty() && window.sent < kMostReads && window.sent_cost < kWindowBytes) {
+    while (!window.queued.empty() && window.sent < kMostReads) {
       const size_t part = window.queued.front();
       window.queued.pop_front();
       ++window.sent;
-      window.sent_cost += running.job.parts[part].cost;
 
-      wire::Read read = running.job.parts[part].read;
+      wire::Read read = running.job.parts[part];
       read.id = next_id_++;
       read.epoch = running.job.epoch;
       read.proposal = running.job.proposal;
@@ -96,9 +94,7 @@ void Gatherer::settle(const Address& address, Sent sent, const wire::Answer& ans
                       const Buffer& bulk) {
   if (!jobs_.contains(sent.job)) return;
   Running& running = jobs_.at(sent.job);
-  Window& window = running.windows.at(address);
-  --window.sent;
-  window.sent_cost -= running.job.parts[sent.part].cost;
+  --running.windows.at(address).sent;
 
   if (answer.status == Status::kBadQuestion) return end(sent.job, http::Error(400, answer.reason));
   if (answer.status != Status::kOk) {
@@ -117,7 +113,7 @@ void Gatherer::settle(const Address& address, Sent sent, const wire::Answer& ans
 void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& reason) {
   if (!jobs_.contains(job)) return;
   Running& running = jobs_.at(job);
-  const ShardId shard = running.job.parts[part].read.shard;
+  const ShardId shard = running.job.parts[part].shard;
   const size_t holders = placement_->holders[shard].size();
   Tries& tries = running.tries[part];
   tries.first_failure = tries.first_failure.value_or(loop_.now());

@@ -14,12 +14,6 @@ struct Placement {
   std::vector<std::vector<Address>> holders;  // of each shard, the primary first
 };
 
-// One Read. The Gatherer sets its id, epoch and proposal.
-struct Part {
-  wire::Read read;
-  size_t cost = 0;  // about the bytes of its answer, or of a map that would take as long
-};
-
 // Puts many questions to the ranks about one epoch. Each goes to the shard's primary, then to its
 // backups, and round again until a failover has had time to finish.
 class Gatherer {
@@ -27,7 +21,7 @@ class Gatherer {
   struct Job {
     Epoch epoch = 0;
     ProposalId proposal = 0;
-    std::vector<Part> parts;
+    std::vector<wire::Read> parts;  // their id, epoch and proposal are set here
     // Called once for each step of each part, in any order. May throw CorruptData.
     std::function<void(size_t part, size_t step_index, ByteView answer)> take;
     // Called once and last, never from inside start(). Without an error, everything was taken.
@@ -49,7 +43,6 @@ class Gatherer {
   struct Window {
     std::deque<size_t> queued;
     size_t sent = 0;
-    size_t sent_cost = 0;
   };
   struct Tries {
     size_t count = 0;

@@ -39,22 +39,21 @@ class GaugeInquiry final : public Inquiry {
     return bytes;
   }
 
-  std::vector<Part> plan(const Snapshot& snapshot) override {
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe(true);
     values_.assign(cells_.size(), Series(layout_.steps));
     runs_ = snapshot.manifest.size();
-    std::vector<Part> parts;
+    std::vector<wire::Read> parts;
     for (size_t gauge = 0; gauge < cells_.size() && runs_ > 0; ++gauge) {
       const uint64_t cell = cells_[gauge];
       for (uint32_t step = 0; step < layout_.steps; ++step) {
-        if (step == 0 || parts.back().cost >= kValuesInPart * sizeof(double)) {
+        if (step == 0 || parts.back().steps.size() * runs_ >= kValuesInPart) {
           targets_.emplace_back(gauge, step);
-          parts.push_back({{.shard = layout_.shard_of(cell),
-                            .field = field_,
-                            .question = KeptQuestion{cell, cell + 1}}});
+          parts.push_back({.shard = layout_.shard_of(cell),
+                           .field = field_,
+                           .question = KeptQuestion{cell, cell + 1}});
         }
-        parts.back().read.steps.push_back(step);
-        parts.back().cost += runs_ * sizeof(double);
+        parts.back().steps.push_back(step);
       }
     }
     return parts;

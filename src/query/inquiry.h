@@ -10,6 +10,7 @@ struct Snapshot {
   Epoch epoch = 0;
   ProposalId proposal = 0;
   std::vector<RunId> manifest;
+  bool recent = false;  // ranks may still have it in memory
 
   // The members that tell an answer's reader what it reflects.
   Json describe(bool with_manifest) const {
@@ -28,7 +29,7 @@ class Inquiry {
   // The most memory that it will need. Throws http::Error if that is unreasonable.
   virtual size_t memory(const Snapshot& snapshot) const = 0;
   // The snapshot outlives the inquiry.
-  virtual std::vector<Part> plan(const Snapshot& snapshot) = 0;
+  virtual std::vector<wire::Read> plan(const Snapshot& snapshot) = 0;
   // As in Gatherer::Job.
   virtual void take(size_t part, size_t step_index, ByteView answer) = 0;
   // The body. Runs off the loop, so it may take its time.

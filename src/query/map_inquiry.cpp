@@ -65,7 +65,7 @@ class MapInquiry final : public Inquiry {
            (snapshot.manifest.size() + selection_.steps.size()) * kBytesPerListedNumber;
   }
 
-  std::vector<Part> plan(const Snapshot& snapshot) override {
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     const size_t steps = selection_.steps.size();
     header_ = snapshot.describe(with_manifest_);
     header_.update(
@@ -81,7 +81,7 @@ class MapInquiry final : public Inquiry {
         Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
 
-    std::vector<Part> parts;
+    std::vector<wire::Read> parts;
     for (const Patch& patch : cut_into_patches()) plan_patch(patch, parts);
     return parts;
   }
@@ -130,7 +130,7 @@ class MapInquiry final : public Inquiry {
     return patches;
   }
 
-  void plan_patch(const Patch& patch, std::vector<Part>& parts) {
+  void plan_patch(const Patch& patch, std::vector<wire::Read>& parts) {
     const Range& row = patch.row;
     const MapQuestion question = {selection_.statistics, selection_.planes, row.first,
                                   row.at(row.count - 1) + 1, static_cast<uint32_t>(row.stride)};
@@ -139,13 +139,12 @@ class MapInquiry final : public Inquiry {
     for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
       const size_t count = std::min(at_once, selection_.steps.size() - step);
       const auto steps = selection_.steps.begin() + step;
-      parts.push_back({{.shard = patch.shard,
-                        .field = field_,
-                        .steps = {steps, steps + count},
-                        .question = question,
-                        .rows = patch.rows,
-                        .row_pitch = patch.pitch},
-                       count * bytes});
+      parts.push_back({.shard = patch.shard,
+                       .field = field_,
+                       .steps = {steps, steps + count},
+                       .question = question,
+                       .rows = patch.rows,
+                       .row_pitch = patch.pitch});
       targets_.emplace_back(patch, step);
     }
   }

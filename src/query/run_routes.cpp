@@ -167,8 +167,7 @@ void get_runs(Gateway& gateway, const CallPtr& call) {
 void get_attempts(Gateway& gateway, const CallPtr& call) {
   const double wait = parse_real(call->text("wait").value_or("0"), "wait");
   const std::chrono::duration<double> held(std::clamp<double>(wait, 0, kLongestWaitSeconds));
-  follow_attempts(gateway, call,
-                  std::chrono::steady_clock::now() + std::chrono::duration_cast<Duration>(held));
+  follow_attempts(gateway, call, call->arrived + std::chrono::duration_cast<Duration>(held));
 }
 
 }  // namespace quorra::query

@@ -42,8 +42,8 @@ class DigitInquiry : public Inquiry {
  public:
   explicit DigitInquiry(size_t bytes) : text_(bytes, '.') {}
   size_t memory(const Snapshot&) const override { return text_.size(); }
-  std::vector<Part> plan(const Snapshot&) override {
-    return {{{.shard = 0, .steps = {0}}, 1}, {{.shard = 1, .steps = {0}}, 1}};
+  std::vector<wire::Read> plan(const Snapshot&) override {
+    return {{.shard = 0, .steps = {0}}, {.shard = 1, .steps = {0}}};
   }
   void take(size_t part, size_t, ByteView answer) override { text_[part] = text_of(answer)[0]; }
   Buffer finish() override { return Buffer::copy_of(bytes_of(text_)); }
@@ -57,9 +57,11 @@ struct Gathering : testing::Test {
 
   Gathering() { gatherer.learn(placement); }
 
-  void ask(const std::string& question = "map", Epoch epoch = 1, size_t bytes = 2) {
-    answers.get(question, {epoch}, std::make_unique<DigitInquiry>(bytes),
-                [this](const http::Response& response) { responses.push_back(response); });
+  void ask(const std::string& question = "map", size_t bytes = 2) {
+    answers.get(
+        question, {.epoch = newest, .recent = true}, std::make_unique<DigitInquiry>(bytes),
+        [this](const http::Response& response) { responses.push_back(response); },
+        [=, this] { gateway.after(1ms, [=, this] { ask(question, bytes); }); });
   }
   // Each one's body, or else its status.
   std::vector<std::string> outcomes_after(Duration time) {
@@ -81,6 +83,7 @@ struct Gathering : testing::Test {
   FakeRank a{fabric, "a"}, b{fabric, "b"}, c{fabric, "c"};
   std::shared_ptr<Placement> placement{new Placement{1, {{"a", "b"}, {"b", "a"}}}};
   Gatherer gatherer{gateway, gateway, [this] { gatherer.learn(placement); }};
+  Epoch newest = 1;
   Task reclaim = [] {};
   Answers answers{gateway, gatherer, kBudget, [this] { reclaim(); }};
   std::vector<http::Response> responses;
@@ -117,10 +120,11 @@ TEST_F(Gathering, ShardWithNoCopyGivesNoPartOfTheMap) {
 
 TEST_F(Gathering, EpochIsGoneOnlyOnceEveryHolderSaysSo) {
   a.status = Status::kGone;
-  ask("map", 1);
+  ask();
   world.run_for(1s);
   b.status = Status::kGone;
-  ask("map", 2);
+  ++newest;
+  ask();
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
 }
 
@@ -137,16 +141,17 @@ TEST_F(Gathering, ViewersOfOneEpochShareOneGatheringAndTheNextEpochGetsItsOwn) {
   ask();
   world.run_for(1s);
   EXPECT_EQ(a.reads, 1);
-  ask("map", 2);
+  ++newest;
+  ask();
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "01", "01", "01"));
   EXPECT_EQ(a.reads, 2);
 }
 
 TEST_F(Gathering, UnsentAnswersCountAgainstTheBudgetUntilTheyAreReclaimed) {
-  ask("hoarded", 1, 80);
+  ask("hoarded", 80);
   world.run_for(1s);
-  ask("large", 1, 80);
-  ask("small", 1, 10);
+  ask("large", 80);
+  ask("small", 10);
   ASSERT_EQ(outcomes_after(1s).size(), 2);
   EXPECT_EQ(answers.counts().bytes, 90);
   reclaim = [this] { responses.clear(); };
@@ -156,10 +161,14 @@ TEST_F(Gathering, UnsentAnswersCountAgainstTheBudgetUntilTheyAreReclaimed) {
   EXPECT_EQ(answers.counts().bytes, 0);
 }
 
-TEST_F(Gathering, RequestThatFindsNoMemoryIsRefusedInTheEnd) {
-  ask("hoarded", 1, 80);
-  ask("large", 1, 80);
-  EXPECT_THAT(outcomes_after(20s), ElementsAre("01", "503"));
+TEST_F(Gathering, ViewersOfASlowRankHoldFewOfItsStatesAndThenShareTheNewest) {
+  a.node.pause();
+  for (; newest <= 10; ++newest) ask();
+  world.run_for(2s);
+  EXPECT_EQ(b.reads, Answers::kMostRecentEpochs);
+  a.node.resume();
+  EXPECT_EQ(outcomes_after(100ms), std::vector<std::string>(10, "01"));
+  EXPECT_EQ(b.reads, Answers::kMostRecentEpochs + 1);
 }
 
 }  // namespace
