@@ -21,12 +21,13 @@ from support.cluster import BUILD
 LEAST_FAULTS = 30
 
 
-def mixed_faults(seed: int, seconds: float) -> Iterator[Fault]:
+def mixed_faults(seed: int, seconds: float, left_out: list[str]) -> Iterator[Fault]:
     """Every kind in a random order, again and again, until the time is up."""
     obstacle = why_not_isolated()
     if obstacle:
         note(f"Leaving out partitions, full disks and power cuts: {obstacle}")
     kinds = [fault for fault in FAULTS.values() if not (obstacle and fault.needs_root)]
+    kinds = [fault for fault in kinds if fault.name not in left_out]
     chance, deadline = random.Random(seed), time.monotonic() + seconds
     order = [fault for _ in range(100) for fault in chance.sample(kinds, len(kinds))]
     for count, fault in enumerate(order):
@@ -58,9 +59,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--only", nargs="+", choices=FAULTS, metavar="FAULT", help="these, in order"
     )
+    parser.add_argument("--without", nargs="+", choices=FAULTS, metavar="FAULT", default=[])
     parser.add_argument("--rate", type=float, default=8, help="runs started each second")
     parser.add_argument("--cells", type=int, default=8009)
     parser.add_argument("--replicas", type=int, default=2)
+    parser.add_argument("--staging-mb", type=int, help="a little, to overload the ranks")
     parser.add_argument("--scratch", type=Path, default=BUILD, help="where the study goes")
     return parser.parse_args()
 
@@ -69,12 +72,13 @@ def main() -> None:
     options = parse_options()
     home = Path(tempfile.mkdtemp(prefix="faults-", dir=options.scratch)).resolve()
     note(f"Seed {options.seed}, in {home}")
-    study = {"cells": options.cells, "server": {"replicas": options.replicas}}
+    staging = {"staging_memory": f"{options.staging_mb} MB"} if options.staging_mb else {}
+    study = {"cells": options.cells, "server": {"replicas": options.replicas, **staging}}
     chosen = [FAULTS[name] for name in options.only or ()]
     began = time.monotonic()
     rig = Rig(home, options.seed, study, options.rate)
     with rig.playing():
-        for fault in chosen or mixed_faults(options.seed, options.seconds):
+        for fault in chosen or mixed_faults(options.seed, options.seconds, options.without):
             note(f"{time.monotonic() - began:4.0f} s: {fault.name}")
             fault.play(rig)
     history = rig.history()

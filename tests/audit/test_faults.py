@@ -36,10 +36,12 @@ SCENARIOS = {
         standby_down supervisor_killed etcd_stopped everything_killed""",
     "directories": """rank_wiped rank_restored rank_torn rank_bits_flipped etcd_wiped etcd_restored
         rank_bits_flipped_while_running rank_killed_while_recovering too_many_disks_lost""",
-    "amnesia": "etcd_amnesia rank_restored_as_leader_and_etcd_forget leader_down",
+    "amnesia": """etcd_amnesia rank_restored_as_leader_and_etcd_forget leader_down
+        study_stopped_and_started""",
     "disks": "disk_full disk_failing host_loses_power everything_loses_power",
     "partitions": """host_cut_off leader_cut_off_with_the_clients host_deaf host_mute
         two_hosts_cut_apart every_host_cut_off""",
+    "storms": "storm_of_crashes_and_cuts storm_with_one_forgetful_rank storm_while_shards_move",
     "unreachable": "host_cut_from_the_clients",
     "membership": """rank_joins_and_one_is_drained as_many_disks_lost_as_allowed
         oldest_host_replaced oldest_host_replaced oldest_host_replaced

@@ -12,11 +12,12 @@ def files_in(directory: Path) -> list[Path]:
 
 
 def wipe(directory: Path) -> None:
-    shutil.rmtree(directory)
+    if directory.exists():
+        shutil.rmtree(directory)
 
 
 def restore(directory: Path, copy: Path) -> None:
-    shutil.rmtree(directory, ignore_errors=True)
+    wipe(directory)
     shutil.move(copy, directory)
 
 

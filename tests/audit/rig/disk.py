@@ -11,8 +11,6 @@ import tempfile
 from pathlib import Path
 from typing import Iterator
 
-from support.cluster import wait_until
-
 EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = struct.pack("I", 2)
 
@@ -35,7 +33,11 @@ class Disk:
             os.close(descriptor)
 
     def remount(self) -> None:
-        self._unmount()
+        """From a copy, because any mount namespace made meanwhile keeps the failed one alive."""
+        self._run("umount", "--lazy", self.path)
+        copy = self.path.with_suffix(".copy")
+        self._run("cp", "--sparse=always", self._image, copy)
+        copy.replace(self._image)
         self._mount()
 
     @contextlib.contextmanager
@@ -66,13 +68,10 @@ class Disk:
 
     def _mount(self) -> None:
         self._run(
-            "mount", "-oloop,noinit_itable,noauto_da_alloc,commit=600", self._image, self.path
-        )
-
-    def _unmount(self) -> None:
-        command = ["umount", str(self.path)]
-        wait_until(
-            lambda: not subprocess.run(command, capture_output=True).returncode, "a disk to be idle"
+            "mount",
+            "-oloop,discard,noinit_itable,noauto_da_alloc,commit=600",
+            self._image,
+            self.path,
         )
 
     @staticmethod

@@ -8,15 +8,26 @@ import contextlib
 import itertools
 import shutil
 import signal
-import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable, ContextManager, Iterable, Iterator, Sequence
+from typing import Any, Callable, Iterator
 
 from audit.rig import damage
 from audit.rig.host import Host, Target
 from audit.rig.rig import RANKS_PER_HOST, Rig
+from audit.rig.strikes import (
+    all_down,
+    back_up,
+    cut,
+    harmless_strikes,
+    one_way,
+    others,
+    storm,
+    together,
+    without_power,
+)
 
 VIEWER_TIMEOUT_S = 4  # by then a viewer has put a new question to a frozen coordinator
 
@@ -51,28 +62,6 @@ def fault(
         return FAULTS.setdefault(steps.__name__, Fault(steps.__name__, steps, scope, needs_root))
 
     return register
-
-
-@contextlib.contextmanager
-def together(managers: Iterable[ContextManager[Any]]) -> Iterator[None]:
-    with contextlib.ExitStack() as stack:
-        for manager in managers:
-            stack.enter_context(manager)
-        yield
-
-
-def all_down(targets: Sequence[Target]) -> ContextManager[None]:
-    """At one instant, so that no copy is made in between."""
-    for target in targets:
-        target.host.signal_all(signal.SIGSTOP, target.name)
-    return together(target.down() for target in targets)
-
-
-def back_up(rig: Rig, target: Target) -> Path:
-    copy = rig.home / f"backup-{target.name}"
-    with target.stopped():
-        subprocess.run(["cp", "-a", "--sparse=always", target.dir, copy], check=True)
-    return copy
 
 
 def old_copy(rig: Rig, target: Target) -> Path:
@@ -161,6 +150,14 @@ def everything_killed(rig: Rig) -> Iterator[None]:
     for host in rig.hosts:
         host.crash()
     for host in rig.hosts:
+        host.boot()
+    yield
+
+
+@fault("several")
+def study_stopped_and_started(rig: Rig) -> Iterator[None]:
+    rig.random.choice(rig.hosts).down()
+    for host in [*rig.hosts, rig.clients]:
         host.boot()
     yield
 
@@ -304,22 +301,6 @@ def disk_failing(rig: Rig) -> Iterator[None]:
     host.boot()
 
 
-@contextlib.contextmanager
-def without_power(rig: Rig, hosts: Sequence[Host]) -> Iterator[None]:
-    """Connections are not closed, and what was not synced is gone."""
-    for host in hosts:
-        host.signal_all(signal.SIGSTOP)
-    for host in hosts:
-        host.disk.fail()
-    with together(cut(host, others(rig, host) + [rig.clients]) for host in hosts):
-        for host in hosts:
-            host.crash()
-            host.disk.remount()
-        yield
-    for host in hosts:
-        host.boot()
-
-
 @fault("host", needs_root=True)
 def host_loses_power(rig: Rig) -> Iterator[None]:
     with without_power(rig, [rig.random.choice(rig.hosts)]):
@@ -337,19 +318,6 @@ def everything_loses_power(rig: Rig) -> Iterator[None]:
 
 
 # ---- The network ----
-
-
-def others(rig: Rig, host: Host) -> list[Host]:
-    return [other for other in rig.hosts if other is not host]
-
-
-def one_way(senders: Sequence[Host], receivers: Sequence[Host]) -> ContextManager[None]:
-    namespaces = [sender.namespace for sender in senders]
-    return together(receiver.namespace.deaf_to(namespaces) for receiver in receivers)
-
-
-def cut(host: Host, rest: Sequence[Host]) -> ContextManager[None]:
-    return together([one_way(rest, [host]), one_way([host], rest)])
 
 
 @fault("host", needs_root=True)
@@ -440,3 +408,43 @@ def host_destroyed_and_replaced(rig: Rig) -> Iterator[None]:
     yield
     rig.add_host()
     rig.hosts[0].quorra("drain", old.address)
+
+
+# ---- Storms ----
+
+
+@fault("several")
+def storm_of_crashes_and_cuts(rig: Rig) -> Iterator[None]:
+    storm(rig, harmless_strikes(rig))
+    yield
+
+
+@fault("several")
+def storm_with_one_forgetful_rank(rig: Rig) -> Iterator[None]:
+    """Its directory goes back, again and again, to what it was before the storm."""
+    rank = rig.any("rank")
+    copy = old_copy(rig, rank)
+
+    @contextlib.contextmanager
+    def forget() -> Iterator[None]:
+        with rank.down():
+            damage.wipe(rank.dir)
+            shutil.copytree(copy, rank.dir)
+        yield
+
+    storm(rig, harmless_strikes(rig) + [forget] * 8)
+    shutil.rmtree(copy)
+    yield
+
+
+@fault("several")
+def storm_while_shards_move(rig: Rig) -> Iterator[None]:
+    host = rig.random.choice(rig.hosts)
+    old = rig.any("rank", host)
+    strikes = harmless_strikes(rig)
+    host.quorra("server", *host.site, "--ranks", 1, "--no-wait")
+    with ThreadPoolExecutor(1) as pool:
+        drained = pool.submit(rig.clients.quorra, "drain", old.name)
+        storm(rig, strikes)
+        yield
+        drained.result()

@@ -50,8 +50,8 @@ class Host(Cluster):
         return [*self.prefix, *super().command(*arguments)]
 
     def node(self, name: str) -> Node:
-        """Asks nobody, so that it works during any fault."""
-        return {"dir": self.data / name}
+        """Just enough for `held_down`, which must work when nobody can be asked."""
+        return {"dir": self.data}
 
     def signal_all(self, number: int, name: Optional[str] = None) -> list[int]:
         pids = with_etcd(self.processes(name))
@@ -85,12 +85,11 @@ class Target:
 
     @contextlib.contextmanager
     def stopped(self) -> Iterator[None]:
-        pids = self.host.signal_all(signal.SIGSTOP, self.name)
+        self.host.signal_all(signal.SIGSTOP, self.name)
         try:
             yield
         finally:
-            for pid in pids:
-                send_signal(pid, signal.SIGCONT)
+            self.host.signal_all(signal.SIGCONT, self.name)
 
     @contextlib.contextmanager
     def down(self) -> Iterator[None]:

@@ -38,7 +38,7 @@ def why_not_isolated() -> str:
 class Rig:
     """Three hosts, each with two ranks, a coordinator and an etcd member, and one for clients.
 
-    They share no files. A wait that runs out raises TimeoutError; `playing` records it as a hang.
+    They share no files. `playing` records a wait that runs out, or a failed command, as a hang.
     """
 
     def __init__(self, home: Path, seed: int, changes: Mapping[str, Any] = {}, rate: float = 5):
@@ -58,12 +58,11 @@ class Rig:
     def playing(self) -> Iterator["Rig"]:
         """Starts the study and the load; afterwards takes the final reading, and stops all."""
         with self._cleanup:
-            try:
-                self._start()
+            self._start()
+            with self._noting_hangs():
                 yield self
+            with self._noting_hangs():
                 self._finish()
-            except TimeoutError as error:
-                self.log.write("hang", what=str(error), status=self.clients.status())
 
     def history(self) -> History:
         return History(read_folder(self.records))
@@ -176,8 +175,15 @@ class Rig:
         self.start_load()
         self.await_health()
 
+    @contextlib.contextmanager
+    def _noting_hangs(self) -> Iterator[None]:
+        try:
+            yield
+        except (TimeoutError, subprocess.TimeoutExpired, AssertionError) as error:
+            self.log.write("hang", what=str(error), status=self.clients.status())
+
     def _finish(self) -> None:
         assert self._recorder and self._recorder.poll() is None
         self._recorder.terminate()
-        if self._recorder.wait() or self._record("finish").wait():
+        if self._recorder.wait(PATIENCE_S) or self._record("finish").wait():
             raise TimeoutError("the recorder gave up")

@@ -1,0 +1,91 @@
+"""Ways to strike nodes and hosts, from which the faults are made."""
+
+import contextlib
+import functools
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Callable, ContextManager, Iterable, Iterator, Sequence
+
+from audit.rig.host import Host, Target
+from audit.rig.rig import Rig, why_not_isolated
+
+STORM_S = 20  # less than a solver may be silent
+Strike = Callable[[], ContextManager[None]]
+
+
+@contextlib.contextmanager
+def together(managers: Iterable[ContextManager[Any]]) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for manager in managers:
+            stack.enter_context(manager)
+        yield
+
+
+def all_down(targets: Sequence[Target]) -> ContextManager[None]:
+    """At one instant, so that no copy is made in between."""
+    for target in targets:
+        target.host.signal_all(signal.SIGSTOP, target.name)
+    return together(target.down() for target in targets)
+
+
+def back_up(rig: Rig, target: Target) -> Path:
+    copy = rig.home / f"backup-{target.name}"
+    with target.stopped():
+        subprocess.run(["cp", "-a", "--sparse=always", target.dir, copy], check=True)
+    return copy
+
+
+def others(rig: Rig, host: Host) -> list[Host]:
+    return [other for other in rig.hosts if other is not host]
+
+
+def one_way(senders: Sequence[Host], receivers: Sequence[Host]) -> ContextManager[None]:
+    namespaces = [sender.namespace for sender in senders]
+    return together(receiver.namespace.deaf_to(namespaces) for receiver in receivers)
+
+
+def cut(host: Host, rest: Sequence[Host]) -> ContextManager[None]:
+    return together([one_way(rest, [host]), one_way([host], rest)])
+
+
+@contextlib.contextmanager
+def without_power(rig: Rig, hosts: Sequence[Host]) -> Iterator[None]:
+    """Connections are not closed, and what was not synced is gone."""
+    for host in hosts:
+        host.signal_all(signal.SIGSTOP)
+    for host in hosts:
+        host.disk.fail()
+    with together(cut(host, others(rig, host) + [rig.clients]) for host in hosts):
+        for host in hosts:
+            host.crash()
+            host.disk.remount()
+        yield
+    for host in hosts:
+        host.boot()
+
+
+def harmless_strikes(rig: Rig) -> list[Strike]:
+    """Those that the study must survive in any number."""
+    nodes = [node for role in ("rank", "coordinator", "etcd") for node in rig.nodes(role)]
+    strikes: list[Strike] = [node.down for node in nodes] + [node.stopped for node in nodes]
+    for host in rig.hosts if not why_not_isolated() else []:
+        strikes.append(functools.partial(without_power, rig, [host]))
+        for other in others(rig, host) + [rig.clients]:
+            strikes.append(functools.partial(one_way, [host], [other]))
+    return strikes
+
+
+def storm(rig: Rig, strikes: Sequence[Strike]) -> None:
+    """Up to three strikes at once, which begin and end at random and wait for no recovery."""
+    deadline = time.monotonic() + STORM_S
+    with contextlib.ExitStack() as calm:
+        slots = [calm.enter_context(contextlib.ExitStack()) for _ in range(3)]
+        while time.monotonic() < deadline:
+            slot = rig.random.choice(slots)
+            slot.close()
+            if rig.random.random() < 0.6:
+                strike = rig.random.choice(strikes)
+                slot.enter_context(strike())
+            time.sleep(rig.random.expovariate(2.5))
