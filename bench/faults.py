@@ -4,6 +4,7 @@ import argparse
 import json
 import random
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -70,6 +71,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that disks are unmounted
     home = Path(tempfile.mkdtemp(prefix="faults-", dir=options.scratch)).resolve()
     note(f"Seed {options.seed}, in {home}")
     staging = {"staging_memory": f"{options.staging_mb} MB"} if options.staging_mb else {}
