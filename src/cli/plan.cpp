@@ -95,8 +95,8 @@ void print_plan(const Study& study, const Options& options, const json& plan) {
   fmt::print("{}: {} runs of {} each; {} in all, which is never stored.\n", study.name,
              study.runs.count, size("run_bytes"),
              readable_bytes(plan["run_bytes"].get<double>() * study.runs.count));
-  fmt::print("If a run takes {} (--run-time), the study takes {}.\n\n",
-             readable_time(options.run_time_s), readable_time(plan["duration_s"]));
+  fmt::print("If a run takes {:g} s (--run-time), the study takes {}.\n\n", options.run_time_s,
+             readable_time(plan["duration_s"]));
   fmt::print(
       "{}\n",
       aligned({{"Servers", "each rank", fmt::format("all {}", study.server.ranks)},
@@ -107,7 +107,7 @@ void print_plan(const Study& study, const Options& options, const json& plan) {
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])}}));
   fmt::print(
-      "Solvers, with {} ranks to a run (--solver-ranks)\n  each keeps up to {} until the "
+      "Solver ranks, {} to a run (--solver-ranks)\n  each keeps up to {} until the "
       "run is acknowledged\n",
       shown(plan["solver_ranks"]), size("solver_rank_memory_bytes"));
   if (plan["solver_rank_memory_bytes"] > study.runs.client_memory) {

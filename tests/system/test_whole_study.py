@@ -4,13 +4,14 @@ import json
 import os
 import pty
 import random
+import shutil
 import signal
 import subprocess
 import time
 
 import pytest
 
-from support.cluster import PATIENCE_S, send_signal, wait_until
+from support.cluster import PATIENCE_S, ROOT, send_signal, wait_until
 from support.studies import attempts_started, check_file, check_live, solver, synthetic_study
 
 
@@ -176,3 +177,11 @@ def test_a_terminal_gets_a_bar_that_is_redrawn(make_cluster):
 
     assert run.wait() == 0
     assert "\r██████████" in shown.decode() and "8/8 runs" in shown.decode()
+
+
+def test_the_tutorial_runs(make_cluster):
+    cluster = make_cluster()
+    shutil.copy(ROOT / "examples/tutorial/chute.py", cluster.home)
+    study = (ROOT / "examples/tutorial/study.toml").read_text()
+    cluster.study_file.write_text(study.replace("count = 200", "count = 4"))
+    assert "4 of 4 runs counted" in cluster.run().stdout
