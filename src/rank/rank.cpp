@@ -19,6 +19,8 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kReconcileDelay = 1ms;
 // A rank that has failed stays for this long, to tell the leader why.
 constexpr Duration kFarewell = 2s;
+// A new leader knows no pins, so the last one's stand until readers have had time to renew them.
+constexpr Duration kPinGrace = 30s;
 
 class RankNode : public Rank {
  public:
@@ -86,7 +88,19 @@ class RankNode : public Rank {
       return;
     }
     context_.ledger.publish_through(directive.published.index);
+    carry_over_pins(last, directive);
     context_.directive = std::move(directive);
+  }
+
+  void carry_over_pins(const wire::Directive& last, wire::Directive& next) {
+    if (next.term != last.term) {
+      inherited_pins_ = last.pins;
+      inherited_until_ = context_.loop.now() + kPinGrace;
+    }
+    if (context_.loop.now() > inherited_until_) return;
+    for (const Epoch pin : inherited_pins_) {
+      if (std::ranges::find(next.pins, pin) == next.pins.end()) next.pins.push_back(pin);
+    }
   }
 
   void hear_visitor(VisitorId visitor, wire::Message& message, Buffer bulk) {
@@ -254,6 +268,8 @@ class RankNode : public Rank {
   std::string problem_;
   bool vouched_ = false;
   ProposalId refused_ = 0;
+  std::vector<Epoch> inherited_pins_;
+  Time inherited_until_;
   Bytes last_report_;  // without its statistics
   uint64_t ticks_ = 0;
   Deferred reconcile_{context_.loop, [this] { reconcile(); }, kReconcileDelay};

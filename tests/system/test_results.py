@@ -114,6 +114,17 @@ def test_dataset_stays_on_its_epoch_through_checkpoints_and_a_new_leader(
         assert check_maps(by_directory, cluster) == check_maps(by_link, cluster) == [0, 1]
 
 
+def test_pin_outlives_its_leader_for_long_enough_to_be_renewed(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"count": 100}, "server": {"checkpoint_log_ratio": 0.01}}).up()
+    play(cluster, [0])
+    epoch = Viewer(cluster).json("/v1/snapshot")["epoch"]
+    play(cluster, range(1, 40))
+    with cluster.held_down(cluster.leader()["name"]):
+        play(cluster, [40])
+        time.sleep(2)  # for the ranks to drop whatever they would
+        assert Viewer(cluster).maps(epoch=epoch)[0]["manifest"] == [0]
+
+
 def test_read_that_fails_or_has_expired_raises(make_cluster: MakeCluster) -> None:
     eager = {"checkpoint_log_ratio": 0.01, "pin_lifetime": 0.2}
     cluster = make_cluster({"runs": {"count": 100}, "server": eager}).up()

@@ -1,0 +1,45 @@
+# Reading results
+
+## Python: our own backend, not Zarr
+
+Zarr over HTTP would have given laziness for free, but it reads a 404, a 410, a 503 and a dead server
+all as NaN, which is also our answer for an empty manifest. An xarray backend over `/v1/maps` raises
+instead, and asks for exactly the slice.
+
+Comparing its slices with NumPy's found a wrong answer in a place that we had trusted. xarray
+2023.1's `explicit_indexing_adapter` turned `cell=slice(990, 5, -7)` into 140 other cells instead of
+those 141. The backend now applies plain and outer indices itself.
+
+## A stopped study
+
+`maps.nc` may be older than the study: runs may have committed after an export. The options were:
+
+| Option | Why not |
+|---|---|
+| Trust the file | Silently stale. |
+| A note left at shutdown, or the witness | Neither is exact after a crash; the witness trails the ledger. |
+| Read the ranks' files in place | A second copy of the takeover's rules, and a replay of the log for every slice. |
+| Keep servers running behind the Dataset | It locks the directory against `quorra run` for as long as a notebook is open. |
+
+We use the file when the ranks' marks prove it current: every voter's marks are readable, they reach
+the witness, and none has a later epoch. Otherwise `quorra export` starts the servers, writes the file
+afresh and stops them. So the real takeover decides what the study holds. The price is that opening a
+large study that was stopped halfway writes a whole export first.
+
+## Export
+
+Eight threads fetch blocks of 24 MB from different stretches of the mesh, and one at a time writes.
+Blocks follow shards, because that is how a rank rebuilds an epoch that has passed. Eight million
+cells at one step (896 MB) took 4.7 to 4.9 s with its sync, 3.1 to 3.3 CPU-seconds and 263 MB of
+memory, on a busy machine. Most of that CPU time is the kernel's. The variables are contiguous, so a
+slice reads only its own bytes.
+
+A test that limits the file's size showed HDF5 1.10 printing its call stack and then crashing at exit,
+after we had reported the error properly. Its handler at exit is now turned off.
+
+## One mesh format
+
+Legacy `.vtk` is the easier to parse, but OpenFOAM splits polyhedra when it writes it, so its cells
+are no longer the solver's. `.vtu` keeps them, and is what `foamToVTK`, ParaView and meshio write by
+default. Linking VTK for it would have outweighed the rest of the program; the reader is about 300
+lines on pugixml and zlib, and is tested on files from VTK's own writer in five encodings.
