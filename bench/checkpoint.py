@@ -26,9 +26,9 @@ def steady_stretch(study: Study, workload: Checkpoint) -> Figures:
     sockets.stop()
     written = study.rank_totals()["checkpoints"] - before
     acks = study.wait_for(hosts).ending(start).ack_times()
-    copies = sum(node["primaries"] + node["backups"] for node in study.cluster.nodes("rank"))
+    shards = sum(node["primaries"] for node in study.cluster.nodes("rank"))
     return {
-        "checkpoints": written / copies,
+        "checkpoints": written / shards,
         "longest_ingest_gap_s": sockets.longest_gap_s,
         "ack_p50_s": percentile(acks, 50),
         "ack_p99_s": percentile(acks, 99),
