@@ -10,7 +10,7 @@ from harness import Figures, Study, Viewers, Workload, note, run_benchmark
 class Overload(Workload):
     excess: float = 5
     staged_share: float = 0.1
-    phase_s: float = 30
+    phase_s: float = 20
 
 
 _MB = 1_000_000
@@ -24,6 +24,7 @@ def peak_rate(workload: Overload) -> float:
     """The better of a short queue and a long one, with room to stage everything."""
     ample = workload.concurrency * workload.run_bytes // workload.ranks // _MB
     with Study(dataclasses.replace(workload, staging_mb=ample)) as study:
+        study.warm_up()
         queues = (workload.concurrency // 6, workload.concurrency // 2)
         rate = max(study.throughput(workload.phase_s, concurrency=runs) for runs in queues)
         study.check()
@@ -54,6 +55,7 @@ def measure(workload: Overload) -> Figures:
     staging_mb = round(in_flight * workload.staged_share / workload.ranks / _MB)
     offered, length = workload.excess * peak, 2 * workload.phase_s
     with Study(dataclasses.replace(workload, staging_mb=staging_mb)) as study:
+        study.warm_up()
         # The solvers would finish `offered` runs a second if Quorra never held them up. The mean of
         # this tail is 1.2 times its median.
         seconds = workload.concurrency / offered / 1.2

@@ -73,7 +73,8 @@ def play_phases(study: Study, length: float) -> dict[str, Phase]:
 def measure(workload: SlowRank) -> Figures:
     length = workload.phase_s
     with Study(workload) as study:
-        capacity = study.throughput(length, concurrency=workload.concurrency // 3)
+        study.warm_up()
+        capacity = study.throughput(length / 2, concurrency=workload.concurrency // 3)
         hosts = study.start_runs(
             rate=capacity / 2, seconds=workload.seconds, tail_index=2, stop_after=6.25 * length
         )

@@ -19,6 +19,7 @@ from harness.workload import Figures, Workload, note
 from support.cluster import Cluster, merged, wait_until
 
 _LONGEST_WAIT_S = 1200
+_COSTLY_RUNS = 1000
 
 
 def _study_file(workload: Workload) -> dict[str, Any]:
@@ -112,6 +113,10 @@ class Study:
     def play(self, *arguments: Any, **options: Any) -> Attempts:
         """start_runs, then wait_for."""
         return self.wait_for(self.start_runs(*arguments, **options))
+
+    def warm_up(self) -> None:
+        """A study's first runs cost several times as much as later ones, and would blur ratios."""
+        self.play(range(_COSTLY_RUNS), concurrency=self.workload.concurrency // 3)
 
     def throughput(self, seconds: float, **options: Any) -> float:
         """Plays runs for that long. Returns the runs a second, after a third of it for settling."""
