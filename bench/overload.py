@@ -10,7 +10,7 @@ from harness import Figures, Study, Viewers, Workload, note, run_benchmark
 class Overload(Workload):
     excess: float = 5
     staged_share: float = 0.1
-    phase_s: float = 20
+    phase_s: float = 30
 
 
 _MB = 1_000_000
@@ -53,7 +53,7 @@ def measure(workload: Overload) -> Figures:
     note(f"The peak is {peak:.1f} runs a second")
     in_flight = workload.concurrency * workload.run_bytes
     staging_mb = round(in_flight * workload.staged_share / workload.ranks / _MB)
-    offered, length = workload.excess * peak, 2 * workload.phase_s
+    offered, length = workload.excess * peak, 3 * workload.phase_s
     with Study(dataclasses.replace(workload, staging_mb=staging_mb)) as study:
         study.warm_up()
         # The solvers would finish `offered` runs a second if Quorra never held them up. The mean of
@@ -62,7 +62,7 @@ def measure(workload: Overload) -> Figures:
         hosts = study.start_runs(rate=offered, seconds=seconds, tail_index=3, stop_after=length)
         viewers = Viewers(study, 4)
         attempts = study.wait_for(hosts)
-        goodput = attempts.rate(attempts.began + length / 3, attempts.began + length)
+        goodput = attempts.rate(attempts.began + length / 2, attempts.began + length)
         return {
             "goodput_share": goodput / peak,
             **memory(study, hosts.total("peak_bytes")),

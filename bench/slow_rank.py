@@ -74,7 +74,7 @@ def measure(workload: SlowRank) -> Figures:
     length = workload.phase_s
     with Study(workload) as study:
         study.warm_up()
-        capacity = study.throughput(length / 2, concurrency=workload.concurrency // 3)
+        capacity = study.throughput(length, concurrency=workload.concurrency // 3)
         hosts = study.start_runs(
             rate=capacity / 2, seconds=workload.seconds, tail_index=2, stop_after=6.25 * length
         )

@@ -119,9 +119,9 @@ class Study:
         self.play(range(_COSTLY_RUNS), concurrency=self.workload.concurrency // 3)
 
     def throughput(self, seconds: float, **options: Any) -> float:
-        """Plays runs for that long. Returns the runs a second, after a third of it for settling."""
+        """Plays runs for that long. Returns the runs a second, in the second half of it."""
         attempts = self.play(stop_after=seconds, **options)
-        return attempts.rate(attempts.began + seconds / 3, attempts.began + seconds)
+        return attempts.rate(attempts.began + seconds / 2, attempts.began + seconds)
 
     def attempts(self) -> Attempts:
         """All that have ended so far."""
