@@ -75,11 +75,17 @@ def measure(workload: SlowRank) -> Figures:
     with Study(workload) as study:
         study.warm_up()
         capacity = study.throughput(length, concurrency=workload.concurrency // 3)
+        # The burst faults in all the memory that the host will use. Otherwise a send's time would
+        # depend on whether an earlier run had left it warm pages, which no real solver is given.
         hosts = study.start_runs(
-            rate=capacity / 2, seconds=workload.seconds, tail_index=2, stop_after=6.25 * length
+            rate=capacity / 2,
+            burst=workload.concurrency,
+            seconds=workload.seconds,
+            tail_index=2,
+            stop_after=7.1 * length,
         )
         viewers = Viewers(study, 4)
-        time.sleep(length / 6)
+        time.sleep(length)
         phases = play_phases(study, length)
         attempts = study.wait_for(hosts)
         figures = {**attempts.figures(), **viewers.stop(), **study.check()}

@@ -29,6 +29,7 @@ struct Plan {
   uint32_t concurrency = 1;
   uint32_t max_attempts = 5;
   double start_interval = 0;
+  uint32_t burst = 0;
   double stop_after = 1e9;
   std::string record = "/dev/null";
 
@@ -42,6 +43,7 @@ struct Plan {
     app.add_option("--concurrency", concurrency, "The most runs at once, in this host");
     app.add_option("--max-attempts", max_attempts, "Give a run up after this many failures");
     app.add_option("--start-interval", start_interval, "The least seconds between starts");
+    app.add_option("--burst", burst, "But start this many at once, to begin with");
     app.add_option("--stop-after", stop_after, "Start no more runs after this many seconds");
     app.add_option("--record", record, "Append one line of JSON to this file for each attempt");
   }
@@ -91,7 +93,7 @@ class Host {
     const double start = std::max(next_start_, wall_clock());
     if (run >= plan_.runs || start > began_ + plan_.stop_after) return std::nullopt;
     next_run_ += plan_.stride;
-    next_start_ = start + plan_.start_interval;
+    if (++started_ >= plan_.burst) next_start_ = start + plan_.start_interval;
     lock.unlock();
     sleep_until(start);
     return run;
@@ -129,6 +131,7 @@ class Host {
   const int record_;
   const double began_ = wall_clock();
   std::mutex mutex_;
+  uint32_t started_ = 0;
   uint32_t next_run_ = plan_.first_run;
   // Hosts that share a study take turns to start.
   double next_start_ =
