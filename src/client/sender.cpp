@@ -81,7 +81,7 @@ void Sender::check_feeds() {
 void Sender::ask_for_routes() {
   if (gave_up_ || std::exchange(asking_, true)) return;
   loop_.after(jittered(loop_, kAskWithin), lifetime_.guard([this] {
-    inquiry_.emplace(loop_, network_, contacts_, wire::GetRoutes{},
+    inquiry_.emplace(loop_, network_, contacts_, wire::GetRoutes{options_.token},
                      [this](const wire::Routes& routes) {
                        asking_ = false;
                        follow(routes);

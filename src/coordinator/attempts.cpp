@@ -56,6 +56,16 @@ void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
   }
 }
 
+void Attempts::receive(const wire::GetRoutes& request) {
+  const auto found = watches_.find(request.token);
+  if (found != watches_.end()) found->second.complaining_until = reign_.now() + 2 * kOutOfTouch;
+}
+
+bool Attempts::complaining(Token token) const {
+  const auto found = watches_.find(token);
+  return found != watches_.end() && reign_.now() < found->second.complaining_until;
+}
+
 void Attempts::forget(VisitorId visitor) { callers_.erase(visitor); }
 
 bool Attempts::in_touch(Token token) const {

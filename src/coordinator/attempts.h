@@ -18,6 +18,7 @@ class Attempts {
   void receive(VisitorId visitor, const wire::Attach& attach);
   void receive(VisitorId visitor, const wire::Progress& progress);
   void receive(VisitorId visitor, const wire::Abandon& abandon);
+  void receive(const wire::GetRoutes& request);
   void forget(VisitorId visitor);
 
   // Only while serving.
@@ -32,6 +33,8 @@ class Attempts {
   // The first `count` go to the back, so that attempts which have stalled hold up no others.
   void rotate_sealed(size_t count);
   bool in_touch(Token token) const;
+  // One of its senders is alive, and has lately been unable to reach a rank.
+  bool complaining(Token token) const;
   uint64_t seals_seen() const { return seals_seen_; }
   size_t live() const { return watches_.size(); }
   std::map<RunId, uint32_t> slabs_sent() const;
@@ -51,6 +54,7 @@ class Attempts {
     Time last_heard;
     Time silent_since;
     Time last_progress;
+    Time complaining_until;
     uint32_t slabs_sent = 0;
     bool sealed = false;
     bool fencing = false;

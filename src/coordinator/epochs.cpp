@@ -145,28 +145,37 @@ void Epochs::note_stall() {
   attempts_.rotate_sealed(batch_limit());
 }
 
-std::vector<RankName> Epochs::laggards() const {
+std::vector<RankName> Epochs::unprepared() const {
   std::vector<RankName> names;
-  if (proposal_) {
-    // A backup cannot prepare until its primaries have folded.
-    for (const auto stage : {&wire::Report::folded, &wire::Report::prepared}) {
-      for (const auto& [name, shards] : reign_.decided().voters()) {
-        if (roster_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
-      }
-      if (!names.empty()) break;
+  if (!proposal_) return names;
+  // A backup cannot prepare until its primaries have folded.
+  for (const auto stage : {&wire::Report::folded, &wire::Report::prepared}) {
+    for (const auto& [name, shards] : reign_.decided().voters()) {
+      if (roster_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
     }
-  } else if (stalled_since_) {
-    // One late attempt may be its solver's fault, but hardly several that all the others have.
-    const std::vector<RankName> ranks = primaries();
-    std::map<Token, size_t> whole = count_whole(ranks);
-    for (const RankName& name : ranks) {
-      const std::vector<Token>& held = roster_.at(name).report.whole;
-      const auto late = std::ranges::count_if(attempts_.sealed(), [&](Token token) {
-        return 2 * whole[token] > ranks.size() && attempts_.in_touch(token) &&
-               std::ranges::find(held, token) == held.end();
-      });
-      if (late >= 3) names.push_back(name);
+    if (!names.empty()) break;
+  }
+  return names;
+}
+
+std::vector<RankName> Epochs::starved() const {
+  std::vector<RankName> names;
+  if (!stalled_since_) return names;
+  const std::vector<RankName> ranks = primaries();
+  std::map<Token, size_t> whole = count_whole(ranks);
+  for (const RankName& name : ranks) {
+    const std::vector<Token>& held = roster_.at(name).report.whole;
+    const std::set<Token> has(held.begin(), held.end());
+    // One late attempt may be its solver's fault, but not several, nor one that is trying.
+    size_t late = 0;
+    bool complaint = false;
+    for (Token token : attempts_.sealed()) {
+      if (2 * whole[token] <= ranks.size() || has.contains(token) || !attempts_.in_touch(token))
+        continue;
+      ++late;
+      complaint = complaint || attempts_.complaining(token);
     }
+    if (late >= 3 || complaint) names.push_back(name);
   }
   return names;
 }

@@ -19,8 +19,10 @@ class Epochs {
   void propose_if_ready();
 
   const std::optional<wire::Proposal>& proposal() const { return proposal_; }
-  // The ranks that the next epoch is waiting for, of their own doing.
-  std::vector<RankName> laggards() const;
+  // The ranks that the proposal is waiting for, of their own doing.
+  std::vector<RankName> unprepared() const;
+  // While there is nothing to propose: the ranks that lack attempts which most others have.
+  std::vector<RankName> starved() const;
   // Runs a second; 0 until known.
   double capacity() const;
 

@@ -46,7 +46,8 @@ void Leader::receive(VisitorId visitor, wire::Message& message) {
                  [&](const wire::Attach& attach) { attempts_.receive(visitor, attach); },
                  [&](const wire::Progress& progress) { attempts_.receive(visitor, progress); },
                  [&](const wire::Abandon& abandon) { attempts_.receive(visitor, abandon); },
-                 [&](const wire::GetRoutes&) {
+                 [&](const wire::GetRoutes& request) {
+                   attempts_.receive(request);
                    if (!takeover_.complete() || !founded()) return reign_.visitors.dismiss(visitor);
                    reign_.visitors.send(visitor, routes_of(reign_.decided()));
                  },
@@ -120,8 +121,8 @@ void Leader::govern() {
     epochs_.settle();
     placement_.step(epochs_.proposal().has_value());
     if (reign_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
-    std::vector<RankName> laggards = epochs_.laggards();
-    stragglers_.step(laggards.empty() ? sequencer_.unmarked() : std::move(laggards));
+    std::vector<RankName> busy = epochs_.unprepared();
+    stragglers_.step(busy.empty() ? sequencer_.unmarked() : std::move(busy), epochs_.starved());
   } else if (!std::exchange(founding_, true)) {
     const size_t ranks = std::ranges::count_if(
         roster_.views(), [](const auto& view) { return view.second.enlisted; });

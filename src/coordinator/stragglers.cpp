@@ -25,7 +25,7 @@ constexpr Duration kOffencesForgotten = 10min;
 
 }  // namespace
 
-void Stragglers::step(std::vector<RankName> laggards) {
+void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved) {
   // After a pause of this process, nobody can be blamed for the time that has passed.
   if (const Duration elapsed = reign_.now() - std::exchange(last_step_, reign_.now());
       elapsed < 1s) {
@@ -35,7 +35,12 @@ void Stragglers::step(std::vector<RankName> laggards) {
   const bool all_up = std::ranges::all_of(reign_.decided().voters(), [this](const auto& voter) {
     return roster_.at(voter.first).up();
   });
-  laggards_ = all_up && laggards.size() <= few ? std::move(laggards) : std::vector<RankName>{};
+  laggards_.clear();
+  if (all_up && !starved.empty() && 2 * starved.size() < reign_.decided().voters().size()) {
+    laggards_ = std::move(starved);  // perhaps a whole host's ranks, cut off from the solvers
+  } else if (all_up && busy.size() <= few) {
+    laggards_ = std::move(busy);
+  }
   isolate_the_unreachable();
   if (reign_.now() - probed_at_ >= kProbePeriod) {
     judge_probes();

@@ -18,8 +18,9 @@ class Stragglers {
   Stragglers(Reign& reign, Roster& roster)
       : reign_(reign), roster_(roster), last_step_(reign.now()) {}
 
-  // `laggards` are the ranks that the study is waiting for at this moment.
-  void step(std::vector<RankName> laggards);
+  // The study is waiting at this moment for the `busy` ranks to finish their work, and for values
+  // to reach the `starved` ones.
+  void step(std::vector<RankName> busy, std::vector<RankName> starved);
   void receive(VisitorId visitor, const wire::Probe& probe);
 
  private:

@@ -47,12 +47,8 @@ class MemberKeeper::Impl {
  private:
   void tick(Duration elapsed) {
     read_roster();
-    try {
-      if (!roster_.empty() && loop_.now() >= rest_until_) act(elapsed);
-    } catch (const DiskError& error) {
-      spdlog::error("etcd cannot run until its disk is mended: {}", error.what());
-      rest_until_ = loop_.now() + 10 * kRest;
-    }
+    // A DiskError ends the process: a keeper that stayed would be waited for as a founder.
+    if (!roster_.empty() && loop_.now() >= rest_until_) act(elapsed);
     const Duration next = status_.serving ? kCalmTick : kBusyTick;
     loop_.after(next, lifetime_.guard([this, next] { tick(next); }));
   }

@@ -85,7 +85,8 @@ struct Outcome {
 // From any sender, on a short-lived link, when a primary cannot be reached. Answered by Routes.
 // A sender whose pinned data is lost sends Abandon in the same way, and is answered by Outcome.
 struct GetRoutes {
-  QUORRA_FIELDS()
+  Token token = 0;
+  QUORRA_FIELDS(token)
 };
 
 // ---- A sender and a primary ----

@@ -57,7 +57,7 @@ class Network:
 
     def add(self) -> Namespace:
         number = len(self._namespaces) + 1
-        new = Namespace(f"10.77.0.{number}")
+        new = Namespace(f"10.213.0.{number}")
         self._namespaces.append(new)
         hub = self._namespaces[0]
         if new is hub:
