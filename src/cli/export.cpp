@@ -31,6 +31,10 @@ Command::Action define(CLI::App& app) {
       app.add_option("--percentile", options->percentiles,
                      "Any percentiles, in place of the study's")
           ->delimiter(',')
+          ->allow_extra_args(false),
+      app.add_option("--exceed", options->thresholds,
+                     "Also the probability of exceeding these values")
+          ->delimiter(',')
           ->allow_extra_args(false)};
   CLI::Option* const stale =
       app.add_flag("--if-stale", *if_stale, "Do nothing if the study's maps.nc is up to date");

@@ -66,10 +66,27 @@ std::vector<FieldSpec> choose_fields(const Study& study, const std::vector<std::
   return fields;
 }
 
-std::vector<double> choose_percentiles(const Study& study, const std::vector<double>& wanted) {
-  const std::set<double> distinct(wanted.begin(), wanted.end());
-  return wanted.empty() ? study.estimator.percentiles
-                        : std::vector(distinct.begin(), distinct.end());
+std::vector<double> ascending(const std::vector<double>& values) {
+  const std::set<double> distinct(values.begin(), values.end());
+  return {distinct.begin(), distinct.end()};
+}
+
+// The API's names for what is fetched, in the order of their kinds.
+std::vector<std::string> statistics_of(const Contents& contents) {
+  std::vector<std::string> names;
+  for (const double percentile : contents.percentiles)
+    names.push_back(fmt::format("p{}", percentile));
+  names.insert(names.end(), {"min", "max"});
+  for (const double threshold : contents.thresholds)
+    names.push_back(fmt::format("exceed:{}", threshold));
+  return names;
+}
+
+// Where the statistics of this kind begin, in that list.
+size_t first_of(Statistic::Kind kind, const Contents& contents) {
+  return kind == Statistic::Kind::kPercentile
+             ? 0
+             : contents.percentiles.size() + static_cast<size_t>(kind) - 1;
 }
 
 std::optional<Mesh> load_mesh(const Study& study, bool needed) try {
@@ -95,8 +112,7 @@ uint64_t map_bytes(const Contents& contents) {
   uint64_t bytes = 0;
   for (const FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      bytes +=
-          value_bytes(field.precision) * (variable.statistic ? 1 : contents.percentiles.size());
+      bytes += value_bytes(field.precision) * contents.count(variable.kind);
     }
   }
   return bytes * contents.study.cells * contents.study.steps;
@@ -114,7 +130,7 @@ std::vector<Block> plan_blocks(const Contents& contents, size_t shard_cells) {
   const Study& study = contents.study;
   std::vector<Block> blocks;
   for (const FieldSpec& field : contents.fields) {
-    const size_t layers = (contents.percentiles.size() + 2) * kPlanes;
+    const size_t layers = statistics_of(contents).size() * kPlanes;
     const size_t series = kBlockBytes / (layers * value_bytes(field.precision));
     const size_t shards = std::max<size_t>(1, series / (shard_cells * study.steps));
     const size_t cells = std::min(series, shards * shard_cells);
@@ -177,22 +193,21 @@ class Transfer {
 
   std::string target_of(const Block& block) const {
     return fmt::format(
-        "/v1/maps/{}?epoch={}&manifest=false&statistics=p{},min,max"
+        "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
         "&planes=estimate,lower,upper,rank_error&steps={}:{}&cells={}:{}",
-        block.field.name, contents_.epoch, fmt::join(contents_.percentiles, ",p"), block.first_step,
-        block.first_step + block.steps, block.first_cell, block.first_cell + block.cells);
+        block.field.name, contents_.epoch, fmt::join(statistics_of(contents_), ","),
+        block.first_step, block.first_step + block.steps, block.first_cell,
+        block.first_cell + block.cells);
   }
 
   void store(const Block& block, ByteView values) {
-    const size_t percentiles = contents_.percentiles.size();
     const size_t layer_bytes = block.steps * block.cells * value_bytes(block.field.precision);
-    if (values.size() != (percentiles + 2) * kPlanes * layer_bytes) {
+    if (values.size() != statistics_of(contents_).size() * kPlanes * layer_bytes) {
       throw CorruptData("an answer has the wrong size");
     }
-    size_t next_extreme = percentiles;
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < (variable.statistic ? 1 : percentiles); ++i) {
-        const size_t statistic = variable.statistic ? next_extreme++ : i;
+      for (size_t i = 0; i < contents_.count(variable.kind); ++i) {
+        const size_t statistic = first_of(variable.kind, contents_) + i;
         const size_t layer = statistic * kPlanes + static_cast<size_t>(variable.plane);
         file_.write(block, variable, i, values.data() + layer * layer_bytes);
       }
@@ -212,7 +227,9 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
                      const ExportOptions& options, bool as_xdmf) {
   Contents contents = {.study = study,
                        .fields = choose_fields(study, options.fields),
-                       .percentiles = choose_percentiles(study, options.percentiles),
+                       .percentiles = options.percentiles.empty() ? study.estimator.percentiles
+                                                                  : ascending(options.percentiles),
+                       .thresholds = ascending(options.thresholds),
                        .mesh = load_mesh(study, as_xdmf)};
   check_room(options.file, map_bytes(contents));
   if (options.fields.empty() && options.percentiles.empty())

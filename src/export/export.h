@@ -13,6 +13,7 @@ struct ExportOptions {
   std::filesystem::path file;
   std::vector<std::string> fields;  // empty: all
   std::vector<double> percentiles;  // empty: the study's
+  std::vector<double> thresholds;   // for maps of the probability of exceeding each
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
 };

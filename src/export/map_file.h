@@ -11,38 +11,61 @@
 
 namespace quorra {
 
-// One kind of map that a file holds for each field.
+// One kind of map that a file holds for each field: one map, or one for each value on an axis.
 struct Variable {
   const char* suffix;
-  const char* statistic;  // in the API; or null for each of the percentiles
+  Statistic::Kind kind;
   Plane plane;
   const char* meaning;  // with {} for the field's name
+
+  // The name of that axis, or null.
+  const char* axis() const {
+    return kind == Statistic::Kind::kPercentile   ? "percentile"
+           : kind == Statistic::Kind::kExceedance ? "threshold"
+                                                  : nullptr;
+  }
+  std::string units(const FieldSpec& field) const {
+    return plane == Plane::kRankErrorBound || kind == Statistic::Kind::kExceedance ? "1"
+                                                                                   : field.units;
+  }
 };
 
 constexpr Variable kVariables[] = {
-    {"", nullptr, Plane::kEstimate, "percentile of {} over the runs"},
-    {"_lower", nullptr, Plane::kLower, "lower bound on the exact percentile of {}"},
-    {"_upper", nullptr, Plane::kUpper, "upper bound on the exact percentile of {}"},
-    {"_rank_error", nullptr, Plane::kRankErrorBound,
+    {"", Statistic::Kind::kPercentile, Plane::kEstimate, "percentile of {} over the runs"},
+    {"_lower", Statistic::Kind::kPercentile, Plane::kLower,
+     "lower bound on the exact percentile of {}"},
+    {"_upper", Statistic::Kind::kPercentile, Plane::kUpper,
+     "upper bound on the exact percentile of {}"},
+    {"_rank_error", Statistic::Kind::kPercentile, Plane::kRankErrorBound,
      "bound on the rank error of the percentile of {}, as a fraction of the runs"},
-    {"_min", "min", Plane::kEstimate, "minimum of {} over the runs"},
-    {"_max", "max", Plane::kEstimate, "maximum of {} over the runs"},
+    {"_min", Statistic::Kind::kMinimum, Plane::kEstimate, "minimum of {} over the runs"},
+    {"_max", Statistic::Kind::kMaximum, Plane::kEstimate, "maximum of {} over the runs"},
+    {"_exceedance", Statistic::Kind::kExceedance, Plane::kEstimate,
+     "share of the runs in which {} is above the threshold"},
+    {"_exceedance_lower", Statistic::Kind::kExceedance, Plane::kLower,
+     "lower bound on the exceedance of {}"},
+    {"_exceedance_upper", Statistic::Kind::kExceedance, Plane::kUpper,
+     "upper bound on the exceedance of {}"},
 };
-
-inline std::string units_of(const Variable& variable, const FieldSpec& field) {
-  return variable.plane == Plane::kRankErrorBound ? "1" : field.units;
-}
 
 // All that goes into a file, apart from the maps.
 struct Contents {
   const Study& study;
   std::vector<FieldSpec> fields;
   std::vector<double> percentiles;
+  std::vector<double> thresholds;
   Epoch epoch = 0;
   std::vector<RunId> manifest;
   ParameterTable parameters;  // with a row for each run in the manifest, in its order
   std::optional<Mesh> mesh;
   std::string study_id;  // empty unless the file has all of the study's fields and percentiles
+
+  // How many maps of this kind a field has at each step.
+  size_t count(Statistic::Kind kind) const {
+    return kind == Statistic::Kind::kPercentile   ? percentiles.size()
+           : kind == Statistic::Kind::kExceedance ? thresholds.size()
+                                                  : 1;
+  }
 };
 
 // Some steps of some cells of one field.
@@ -58,8 +81,8 @@ struct Block {
 class MapFile {
  public:
   virtual ~MapFile() = default;
-  // `values` are [step][cell]. `percentile` is an index, and 0 if the variable has none.
-  virtual void write(const Block& block, const Variable& variable, size_t percentile,
+  // `values` are [step][cell]. `index` is along the variable's axis, or 0.
+  virtual void write(const Block& block, const Variable& variable, size_t index,
                      const std::byte* values) = 0;
   virtual void close() = 0;
 };

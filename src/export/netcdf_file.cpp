@@ -37,14 +37,14 @@ class NetcdfFile final : public MapFile {
     put_axes(contents);
     put_positions(contents);
     put_runs(contents);
-    for (const FieldSpec& field : contents.fields) define_maps(field);
+    for (const FieldSpec& field : contents.fields) define_maps(field, contents);
   }
 
-  void write(const Block& block, const Variable& variable, size_t percentile,
+  void write(const Block& block, const Variable& variable, size_t index,
              const std::byte* values) override {
-    const size_t start[] = {percentile, block.first_step, block.first_cell};
+    const size_t start[] = {index, block.first_step, block.first_cell};
     const size_t count[] = {1, block.steps, block.cells};
-    const size_t skipped = variable.statistic ? 1 : 0;
+    const size_t skipped = variable.axis() ? 0 : 1;
     check(nc_put_vara(id_, maps_.at(block.field.name + variable.suffix), start + skipped,
                       count + skipped, values));
   }
@@ -111,6 +111,10 @@ class NetcdfFile final : public MapFile {
     const size_t percentiles = contents.percentiles.size();
     fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
          [&](size_t i) { return contents.percentiles[i]; });
+    if (const size_t count = contents.thresholds.size()) {
+      fill(define_axis("threshold", count, NC_DOUBLE, "threshold, in the field's units"), count,
+           [&](size_t i) { return contents.thresholds[i]; });
+    }
     fill(define_axis("step", study.steps, NC_INT64, "timestep"), study.steps, index);
     fill(define_axis("cell", study.cells, NC_INT64, "global cell id"), study.cells, index);
     if (study.time) {
@@ -155,15 +159,16 @@ class NetcdfFile final : public MapFile {
     }
   }
 
-  void define_maps(const FieldSpec& field) {
+  void define_maps(const FieldSpec& field, const Contents& contents) {
     const nc_type type = field.precision == Precision::kFloat64 ? NC_DOUBLE : NC_FLOAT;
     for (const Variable& variable : kVariables) {
-      std::vector<std::string> dimensions = {"percentile", "step", "cell"};
-      if (variable.statistic) dimensions.erase(dimensions.begin());
+      if (contents.count(variable.kind) == 0) continue;
+      std::vector<std::string> dimensions = {"step", "cell"};
+      if (variable.axis()) dimensions.insert(dimensions.begin(), variable.axis());
       const std::string name = field.name + variable.suffix;
       maps_[name] =
           define(name, type, dimensions, fmt::format(fmt::runtime(variable.meaning), field.name),
-                 units_of(variable, field));
+                 variable.units(field));
       check(nc_def_var_chunking(id_, maps_[name], NC_CONTIGUOUS, nullptr));
       put_text(maps_[name], "coordinates", coordinates_);
     }

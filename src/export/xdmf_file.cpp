@@ -32,11 +32,14 @@ class Handle {
   hid_t id_;
 };
 
-// Such as depth_p95_lower.
+// Such as depth_p95_lower, or depth_2.5_exceedance.
 std::string map_name(const Contents& contents, const FieldSpec& field, const Variable& variable,
-                     size_t percentile) {
-  if (variable.statistic) return field.name + variable.suffix;
-  return fmt::format("{}_p{}{}", field.name, contents.percentiles[percentile], variable.suffix);
+                     size_t index) {
+  if (!variable.axis()) return field.name + variable.suffix;
+  if (variable.kind == Statistic::Kind::kExceedance) {
+    return fmt::format("{}_{}{}", field.name, contents.thresholds[index], variable.suffix);
+  }
+  return fmt::format("{}_p{}{}", field.name, contents.percentiles[index], variable.suffix);
 }
 
 void for_each_map(
@@ -44,7 +47,7 @@ void for_each_map(
     const std::function<void(const std::string&, const FieldSpec&, const Variable&)>& visit) {
   for (const FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < (variable.statistic ? 1 : contents.percentiles.size()); ++i) {
+      for (size_t i = 0; i < contents.count(variable.kind); ++i) {
         visit(map_name(contents, field, variable, i), field, variable);
       }
     }
@@ -136,9 +139,9 @@ class XdmfArrays final : public MapFile {
     });
   }
 
-  void write(const Block& block, const Variable& variable, size_t percentile,
+  void write(const Block& block, const Variable& variable, size_t index,
              const std::byte* values) override {
-    const std::string name = map_name(contents_, block.field, variable, percentile);
+    const std::string name = map_name(contents_, block.field, variable, index);
     const hsize_t cells = block.cells;
     const Handle in_memory = H5Screate_simple(1, &cells, nullptr);
     const Handle in_file = H5Screate_simple(shape_.size(), shape_.data(), nullptr);
@@ -257,7 +260,7 @@ std::string xdmf_text(const Contents& contents, const std::string& arrays_file) 
           const pugi::xml_node map = add(grid, "Attribute", {{"Name", name}, {"Center", "Cell"}});
           add_array(map, fmt::format("{}:/maps/{}/{}", arrays_file, name, step),
                     map_shape(contents), "Float", value_bytes(field.precision));
-          add(map, "Information", {{"Name", "units"}, {"Value", units_of(variable, field)}});
+          add(map, "Information", {{"Name", "units"}, {"Value", variable.units(field)}});
         });
   }
   std::ostringstream text;

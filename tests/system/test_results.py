@@ -38,13 +38,14 @@ def paraview(*arguments: Any) -> Any:
 
 def check_paraview(cluster: Cluster) -> Any:
     """Returns each cell's lowest and highest corner, as ParaView has them."""
-    cluster.quorra("export", cluster.home / "maps.xmf")
+    cluster.quorra("export", cluster.home / "maps.xmf", "--exceed=1e9")
     seen, maps = paraview("read", cluster.home / "maps.xmf"), quorra.open(cluster.dir)
     assert seen["times"] == list(maps.get("time", maps.step).values)
     for step, arrays in enumerate(seen["steps"]):
         np.testing.assert_array_equal(arrays["depth_p95"], maps.depth.sel(percentile=95, step=step))
         np.testing.assert_array_equal(arrays["depth_p1_lower"], maps.depth_lower[0, step])
         np.testing.assert_array_equal(arrays["depth_max"], maps.depth_max[step])
+        assert not any(arrays["depth_1000000000_exceedance"])
     return np.reshape(seen["bounds"], (-1, 3, 2))
 
 
@@ -72,10 +73,14 @@ def test_python_netcdf_and_paraview_show_the_same_study(make_cluster: MakeCluste
     assert list(centres[25 * 8 + 25 + 1]) == [11.5, 23, 34.5]
     np.testing.assert_allclose(check_paraview(cluster).mean(axis=2), centres)
 
-    cluster.quorra("export", cluster.home / "some.nc", "--field", "speed", "--percentile", "50")
+    cluster.quorra(
+        "export", cluster.home / "some.nc", "--field=speed", "--percentile=50", "--exceed=2,0.5"
+    )
     some = xarray.open_dataset(cluster.home / "some.nc")
     assert "depth" not in some
     xarray.testing.assert_equal(some.speed, saved.speed.sel(percentile=[50]))
+    served = Viewer(cluster).maps("speed", statistics="exceed:0.5,exceed:2", planes="upper")[1]
+    np.testing.assert_array_equal(some.speed_exceedance_upper, served[:, 0])
 
 
 def test_dataset_is_lazy_and_any_slice_matches(make_cluster: MakeCluster) -> None:
