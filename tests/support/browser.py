@@ -17,6 +17,30 @@ FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-back
     --disable-component-update --disable-sync --disable-dev-shm-usage --no-proxy-server
     --hide-scrollbars""".split()
 
+# From the picture alone: along each axis, the commonest long stretch of ink is the framed plot.
+_FIND_PLOT = """
+    const map = document.getElementById("map");
+    const { width, height, data } = map.getContext("2d").getImageData(0, 0, map.width, map.height);
+    const inked = (pixel) => data[4 * pixel] + data[4 * pixel + 1] + data[4 * pixel + 2] < 760;
+    const commonest = (lines, length, pixelAt, offset) => {
+      const counts = {};
+      for (let line = 0; line < lines; line += 4) {
+        for (let i = 0, start = 0; i < length; ++i) {
+          if (inked(pixelAt(line, i))) continue;
+          if (i - start > 60) counts[[start + 1, i - 1]] = (counts[[start + 1, i - 1]] ?? 0) + 1;
+          start = i + 1;
+        }
+      }
+      const [[ends]] = Object.entries(counts).sort((a, b) => b[1] - a[1]);
+      return ends.split(",").map((end) => offset + Number(end));
+    };
+    const { x, y } = map.getBoundingClientRect();
+    return [
+      commonest(height, width, (row, i) => row * width + i, x),
+      commonest(width, height, (column, i) => i * width + column, y),
+    ];
+"""
+
 
 class Reading(NamedTuple):
     """What the page says of the cell under the pointer, and the colour that it has there."""
@@ -103,11 +127,17 @@ class Browser:
         entries = self.driver.get_log("browser")
         return [entry["message"] for entry in entries if entry["source"] != "network"]
 
-    # ---- Acting. Places on the map are shares of the canvas, from its top left. ----
+    # ---- Acting. Places on the map are shares of the plot, from its bottom left. ----
 
     def press(self, selector: str) -> None:
         self.driver.find_element(By.CSS_SELECTOR, selector).click()
         self.settle()
+
+    def saved(self, selector: str, name: str) -> bytes:
+        """Presses a button, and returns the file that it saves."""
+        self.press(selector)
+        wait_until((self.downloads / name).exists, f"{name} to be saved")
+        return (self.downloads / name).read_bytes()
 
     def select(self, id: str, value: Any) -> None:
         Select(self.driver.find_element(By.ID, id)).select_by_value(str(value))
@@ -124,8 +154,8 @@ class Browser:
         self.settle()
 
     def mouse(self, kind: str, x: float, y: float, **details: Any) -> None:
-        box = self.script("return document.getElementById('map').getBoundingClientRect()")
-        place = {"x": int(box["x"] + x * box["width"]), "y": int(box["y"] + y * box["height"])}
+        (left, right), (top, bottom) = self.script(_FIND_PLOT)
+        place = {"x": int(left + x * (right - left)), "y": int(bottom + y * (top - bottom))}
         self.driver.execute_cdp_cmd("Input.dispatchMouseEvent", {"type": kind, **place, **details})
 
     def drag(self, start: tuple[float, float], end: tuple[float, float]) -> None:

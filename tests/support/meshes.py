@@ -12,8 +12,8 @@ from typing import Any
 
 CELLS = 1000
 ENCODINGS = ["ascii", "base64", "base64-zlib", "appended-raw", "appended-base64-zlib"]
-_CUBE = [(0, 0, 0), (1, 0, 0), (1, 1, 0), (0, 1, 0), (0, 0, 1), (1, 0, 1), (1, 1, 1), (0, 1, 1)]
-_CUBE_FACES = [(0, 3, 2, 1), (4, 5, 6, 7), (0, 1, 5, 4), (1, 2, 6, 5), (2, 3, 7, 6), (3, 0, 4, 7)]
+CUBE = [(0, 0, 0), (1, 0, 0), (1, 1, 0), (0, 1, 0), (0, 0, 1), (1, 0, 1), (1, 1, 1), (0, 1, 1)]
+CUBE_FACES = [(0, 3, 2, 1), (4, 5, 6, 7), (0, 1, 5, 4), (1, 2, 6, 5), (2, 3, 7, 6), (3, 0, 4, 7)]
 # VTK's type, and which corners of the unit cube it takes. Cell n is SHAPES[n % 6], moved n along x.
 SHAPES = [
     (12, range(8)),
@@ -26,7 +26,7 @@ SHAPES = [
 
 
 def corners(cell: int) -> list[list[float]]:
-    return [[_CUBE[i][0] + cell, *_CUBE[i][1:]] for i in SHAPES[cell % len(SHAPES)][1]]
+    return [[CUBE[i][0] + cell, *CUBE[i][1:]] for i in SHAPES[cell % len(SHAPES)][1]]
 
 
 def write(folder: str) -> None:
@@ -40,7 +40,7 @@ def write(folder: str) -> None:
         kind = SHAPES[cell % len(SHAPES)][0]
         ids = [mesh.GetPoints().InsertNextPoint(*corner) for corner in corners(cell)]
         if kind == 42:
-            ids = [6] + [n for face in _CUBE_FACES for n in (4, *(ids[i] for i in face))]
+            ids = [6] + [n for face in CUBE_FACES for n in (4, *(ids[i] for i in face))]
         listed = vtkIdList()
         for number in ids:
             listed.InsertNextId(number)

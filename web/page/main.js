@@ -18,7 +18,6 @@ import { RunsPanel } from "./panels/runs.js";
 import { ServersPanel } from "./panels/servers.js";
 import { openSurface } from "./surfaces/surface.js";
 
-const NOTICE_MS = 10_000;
 const RESTS_PER_POLL = 10;
 
 class Page {
@@ -31,12 +30,12 @@ class Page {
   #convergence = new ConvergencePanel(this.#api);
   #frames;
   #map;
-  #noticeTimer;
   #addressTimer;
 
   async start() {
     this.#followStatus();
     await this.#insist(() => this.#openStudy());
+    this.notice = "";
     this.choice = firstChoice(this.study, this.surface);
     this.#frames = new Frames(this.#api, this.study, this.surface);
     this.#map = new MapView(this.study, {
@@ -55,6 +54,7 @@ class Page {
 
   choose(changes) {
     this.choice = { ...this.choice, ...changes };
+    if ("reference" in changes || "held" in changes) this.notice = "";
     byId("map").ariaBusy = true;
     showControls(this);
     this.feed.refresh();
@@ -93,7 +93,7 @@ class Page {
       try {
         return await task();
       } catch (error) {
-        this.#announce(`The study cannot be opened yet: ${error.message}`);
+        this.notice = `The study cannot be opened yet: ${error.message}`;
         await sleep(1000);
       }
     }
@@ -130,11 +130,11 @@ class Page {
   #leaveExpiredEpoch({ quantity, reference, held }, error) {
     const newest = held ?? this.monitor.served.epoch;
     if (QUANTITIES[quantity].compares && reference < newest) {
-      this.#announce("The ranks no longer keep that epoch, so the change is since a later one.");
       this.choose({ reference: this.history.lose(reference, newest) });
+      this.notice = "The ranks no longer keep that epoch, so the change is since a later one.";
     } else if (held !== null) {
-      this.#announce(`The ranks no longer keep epoch ${held}, so the page is live again.`);
       this.choose({ held: null });
+      this.notice = `The ranks no longer keep epoch ${held}, so the page is live again.`;
     } else {
       throw error;
     }
@@ -144,12 +144,6 @@ class Page {
     const { held, reference } = this.choice;
     await this.history.pin([held, reference].filter((epoch) => epoch !== null));
     if (reference !== null) await this.history.update();
-  }
-
-  #announce(text) {
-    this.notice = text;
-    clearTimeout(this.#noticeTimer);
-    this.#noticeTimer = setTimeout(() => (this.notice = ""), NOTICE_MS);
   }
 }
 

@@ -41,12 +41,12 @@ export function ticks(low, high, most, leastStep = 0) {
   return Array.from({ length }, (_, i) => (first + i) * step);
 }
 
-// Round ends that enclose `low` and `high`, and differ.
+// Round ends that differ, and enclose `low` and `high` but for a solver's rounding.
 export function roundRange(low, high) {
   if (!Number.isFinite(high - low)) return [0, 1];
   const step = roundStep((high - low || Math.abs(high) || 10) / 20);
-  const first = Math.floor(low / step);
-  return [first * step, Math.max(Math.ceil(high / step), first + 1) * step];
+  const first = Math.floor(low / step + 1e-3);
+  return [first * step, Math.max(Math.ceil(high / step - 1e-3), first + 1) * step];
 }
 
 // Timesteps as an axis: the middle of step n lies at its time, or at n if the study has no times.

@@ -44,7 +44,7 @@ export class Frames {
       ? this.#current.readNewest(wanted, newest.epoch, signal)
       : this.#current.readAt(wanted, held, signal));
     const readings = maps.map((_, i) =>
-      evaluate(quantity, [...answers[i].layers, ...(earlier[i]?.layers ?? [])]),
+      evaluate(quantity, field, [...answers[i].layers, ...(earlier[i]?.layers ?? [])]),
     );
     if (readings.length > patches.length) {
       this.#automatic = { purpose, range: quantity.range(...extremes(readings.pop().values)) };

@@ -5,7 +5,8 @@
 //   range     the ends of its colour bar, given the least and the greatest of its values
 import { counted, figure, roundRange, withUnits } from "../numbers.js";
 
-const DEPTH_LIKE = /depth|water|^h$/i;
+const DEPTH_LIKE = /depth|^(h|water|alpha.water)$/i;
+const DRY_BELOW = 1e-6; // solvers leave traces of water everywhere
 
 export function statisticName(statistic) {
   const named = { min: "minimum", max: "maximum", p50: "median" }[statistic];
@@ -95,12 +96,13 @@ export const QUANTITIES = {
 };
 
 // Each cell's value, and whether every layer is zero there.
-export function evaluate(quantity, layers) {
+export function evaluate(quantity, field, layers) {
+  const negligible = DEPTH_LIKE.test(field) ? DRY_BELOW : 0;
   const values = new layers[0].constructor(layers[0].length);
   const zero = new Uint8Array(values.length).fill(1);
   for (let i = 0; i < values.length; ++i) values[i] = quantity.value(i, layers);
   for (const layer of layers) {
-    for (let i = 0; i < values.length; ++i) if (layer[i] !== 0) zero[i] = 0;
+    for (let i = 0; i < values.length; ++i) if (!(Math.abs(layer[i]) <= negligible)) zero[i] = 0;
   }
   return { values, zero };
 }

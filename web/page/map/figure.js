@@ -84,7 +84,7 @@ function drawMarks(context, { plane, choice, pictures }, camera) {
   if (plane.showsTime) {
     const [, y] = camera.toPixel([0, middleOf(plane.axes[1], choice.step)]);
     const line = [left, left + width].map((x) => [x, y]);
-    stroke(context, line, "#fff", 3);
+    stroke(context, line, "#fffb", 3);
     stroke(context, line, INK);
   }
   const place = choice.cell !== null && plane.locate(choice, pictures.at(-1).patch);

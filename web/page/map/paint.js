@@ -22,10 +22,10 @@ export function paint(patch, { values, zero }, { range: [low, high], palette }) 
       pixels[pixel] = zeroColour;
       zeros = true;
     } else if (!Number.isNaN(value)) {
-      below ||= value < low;
-      above ||= value > high;
-      const shade = Math.min(Math.max((value - low) * shadesPerUnit, 0), SHADES - 1);
-      pixels[pixel] = colours[shade | 0];
+      const shade = (value - low) * shadesPerUnit;
+      below ||= shade < -0.5;
+      above ||= shade > SHADES + 0.5;
+      pixels[pixel] = colours[Math.min(Math.max(shade, 0), SHADES - 1) | 0];
     }
   }
   if (patch.outlined) outlineCells(image, positions);

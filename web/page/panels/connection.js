@@ -28,7 +28,8 @@ function judge({ monitor, feed, frame, notice }) {
   if (!status.serving) {
     return ["Stale", "warn", `The study is waiting for ${status.waiting_for}.${heard}${shown}`];
   }
-  if (feed.problem) return ["Stale", "warn", `The map cannot be updated: ${feed.problem}${shown}`];
+  if (feed.problem)
+    return ["Stale", "warn", `The map is not up to date.${shown} The reason: ${feed.problem}`];
   if (!frame || feed.busyMs > SLOW_LOAD_MS) return ["Loading", "", notice];
   if (frame.choice.held !== null) return [`Held at epoch ${frame.epoch}`, "warn", notice];
   if (finished(served) && frame.epoch >= served.epoch) return ["Complete", "good", notice];

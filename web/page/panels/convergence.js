@@ -74,7 +74,7 @@ function describe(answer, { choice, units }) {
   const verdict =
     now === null
       ? `${counted(runs, "run")} are too few to put a confidence interval on ${name}.`
-      : `With ${counted(runs, "run")}, ${name} is known to ±${withUnits(figure(now, 2), units)}, ` +
+      : `With ${counted(runs, "run")}, ${name} is known on average to ±${withUnits(figure(now, 2), units)}, ` +
         `${figure((100 * now) / answer.spread, 2)}% of the spread. ` +
         `Halving that would take about ${counted(4 * runs, "run")}.`;
   return [chart.element, html("p", {}, verdict)];

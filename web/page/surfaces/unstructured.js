@@ -2,7 +2,7 @@
 // under each pixel; from then on a timestep costs one lookup for each pixel.
 import { placeOn } from "../numbers.js";
 
-const OUTLINE_FROM_PIXELS = 120; // in an average cell
+const OUTLINE_FROM_PIXELS = 50; // in an average cell
 const NUDGE = 1e-6; // keeps a slice inside the mesh, and off the faces at round positions
 
 // Calls a method of section_worker.js, one call at a time.

@@ -1,0 +1,333 @@
+"""The live page, in headless Chromium, against running studies."""
+
+import contextlib
+import itertools
+import json
+import re
+from typing import Any, Callable, Iterator
+
+import numpy as np
+import pytest
+
+from support import mixed_mesh
+from support.browser import Browser, Reading, number, page_link
+from support.cluster import Cluster, wait_until
+from support.reference import reference_maps
+from support.studies import ENSEMBLE
+from support.synthetic import Ensemble
+from support.viewer import Viewer, play
+
+MakeCluster = Callable[..., Cluster]
+
+GRID = {"mesh": {"shape": [50, 20]}}
+DRY_COLOUR = [226, 219, 205]
+DIGITS = 1e-4  # the page shows five
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Browser]:
+    with Browser(tmp_path_factory.mktemp("downloads")) as one:
+        yield one
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Browser]:
+    yield browser
+    errors = browser.errors()
+    browser.driver.get("about:blank")
+    assert errors == []
+
+
+def spillway(make_cluster: MakeCluster, rows: int, steps: int) -> tuple[Cluster, Ensemble]:
+    ensemble = Ensemble("spillway", 2 * rows * rows, steps)
+    mesh = {"shape": [2 * rows, rows], "origin": [100, 0], "spacing": [2, 2]}
+    changes = {"cells": ensemble.cells, "steps": steps, "mesh": mesh, "time": {"step": 0.5}}
+    return make_cluster(changes).up(), ensemble
+
+
+def reading_at(page: Browser, x: float, y: float) -> Reading:
+    reading = page.point_at(x, y)
+    assert reading, f"no cell is drawn at {x}, {y}"
+    return reading
+
+
+def check_map(page: Browser, expected: Any, columns: int, rows: int) -> list[Reading]:
+    """Points at the middles of some cells. `expected` is [row][column]."""
+    readings = []
+    for column, row in zip(range(0, columns, columns // 10), itertools.cycle((rows // 2, 1, -2))):
+        readings.append(reading_at(page, (column + 0.5) / columns, (row % rows + 0.5) / rows))
+        assert readings[-1].value == pytest.approx(expected[row][column], rel=DIGITS)
+    return readings
+
+
+def test_every_view_shows_the_values_that_the_api_gives(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster, ensemble = spillway(make_cluster, rows=20, steps=6)
+    page.open(page_link(cluster))
+    assert "0 runs" in page.caption
+    play(cluster, range(16), ensemble)
+    page.wait_for_caption("16 runs of test, epoch 16")
+    api = Viewer(cluster)
+
+    def layers(**parameters: Any) -> Any:
+        return api.maps(steps=2, **parameters)[1].reshape(-1, 20, 40)
+
+    page.enter("step", 2)
+    page.press("#statistic [value=p50]")
+    assert "depth, median. t = 1 s" in page.caption
+    median, lower, upper, bound = layers(statistics="p50", planes="estimate,lower,upper,rank_error")
+    readings = sorted(check_map(page, median, 40, 20))
+    dry, wet = ([one for one in readings if (one.value > 0) == side] for side in (False, True))
+    assert dry and all(one.colour == DRY_COLOUR and "(dry)" in one.text for one in dry)
+    lightness = [sum(one.colour) for one in wet]
+    assert lightness == sorted(lightness, reverse=True) and len(set(lightness)) > 2
+
+    p5, p95 = layers(statistics="p5,p95")
+    page.enter("threshold", 1.5)
+    for quantity, expected in {
+        "spread": p95 - p5,
+        "error": np.maximum(upper - median, median - lower),
+        "rankError": 100 * bound,
+        "exceedance": 100 * layers(statistics="exceed:1.5")[0],
+        "change": median - layers(statistics="p50", epoch=8)[0],
+    }.items():
+        page.select("quantity", quantity)
+        check_map(page, expected, 40, 20)
+    assert "since epoch 8 (8 runs)" in page.caption
+    page.select("reference", 4)
+    check_map(page, median - layers(statistics="p50", epoch=4)[0], 40, 20)
+
+    page.click(22.5 / 40, 10.5 / 20)
+    assert page.text("cell-place") == "x = 145 m, y = 21 m"
+    shown = [
+        [number(word) for word in f"{a} to {b}".split(" to ")] for _, a, b in page.rows("cell-body")
+    ]
+    series = api.maps(cells=422, planes="estimate,lower,upper")[1][::-1, :, 2, 0]
+    np.testing.assert_allclose(shown, series, rtol=DIGITS)
+
+    page.wait_for_text("convergence-body", "With 16 runs")
+    said = re.search(r"±(\S+) m", page.text("convergence-body"))
+    uncertainty = api.json("/v1/convergence/depth")["uncertainty"][2][-1]
+    assert said and number(said[1]) == pytest.approx(uncertainty, rel=0.05)
+
+    page.press("#play")
+    page.wait_for_caption("t = 0 s")
+
+
+def test_zooming_into_a_large_grid_fetches_every_cell_in_view_and_no_more(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster, ensemble = spillway(make_cluster, rows=700, steps=1)
+    play(cluster, [0], ensemble)
+    expected = Viewer(cluster).maps(statistics="p95")[1].ravel()
+    page.open(page_link(cluster))
+    assert "1 cell in 4 drawn" in page.caption
+
+    def cell_at(x: float, y: float) -> Any:
+        reading = reading_at(page, x, y)
+        assert reading.value == pytest.approx(expected[reading.cell], rel=DIGITS)
+        return np.array(divmod(reading.cell, 1400))
+
+    assert cell_at(0.25, 0.5) == pytest.approx([350, 350], abs=5)
+    page.mouse("mouseWheel", 0.25, 0.5, deltaX=0, deltaY=-900)  # eight times
+    wait_until(lambda: "drawn" not in page.caption, "every cell to be drawn")
+    assert cell_at(0.25, 0.5) == pytest.approx([350, 350], abs=5)
+    grabbed = cell_at(0.75, 0.75)
+    assert grabbed == pytest.approx([350 + 175 / 8, 350 + 700 / 8], abs=5)
+    page.drag((0.75, 0.75), (0.25, 0.25))
+    assert cell_at(0.25, 0.25) == pytest.approx(grabbed, abs=1)
+    sizes = page.script("return performance.getEntriesByType('resource').map(e => e.transferSize)")
+    assert max(sizes) < expected.nbytes / 3
+
+
+# Makes a cell's series come late, so that commits fall between it and its map.
+RECORD_WHAT_IS_SHOWN = """
+    const fetchNow = window.fetch;
+    window.fetch = async (url, options) => {
+      if (url.includes("cells=123&")) await new Promise((go) => (window.release = go));
+      return fetchNow(url, options);
+    };
+    window.shown = [];
+    const text = (selector) => document.querySelector(selector).textContent;
+    new MutationObserver(() => shown.push([
+      document.getElementById("map").ariaLabel, text("#manifest-runs"), text("#readout"),
+      text("#cell-body tbody tr:nth-child(2) td:nth-child(2)"),
+    ])).observe(document.body, { subtree: true, childList: true, attributes: true });
+"""
+
+
+def test_map_cell_and_manifest_are_always_of_one_epoch(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(GRID).up()
+    play(cluster, [0])
+    page.open(page_link(cluster) + "#cell=123&step=1")
+    assert reading_at(page, 23.5 / 50, 2.5 / 20).cell == 123
+    page.script(RECORD_WHAT_IS_SHOWN)
+    release = "const go = window.release; window.release = null; go?.(); return !!go"
+    for run in range(1, 9, 2):
+        play(cluster, [run])
+        wait_until(lambda: page.script("return !!window.release"), "the page to ask again")
+        play(cluster, [run + 1])
+        assert page.script(release)
+        wait_until(lambda: not page.script(release) and f"{run + 2} runs" in page.caption, "it")
+
+    seen = set()
+    for caption, manifest, readout, estimate in page.script("return shown"):
+        runs = int(re.findall(r"(\d+) runs? of", caption)[0])
+        values = ENSEMBLE.values(range(runs), [123], [1])
+        p95 = reference_maps(values, [123], [1], planned_runs=20)[0][3, 0]
+        assert manifest == (f"0–{runs - 1}" if runs > 1 else "0")
+        assert number(readout.split()[0]) == number(estimate) == pytest.approx(p95, rel=DIGITS)
+        seen.add(runs)
+    assert seen >= {3, 5, 7, 9}
+
+
+def test_held_epoch_stays_while_the_study_goes_on_and_can_be_saved(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(GRID).up()
+    play(cluster, [7, 2, 3])
+    page.open(page_link(cluster))
+    page.press("#hold")
+    play(cluster, [4, 5])
+    page.wait_for_text("tally", "5 of 20 runs")
+    page.enter("step", 0)
+    page.wait_for_text("connection", "Held at epoch 3")
+    held = Viewer(cluster).maps(statistics="p95", steps=0, epoch=3)[1].reshape(20, 50)
+    check_map(page, held, 50, 20)
+    assert page.text("manifest-runs") == "2–3, 7"
+
+    picture = page.saved("#save", "test-depth-step0-epoch3.png")
+    assert picture.startswith(b"\x89PNG")
+    manifest = page.saved("#manifest-save", "test-epoch3-manifest.json")
+    assert json.loads(manifest)["manifest"] == [7, 2, 3]
+    page.press("#hold")
+    assert page.text("manifest-runs") == "2–5, 7"
+
+
+def test_change_since_an_epoch_that_is_gone_falls_back_and_says_so(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    eager = {"checkpoint_log_ratio": 0.01}
+    cluster = make_cluster({**GRID, "runs": {"count": 100}, "server": eager}).up()
+    play(cluster, range(60))
+    api = Viewer(cluster)
+    assert api.request("/v1/maps/depth?epoch=6")[0] == 410
+    page.open(page_link(cluster) + "#quantity=change&step=0")
+    if "since epoch 30" in page.caption:  # the default, at half the runs, may still be kept
+        page.select("reference", 6)
+    page.wait_for_text("warning", "no longer keep that epoch")
+    since = int(re.findall(r"since epoch (\d+)", page.caption)[0])
+    now, then = (api.maps(statistics="p95", steps=0, epoch=one)[1] for one in (60, since))
+    check_map(page, (now - then).reshape(20, 50), 50, 20)
+
+
+def test_lost_attempts_are_listed_with_their_reasons(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster({"runs": {"max_attempts": 2}}).up()
+    api = Viewer(cluster)
+    for run, attempt, reason in [
+        (3, 1, "exit code 139"),
+        (3, 2, "<b>diverged</b>"),
+        (5, 1, "hung"),
+    ]:
+        api.json("/v1/claims", {"claims": [{"run": run, "attempt": attempt, "owner": "test"}]})
+        api.json("/v1/fences", {"fences": [{"run": run, "attempt": attempt, "reason": reason}]})
+    play(cluster, [5])
+    page.open(page_link(cluster))
+    page.wait_for_text("run-list", "diverged")
+    assert page.rows("run-list") == [["3", "failed", "#1 exit code 139#2 <b>diverged</b>"]]
+    assert page.text("run-states") == "18 waiting0 running2 resubmitted1 failed"
+    page.press("#run-states [value=resubmitted]")
+    page.wait_for_text("run-list", "hung")
+    assert page.rows("run-list")[1] == ["5", "committed", "#1 hung"]
+
+
+def test_page_outlives_its_coordinator_and_says_when_it_is_stale_or_disconnected(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(GRID).up()
+    play(cluster, [0])
+    leader = cluster.leader()
+    page.open(re.sub(r"^http://[^/]+", leader["url"], page_link(cluster)))
+    page.wait_for_text("connection", "Live")
+
+    with cluster.held_down(leader["name"]):
+        play(cluster, [1, 2])
+        page.wait_for_caption("3 runs")
+        page.wait_for_text("connection", "Live")
+        page.enter("step", 3)
+        expected = Viewer(cluster).maps(statistics="p95", steps=3)[1].reshape(20, 50)
+        check_map(page, expected, 50, 20)
+
+    with contextlib.ExitStack() as faults:
+        for rank in cluster.nodes("rank"):
+            faults.enter_context(cluster.held_down(rank["name"]))
+        page.driver.find_element("css selector", "#statistic [value=p5]").click()
+        page.wait_for_text("connection", "Stale")
+        wait_until(lambda: page.text("server-list").count("down") == 2, "both ranks to be down")
+        assert "95th percentile" in page.caption  # the old map keeps its own title
+    page.wait_for_caption("depth, 5th percentile")
+    page.wait_for_text("connection", "Live")
+
+    cluster.down()
+    page.wait_for_text("connection", "Disconnected")
+    assert "This is epoch 3, with 3 runs" in page.text("warning")
+
+
+def test_grid_of_three_axes_is_sliced_across_any_of_them(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster({"mesh": {"shape": [20, 10, 5], "spacing": [1, 1, 2]}}).up()
+    play(cluster, [0, 1])
+    block = Viewer(cluster).maps(statistics="p95", steps=2)[1].reshape(5, 10, 20)
+    page.open(page_link(cluster))
+    page.enter("depth", 0.72)
+    for axis, where, expected in [
+        (2, "z = 7 m", block[3]),
+        (1, "y = 7.5 m", block[:, 7]),
+        (0, "x = 14.5 m", block[:, :, 14]),
+    ]:
+        page.select("axis", axis)
+        assert where in page.caption
+        check_map(page, expected, *expected.shape[::-1])
+
+
+def test_slice_of_an_unstructured_mesh_shows_the_cell_that_holds_each_point(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cells = mixed_mesh.cells()
+    cluster = make_cluster({"cells": len(cells), "mesh": {"file": "mesh.vtu"}})
+    mixed_mesh.write(cluster.home / "mesh.vtu", cells)
+    play(cluster.up(), [0, 1], Ensemble("normal", len(cells), 4))
+    expected = Viewer(cluster).maps(statistics="p95", steps=2)[1].ravel()
+    page.open(page_link(cluster))
+    random = np.random.default_rng(0)
+    types = set()
+    for axis, depth in [(2, 0.4), (1, 0.5), (0, 1)]:  # through cells, along faces, and at the end
+        page.select("axis", axis)
+        page.enter("depth", depth)
+        for shares in random.uniform(0.02, 0.98, (15, 2)):
+            reading = reading_at(page, *shares)
+            point = np.insert(shares, axis, depth) * mixed_mesh.SIZE
+            assert cells[reading.cell].holds(point, slack=0.04)
+            assert reading.value == pytest.approx(expected[reading.cell], rel=DIGITS)
+            types.add(cells[reading.cell].type)
+    assert types == {cell.type for cell in cells}
+
+
+def test_study_without_geometry_shows_every_cell_against_time(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    fields = {"depth": {"units": "m"}, "speed": {"units": "m/s", "precision": "float64"}}
+    cluster = make_cluster({"cells": 60, "fields": fields}).up()
+    play(cluster, [0, 1], Ensemble("normal", 60, 4))
+    page.open(page_link(cluster))
+    page.select("field", "speed")
+    expected = Viewer(cluster).maps("speed", statistics="p95")[1].reshape(4, 60)
+    assert "m/s" in check_map(page, expected, 60, 4)[0].text
+    page.click(40.5 / 60, 0.5 / 4)
+    assert number(page.rows("cell-body")[1][1]) == pytest.approx(expected[0, 40], rel=DIGITS)
