@@ -66,11 +66,10 @@ json StatusReader::describe(const Duty& duty, const json* reported) const {
   const Presence presence = roster_.presence(duty.name);
   const std::optional<int> pid_here = local_pid(roster_, duty.name);
   json node = reported ? *reported : json{{"state", "down"}, {"problem", ""}};
-  const bool seen_by_leader = node["state"] != "down";
-  const bool running =
-      pid_here || (uses_this_directory(roster_, duty.site.host)
-                       ? seen_by_leader || FileLock::holder(roster_.lock_file(duty.name))
-                       : seen_by_leader || (!reported && answering_.contains(duty.site.host)));
+  const bool running = uses_this_directory(roster_, duty.site.host)
+                           ? FileLock::holder(roster_.lock_file(duty.name)).has_value()
+                       : reported ? node["state"] != "down"
+                                  : answering_.contains(duty.site.host);
   const int pid = pid_here && duty.role != Role::kEtcd ? *pid_here : presence.pid;
   node.update({{"name", duty.name},
                {"role", name_of(duty.role)},

@@ -170,6 +170,19 @@ def test_a_rank_that_a_cold_start_waits_for_may_be_replaced_on_another_host(make
     assert check_live(third, ENDLESS)[: len(manifest)] == manifest
 
 
+def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
+    cluster = make_cluster().up()
+    join = cluster.command("server", "--host", "127.0.0.2", "--foreground")
+    for _ in range(2):
+        with subprocess.Popen(join) as server:
+            try:
+                wait_until(lambda: "127.0.0.2" in hosts_of(cluster, "rank"), "the host to join")
+                assert len(cluster.wait_until_healthy()["nodes"]) == 8
+            finally:
+                server.terminate()
+        assert not any(node["running"] for node in cluster.nodes() if node["host"] == "127.0.0.2")
+
+
 def test_a_study_may_use_an_etcd_that_someone_else_runs(make_cluster, tmp_path):
     host = private_network() + "1"
     client, peer = f"http://{host}:10530", f"http://{host}:10531"

@@ -117,6 +117,16 @@ def test_a_study_resumes_and_repeats_no_acknowledged_run(make_cluster, how):
     assert cluster.processes() == []
 
 
+def test_a_study_may_be_killed_while_it_is_being_created_or_resumed(make_cluster):
+    cluster = make_cluster(synthetic_study(30))
+    for lifetime in (0, 0.03, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1):
+        cluster.start_run()
+        time.sleep(lifetime)
+        cluster.kill_everything()
+    cluster.run()
+    assert sorted(check_file(cluster)) == list(range(30))
+
+
 def test_the_servers_of_a_killed_run_do_not_linger(make_cluster):
     cluster = make_cluster(synthetic_study(1000, "--seconds=0.4"))
     run = cluster.start_run()
