@@ -102,7 +102,9 @@ void Sequencer::publish_if_marked() {
 std::vector<RankName> Sequencer::unmarked() const {
   std::vector<RankName> names;
   for (const auto& [name, shards] : reign_.decided().voters()) {
-    if (roster_.marked(roster_.at(name)) < reign_.ledger.head().index) names.push_back(name);
+    // One that has no marks yet is waiting for etcd to enlist it.
+    const uint64_t marked = roster_.marked(roster_.at(name));
+    if (0 < marked && marked < reign_.ledger.head().index) names.push_back(name);
   }
   return names;
 }

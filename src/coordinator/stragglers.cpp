@@ -42,9 +42,23 @@ void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved)
     laggards_ = std::move(busy);
   }
   isolate_the_unreachable();
+  recall_if_needed();
   if (reign_.now() - probed_at_ >= kProbePeriod) {
     judge_probes();
     probe();
+  }
+}
+
+// A slow or suspect rank is better than none, once others have failed.
+void Stragglers::recall_if_needed() {
+  const size_t usable = std::ranges::count_if(reign_.decided().members(), [this](const auto& each) {
+    const RankView& rank = roster_.at(each.first);
+    return !rank.down() && !rank.slow && !each.second.draining;
+  });
+  if (usable >= reign_.config.replicas) return;
+  for (auto& [name, rank] : roster_.views()) {
+    rank.slow = false;
+    rank.suspected_until = std::min(rank.suspected_until, reign_.now());
   }
 }
 

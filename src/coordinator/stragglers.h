@@ -39,6 +39,7 @@ class Stragglers {
   void isolate_the_unreachable();
   void probe();
   void judge_probes();
+  void recall_if_needed();
   bool can_spare_one() const;
   void suspect(const RankName& rank, std::string why);
 

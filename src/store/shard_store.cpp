@@ -93,9 +93,9 @@ void ShardStore::index(const std::shared_ptr<File>& file, BundlePtr bundle) {
   stored.bundles.push_back(bundle);
   const BundleLabel& label = bundle->label();
   if (label.kind == BundleKind::kCheckpoint) {
-    checkpoints_[label.epoch] = bundle;
+    checkpoints_.emplace(label.epoch, bundle);
   } else {
-    records_[{label.epoch, label.proposal}] = bundle;
+    records_.emplace(std::pair(label.epoch, label.proposal), bundle);
   }
 }
 
@@ -110,8 +110,10 @@ BundlePtr ShardStore::checkpoint(const LedgerState& ledger, Epoch epoch) const {
 
 BundlePtr ShardStore::record(Epoch epoch, ProposalId proposal) const {
   const std::lock_guard lock(mutex_);
-  const auto found = records_.find({epoch, proposal});
-  return found == records_.end() || found->second->damaged() ? nullptr : found->second;
+  for (auto [copy, end] = records_.equal_range({epoch, proposal}); copy != end; ++copy) {
+    if (!copy->second->damaged()) return copy->second;
+  }
+  return nullptr;
 }
 
 std::vector<BundlePtr> ShardStore::records(const LedgerState& ledger, Epoch after,

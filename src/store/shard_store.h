@@ -96,8 +96,9 @@ class ShardStore {
   mutable std::mutex mutex_;
   std::string log_name_;  // the file being appended to, which is never truncated
   std::map<std::string, StoredFile> files_;
-  std::map<Epoch, BundlePtr> checkpoints_;
-  std::map<std::pair<Epoch, ProposalId>, BundlePtr> records_;
+  // A bundle may have been stored twice, and then either copy will do.
+  std::multimap<Epoch, BundlePtr> checkpoints_;
+  std::multimap<std::pair<Epoch, ProposalId>, BundlePtr> records_;
 };
 
 }  // namespace quorra

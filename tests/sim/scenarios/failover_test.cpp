@@ -72,6 +72,17 @@ TEST(OneWayCut, LeaderThatHearsNoRanksMakesWay) {
   study.complete_runs(2, 6);
 }
 
+TEST(SlowRank, LosesItsShardsAndGetsThemBackWhenAnotherRankFails) {
+  SimulatedStudy study({.ranks = 3, .runs = 40});
+  study.complete_runs(0, 2);
+  study.ranks[2].node().work_time = 300ms;
+  study.complete_runs(2, 30);
+  study.submit({}, [](const LedgerState& ledger) { EXPECT_THAT(ledger.voters(), SizeIs(2)); });
+
+  study.ranks[0].kill();
+  study.complete_runs(30, 32);
+}
+
 TEST(Leadership, DeposedLeaderThatWakesShowsNothingEvenIfEtcdGoesBackToIt) {
   SimulatedStudy study({});
   study.complete_runs(0, 2);
