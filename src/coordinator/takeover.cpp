@@ -7,13 +7,6 @@
 #include "coordinator/describe.h"
 
 namespace quorra {
-namespace {
-
-bool is_newer(const Head& a, const Head& b) {
-  return std::pair(a.term, a.index) > std::pair(b.term, b.index);
-}
-
-}  // namespace
 
 Takeover::Takeover(Reign& reign, Roster& roster, EtcdLedger& etcd, std::optional<uint64_t> witness)
     : reign_(reign), roster_(roster), etcd_(etcd), witness_(witness) {
@@ -29,6 +22,14 @@ void Takeover::outbid(Term seen) {
   reign_.term = (((seen >> 32) + 1) << 32) | (reign_.loop.random() & UINT32_MAX);
   fetching_from_ = 0;
   roster_.announce_term();
+}
+
+// A ledger that falls short of the witness lacks published entries, whatever its term.
+bool Takeover::is_newer(const Head& a, const Head& b) const {
+  const auto merit = [this](const Head& head) {
+    return std::tuple(head.index >= witness_.value_or(0), head.term, head.index);
+  };
+  return merit(a) > merit(b);
 }
 
 bool Takeover::has_answered(const RankView& rank) const {

@@ -27,6 +27,7 @@ class Takeover {
   enum class Stage { kLoading, kCanvassing, kRewriting, kComplete };
 
   void outbid(Term seen);
+  bool is_newer(const Head& a, const Head& b) const;
   bool has_answered(const RankView& rank) const;
   // Returns whether no rank has a newer ledger.
   bool fetch_newest();

@@ -39,14 +39,16 @@ Nemesis::Nemesis(SimulatedStudy& study, Workload& workload, Temper temper)
     : study_(study),
       world_(study.world),
       workload_(workload),
-      reckless_(temper == Temper::kReckless),
+      temper_(temper),
       gap_(world_.between(2, 30) * 100ms) {
   for (uint32_t kinds = world_.between(2, 12); kinds > 0; --kinds) {
     faults_.push_back(world_.pick(kFaults));
   }
-  if (temper == Temper::kForgetful) {
+  if (temper == Temper::kForgetful || temper == Temper::kTimeless) {
     faults_.resize(2);
-    faults_.resize(5, {"turn back time", &Nemesis::turn_back_time});
+    faults_.resize(5, temper == Temper::kTimeless
+                          ? Fault{"suspend the leader", &Nemesis::suspend_leader}
+                          : Fault{"turn back time", &Nemesis::turn_back_time});
     gap_ = 4s;
   }
   study.fabric.on_send = [this, next = study.fabric.on_send](const Node& from, const Address& to,
@@ -136,11 +138,12 @@ Node& Nemesis::any_node() {
 }
 
 RankMachine* Nemesis::victim() {
+  if (temper_ == Temper::kTimeless) return nullptr;
   Checker& checker = study_.checker;
   checker.forgive_repaired_disks();
   RankMachine& rank = any_rank();
   const size_t others = checker.harmed().size() - checker.harmed().count(rank.name());
-  if (!reckless_ && others + 1 >= study_.shape.replicas) return nullptr;
+  if (temper_ != Temper::kReckless && others + 1 >= study_.shape.replicas) return nullptr;
   // What is shown next was decided after etcd had been filled again, or the one after that was.
   const bool etcd_lags = forgot_at_ && checker.floor().index <= *forgot_at_ + 2;
   if (etcd_lags && only_etcd_or_disks_may_forget()) return nullptr;
@@ -171,7 +174,8 @@ bool Nemesis::only_etcd_or_disks_may_forget() const {
 
 bool Nemesis::may_forget() {
   study_.checker.forgive_repaired_disks();
-  if (reckless_ || (!study_.checker.harmed().empty() && only_etcd_or_disks_may_forget()))
+  if (temper_ == Temper::kReckless ||
+      (!study_.checker.harmed().empty() && only_etcd_or_disks_may_forget()))
     return false;
   forgot_at_ = study_.checker.floor().index;
   return true;
@@ -369,7 +373,7 @@ void Nemesis::turn_back_time() {
   for_a_while(
       [=, this, changes = study_.etcd.changes()]() mutable {
         if (active_ && may_forget()) {
-          study_.etcd.forget(study_.etcd.changes() - std::min(changes, study_.etcd.changes()));
+          study_.etcd.forget_since(changes);
           for (CoordinatorMachine& machine : study_.coordinators) machine.start();
           for (uint32_t tries = 0; tries < study_.shape.replicas; ++tries) {
             RankMachine* rank = victim();
@@ -386,6 +390,20 @@ void Nemesis::turn_back_time() {
         }
       },
       2s);
+}
+
+// It wakes sure that it still leads. etcd may agree, and ranks that know better may be cut off.
+void Nemesis::suspend_leader() {
+  Node& node = any_coordinator().node();
+  if (!node.running()) return;
+  node.suspend();
+  if (world_.chance(0.5)) isolate(any_rank().node().address(), 4s);
+  for_a_while(
+      [this, &node, changes = study_.etcd.changes()] {
+        if (active_ && world_.chance(0.7)) study_.etcd.forget_since(changes);
+        node.resume();
+      },
+      4s);
 }
 
 void Nemesis::join_rank() {

@@ -11,6 +11,7 @@ class Nemesis {
   enum class Temper {
     kMixed,      // fewer than `replicas` disks are in want of repair at any time
     kForgetful,  // likewise, but the faults are few, and mostly turn_back_time()
+    kTimeless,   // leaders' clocks stop and etcd forgets, but no disk is harmed
     kReckless,   // any number of disks may be, and etcd never forgets
   };
 
@@ -67,6 +68,7 @@ class Nemesis {
   void confuse_etcd();
   void make_etcd_forget();
   void turn_back_time();
+  void suspend_leader();
   void join_rank();
   void drain_rank();
   void end_solver();
@@ -74,7 +76,7 @@ class Nemesis {
   SimulatedStudy& study_;
   World& world_;
   Workload& workload_;
-  const bool reckless_;
+  const Temper temper_;
   std::vector<Fault> faults_;
   Duration gap_;
   bool active_ = true;

@@ -51,6 +51,7 @@ Workload::Options random_load(SimulatedStudy& study, Duration stormy) {
 
 Nemesis::Temper random_temper(SimulatedStudy& study) {
   if (!study.shape.witnessed && study.world.chance(0.3)) return Nemesis::Temper::kForgetful;
+  if (study.shape.coordinators > 1 && study.world.chance(0.12)) return Nemesis::Temper::kTimeless;
   return study.world.chance(0.06) ? Nemesis::Temper::kReckless : Nemesis::Temper::kMixed;
 }
 

@@ -23,6 +23,8 @@ class Etcd {
   size_t changes() const { return history_.size(); }
   // Undoes the last `changes` transactions or expiries, like a quorum that lacks them.
   void forget(size_t changes);
+  // Goes back to when changes() was this.
+  void forget_since(size_t then) { forget(changes() - std::min(then, changes())); }
   // Like a new cluster.
   void forget_everything();
 

@@ -170,7 +170,7 @@ void Endpoint::deliver() {
   }
   if (frame.kind == Frame::Kind::kClose) return peer->notify_closed("closed by the peer");
   schedule_pump();
-  peer->last_heard_ = fabric_.world().now();
+  peer->last_heard_ = peer->node_.now();
   const auto on_frame = peer->handlers_.on_frame;  // a copy, because it may destroy the link
   QUORRA_CHECK(on_frame);
   on_frame(frame.head, frame.bulk);

@@ -27,6 +27,7 @@ void Node::kill() {
   if (!std::exchange(running_, false)) return;
   ++process_;
   paused_ = false;
+  suspended_at_.reset();
   fabric_.end_links_of(*this);
 }
 
@@ -35,12 +36,18 @@ void Node::cut_power() {
   kill();
 }
 
+void Node::suspend() {
+  pause();
+  if (!suspended_at_) suspended_at_ = world().now();
+}
+
 void Node::resume() {
   if (!paused_) return;
   // Stays paused until the held tasks run, so that nothing overtakes them.
   world().after({}, [this, process = process_] {
     if (process != process_) return;
     paused_ = false;
+    if (suspended_at_) time_lost_ += world().now() - *std::exchange(suspended_at_, std::nullopt);
     for (Task& task : std::exchange(held_, {})) run_in(process, std::move(task));
   });
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "simulated/fabric.h"
 
 namespace quorra::simulated {
@@ -23,6 +25,8 @@ class Node final : public Loop, public Network {
   // Likewise, but its peers hear nothing until the next start().
   void cut_power();
   void pause() { paused_ = true; }
+  // Like pause(), but its clock stops too, as in a suspended virtual machine.
+  void suspend();
   void resume();
 
   bool running() const { return running_; }
@@ -36,7 +40,7 @@ class Node final : public Loop, public Network {
   // How long offloaded work typically waits to run, and then again to report.
   Duration work_time = 500us;
 
-  Time now() const override { return world().now(); }
+  Time now() const override { return world().now() - time_lost_; }
   uint64_t random() override { return world().random(); }
   void after(Duration delay, Task task) override;
   void offload(Lane lane, Task work, Task done) override;
@@ -51,6 +55,8 @@ class Node final : public Loop, public Network {
   bool running_ = true;
   bool powered_ = true;
   bool paused_ = false;
+  std::optional<Time> suspended_at_;
+  Duration time_lost_{};
   std::vector<Task> held_;
   Acceptor acceptor_;
   std::shared_ptr<void> program_;  // outlives a kill, which may come from inside it

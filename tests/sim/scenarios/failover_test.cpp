@@ -89,10 +89,10 @@ TEST(Leadership, DeposedLeaderThatWakesShowsNothingEvenIfEtcdGoesBackToIt) {
   study.world.run_for(1s);
   Node& deposed = study.leader()->node();
   const size_t changes_before = study.etcd.changes();
-  deposed.pause();
+  deposed.suspend();
   study.complete_runs(2, 4);
 
-  study.etcd.forget(study.etcd.changes() - changes_before);
+  study.etcd.forget_since(changes_before);
   study.viewer.view({}, [](const View& view) { EXPECT_THAT(view.manifest, SizeIs(4)); });
   deposed.resume();
   study.complete_runs(4, 5);
