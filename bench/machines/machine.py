@@ -7,6 +7,7 @@ bench/lockgate.py checks afterwards.
 
 import argparse
 import base64
+import contextlib
 import http.client
 import json
 import os
@@ -210,6 +211,10 @@ def note(machine: Machine, arguments: argparse.Namespace) -> None:
 
 def finish(machine: Machine, arguments: argparse.Namespace) -> None:
     """Records the finished study's answer for many (cell, step) pairs, and its own error report."""
+    for _ in range(30):  # until a living coordinator is picked
+        with contextlib.suppress(OSError):
+            machine.get("snapshot")
+            break
     steps = sorted(random.sample(range(machine.study["steps"]), min(10, machine.study["steps"])))
     answer = machine.sample(-(-arguments.pairs // len(steps)), steps, timeout=300)
     answer["accuracy"] = json.loads(machine.get("accuracy", timeout=300))
