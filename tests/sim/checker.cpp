@@ -181,7 +181,9 @@ void Checker::forgive_repaired_disks() {
     const Node& node = rank.node();
     const bool caught_up =
         vouched_[node.address()] == node.process() && disks.marks_sound(rank.name());
-    if (caught_up || !disks.votes(rank.name())) harmed_.erase(rank.name());
+    // One that returns could still vouch for an old ledger, in which it is a voter.
+    const bool gone = rank.gone() && !disks.votes(rank.name());
+    if (caught_up || gone) harmed_.erase(rank.name());
   }
 }
 

@@ -43,7 +43,7 @@ class Checker {
   void answered(const wire::Read& read, ByteView answer);
 
   // The rank's disk has lost something. It stands in for a copy until forgive_repaired_disks()
-  // finds that the rank has caught up, or is no longer needed, and that no copy is missing.
+  // finds that the rank has caught up, or is gone and not missed, and that no copy is missing.
   void harm(const RankMachine& rank);
   void forgive_repaired_disks();
   const std::set<RankName>& harmed() const { return harmed_; }

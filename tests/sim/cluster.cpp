@@ -13,7 +13,7 @@ RankMachine::RankMachine(Cluster& cluster, RankName name)
       node_(&cluster.add_node(name_)) {}
 
 void RankMachine::start() {
-  retired_ = false;
+  retired_ = destroyed_ = false;
   node_->start([this]() -> std::shared_ptr<void> {
     disk_.reopen();
     if (before_recovery) std::exchange(before_recovery, nullptr)();
@@ -56,6 +56,12 @@ void RankMachine::cut_power() {
 void RankMachine::swap_disk(const SimulatedDisk::Image& image) {
   kill();
   disk_.restore(image);
+}
+
+void RankMachine::destroy() {
+  cut_power();
+  swap_disk({});
+  destroyed_ = true;
 }
 
 CoordinatorMachine::CoordinatorMachine(Cluster& cluster, std::string name)

@@ -25,6 +25,8 @@ class RankMachine {
   void cut_power();
   // Kills it, and gives it an old disk; or with {}, an empty one.
   void swap_disk(const SimulatedDisk::Image& image);
+  // It loses its power and its disk, and nothing is expected to start it again.
+  void destroy();
 
   const RankName& name() const { return name_; }
   std::string dir() const { return "/data/" + name_; }
@@ -32,6 +34,7 @@ class RankMachine {
   SimulatedDisk& disk() { return disk_; }
   const SimulatedDisk& disk() const { return disk_; }
   bool retired() const { return retired_; }
+  bool gone() const { return retired_ || destroyed_; }
 
   // Optional. Used once, by the next start(), just before recovery begins.
   Task before_recovery;
@@ -44,6 +47,7 @@ class RankMachine {
   SimulatedDisk disk_;
   Node* node_;
   bool retired_ = false;
+  bool destroyed_ = false;
 };
 
 class CoordinatorMachine {

@@ -86,7 +86,6 @@ class Nemesis {
   uint64_t undos_made_ = 0;
   std::map<RankName, std::vector<SimulatedDisk::Image>> old_disks_;
   std::optional<uint64_t> forgot_at_;  // the last entry shown before etcd last forgot
-  std::set<RankName> destroyed_;
   std::set<RankName> drained_;
   std::map<std::string, uint32_t> tally_;
 };
