@@ -34,6 +34,10 @@ cells at one step (896 MB) took 4.7 to 4.9 s with its sync, 3.1 to 3.3 CPU-secon
 memory, on a busy machine. Most of that CPU time is the kernel's. The variables are contiguous, so a
 slice reads only its own bytes.
 
+During ingest the epoch passes at once, and the ranks replay their logs. Four million series
+(354 MB) at 150 to 314 runs then took 15 s; 14 s with a rank killed during it; and 28 s with the
+leader frozen, of which 15 s is the client's timeout. The sampled values were right in all three.
+
 A test that limits the file's size showed HDF5 1.10 printing its call stack and then crashing at exit,
 after we had reported the error properly. Its handler at exit is now turned off.
 

@@ -64,3 +64,16 @@ Pins live in the leader's memory, and readers renew them. A test that held a dat
 change of leader passed every time, but only because its renewals came each second. One that did not
 renew got 410: the new leader's first directive listed no pins, and the ranks truncated. Ranks now
 honour the last leader's pins for 30 s more.
+
+## Under full ingest
+
+Two runs of `scripts/bench query --concurrency 8 --phase-s 9`, before and after the limit on recent
+epochs. Every checked value was right, and no read needed a replay.
+
+| Load average | Whole map, p50 and p99 | Window | Time series | Ingest kept, with 16 page viewers | With 16 who take whole maps |
+|---|---|---|---|---|---|
+| 85 | 0.86 s, 1.33 s | 0.08 s, 0.30 s | 0.04 s, 0.10 s | 0.83 | 0.75 |
+| 140 | 1.50 s, 2.07 s | 0.10 s, 0.33 s | 0.02 s, 0.10 s | 1.00 | 0.72 |
+
+These miss the target of 1 s, and settle nothing about that of 0.9: with no viewers at all, two phases
+of the second run ingested 2.7 and 5.3 runs a second. They need repeating on a quiet machine.
