@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <list>
 #include <map>
 #include <mutex>
 #include <new>
@@ -17,6 +18,8 @@ namespace {
 
 constexpr size_t kPooledFrom = 64 << 10;
 constexpr size_t kHugePage = 2 << 20;
+// Buffers of different sizes are at their most at different moments, so the pool needs some slack.
+constexpr size_t kMostSlack = 32 << 20;
 constexpr std::align_val_t kCacheLine{64};
 
 // Rounds up by at most a sixteenth, so that buffers of similar sizes can stand in for each other.
@@ -25,30 +28,36 @@ size_t size_class(size_t size) {
   return (size + grain - 1) / grain * grain;
 }
 
+MutableBytes map_pages(size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  // Small pages come more cheaply all at once than one fault at a time.
+  madvise(memory, size, size >= kHugePage ? MADV_HUGEPAGE : MADV_POPULATE_WRITE);
+  return {static_cast<std::byte*>(memory), size};
+}
+
 class Pool {
  public:
-  std::byte* take(size_t size) {
+  // May be larger than was asked for, by up to a half.
+  MutableBytes take(size_t size) {
     std::unique_lock lock(mutex_);
-    used_ += size;
+    const auto fit = by_size_.lower_bound(size);
+    const bool reused = fit != by_size_.end() && fit->first <= size + size / 2;
+    used_ += reused ? fit->first : size;
     peak_ = std::max(peak_, used_);
-    if (auto found = idle_.find(size); found != idle_.end()) {
-      std::byte* memory = found->second;
-      idle_.erase(found);
-      idle_bytes_ -= size;
-      return memory;
-    }
-    trim(peak_ - used_, lock);
-    void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) throw std::bad_alloc();
-    if (size >= kHugePage) madvise(memory, size, MADV_HUGEPAGE);
-    return static_cast<std::byte*>(memory);
+    if (reused) return remove(fit);
+    trim(peak_ - used_ + std::min(peak_ / 8, kMostSlack), lock);
+    return map_pages(size);
   }
 
-  void give_back(std::byte* memory, size_t size) {
+  void give_back(MutableBytes block) {
     std::unique_lock lock(mutex_);
-    used_ -= size;
-    idle_bytes_ += size;
-    idle_.emplace(size, memory);
+    used_ -= block.size();
+    idle_bytes_ += block.size();
+    by_age_.push_back({block.data()});
+    // At the front of its size, so that the warmest is taken and the rest grow old.
+    by_age_.back().entry =
+        by_size_.emplace_hint(by_size_.lower_bound(block.size()), block.size(), --by_age_.end());
     trim(limit_, lock);
   }
 
@@ -59,19 +68,32 @@ class Pool {
   }
 
  private:
-  // Releases `lock`, because unmapping is slow.
+  struct Idle;
+  using BySize = std::multimap<size_t, std::list<Idle>::iterator>;
+  struct Idle {
+    std::byte* memory;
+    BySize::iterator entry;
+  };
+
+  MutableBytes remove(BySize::iterator entry) {
+    const MutableBytes block(entry->second->memory, entry->first);
+    idle_bytes_ -= block.size();
+    by_age_.erase(entry->second);
+    by_size_.erase(entry);
+    return block;
+  }
+
+  // Drops what has been idle longest. Releases `lock`, because unmapping is slow.
   void trim(size_t keep, std::unique_lock<std::mutex>& lock) {
-    std::multimap<size_t, std::byte*> surplus;
-    while (idle_bytes_ > keep) {
-      idle_bytes_ -= idle_.begin()->first;
-      surplus.insert(idle_.extract(idle_.begin()));
-    }
+    std::vector<MutableBytes> surplus;
+    while (idle_bytes_ > keep) surplus.push_back(remove(by_age_.front().entry));
     lock.unlock();
-    for (auto [size, memory] : surplus) munmap(memory, size);
+    for (MutableBytes block : surplus) munmap(block.data(), block.size());
   }
 
   std::mutex mutex_;
-  std::multimap<size_t, std::byte*> idle_;
+  std::list<Idle> by_age_;
+  BySize by_size_;
   size_t idle_bytes_ = 0;
   size_t used_ = 0;
   size_t peak_ = 0;
@@ -93,9 +115,8 @@ Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
   buffer.size_ = size;
   if (size >= kPooledFrom) {
-    const size_t rounded = size_class(size);
-    buffer.data_.reset(pool().take(rounded),
-                       [rounded](std::byte* memory) { pool().give_back(memory, rounded); });
+    const MutableBytes block = pool().take(size_class(size));
+    buffer.data_.reset(block.data(), [block](std::byte*) { pool().give_back(block); });
   } else if (size > 0) {
     buffer.data_.reset(static_cast<std::byte*>(operator new(size, kCacheLine)),
                        [](std::byte* memory) { operator delete(memory, kCacheLine); });

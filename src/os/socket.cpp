@@ -9,6 +9,8 @@
 namespace quorra {
 namespace {
 
+constexpr size_t kFirstWindowBytes = 2 << 20;
+
 void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
@@ -101,6 +103,10 @@ Socket::Socket(OsLoop& loop, Descriptor socket)
   set_option(number_, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(number_, IPPROTO_TCP, TCP_KEEPINTVL, 5);
   set_option(number_, IPPROTO_TCP, TCP_KEEPCNT, 6);
+  // A run's link is too short-lived for the kernel to tune its window, and a small one makes every
+  // read send an update. A high mark widens it for good; SO_RCVBUF would be capped, and end tuning.
+  set_low_water(kFirstWindowBytes);
+  set_low_water(1);
 }
 
 size_t Socket::read(std::span<const iovec> parts) {
