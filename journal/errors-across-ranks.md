@@ -1,0 +1,43 @@
+# How one rank's error reaches the others
+
+## The problem
+
+A send is collective. If one rank finds a NaN and returns, the rest wait in the all-to-all for ever,
+and the job burns its allocation. If it aborts the job instead, the launcher sees an exit code and no
+reason. And a rank may not be in a send at all: it may have called `finish`, or raised an exception.
+
+## What we chose
+
+Every call begins with the same five-number minimum: who has failed, who has withdrawn, which call
+this is (and its negative, to get the maximum too), and who is ready. So ranks that have strayed into
+different calls still meet, and can name both calls. Values are checked and converted *before* it,
+and exchanged after it. On a failure the lowest such rank broadcasts its message, the first rank
+tells the leader, and nobody returns until it has: the first rank to return usually aborts them all.
+
+We considered two cheaper ways, and built neither.
+
+- **A status word in the all-to-all** saves the reduction, but ranks that name fields of different
+  precisions would already disagree about the exchange's sizes. It would also make a sparse or
+  skipped exchange dense.
+- **Learning of errors one call late** lets ranks run ahead, but the same call would no longer
+  return the same status everywhere, which is what makes a solver's error path simple.
+
+## What it forced
+
+- **A timeout on one collective.** A rank that abandons must join the reduction, or the others hang.
+  But they may be inside one of the solver's own collectives, waiting for it, and then
+  `quorra_abandon(...); MPI_Abort(...)` would never reach its second half. So the abandoning rank tells
+  the leader itself, and waits for the others for 5 s only. MPI cannot match a blocking collective with
+  a non-blocking one, so every reduction is an `MPI_Iallreduce`.
+- **Waits that sleep.** That came with it. `MPI_Wait` spins, and 63 ranks spinning while the first
+  waits out a recovery would take the cores that the servers need on a small machine. The adaptor
+  naps for a fiftieth of the time waited so far. Four MPI ranks that waited 20 s for a stopped study
+  used 0.27 to 0.56 CPU-seconds each, MPI's start-up included.
+- **Waiting together.** A run too big to keep waits in `send` for room. A sender that waited alone
+  would never hear that the attempt had been fenced, because only the first rank is told, and it would
+  be in the reduction. So the ranks wait in rounds of 50 ms, and agree after each.
+
+## What is not covered
+
+A rank that runs out of memory between two collectives of `attach` fails alone, with `QUORRA_FAILED`.
+It does tell the leader, so the launcher ends the job.
