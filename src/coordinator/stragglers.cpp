@@ -8,7 +8,11 @@
 namespace quorra {
 namespace {
 
-constexpr Duration kBlameMemory = 4s;
+constexpr Duration kLeastPatience = 4s;
+// Moving shards is work too, so more evidence is needed against a rank that holds much.
+constexpr double kMovedBytesPerSecond = 500e6;
+constexpr double kEpochsOfPatience = 4;
+constexpr Duration kPeaksFade = 60s;
 // A rank with twice the work of its peers stays below this; one at a third of their speed does not.
 constexpr double kSlowBlame = 0.6;
 // A rank that alone keeps everyone waiting for this long at a stretch, as with a hung disk.
@@ -23,22 +27,32 @@ constexpr size_t kHealthyProbesRemembered = 8;
 constexpr Duration kLeastAbsence = 10s;
 constexpr Duration kOffencesForgotten = 10min;
 
+double fade(Duration elapsed, Duration memory) {
+  return std::exp(-seconds(elapsed) / seconds(memory));
+}
+
 }  // namespace
 
 void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved) {
+  const size_t voters = reign_.decided().voters().size();
+  const bool crowded = busy.size() > std::max<size_t>(1, voters / 4);
   // After a pause of this process, nobody can be blamed for the time that has passed.
   if (const Duration elapsed = reign_.now() - std::exchange(last_step_, reign_.now());
       elapsed < 1s) {
+    crowded_for_ = crowded ? crowded_for_ + elapsed : Duration{};
+    pace_ = std::max(pace_ * fade(elapsed, kPeaksFade), seconds(crowded_for_));
     assign_blame(elapsed);
   }
-  const size_t few = std::max<size_t>(1, reign_.decided().voters().size() / 4);
+  measure_intake();
   const bool all_up = std::ranges::all_of(reign_.decided().voters(), [this](const auto& voter) {
     return roster_.at(voter.first).up();
   });
+  // When the network is full, everyone waits for the slowest rank, however small its deficit.
+  std::erase_if(starved, [this](const RankName& rank) { return !trickles(rank); });
   laggards_.clear();
-  if (all_up && !starved.empty() && 2 * starved.size() < reign_.decided().voters().size()) {
+  if (all_up && !starved.empty() && 2 * starved.size() < voters) {
     laggards_ = std::move(starved);  // perhaps a whole host's ranks, cut off from the solvers
-  } else if (all_up && busy.size() <= few) {
+  } else if (all_up && !crowded) {
     laggards_ = std::move(busy);
   }
   isolate_the_unreachable();
@@ -47,6 +61,34 @@ void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved)
     judge_probes();
     probe();
   }
+}
+
+void Stragglers::measure_intake() {
+  const Duration elapsed = reign_.now() - intake_measured_at_;
+  if (elapsed < 1s) return;
+  intake_measured_at_ = reign_.now();
+  std::vector<double> bests;
+  for (const auto& [name, shards] : reign_.decided().voters()) {
+    Record& record = records_[name];
+    const uint64_t total = roster_.at(name).report.stats.bytes_received;
+    const uint64_t before = std::exchange(record.bytes_received, total);
+    record.intake = before == 0 || before > total ? 0 : double(total - before) / seconds(elapsed);
+    record.best_intake = std::max(record.best_intake * fade(elapsed, kPeaksFade), record.intake);
+    bests.push_back(record.best_intake);
+  }
+  std::ranges::sort(bests);
+  usual_best_intake_ = bests[bests.size() / 2];
+}
+
+bool Stragglers::trickles(const RankName& rank) const {
+  return records_.contains(rank) && 4 * records_.at(rank).intake <= usual_best_intake_;
+}
+
+Duration Stragglers::patience(const RankView& rank) const {
+  const std::chrono::duration<double> wanted(std::max(
+      kEpochsOfPatience * pace_, double(rank.report.stats.stored_bytes) / kMovedBytesPerSecond));
+  return std::max(kLeastPatience, std::chrono::duration_cast<Duration>(
+                                      std::min<std::chrono::duration<double>>(wanted, 10min)));
 }
 
 // A slow or suspect rank is better than none, once others have failed.
@@ -76,8 +118,8 @@ bool Stragglers::can_spare_one() const {
 
 void Stragglers::assign_blame(Duration elapsed) {
   const Time now = reign_.now();
-  const double weight = 1 - std::exp(-seconds(elapsed) / seconds(kBlameMemory));
   for (auto& [name, rank] : roster_.views()) {
+    const double weight = 1 - fade(elapsed, patience(rank));
     Record& record = records_[name];
     const bool awaited = std::ranges::count(laggards_, name) > 0;
     record.blame += weight * ((awaited ? 1 : 0) - record.blame);
@@ -85,14 +127,15 @@ void Stragglers::assign_blame(Duration elapsed) {
       record.awaited_since.reset();
     } else if (!record.awaited_since) {
       record.awaited_since = now;
-    } else if (now - *record.awaited_since > kHung) {
+    } else if (now - *record.awaited_since > std::max(kHung, 2 * patience(rank))) {
       suspect(name, "it has kept every other rank waiting");
     }
     if (rank.slow || record.blame < kSlowBlame || !can_spare_one()) continue;
     spdlog::warn("{} is much slower than its peers, and will give up its shards", name);
     rank.slow = true;
     if (now - record.cleared_at > kOffencesForgotten) record.offences = 0;
-    record.earliest_return = now + kLeastAbsence * (1 << std::min(record.offences++, 6u));
+    record.earliest_return =
+        now + std::max(kLeastAbsence, 2 * patience(rank)) * (1 << std::min(record.offences++, 6u));
     record.probes_passed = 0;
   }
 }
@@ -108,16 +151,14 @@ void Stragglers::isolate_the_unreachable() {
       disputes[peer] += 3;
     }
   }
-  if (disputes.empty()) {
-    disputed_since_.reset();
-  } else if (!disputed_since_) {
-    disputed_since_ = reign_.now();
-  } else if (reign_.now() - *disputed_since_ >
-             2s) {  // a rank that has just come back needs a moment
-    disputed_since_.reset();
-    suspect(std::ranges::max_element(disputes, {}, [](const auto& entry) { return entry.second; })
-                ->first,
-            "it and other ranks cannot reach each other");
+  const auto worst =
+      std::ranges::max_element(disputes, {}, [](const auto& entry) { return entry.second; });
+  const RankName name = worst == disputes.end() ? "" : worst->first;
+  if (std::exchange(disputed_, name) != name) disputed_since_ = reign_.now();
+  // A rank that has just come back needs a moment, and a congested one longer.
+  if (!name.empty() && reign_.now() - disputed_since_ > patience(roster_.at(name)) / 2) {
+    disputed_.clear();
+    suspect(name, "it and other ranks cannot reach each other");
   }
 }
 

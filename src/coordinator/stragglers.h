@@ -33,8 +33,15 @@ class Stragglers {
     Time cleared_at;
     Time earliest_return;
     std::optional<Duration> probe_time;  // in the present round
+    uint64_t bytes_received = 0;
+    double intake = 0;       // bytes a second, lately
+    double best_intake = 0;  // the same at its recent best
   };
 
+  void measure_intake();
+  bool trickles(const RankName& rank) const;
+  // How long the evidence against a rank must last.
+  Duration patience(const RankView& rank) const;
   void assign_blame(Duration elapsed);
   void isolate_the_unreachable();
   void probe();
@@ -48,7 +55,12 @@ class Stragglers {
   std::map<RankName, Record> records_;
   std::vector<RankName> laggards_;
   Time last_step_;
-  std::optional<Time> disputed_since_;
+  Time intake_measured_at_;
+  double usual_best_intake_ = 0;
+  Duration crowded_for_{};  // for which many ranks have now been busy
+  double pace_ = 0;         // the same at its recent longest, in seconds
+  RankName disputed_;
+  Time disputed_since_;
   uint64_t probe_round_ = 0;
   Time probed_at_;
   std::vector<Duration> healthy_probe_times_;

@@ -30,8 +30,10 @@ void LeaderLink::send(const wire::Message& message) {
 
 void LeaderLink::watch() {
   if (!channel_ || loop_.now() - channel_->last_heard() <= kSilence) return;
-  shunned_ = address_;
-  shunned_until_ = loop_.now() + kShunning;
+  if (!trouble_.empty()) {  // one silence from a leader that had spoken may be mere congestion
+    shunned_ = address_;
+    shunned_until_ = loop_.now() + kShunning;
+  }
   hang_up("no answer");
 }
 
