@@ -126,7 +126,7 @@ Buffer Buffer::allocate(size_t size) {
 
 Buffer Buffer::copy_of(ByteView bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());  // ranges::copy goes byte by byte
   return buffer;
 }
 

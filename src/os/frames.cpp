@@ -60,7 +60,7 @@ void FrameQueue::push(Bytes head, std::vector<Buffer> bulk) {
   const uint32_t sizes[] = {static_cast<uint32_t>(head.size()), static_cast<uint32_t>(bulk_size)};
   const Buffer& front = pieces_.emplace_back(Buffer::allocate(sizeof sizes + head.size()));
   std::memcpy(front.data(), sizes, sizeof sizes);
-  std::ranges::copy(head, front.data() + sizeof sizes);
+  std::copy_n(head.data(), head.size(), front.data() + sizeof sizes);
   bytes_ += front.size() + bulk_size;
   for (Buffer& piece : bulk) {
     if (!piece.empty()) pieces_.push_back(std::move(piece));

@@ -55,7 +55,7 @@ void Shard::load() {
     for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
       const Buffer slab = rebuilder.rebuild(index);
       QUORRA_CHECK(slab.size() == state->slabs[index].size());
-      std::ranges::copy(slab.view(), state->slabs[index].data());
+      std::copy_n(slab.data(), slab.size(), state->slabs[index].data());
     }
   };
   // Only a primary's load holds up commits.
