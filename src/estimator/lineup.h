@@ -134,10 +134,9 @@ class Lineup {
     const Split split = plan_split(window);
     insert(gap, split.key, codec_.child(window.a, window.b, split.rank, Stage::kStepped));
     const int victim = least_useful(split.by_witness ? gap : kNobody);
-    if (victim != gap && split.by_witness) {
-      set(gap, window.a.key, words_[gap - 1] | WordCodec<Real>::kStageBits);
-    }
+    const uint32_t watching = words_[gap - 1] | WordCodec<Real>::kStageBits;
     drop(victim, gap);
+    if (victim != gap && split.by_witness) set(gap - (victim < gap), window.a.key, watching);
   }
 
   Reading<Real> read(const Probe<Real>& probe) {

@@ -229,12 +229,12 @@ class Lineup {
     for (int i = 1; i <= kTop; ++i) {
       const Keys own_key = strip_.key(std::min(i, kMarkers)),
                  own_word = strip_.word(std::min(i, kMarkers));
-      const Keys watching = old_word | words_.bits_of(Stage::kWatching);
-      const Keys next_key =
-          pick(gap == i, pick(by_witness, old_key, key), pick(gap > i, own_key, old_key));
-      const Keys next_word = words_.settled(
-          (abs(gap - i) == 1) | (abs(victim - i) == 1),
-          pick(gap == i, pick(by_witness, watching, word), pick(gap > i, own_word, old_word)));
+      const Bools watching = by_witness & (gap == i);
+      const Keys next_key = pick(gap > i, own_key, pick((gap == i) & ~by_witness, key, old_key));
+      const Keys next_word =
+          pick(watching, old_word | words_.bits_of(Stage::kWatching),
+               words_.settled((abs(gap - i) == 1) | (abs(victim - i) == 1),
+                              pick(gap == i, word, pick(gap > i, own_word, old_word))));
       if (i > 1) {
         strip_.key(i - 1) = pick(changed, pick(victim < i, next_key, last_key), old_key);
         strip_.word(i - 1) = pick(changed, pick(victim < i, next_word, last_word), old_word);
