@@ -10,6 +10,7 @@
 #include "config/geometry.h"
 #include "config/section.h"
 #include "directory/files.h"
+#include "estimator/kept_series.h"
 
 namespace quorra {
 namespace {
@@ -71,6 +72,9 @@ void read_estimator(StudySection& top, EstimatorSpec& estimator) {
                "  The minimum and the maximum are always kept.");
   }
   sort_without_repeats(estimator.percentiles);
+  if (estimator.percentiles.size() > 250) {
+    top.refuse("percentiles", "may list at most 250.\n  Any others can still be read afterwards.");
+  }
   sort_without_repeats(estimator.gauges);
 }
 
@@ -150,6 +154,11 @@ void check_sizes(const StudySection& top, const Study& study) {
   if (!gauges.empty() && gauges.back() >= study.cells) {
     top.refuse("gauges", fmt::format("names cell {}, but cell ids run from 0 to {}.", gauges.back(),
                                      study.cells - 1));
+  }
+  if (const uint64_t most = most_gauges(study.estimator, study.cells); gauges.size() > most) {
+    top.refuse("gauges", fmt::format("names {} cells, and each keeps all of its values.\n"
+                                     "  Name at most {}, to stay within 1% of the state.",
+                                     gauges.size(), most));
   }
 }
 

@@ -12,6 +12,9 @@ namespace quorra {
 // Of the estimator's state, once the planned runs are in. Gauges have the rest of 1%.
 constexpr double kSampleShare = 0.0075;
 
+// Small meshes, where memory is no concern, may have 64 gauges whatever share they take.
+uint64_t most_gauges(const EstimatorSpec& spec, uint64_t cells);
+
 class KeptCells {
  public:
   KeptCells(const EstimatorSpec& spec, Precision precision, size_t bytes_per_series);

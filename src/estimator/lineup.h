@@ -108,7 +108,8 @@ class Lineup {
   void witness(int i, Key x) {
     const Marker<Real> a = markers_[i], b = markers_[i + 1];
     const bool tie = x == b.key;
-    const Real rank = a.rank + (b.rank - a.rank) * Real(tie ? tuning::kTieShare : 0.5);
+    const Real rank =
+        a.rank + (b.rank - a.rank) * (tie ? Real(tuning::kTieShare) : way_through(a.key, x, b.key));
     set(i, x - tie, codec_.child(a, b, rank, Stage::kWitnessed));
   }
 
@@ -202,6 +203,17 @@ class Lineup {
     const Real rank = std::clamp(x.rank, known + earlier * (std::min(seen, smoothed) - margin),
                                  known + earlier * (std::max(seen, smoothed) + margin));
     if (rank != x.rank) set(i, x.key, codec_.with_rank(words_[i], rank));
+  }
+
+  // How far x is through a gap, in value or in keys: whichever of the two is nearer a half.
+  static Real way_through(Key from, Key x, Key to) {
+    constexpr Real kLargest = std::numeric_limits<Real>::max();
+    const Real by_value = std::min(to_value<Real>(x) - to_value<Real>(from), kLargest) /
+                          std::clamp(to_value<Real>(to) - to_value<Real>(from),
+                                     std::numeric_limits<Real>::denorm_min(), kLargest);
+    const Real by_key =
+        Real((x >> 1) - (from >> 1)) / Real(std::max<Key>((to >> 1) - (from >> 1), 1));
+    return std::clamp(Real(0.5), std::min(by_value, by_key), std::max(by_value, by_key));
   }
 
   // Whether a gap spans more than 2^-halvings of the range, both in value and in keys.

@@ -23,7 +23,8 @@ HWY_INLINE Pack<Key> pivot(const Pack<Key>* keys, Flags<Key> right, Turns... lat
 }
 
 template <int kCount, class Key, class... Turns>
-HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> found, Turns... turns) {
+HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> found,
+                               Turns... turns) {
   constexpr int kStride = (kCount + 1) >> (sizeof...(turns) + 1);
   if constexpr (kStride == 0) {
     return found;

@@ -172,19 +172,31 @@ class Lineup {
     return {marker, demand(marker.rank), to_value<Real>(marker.key) * 0.5};
   }
 
+  static HWY_INLINE Reals way_through(Keys from, Keys x, Keys to) {
+    const auto largest = std::numeric_limits<Real>::max();
+    const Reals by_value = min(to_value<Real>(x) - to_value<Real>(from), largest) /
+                           clamp(to_value<Real>(to) - to_value<Real>(from),
+                                 std::numeric_limits<Real>::denorm_min(), largest);
+    const Reals by_key =
+        convert<Real>((x >> 1) - (from >> 1)) / convert<Real>(max((to >> 1) - (from >> 1), 1));
+    return clamp(Reals(0.5), min(by_value, by_key), max(by_value, by_key));
+  }
+
   HWY_INLINE void witness(Bools where, Keys x, Keys watcher) {
-    Keys a_word = 0, b_key = strip_.max(), b_word = now_.runs;
+    Keys a_key = 0, a_word = 0, b_key = strip_.max(), b_word = now_.runs;
 #pragma GCC unroll 31
     for (int i = 1; i <= kMarkers; ++i) {
+      a_key = pick(watcher == i, strip_.key(i), a_key);
       a_word = pick(watcher == i, strip_.word(i), a_word);
       if (i == kMarkers) break;
       b_key = pick(watcher == i, strip_.key(i + 1), b_key);
       b_word = pick(watcher == i, strip_.word(i + 1), b_word);
     }
-    const Marker<Real> a = words_.unpack(x, a_word, now_.runs);
+    const Marker<Real> a = words_.unpack(a_key, a_word, now_.runs);
     const Marker<Real> b = words_.unpack(b_key, b_word, now_.runs);
     const Bools tie = x == b_key;
-    const Reals rank = a.rank + (b.rank - a.rank) * pick(tie, Reals(tuning::kTieShare), 0.5);
+    const Reals share = pick(tie, Reals(tuning::kTieShare), way_through(a.key, x, b.key));
+    const Reals rank = a.rank + (b.rank - a.rank) * share;
     const Keys word = words_.child(a, b, rank, Stage::kWitnessed);
     const Keys index = pick(where, watcher, 0);
     for (int i = 1; i <= kMarkers; ++i) {
