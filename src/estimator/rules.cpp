@@ -70,7 +70,7 @@ Rules<Real>::Moment Rules<Real>::moment(uint32_t runs) const {
     }
   });
   const auto heavy = [runs](double outside) {
-    return Real((outside * 0.01 + tuning::kOuterShare) * runs + 2);
+    return Real((outside * 0.01 + tuning::kOuterShare) * runs + tuning::kOuterRanks);
   };
   return {.runs = Real(runs),
           .per_run = 1 / Real(runs),

@@ -8,19 +8,19 @@ namespace quorra::tuning {
 // percentile's own standard error, a drift in ranks (long runs finish late) and a share of the
 // runs.
 constexpr double kCoreErrors = 1;
-constexpr double kCoreDrift = 45;
-constexpr double kCoreWeightAtEnds = 0.7;
-constexpr double kSkirtErrors = 0.7;
-constexpr double kSkirtDrift = 20;
+constexpr double kCoreDrift = 60;
+constexpr double kCoreWeightAtEnds = 0.6;
+constexpr double kSkirtErrors = 0.6;
+constexpr double kSkirtDrift = 40;
 constexpr double kSkirtShare = 0.01;
 constexpr double kSkirtLeastShare = 0.0012;
-constexpr double kSkirtWeight = 0.17;
-constexpr double kSkirtWeightAtEnds = 0.06;
-constexpr double kFlatDemand = 0.012;
+constexpr double kSkirtWeight = 0.13;
+constexpr double kSkirtWeightAtEnds = 0.1;
+constexpr double kFlatDemand = 0.01;
 
 // A gap's cost is its demand, times its mass plus these multiples of its slack and cubed width.
-constexpr double kSlackCost = 0.2;
-constexpr double kWidthCost = 1;
+constexpr double kSlackCost = 0.14;
+constexpr double kWidthCost = 2;
 constexpr double kOuterGapCost = 1.7;  // a factor, because those gaps are long in value
 constexpr double kVoidCost = 0.1;      // for each run, added to a gap that spans half the range
 
@@ -33,21 +33,22 @@ constexpr double kTailOnset = 0.5;
 
 // When a move waits for an observed value, a witness, instead of stepping. In doublings of density.
 constexpr double kDenseGap = 2.5;
-constexpr double kSparseGap = 6;
-constexpr double kSlackDoubt = 1;
+constexpr double kSparseGap = 6.5;
+constexpr double kSlackDoubt = 0.8;
 constexpr int kWitnessOnlyBelowRuns = 90;
 constexpr double kTieShare = 0.25;  // of a gap's mass, taken to lie below a tie at its top
 
 // How many standard errors a young marker's rank may be from what later values say.
-constexpr double kSteppedTolerance = 1.8;
+constexpr double kSteppedTolerance = 1.9;
 constexpr double kWitnessedTolerance = 0.15;
 constexpr double kPriorCount = 1.4;
 
 // An old extreme becomes a marker once its gap holds this much more than the outermost percentile.
 constexpr double kOuterShare = 0.005;
+constexpr double kOuterRanks = 4;
 
 // An answer whose bound would exceed kLooseBound moves to a marker, if one is within kSnapShare.
-constexpr double kLooseBound = 0.09;
+constexpr double kLooseBound = 0.085;
 constexpr double kSnapShare = 0.025;
 
 }  // namespace quorra::tuning

@@ -69,6 +69,7 @@ class VectorSketch final : public Sketch<Real> {
 
   void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
             TileReading<Real>* readings) const override {
+    prefetch_tile(tile + kTileCells * kSeriesBytes);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
       State strip;
       strip.load(tile + lane * sizeof(Real));

@@ -27,7 +27,7 @@ struct Strip {
 
   // `first` is the first word of the strip's first series, in a tile.
   HWY_INLINE void load(const std::byte* first) {
-#pragma GCC unroll 8
+#pragma GCC unroll 32
     for (int i = 0; i < kWords; ++i) state[i] = Keys::load(first + i * kTileCells * sizeof(Real));
   }
 };
