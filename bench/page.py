@@ -111,10 +111,10 @@ def measure(workload: PageWorkload) -> Figures:
     with study, Browser(study.home) as page:
         study.play(range(8))
         link = page_link(study.cluster)
-        hosts = study.start_runs(rate=workload.runs_per_s)
         began = time.monotonic()
         page.open(f"{link}#cell={workload.cells // 2}")
         figures = {"first_map_s": time.monotonic() - began}
+        hosts = study.start_runs(rate=workload.runs_per_s)
         figures |= _time(page, "step", _STEP, 30)
         figures |= _time(page, "playing_picture", _PLAY, 300)
         figures |= _time(page, "zooming_picture", _ZOOM, 150)

@@ -34,23 +34,28 @@ export class Frames {
     // The range is chosen for all timesteps, and again only when the manifest is a tenth longer.
     const growth = held ?? Math.floor(Math.log(newest.committed) / Math.log(1.1));
     const purpose = JSON.stringify([ask(), choice.quantity, choice.reference, growth]);
-    if (purpose !== this.#automatic.purpose) maps.push(ask(this.#sample()));
+    const rescaling = purpose !== this.#automatic.purpose || this.#automatic.runs === 0;
+    if (rescaling) maps.push(ask(this.#sample()));
 
-    const earlier = quantity.compares
-      ? await this.#earlier.readAt(maps, choice.reference, signal)
-      : [];
-    const wanted = choice.cell === null ? maps : [...maps, this.#series(choice)];
-    const answers = await (held === null
-      ? this.#current.readNewest(wanted, newest.epoch, signal)
-      : this.#current.readAt(wanted, held, signal));
-    const readings = maps.map((_, i) =>
-      evaluate(quantity, field, [...answers[i].layers, ...(earlier[i]?.layers ?? [])]),
-    );
-    if (readings.length > patches.length) {
-      this.#automatic = { purpose, range: quantity.range(...extremes(readings.pop().values)) };
+    const { now, earlier, series } = await this.#read(maps, choice, newest, signal);
+    const { epoch, runs, manifest } = now[0];
+    const readings = maps.map((_, i) => {
+      const layers = [...now[i].layers, ...(earlier[i]?.layers ?? [])];
+      const positions = patches[i]?.positions;
+      return evaluate(
+        quantity,
+        field,
+        positions ? layers.map((one) => pick(one, positions)) : layers,
+      );
+    });
+    if (rescaling) {
+      this.#automatic = {
+        purpose,
+        runs,
+        range: quantity.range(...extremes(readings.pop().values)),
+      };
     }
 
-    const { epoch, runs, manifest } = answers[0];
     const { units } = this.#study.fields.find(({ name }) => name === field);
     const scale = {
       range: limited(this.#automatic.range, choice),
@@ -58,18 +63,19 @@ export class Frames {
       palette: quantity.palette(choice),
       units: quantity.units ?? units,
     };
-    return {
-      choice,
-      plane,
-      epoch,
-      runs,
-      manifest,
-      units,
-      scale,
-      title: quantity.title(choice, units, earlier[0]),
-      pictures: patches.map((patch, i) => paint(patch, readings[i], scale)),
-      series: answers[maps.length],
-    };
+    const title = quantity.title(choice, units, earlier[0]);
+    const pictures = patches.map((patch, i) => paint(patch, readings[i], scale));
+    return { choice, plane, epoch, runs, manifest, units, scale, title, pictures, series };
+  }
+
+  async #read(maps, choice, newest, signal) {
+    const { compares } = QUANTITIES[choice.quantity];
+    const earlier = compares ? await this.#earlier.readAt(maps, choice.reference, signal) : [];
+    const wanted = choice.cell === null ? maps : [...maps, this.#series(choice)];
+    const now = await (choice.held === null
+      ? this.#current.readNewest(wanted, newest.epoch, signal)
+      : this.#current.readAt(wanted, choice.held, signal));
+    return { now, earlier, series: now[maps.length] };
   }
 
   // The stride shares no factor with the number of cells, or it could follow one column of a grid.
@@ -88,6 +94,13 @@ export class Frames {
     const planes = this.#study.guaranteed ? "estimate,lower,upper" : "estimate";
     return { field, cells: cell, planes };
   }
+}
+
+// A value for each pixel: NaN where there is no cell.
+function pick(layer, positions) {
+  const picked = new layer.constructor(positions.length);
+  for (let i = 0; i < picked.length; ++i) picked[i] = positions[i] < 0 ? NaN : layer[positions[i]];
+  return picked;
 }
 
 const commonFactor = (a, b) => (b === 0 ? a : commonFactor(b, a % b));

@@ -31,7 +31,7 @@ export function drawFigure(context, frame, camera, study) {
   context.rect(left, top, width, height);
   context.clip();
   for (const picture of frame.pictures) drawPicture(context, picture, camera);
-  drawMarks(context, frame, camera);
+  if (frame.runs > 0) drawMarks(context, frame, camera);
   context.restore();
 
   if (frame.runs === 0) {

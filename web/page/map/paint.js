@@ -5,7 +5,7 @@ const EDGE_OPACITY = 215;
 
 const packed = (rgb) => new Uint32Array(Uint8Array.of(...rgb, 255).buffer)[0];
 
-// `patch` is described in surfaces/surface.js. The picture's first row is the lowest.
+// `patch` is described in surfaces/surface.js, and has a value for each pixel.
 export function paint(patch, { values, zero }, { range: [low, high], palette }) {
   const { width, height, positions } = patch;
   const colours = Uint32Array.from(PALETTES[palette], packed);
@@ -15,10 +15,8 @@ export function paint(patch, { values, zero }, { range: [low, high], palette }) 
   const pixels = new Uint32Array(image.data.buffer);
   let [below, above, zeros] = [false, false, false];
   for (let pixel = 0; pixel < pixels.length; ++pixel) {
-    const at = positions ? positions[pixel] : pixel;
-    if (at < 0) continue;
-    const value = values[at];
-    if (zero[at]) {
+    const value = values[pixel];
+    if (zero[pixel]) {
       pixels[pixel] = zeroColour;
       zeros = true;
     } else if (!Number.isNaN(value)) {
@@ -53,7 +51,7 @@ export function readAt(pictures, place) {
     if (column < 0 || column >= patch.width || row < 0 || row >= patch.height) continue;
     const pixel = row * patch.width + column;
     const at = patch.positions ? patch.positions[pixel] : pixel;
-    return at < 0 ? null : { ...patch.identify(at), value: values[at], zero: zero[at] === 1 };
+    return at < 0 ? null : { ...patch.identify(at), value: values[pixel], zero: zero[pixel] === 1 };
   }
   return null;
 }

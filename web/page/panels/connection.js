@@ -4,6 +4,7 @@ import { count, counted } from "../numbers.js";
 
 const SILENCE_MS = 4000;
 const SLOW_LOAD_MS = 1500;
+const STUCK_LOAD_MS = 6000;
 
 const finished = ({ runs }) => runs.waiting + runs.running === 0;
 
@@ -25,16 +26,17 @@ function judge({ monitor, feed, frame, notice }) {
     return ["Stale", "warn", `The coordinator is not answering.${heard}${shown}`];
   }
   if (!status) return ["Connecting", "", ""];
-  if (!status.serving) {
-    return ["Stale", "warn", `The study is waiting for ${status.waiting_for}.${heard}${shown}`];
-  }
+  const waiting = `The study is waiting for ${status.waiting_for}.`;
+  if (!status.serving) return ["Stale", "warn", waiting + heard + shown];
   if (feed.problem)
     return ["Stale", "warn", `The map is not up to date.${shown} The reason: ${feed.problem}`];
+  if (status.waiting_for) return ["Waiting", "warn", waiting + shown];
+  if (frame && feed.busyMs > STUCK_LOAD_MS)
+    return ["Stale", "warn", `The next map is slow to come.${shown}`];
   if (!frame || feed.busyMs > SLOW_LOAD_MS) return ["Loading", "", notice];
   if (frame.choice.held !== null) return [`Held at epoch ${frame.epoch}`, "warn", notice];
   if (finished(served) && frame.epoch >= served.epoch) return ["Complete", "good", notice];
-  const waiting = status.waiting_for && `The study is waiting for ${status.waiting_for}.`;
-  return [served.settings.paused ? "Paused" : "Live", "good", notice || waiting];
+  return [served.settings.paused ? "Paused" : "Live", "good", notice];
 }
 
 export function showConnection(page) {

@@ -61,7 +61,7 @@ function describe(answer, { choice, units }) {
   const runs = answer.runs.at(-1);
   const range = [Math.min(...heights) / 1.5, Math.max(...heights) * 1.5];
   const chart = new Chart(
-    150,
+    170,
     { range: [answer.runs[0], runs], log: true, label: "runs" },
     { range, log: true, label: axisLabel(name, units) },
   );
@@ -76,6 +76,6 @@ function describe(answer, { choice, units }) {
       ? `${counted(runs, "run")} are too few to put a confidence interval on ${name}.`
       : `With ${counted(runs, "run")}, ${name} is known on average to ±${withUnits(figure(now, 2), units)}, ` +
         `${figure((100 * now) / answer.spread, 2)}% of the spread. ` +
-        `Halving that would take about ${counted(4 * runs, "run")}.`;
+        `Halving that would take about ${counted(Number((4 * runs).toPrecision(2)), "run")}.`;
   return [chart.element, html("p", {}, verdict)];
 }

@@ -23,7 +23,6 @@ export class Section {
   // middle cost one comparison each.
   rasterise({ extent: [[left, right], [bottom, top]], width, height }) {
     const [cells, boxes] = [this.#cells, this.#boxes];
-    const [first, end] = [cells[0] ?? 0, (cells.at(-1) ?? 0) + 1];
     const raster = { width, height, positions: new Int32Array(width * height).fill(-1) };
     // The middle of a pixel has whole coordinates.
     const [perAcross, perUp] = [width / (right - left), height / (top - bottom)];
@@ -31,19 +30,20 @@ export class Section {
     const toRow = (up) => (up - bottom) * perUp - 0.5;
     const [across, up] = this.#corner;
     const slack = 0.01;
-    let cellsDrawn = 0;
+    let [first, last, cellsDrawn] = [0, 0, 0];
     for (let i = 0; i < cells.length; ++i) {
       const firstColumn = Math.max(Math.ceil(toColumn(across + boxes[4 * i]) - slack), 0);
       if (firstColumn > Math.min(toColumn(across + boxes[4 * i + 1]) + slack, width - 1)) continue;
       const firstRow = Math.max(Math.ceil(toRow(up + boxes[4 * i + 2]) - slack), 0);
       const lastRow = Math.min(toRow(up + boxes[4 * i + 3]) + slack, height - 1);
       if (firstRow > lastRow) continue;
+      if (cellsDrawn++ === 0) first = cells[i];
+      last = cells[i];
       const outline = this.#outline(cells[i], toColumn, toRow);
       for (let row = firstRow; row <= lastRow; ++row)
         fillRow(raster, row, outline, cells[i] - first);
-      ++cellsDrawn;
     }
-    return { positions: raster.positions, first, end, cellsDrawn };
+    return { positions: raster.positions, first, end: last + 1, cellsDrawn };
   }
 
   #findCells() {

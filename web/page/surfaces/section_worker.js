@@ -26,7 +26,13 @@ const methods = {
     const layer = thinFirst.find(onEitherSide);
     const solid = mesh.types.some(isSolid);
     const drawable = solid || mesh.types.some(isFlat);
-    return { drawable, solid, thinnest: layer ?? thinFirst[0], layered: layer !== undefined };
+    return {
+      cells: mesh.types.length,
+      drawable,
+      solid,
+      thinnest: layer ?? thinFirst[0],
+      layered: layer !== undefined,
+    };
   },
 
   rasterise({ normal, level, ...raster }) {

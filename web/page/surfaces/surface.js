@@ -6,7 +6,7 @@
 //   describe(cell) where a cell is, in words
 // A plane has:
 //   axes, bounds (an extent), toScale, showsTime, caption
-//   patches(view)          the whole plane, and then a finer patch if the camera's view needs one
+//   patches(view)          those that cover the camera's view, the finest last
 //   locate(choice, patch)  the place of the choice's cell, if the plane passes through it
 // A patch is a raster of about the screen's resolution, whose first row is the lowest. It has:
 //   extent, width, height

@@ -3,6 +3,7 @@
 import { placeOn } from "../numbers.js";
 
 const OUTLINE_FROM_PIXELS = 50; // in an average cell
+const BACKDROP_CELLS = 1e6; // more are too many to fetch only in case the viewer zooms out
 const NUDGE = 1e-6; // keeps a slice inside the mesh, and off the faces at round positions
 
 // Calls a method of section_worker.js, one call at a time.
@@ -19,7 +20,7 @@ function startWorker() {
 // Null if the mesh has only points and lines. Takes `buffer` away from the caller.
 export async function unstructuredSurface({ bounds: [lows, highs], units }, buffer) {
   const call = startWorker();
-  const { drawable, solid, thinnest, layered } = await call("open", buffer, [buffer]);
+  const { cells, drawable, solid, thinnest, layered } = await call("open", buffer, [buffer]);
   if (!drawable) return null;
   const axes = [..."xyz"].map((name) => ({ name, units }));
   const sliced = solid && !layered;
@@ -49,8 +50,10 @@ export async function unstructuredSurface({ bounds: [lows, highs], units }, buff
       toScale: true,
       caption: sliced ? placeOn(axes[normal], shownLevel) : "",
       async patches({ extent, pixels, zoomed }) {
-        const whole = await patchOf(slice, zoomed ? bounds : extent, pixels);
-        return zoomed ? [whole, await patchOf(slice, extent, pixels)] : [whole];
+        const inView = await patchOf(slice, extent, pixels);
+        return zoomed && cells <= BACKDROP_CELLS
+          ? [await patchOf(slice, bounds, pixels), inView]
+          : [inView];
       },
       locate: ({ cell }, patch) => patch.middleOf(cell),
     };
