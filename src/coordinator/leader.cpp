@@ -163,9 +163,10 @@ void Leader::direct_ranks(bool always) {
 }
 
 void Leader::send_heartbeats() {
-  wire::Coordinators list;
-  for (const NodeCard& card : election_.coordinators()) list.addresses.push_back(card.address);
-  if (list.addresses.empty()) list.addresses.push_back(reign_.config.card.address);
+  wire::Coordinators list{{reign_.config.card.address}};
+  for (const NodeCard& card : election_.coordinators()) {
+    if (card.address != list.addresses.front()) list.addresses.push_back(card.address);
+  }
   attempts_.broadcast(list);
   for (const auto& [name, rank] : roster_.views()) reign_.visitors.send_if_idle(rank.visitor, list);
 }

@@ -3,27 +3,38 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <iterator>
-#include <set>
 #include <sstream>
 
 #include "directory/files.h"
 
 namespace quorra {
+namespace {
+
+constexpr char kLearnt[] = "learnt";
+
+}  // namespace
 
 FileContacts::FileContacts(const std::filesystem::path& study_path)
     : folder_(study_path / "coordinators") {}
 
-std::vector<Address> FileContacts::coordinators() { return column(0); }
+std::vector<Address> FileContacts::coordinators() {
+  std::vector<Address> addresses;
+  for (const Contact& contact : read()) addresses.push_back(contact.address);
+  return addresses;
+}
 
-std::vector<std::string> FileContacts::urls() const { return column(1); }
+std::vector<std::string> FileContacts::urls() const {
+  std::vector<std::string> urls;
+  for (const Contact& contact : read()) {
+    if (!contact.url.empty()) urls.push_back(contact.url);
+  }
+  return urls;
+}
 
 void FileContacts::learn(const std::vector<Address>& coordinators) {
-  const std::vector<Address> known = column(0);
-  const auto is_known = [&](const Address& a) { return std::ranges::binary_search(known, a); };
-  if (std::ranges::all_of(coordinators, is_known)) return;
+  const std::string lines = fmt::format("{}\n", fmt::join(coordinators, "\n"));
   try {
-    replace_file(folder_ / "learnt", fmt::format("{}\n", fmt::join(coordinators, "\n")));
+    if (read_file(folder_ / kLearnt) != lines) replace_hint(folder_ / kLearnt, lines);
   } catch (const UserError&) {
     // A solver may be unable to write here. Redirects still lead it to the leader.
   }
@@ -40,17 +51,26 @@ void FileContacts::withdraw(const std::string& name) {
   std::filesystem::remove(folder_ / name, ignored);
 }
 
-std::vector<std::string> FileContacts::column(size_t index) const {
-  std::set<std::string> found;
-  for (const auto& [name, contents] : read_folder(folder_)) {
+std::vector<FileContacts::Contact> FileContacts::read() const {
+  std::vector<Contact> contacts;
+  const auto add = [&](const std::string& contents) {
     std::istringstream lines(contents);
     for (std::string line; std::getline(lines, line);) {
-      std::istringstream stream(line);
-      const std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
-      if (index < words.size()) found.insert(words[index]);
+      Contact contact;
+      std::istringstream(line) >> contact.address >> contact.url;
+      if (contact.address.empty()) continue;
+      const auto known = std::ranges::find(contacts, contact.address, &Contact::address);
+      if (known == contacts.end()) {
+        contacts.push_back(contact);
+      } else if (!contact.url.empty()) {
+        known->url = contact.url;
+      }
     }
-  }
-  return {found.begin(), found.end()};
+  };
+  std::map<std::string, std::string> files = read_folder(folder_);
+  add(files[kLearnt]);
+  for (const auto& [name, contents] : files) add(contents);
+  return contacts;
 }
 
 }  // namespace quorra

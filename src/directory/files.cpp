@@ -39,13 +39,30 @@ void make_folder_of(const fs::path& path) {
   sync_name_of(folder);
 }
 
-bool write_and_sync(int descriptor, std::string_view contents) {
+bool write_all(int descriptor, std::string_view contents) {
   while (!contents.empty()) {
     const ssize_t written = ::write(descriptor, contents.data(), contents.size());
     if (written < 0 && errno != EINTR) return false;
     if (written > 0) contents.remove_prefix(written);
   }
-  return ::fsync(descriptor) == 0;
+  return true;
+}
+
+void replace(const fs::path& path, std::string_view contents, int mode, bool sync) {
+  make_folder_of(path);
+  const fs::path folder = fs::absolute(path).parent_path();
+  const fs::path draft =
+      folder / fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
+  const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  if (descriptor < 0) fail("write", path, errno);
+  const bool done = write_all(descriptor, contents) && (!sync || ::fsync(descriptor) == 0) &&
+                    ::rename(draft.c_str(), path.c_str()) == 0;
+  const int error = errno;
+  ::close(descriptor);
+  if (!done) {
+    ::unlink(draft.c_str());
+    fail("write", path, error);
+  }
 }
 
 // Closing any descriptor of a file drops the process's lock on it, so these must not be opened.
@@ -86,21 +103,12 @@ std::map<std::string, std::string> read_folder(const fs::path& folder) {
 }
 
 void replace_file(const fs::path& path, std::string_view contents, int mode) {
-  make_folder_of(path);
-  const fs::path folder = fs::absolute(path).parent_path();
-  const fs::path draft =
-      folder / fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
-  const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
-  if (descriptor < 0) fail("write", path, errno);
-  const bool done =
-      write_and_sync(descriptor, contents) && ::rename(draft.c_str(), path.c_str()) == 0;
-  const int error = errno;
-  ::close(descriptor);
-  if (!done) {
-    ::unlink(draft.c_str());
-    fail("write", path, error);
-  }
+  replace(path, contents, mode, true);
   sync_name_of(path);
+}
+
+void replace_hint(const fs::path& path, std::string_view contents) {
+  replace(path, contents, 0644, false);
 }
 
 FileLock::FileLock(const fs::path& path) : path_(path) {

@@ -19,6 +19,9 @@ std::map<std::string, std::string> read_folder(const std::filesystem::path& fold
 // Throws UserError.
 void replace_file(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
 
+// The same, but without waiting for the disk: a power cut may leave the file empty.
+void replace_hint(const std::filesystem::path& path, std::string_view contents);
+
 // A lock that lasts until it is destroyed or its process ends, however that happens. Its children
 // do not inherit it. A process must not take a lock that it holds.
 class FileLock {

@@ -19,7 +19,6 @@ LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handler
       network_(network),
       contacts_(contacts),
       handlers_(std::move(handlers)),
-      turn_(loop.random()),
       watchdog_(loop, 500ms, [this] { watch(); }) {
   loop_.after({}, lifetime_.guard([this] { dial(); }));
 }
@@ -58,6 +57,7 @@ void LeaderLink::receive(wire::Message& message) {
     return hang_up("it does not lead");
   }
   failures_ = 0;
+  turn_ = 0;
   trouble_.clear();
   if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
     if (std::exchange(learnt_, list->addresses) != list->addresses) contacts_.learn(learnt_);

@@ -11,6 +11,7 @@ namespace quorra {
 class Contacts {
  public:
   virtual ~Contacts() = default;
+  // The likeliest leader first: calling a host that has gone silent costs seconds.
   virtual std::vector<Address> coordinators() = 0;
   // The leader's word on which coordinators there are now.
   virtual void learn(const std::vector<Address>& coordinators) = 0;
@@ -49,7 +50,7 @@ class LeaderLink {
   Address shunned_;
   Time shunned_until_;
   std::vector<Address> learnt_;
-  uint64_t turn_;
+  uint64_t turn_ = 0;
   uint32_t failures_ = 0;
   std::string trouble_ = "no coordinator has answered yet";
   Ticker watchdog_;

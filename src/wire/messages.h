@@ -20,7 +20,7 @@ struct Redirect {
   QUORRA_FIELDS(leader)
 };
 
-// Sent by the leader to solvers and ranks, about once a second, and whenever it changes.
+// Sent by the leader to solvers and ranks, about once a second. The leader comes first.
 struct Coordinators {
   std::vector<Address> addresses;
   QUORRA_FIELDS(addresses)

@@ -99,7 +99,7 @@ TEST_F(Sending, SilentPrimaryIsReplacedOnTheLeadersWord) {
   left.node.cut_power();
   world.run_for(2s);
   EXPECT_EQ(leader.links, 0);
-  world.run_for(20s);
+  world.run_for(10s);  // too short for it to doubt the new routes as well
   EXPECT_EQ(leader.links, 1);
   right.say(wire::Grant{{{2, 0}, {3, 0}, {4, 0}, {5, 0}}});
   EXPECT_THAT(frames(right), ElementsAre("0:12-15"));

@@ -70,14 +70,13 @@ TEST_F(Directory, WitnessNeverAllowsASecondFounding) {
   EXPECT_EQ(witness.read(), std::nullopt);
 }
 
-TEST_F(Directory, ContactsJoinWhatWasAnnouncedAndWhatWasLearnt) {
+TEST_F(Directory, ContactsPutTheLastKnownLeaderFirstAndLeaveNobodyOut) {
   FileContacts contacts(path_);
   contacts.announce("a", "n1:1", "http://n1:2");
-  contacts.learn({"n1:1"});
-  EXPECT_FALSE(fs::exists(path_ / "coordinators" / "learnt"));
-  contacts.learn({"n1:1", "n2:1"});
-  EXPECT_THAT(contacts.coordinators(), ElementsAre("n1:1", "n2:1"));
-  EXPECT_THAT(contacts.urls(), ElementsAre("http://n1:2"));
+  contacts.announce("b", "n2:1", "http://n2:2");
+  contacts.learn({"n2:1", "n3:1"});
+  EXPECT_THAT(contacts.coordinators(), ElementsAre("n2:1", "n3:1", "n1:1"));
+  EXPECT_THAT(contacts.urls(), ElementsAre("http://n2:2", "http://n1:2"));
 }
 
 }  // namespace
