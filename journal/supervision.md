@@ -53,3 +53,7 @@ at 0 s. A new leader was serving after 10 s, and spares took over the host's etc
 second host was cut off at 49 s, and the study was serving on the last two after 8 s more. No run was
 resubmitted. One cost remains: removing a member that is silent, rather than dead, stalled etcd for 3 s,
 which cost the leader its lease and the study 7 s.
+
+That trial also showed the study running at about 2.5 runs a second while a host was silent, against 8
+before. Each new solver picked a coordinator at random, and lost 2.5 s whenever it picked the silent
+one. The directory now lists the last known leader first.
