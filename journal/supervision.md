@@ -56,4 +56,5 @@ which cost the leader its lease and the study 7 s.
 
 That trial also showed the study running at about 2.5 runs a second while a host was silent, against 8
 before. Each new solver picked a coordinator at random, and lost 2.5 s whenever it picked the silent
-one. The directory now lists the last known leader first.
+one. The directory now lists the last known leader first. In the same trial, the 49 s after the first cut
+then counted 177 runs instead of 99 (one run of each).
