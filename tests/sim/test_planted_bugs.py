@@ -41,13 +41,15 @@ BUGS = {
         "rank/staging.cpp",
         "slots_ = std::move(kept);",
         """for (auto& [token, slot] : kept) {
-             if (slot.tenancy == tenancies_ && slots_.contains(0) && slot.parts.begin()->second.held == 0) {
+             if (slot.tenancy == tenancies_ && slots_.contains(0) &&
+                 slot.parts.begin()->second.held == 0) {
                slot.parts = slots_.extract(0).mapped().parts;
                fit_to_primaries(slot);
              }
            }
            for (auto& [token, slot] : slots_) {
-             if (slot.whole_parts == 0 && !std::ranges::count(demand.streaming, token)) kept[0] = slot;
+             if (slot.whole_parts == 0 && !std::ranges::count(demand.streaming, token))
+               kept[0] = slot;
            }
            slots_ = std::move(kept);""",
         "bit for bit",

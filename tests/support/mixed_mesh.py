@@ -3,7 +3,7 @@
 import itertools
 import random
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Sequence
 
 import numpy as np
 
@@ -14,7 +14,7 @@ SIZE = (6, 4, 3)
 _CORNERS = np.array([*CUBE, (0.5, 0.5, 0.5)])
 _POLYHEDRON = 42
 # VTK's type, and the corners of each of the cells that fill a cube.
-_FILLINGS = [
+_FILLINGS: list[tuple[int, list[Sequence[int]]]] = [
     (12, [range(8)]),
     (11, [(0, 1, 3, 2, 4, 5, 7, 6)]),
     (_POLYHEDRON, [range(8)]),
