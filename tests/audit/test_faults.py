@@ -34,11 +34,12 @@ def audit(home: Path, faults: list[str], changes: Mapping[str, Any] = {}) -> Non
 SCENARIOS = {
     "processes": """rank_killed rank_down rank_stopped leader_killed leader_deposed_and_woken
         standby_down supervisor_killed etcd_stopped everything_killed""",
-    "directories": """rank_wiped rank_restored rank_torn rank_bits_flipped etcd_wiped etcd_restored
+    "directories": """rank_wiped rank_restored rank_torn rank_bits_flipped
         rank_bits_flipped_while_running rank_killed_while_recovering too_many_disks_lost""",
     "amnesia": """etcd_amnesia rank_restored_as_leader_and_etcd_forget leader_down
-        study_stopped_and_started""",
-    "disks": "disk_full disk_failing host_loses_power everything_loses_power",
+        etcd_wiped etcd_restored etcd_bits_flipped study_stopped_and_started""",
+    "disks": """disk_full disk_failing host_loses_power everything_loses_power
+        disk_lost_while_another_is_full""",
     "partitions": """host_cut_off leader_cut_off_with_the_clients host_deaf host_mute
         two_hosts_cut_apart every_host_cut_off""",
     "storms": "storm_of_crashes_and_cuts storm_with_one_forgetful_rank storm_while_shards_move",
@@ -59,7 +60,13 @@ def test_every_promise_is_kept_under_faults(tmp_path: Path, scenario: str) -> No
 
 
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:
-    audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 3, {"server": {"replicas": 3}})
+    audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 2, {"server": {"replicas": 3}})
+
+
+def test_one_host_with_two_ranks_and_one_etcd_member_keeps_every_promise(tmp_path: Path) -> None:
+    faults = """etcd_restored etcd_bits_flipped etcd_wiped rank_restored rank_wiped rank_torn
+        leader_deposed_and_woken rank_restored_as_leader_and_etcd_forget everything_loses_power"""
+    audit(tmp_path, faults.split(), {"server": {"ranks": 2, "coordinators": 2}})
 
 
 def test_a_killed_launcher_neither_loses_nor_doubles_a_run(

@@ -12,7 +12,7 @@ import numpy as np
 from audit.checker.history import History
 from audit.recorder.events import Event
 from audit.recorder.values import noise
-from audit.recorder.viewer import MOST_CELLS
+from audit.recorder.viewer import finest_stride
 from support.reference import Array, exact_quantiles, reference_readings
 
 
@@ -23,7 +23,7 @@ class Slab:
         self._final, self._study, self._step = history.final, history.final["study"], step
         self._precision = next(f["precision"] for f in self._study["fields"] if f["name"] == field)
         cells = self._study["cells"]
-        self._stride = -(-cells // MOST_CELLS)
+        self._stride = finest_stride(cells)
         self._sent = np.empty((len(self._final["manifest"]), -(-cells // self._stride)), np.int32)
         for row, run in zip(self._sent, self._final["manifest"]):
             row[:] = np.frombuffer(noise(history.salt(run), field, step, cells), "i4")[

@@ -16,7 +16,7 @@ from audit.recorder.api import PATIENCE_S, Api, NoAnswer
 from audit.recorder.events import Log
 from audit.recorder.solver import POISONED, SOUND
 
-PLANS = [*POISONED, *SOUND] + ["honest"] * 17  # two in three are honest
+PLANS = [*POISONED, *SOUND] + ["honest"] * 18  # about one in three misbehaves
 Claim = dict[str, Any]
 
 

@@ -32,8 +32,21 @@ SOUND = {
     "honest": "must count, whatever happens to the servers",
     "dies-finishing": "is killed while it waits for the acknowledgment",
     "raced": "is fenced at about the time that it finishes",
+    "forgetful": "has too little memory to keep its run, which a server fault may cost it",
     "twin": "is one of two processes with the same claim",
 }
+
+
+class Options(ctypes.Structure):
+    _fields_ = [
+        ("struct_size", c_size_t),
+        ("dir", c_char_p),
+        ("run", c_int64),
+        ("claim", ctypes.c_uint32),
+        ("patience_s", ctypes.c_double),
+        ("memory_bytes", ctypes.c_uint64),
+        ("callback", c_void_p * 2),
+    ]
 
 
 def load_library() -> ctypes.CDLL:
@@ -77,8 +90,9 @@ class Attempt:
 
     def _attach(self) -> int:
         ids = array("q", range(self._cells))
+        options = Options(ctypes.sizeof(Options), run=-1, memory_bytes=self._plan == "forgetful")
         status = self._library.quorra_attach(
-            None,
+            ctypes.byref(options),
             None,
             c_void_p(ids.buffer_info()[0]),
             c_size_t(len(ids)),

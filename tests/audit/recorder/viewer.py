@@ -17,11 +17,20 @@ GLANCED_CELLS = 48  # evenly spread, so that an answer spans the shards
 MOST_CELLS = 8192  # that are ever looked at
 
 
+def finest_stride(cells: int) -> int:
+    return -(-cells // MOST_CELLS)
+
+
+def some_cells(cells: int) -> tuple[int, int, int]:
+    stride = finest_stride(cells)
+    spacing = max(cells // stride // GLANCED_CELLS, 1)
+    return random.randrange(spacing) * stride, cells, spacing * stride
+
+
 class Viewer:
     def __init__(self, api: Api, log: Log) -> None:
         self._api, self._log = api, log
         self._cells = api.study["cells"]
-        self._stride = -(-self._cells // MOST_CELLS)
 
     def watch_newest(self, index: int, stop: threading.Event) -> None:
         """Stays with one coordinator, so that a deposed leader is always being asked."""
@@ -42,7 +51,7 @@ class Viewer:
     def read_everything(self) -> None:
         for field in self._api.study["fields"]:
             for step in range(self._api.study["steps"]):
-                cells = (0, self._cells, self._stride)
+                cells = (0, self._cells, finest_stride(self._cells))
                 asked = time.time()
                 answer = self._api.insist(self._route(field, step, cells), timeout=60)
                 self._record_maps(answer, field, step, cells, asked=asked, pinned=None)
@@ -61,8 +70,7 @@ class Viewer:
     def _glance(self, url: str, epoch: Optional[int] = None) -> None:
         field = random.choice(list(self._api.study["fields"]))
         step = random.randrange(self._api.study["steps"])
-        spacing = max(self._cells // self._stride // GLANCED_CELLS, 1)
-        cells = (random.randrange(spacing) * self._stride, self._cells, spacing * self._stride)
+        cells = some_cells(self._cells)
         route = self._route(field, step, cells) + ("" if epoch is None else f"&epoch={epoch}")
         asked = time.time()
         answer = self._api.ask(route, url=url)

@@ -34,8 +34,7 @@ def flip_bits(directory: Path, chance: random.Random) -> None:
     """One bit in each of most files, in place. The node may be running."""
     for path in files_in(directory):
         with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-            size = os.fstat(file.fileno()).st_size
-            if size and chance.random() < 0.7:
-                offset = chance.randrange(size)
+            if os.fstat(file.fileno()).st_size and chance.random() < 0.7:
+                offset = chance.randrange(file.seek(0, os.SEEK_HOLE) or 1)  # etcd's log is sparse
                 byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << chance.randrange(8)
                 os.pwrite(file.fileno(), bytes([byte]), offset)

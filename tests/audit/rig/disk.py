@@ -51,6 +51,7 @@ class Disk:
                     size += piece
                 except OSError:
                     piece //= 4
+            os.fsync(file.fileno())
         try:
             yield
         finally:

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, Callable, Iterator
 
 from audit.rig import damage
+from audit.rig.exports import exporting
 from audit.rig.host import Host, Target
 from audit.rig.rig import RANKS_PER_HOST, Rig
 from audit.rig.strikes import (
@@ -216,6 +217,11 @@ def etcd_restored(rig: Rig) -> Iterator[None]:
     yield from restored(rig, rig.any("etcd"))
 
 
+@fault("node")
+def etcd_bits_flipped(rig: Rig) -> Iterator[None]:
+    yield from restarted_after(rig.any("etcd"), lambda path: damage.flip_bits(path, rig.random))
+
+
 @fault("several")
 def etcd_amnesia(rig: Rig) -> Iterator[None]:
     """The member that knows is cut off. One that lagged and one that forgot are a majority."""
@@ -289,6 +295,18 @@ def disk_full(rig: Rig) -> Iterator[None]:
         yield
         for _ in range(5):
             rig.await_acknowledgment()
+
+
+@fault("several", needs_root=True)
+def disk_lost_while_another_is_full(rig: Rig) -> Iterator[None]:
+    """What was acknowledged meanwhile must have had two real copies."""
+    full, unlucky = rig.random.sample(rig.hosts, 2)
+    rank = rig.any("rank", unlucky)
+    with full.disk.full():
+        rig.await_acknowledgment()
+        with without_power(rig, [full, unlucky]):
+            damage.wipe(rank.dir)
+    yield
 
 
 @fault("host", needs_root=True)
@@ -415,8 +433,9 @@ def host_destroyed_and_replaced(rig: Rig) -> Iterator[None]:
 
 @fault("several")
 def storm_of_crashes_and_cuts(rig: Rig) -> Iterator[None]:
-    storm(rig, harmless_strikes(rig))
-    yield
+    with exporting(rig):
+        storm(rig, harmless_strikes(rig))
+        yield
 
 
 @fault("several")

@@ -1,0 +1,53 @@
+"""Files from `quorra export`, recorded as answers like any others."""
+
+import base64
+import contextlib
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Iterator
+
+import numpy as np
+import xarray
+
+from audit.recorder.values import digest
+from audit.recorder.viewer import some_cells
+from audit.rig.rig import Rig
+
+PLANES = ("", "_lower", "_upper", "_rank_error")
+
+
+def export(rig: Rig) -> None:
+    """It may fail, but whatever file it leaves must be right."""
+    file, asked = rig.home / "export.nc", time.time()
+    rig.clients.quorra("export", file, check=False)
+    if not file.exists():
+        return
+    with xarray.open_dataset(file) as maps:
+        manifest = [int(run) for run in maps["run"].values]
+        header = {"epoch": int(maps.attrs["epoch"]), "runs": len(manifest), "url": "an export"}
+        header |= {"manifest": digest(manifest), "asked": asked, "pinned": None}
+        for field in rig.clients.study["fields"]:
+            step, cells = random.randrange(maps.sizes["step"]), some_cells(maps.sizes["cell"])
+            planes = [maps[field + plane].values[:, step, slice(*cells)] for plane in PLANES]
+            values = base64.b64encode(np.stack(planes, axis=1).tobytes()).decode()
+            rig.log.write("answer", **header, field=field, step=step, cells=cells, values=values)
+    file.unlink()
+
+
+@contextlib.contextmanager
+def exporting(rig: Rig) -> Iterator[None]:
+    stop = threading.Event()
+
+    def repeat() -> None:
+        while not stop.wait(1):
+            export(rig)
+
+    with ThreadPoolExecutor(1) as pool:
+        exports = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            stop.set()
+        exports.result()
