@@ -6,6 +6,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Iterator
 
 import numpy as np
@@ -18,16 +19,11 @@ from audit.rig.rig import Rig
 PLANES = ("", "_lower", "_upper", "_rank_error")
 
 
-def export(rig: Rig) -> None:
-    """It may fail, but whatever file it leaves must be right."""
-    file, asked = rig.home / "export.nc", time.time()
-    rig.clients.quorra("export", file, check=False)
-    if not file.exists():
-        return
+def record(rig: Rig, file: Path, asked: float, heard: float) -> None:
     with xarray.open_dataset(file) as maps:
         manifest = [int(run) for run in maps["run"].values]
         header = {"epoch": int(maps.attrs["epoch"]), "runs": len(manifest), "url": "an export"}
-        header |= {"manifest": digest(manifest), "asked": asked, "pinned": None}
+        header |= {"manifest": digest(manifest), "asked": asked, "at": heard, "pinned": None}
         for field in rig.clients.study["fields"]:
             step, cells = random.randrange(maps.sizes["step"]), some_cells(maps.sizes["cell"])
             planes = [maps[field + plane].values[:, step, slice(*cells)] for plane in PLANES]
@@ -38,16 +34,22 @@ def export(rig: Rig) -> None:
 
 @contextlib.contextmanager
 def exporting(rig: Rig) -> Iterator[None]:
+    """An export may fail, but any file that it leaves must be right."""
     stop = threading.Event()
 
-    def repeat() -> None:
+    def repeat() -> Iterator[tuple[Path, float, float]]:
         while not stop.wait(1):
-            export(rig)
+            asked = time.time()
+            file = rig.home / f"export-{asked}.nc"
+            rig.clients.quorra("export", file, check=False)
+            if file.exists():
+                yield file, asked, time.time()
 
     with ThreadPoolExecutor(1) as pool:
-        exports = pool.submit(repeat)
+        exports = pool.submit(lambda: list(repeat()))
         try:
             yield
         finally:
             stop.set()
-        exports.result()
+    for export in exports.result():  # here, because HDF5 is noisy in other threads
+        record(rig, *export)

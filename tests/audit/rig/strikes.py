@@ -69,8 +69,7 @@ def without_power(rig: Rig, hosts: Sequence[Host]) -> Iterator[None]:
 def harmless_strikes(rig: Rig) -> list[Strike]:
     """Those that the study must survive in any number."""
     nodes = [node for role in ("rank", "coordinator", "etcd") for node in rig.nodes(role)]
-    strikes: list[Strike] = [node.down for node in nodes]
-    strikes += [node.stopped for node in nodes]
+    strikes: list[Strike] = [way for node in nodes for way in (node.down, node.stopped)]
     for host in rig.hosts if not why_not_isolated() else []:
         strikes.append(functools.partial(without_power, rig, [host]))
         for other in others(rig, host) + [rig.clients]:
