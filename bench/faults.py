@@ -14,7 +14,8 @@ from typing import Any, Iterator
 
 from audit.check import report
 from audit.checker.history import History
-from audit.rig.faults import FAULTS, Fault
+from audit.rig.fault import Fault
+from audit.rig.faults import FAULTS
 from audit.rig.rig import Rig, why_not_isolated
 from harness import note, percentile
 from support.cluster import BUILD

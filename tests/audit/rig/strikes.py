@@ -37,6 +37,13 @@ def back_up(rig: Rig, target: Target) -> Path:
     return copy
 
 
+def old_copy(rig: Rig, target: Target) -> Path:
+    copy = back_up(rig, target)
+    for _ in range(rig.random.randint(1, 4)):
+        rig.await_health()
+    return copy
+
+
 def others(rig: Rig, host: Host) -> list[Host]:
     return [other for other in rig.hosts if other is not host]
 

@@ -1,0 +1,207 @@
+"""Faults of disks, power and the network; changes of membership; and storms of many at once."""
+
+import contextlib
+import itertools
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Iterator
+
+from audit.rig import damage
+from audit.rig.exports import exporting
+from audit.rig.fault import VIEWER_TIMEOUT_S, fault
+from audit.rig.host import Host
+from audit.rig.rig import RANKS_PER_HOST, Rig
+from audit.rig.strikes import (
+    cut,
+    harmless_strikes,
+    old_copy,
+    one_way,
+    others,
+    storm,
+    together,
+    without_power,
+)
+
+
+# ---- Disks and power ----
+
+
+@fault("host", needs_root=True)
+def disk_full(rig: Rig) -> Iterator[None]:
+    with rig.random.choice(rig.hosts).disk.full():
+        yield
+        for _ in range(5):
+            rig.await_acknowledgment()
+
+
+@fault("several", needs_root=True)
+def disk_lost_while_another_is_full(rig: Rig) -> Iterator[None]:
+    """What was acknowledged meanwhile must have had two real copies."""
+    full, unlucky = rig.random.sample(rig.hosts, 2)
+    rank = rig.any("rank", unlucky)
+    with full.disk.full():
+        rig.await_acknowledgment()
+        with without_power(rig, [full, unlucky]):
+            damage.wipe(rank.dir)
+    yield
+
+
+@fault("host", needs_root=True)
+def disk_failing(rig: Rig) -> Iterator[None]:
+    host = rig.random.choice(rig.hosts)
+    host.disk.fail()
+    yield
+    host.crash()
+    host.disk.remount()
+    host.boot()
+
+
+@fault("host", needs_root=True)
+def host_loses_power(rig: Rig) -> Iterator[None]:
+    with without_power(rig, [rig.random.choice(rig.hosts)]):
+        yield
+
+
+@fault("several", needs_root=True)
+def everything_loses_power(rig: Rig) -> Iterator[None]:
+    """Right after an acknowledgment, and no solver is left to send anything again."""
+    rig.await_acknowledgment()
+    with without_power(rig, rig.hosts):
+        rig.kill_load()
+    rig.start_load()
+    yield
+
+
+# ---- The network ----
+
+
+@fault("host", needs_root=True)
+def host_cut_off(rig: Rig) -> Iterator[None]:
+    host = rig.random.choice(rig.hosts)
+    with cut(host, others(rig, host) + [rig.clients]):
+        yield
+
+
+@fault("host", needs_root=True)
+def leader_cut_off_with_the_clients(rig: Rig) -> Iterator[None]:
+    """Clients reach both sides, and go on asking the deposed leader."""
+    host = rig.any("leader").host
+    with cut(host, others(rig, host)):
+        yield
+        time.sleep(VIEWER_TIMEOUT_S)
+
+
+@fault("host", needs_root=True)
+def host_deaf(rig: Rig) -> Iterator[None]:
+    host = rig.random.choice(rig.hosts)
+    with one_way(others(rig, host) + [rig.clients], [host]):
+        yield
+
+
+@fault("host", needs_root=True)
+def host_mute(rig: Rig) -> Iterator[None]:
+    host = rig.random.choice(rig.hosts)
+    with one_way([host], others(rig, host) + [rig.clients]):
+        yield
+
+
+@fault("host", needs_root=True)
+def two_hosts_cut_apart(rig: Rig) -> Iterator[None]:
+    """Both still reach the third, and the clients."""
+    first, second = rig.random.sample(rig.hosts, 2)
+    with cut(first, [second]):
+        yield
+
+
+@fault("host", needs_root=True)
+def host_cut_from_the_clients(rig: Rig) -> Iterator[None]:
+    """Its ranks look well to the other servers. The host is not the leader's."""
+    with cut(rig.any("standby").host, [rig.clients]):
+        yield
+
+
+@fault("several", needs_root=True)
+def every_host_cut_off(rig: Rig) -> Iterator[None]:
+    pairs = itertools.combinations(rig.hosts, 2)
+    with together(cut(first, [second]) for first, second in pairs):
+        time.sleep(rig.random.uniform(3, 12))
+    yield
+
+
+# ---- Membership ----
+
+
+@fault("change")
+def rank_joins_and_one_is_drained(rig: Rig) -> Iterator[None]:
+    host = rig.random.choice(rig.hosts)
+    old = rig.any("rank", host)
+    host.quorra("server", *host.site, "--ranks", 1)
+    yield
+    rig.await_status(lambda status: shares(status, host) > RANKS_PER_HOST, "a share for a new rank")
+    host.quorra("drain", old.name)
+    shutil.rmtree(old.dir, ignore_errors=True)
+
+
+def shares(status: dict[str, Any], host: Host) -> int:
+    return sum(bool(n.get("primaries")) for n in status["nodes"] if n["host"] == host.address)
+
+
+@fault("change")
+def oldest_host_replaced(rig: Rig) -> Iterator[None]:
+    rig.add_host()
+    yield
+    rig.await_health()
+    old = rig.hosts.pop(0)
+    rig.hosts[-1].quorra("drain", old.address)
+    old.crash()
+
+
+@fault("host")
+def host_destroyed_and_replaced(rig: Rig) -> Iterator[None]:
+    old = rig.hosts.pop(rig.random.randrange(len(rig.hosts)))
+    old.crash()
+    yield
+    rig.add_host()
+    rig.hosts[0].quorra("drain", old.address)
+
+
+# ---- Storms ----
+
+
+@fault("several")
+def storm_of_crashes_and_cuts(rig: Rig) -> Iterator[None]:
+    with exporting(rig):
+        storm(rig, harmless_strikes(rig))
+        yield
+
+
+@fault("several")
+def storm_with_one_forgetful_rank(rig: Rig) -> Iterator[None]:
+    """Its directory goes back, again and again, to what it was before the storm."""
+    rank = rig.any("rank")
+    copy = old_copy(rig, rank)
+
+    @contextlib.contextmanager
+    def forget() -> Iterator[None]:
+        with rank.down():
+            damage.wipe(rank.dir)
+            shutil.copytree(copy, rank.dir)
+        yield
+
+    storm(rig, harmless_strikes(rig) + [forget] * 8)
+    shutil.rmtree(copy)
+    yield
+
+
+@fault("several")
+def storm_while_shards_move(rig: Rig) -> Iterator[None]:
+    host = rig.random.choice(rig.hosts)
+    old = rig.any("rank", host)
+    strikes = harmless_strikes(rig)
+    host.quorra("server", *host.site, "--ranks", 1, "--no-wait")
+    with ThreadPoolExecutor(1) as pool:
+        drained = pool.submit(rig.clients.quorra, "drain", old.name)
+        storm(rig, strikes)
+        yield
+        drained.result()
