@@ -121,6 +121,13 @@ def host_cut_from_the_clients(rig: Rig) -> Iterator[None]:
         yield
 
 
+@fault("host", needs_root=True)
+def leader_cut_from_the_clients(rig: Rig) -> Iterator[None]:
+    """It keeps its lease and its ranks, but no solver can reach it."""
+    with cut(rig.any("leader").host, [rig.clients]):
+        yield
+
+
 @fault("several", needs_root=True)
 def every_host_cut_off(rig: Rig) -> Iterator[None]:
     pairs = itertools.combinations(rig.hosts, 2)
