@@ -40,7 +40,10 @@ void fuzz(ByteView input) {
 
 std::vector<Bytes> fuzz_seeds() {
   std::vector<Bytes> seeds;
-  play([&](uint16_t number, Bytes& head) { seeds.push_back(joined({encode(number), head})); });
+  std::map<std::byte, uint32_t> seen;  // of each type
+  play([&](uint16_t number, Bytes& head) {
+    if (std::has_single_bit(++seen[head.front()])) seeds.push_back(joined({encode(number), head}));
+  });
   return seeds;
 }
 

@@ -41,6 +41,7 @@ void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address
   std::iota(read.steps.begin(), read.steps.end(), 0);
   read.question = checker_.question(shard);
   const auto receive = [this, read, done](wire::Message& message, Buffer bulk) {
+    if (!std::holds_alternative<wire::Answer>(message)) throw CorruptData("not an answer");
     const wire::Answer::Status status = std::get<wire::Answer>(message).status;
     if (status == wire::Answer::Status::kOk) checker_.answered(read, bulk.view());
     done(status, bulk.view());

@@ -99,6 +99,30 @@ TEST(Leadership, DeposedLeaderThatWakesShowsNothingEvenIfEtcdGoesBackToIt) {
   EXPECT_THAT(study.query().manifest, SizeIs(5));
 }
 
+TEST(Leadership, LeaderResignsByItsOwnClockWhenItCannotRenewItsLease) {
+  SimulatedStudy study({.coordinators = 1});
+  study.complete_runs(0, 1);
+  study.fabric.cut(study.leader()->node().address(), Etcd::kAddress);
+  study.world.run_for(4s);
+  EXPECT_EQ(study.leader(), nullptr);
+}
+
+// The two might be serving another leader, if etcd has forgotten this one.
+TEST(Leadership, OneVoterOfThreeCannotReplaceTheOtherTwo) {
+  SimulatedStudy study({.ranks = 3, .replicas = 3, .coordinators = 1});
+  study.complete_runs(0, 1);
+  study.fabric.isolate(study.ranks[0].node().address());
+  study.fabric.isolate(study.ranks[1].node().address());
+  study.add_rank();
+  study.add_rank();
+  Solver& waiting = study.launch(1);
+  study.world.run_for(30s);
+  EXPECT_FALSE(waiting.outcome());
+
+  study.fabric.rejoin(study.ranks[0].node().address());
+  EXPECT_TRUE(study.finish(waiting).counted);
+}
+
 TEST(Leadership, LongOutageOfEtcdCostsNoRunningSolver) {
   SimulatedStudy study({});
   Solver& running = study.start_run(0, 1);
