@@ -39,8 +39,9 @@ void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved)
   // After a pause of this process, nobody can be blamed for the time that has passed.
   if (const Duration elapsed = reign_.now() - std::exchange(last_step_, reign_.now());
       elapsed < 1s) {
+    // Only a wait that has ended sets the pace, or patience would outgrow one that never does.
+    pace_ = std::max(pace_ * fade(elapsed, kPeaksFade), crowded ? 0 : seconds(crowded_for_));
     crowded_for_ = crowded ? crowded_for_ + elapsed : Duration{};
-    pace_ = std::max(pace_ * fade(elapsed, kPeaksFade), seconds(crowded_for_));
     assign_blame(elapsed);
   }
   measure_intake();
