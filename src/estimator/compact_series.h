@@ -75,7 +75,7 @@ class CompactSeries {
 
   Reading<Real> read(const Probe<Real>& probe, uint32_t runs) const {
     const std::vector<Marker<Real>> list = markers(runs);
-    return MarkerList<Real>(list).read(probe);
+    return MarkerList<Real>(list).read(probe, /*snaps=*/false);
   }
 
  private:

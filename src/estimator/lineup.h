@@ -146,7 +146,7 @@ class Lineup {
       markers_[i].high = std::min(markers_[i].high, markers_[i + 1].high);
       markers_[i].rank = std::min(markers_[i].rank, markers_[i].high);
     }
-    return list().read(probe);
+    return list().read(probe, /*snaps=*/true);
   }
 
  private:

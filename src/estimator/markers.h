@@ -59,8 +59,9 @@ class MarkerList {
   // The estimate of the `rank`-th smallest value.
   Key key_at(Real rank) const { return key_at(window_of(rank), rank); }
 
-  Reading<Real> read(const Probe<Real>& probe) const {
-    if (probe.kind == Statistic::Kind::kPercentile) return percentile(probe);
+  // If it `snaps`, a percentile gives up a little accuracy where that avoids a very loose bound.
+  Reading<Real> read(const Probe<Real>& probe, bool snaps) const {
+    if (probe.kind == Statistic::Kind::kPercentile) return percentile(probe, snaps);
     if (probe.kind == Statistic::Kind::kExceedance) return exceedance(probe);
     const Key key =
         probe.kind == Statistic::Kind::kMinimum ? markers_.front().key + 1 : markers_.back().key;
@@ -76,7 +77,34 @@ class MarkerList {
     return is_open(gap.a, gap.b) && rank < gap.b.rank ? Curve<Real>(gap).key_at(rank) : gap.b.key;
   }
 
-  Reading<Real> percentile(const Probe<Real>& probe) const {
+  // An estimate, and the markers that bound its rank.
+  struct Placed {
+    Key estimate;
+    Marker<Real> a, b;
+  };
+
+  // On a marker with little slack, that slack is all that counts against the bound. Each condition
+  // holds for a run of ranks that ends at the marker, so percentiles still never cross.
+  Placed snapped(const Window<Real>& gap, const Probe<Real>& probe) const {
+    const Real target = probe.target, loose = Real(tuning::kLooseBound) * probe.runs;
+    const Real near = Real(tuning::kSnapShare) * probe.runs;
+    size_t below = 0, above = markers_.size() - 1;
+    for (size_t i = 1; i + 1 < markers_.size(); ++i) {
+      if (markers_[i].high - markers_[i].low > Real(tuning::kTightSlack) * probe.runs) continue;
+      markers_[i].rank < target ? below = i : above = std::min(above, i);
+    }
+    const Marker<Real>&a = markers_[below], &b = markers_[above];
+    const Real from_a = target - a.rank, to_b = b.rank - target;
+    if (from_a < to_b && from_a <= near && markers_[below + 1].high - target > loose) {
+      return {a.key + 1, a, markers_[below + 1]};
+    }
+    if (from_a >= to_b && to_b <= near && target - markers_[above - 1].low > loose) {
+      return {b.key, markers_[above - 1], b};
+    }
+    return {key_at(gap, target), gap.a, gap.b};
+  }
+
+  Reading<Real> percentile(const Probe<Real>& probe, bool snaps) const {
     const Real target = probe.target;
     Key lower = markers_.front().key + 1, upper = markers_.back().key;
     for (const Marker<Real>& marker : markers_) {
@@ -84,15 +112,7 @@ class MarkerList {
       if (marker.low >= target) upper = std::min(upper, marker.key);
     }
     const Window<Real> gap = window_of(target);
-    const Marker<Real>&a = gap.a, &b = gap.b;
-    Key estimate = key_at(gap, target);
-
-    // Next to a marker, the far end of the gap no longer counts against the bound.
-    const Real loose = Real(tuning::kLooseBound) * probe.runs;
-    const Real near = Real(tuning::kSnapShare) * probe.runs;
-    const Real from_a = target - a.rank, to_b = b.rank - target;
-    if (from_a < to_b && from_a <= near && b.high - target > loose) estimate = a.key + 1;
-    if (from_a >= to_b && to_b <= near && target - a.low > loose) estimate = b.key;
+    auto [estimate, a, b] = snaps ? snapped(gap, probe) : Placed{key_at(gap, target), gap.a, gap.b};
     estimate = std::clamp(estimate, lower, upper);
 
     const Real fewest_up_to = estimate >= b.key ? b.low : a.low;

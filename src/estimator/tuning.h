@@ -47,8 +47,10 @@ constexpr double kPriorCount = 1.4;
 constexpr double kOuterShare = 0.005;
 constexpr double kOuterRanks = 4;
 
-// An answer whose bound would exceed kLooseBound moves to a marker, if one is within kSnapShare.
-constexpr double kLooseBound = 0.085;
+// An answer whose bound would exceed kLooseBound snaps to a marker within kSnapShare, if that has
+// no more than kTightSlack.
+constexpr double kTightSlack = 0.06;
+constexpr double kLooseBound = 0.075;
 constexpr double kSnapShare = 0.025;
 
 }  // namespace quorra::tuning

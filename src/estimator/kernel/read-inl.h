@@ -87,6 +87,27 @@ class StripReader {
     return shares(convert<Real>(most), convert<Real>(fewest), convert<Real>(most), probe.runs);
   }
 
+  static HWY_NOINLINE void snap(const List& list, const Probe<Real>& probe, Keys& estimate,
+                                Marker<Real>& a, Marker<Real>& b) {
+    const Reals target = probe.target;
+    Keys below = 0, above = kTop;
+    for (int i = 1; i < kTop; ++i) {
+      const Marker<Real>& marker = list.markers[i];
+      const Bools tight = marker.high - marker.low <= Real(tuning::kTightSlack) * probe.runs;
+      below = pick(tight & (marker.rank < target), Keys(i), below);
+      above = pick(tight & (marker.rank >= target), min(above, i), above);
+    }
+    const Window<Real> lower = list.window(below + 1), upper = list.window(above);
+    const Real loose = Real(tuning::kLooseBound) * probe.runs;
+    const Real near = Real(tuning::kSnapShare) * probe.runs;
+    const Reals from_a = target - lower.a.rank, to_b = upper.b.rank - target;
+    const Bools down = (from_a < to_b) & (from_a <= near) & (lower.b.high - target > loose);
+    const Bools up = (from_a >= to_b) & (to_b <= near) & (target - upper.a.low > loose);
+    estimate = pick(down, lower.a.key + 1, pick(up, upper.b.key, estimate));
+    a = pick(down, lower.a, pick(up, upper.a, a));
+    b = pick(down, lower.b, pick(up, upper.b, b));
+  }
+
   static HWY_INLINE Planes percentile(const List& list, const Probe<Real>& probe) {
     const Reals target = probe.target;
     Keys index = 0, below_lower = list.markers[0].key, upper = list.markers[kTop].key;
@@ -96,16 +117,13 @@ class StripReader {
       upper = pick(marker.low < target, upper, min(upper, marker.key));
     }
     const Window<Real> gap = list.window(index);
-    const Marker<Real>&a = gap.a, &b = gap.b;
+    Marker<Real> a = gap.a, b = gap.b;
     const Bools stepping = is_open(a, b) & (target < b.rank);
     Keys estimate = stepping.any() ? pick(stepping, Curve<Real>(gap).key_at(target), b.key) : b.key;
-
+    // Bounds ascend, so nothing snaps unless the gap itself is loose.
     const Real loose = Real(tuning::kLooseBound) * probe.runs;
-    const Real near = Real(tuning::kSnapShare) * probe.runs;
-    const Reals from_a = target - a.rank, to_b = b.rank - target;
-    estimate =
-        pick((from_a < to_b) & (from_a <= near) & (b.high - target > loose), a.key + 1, estimate);
-    estimate = pick((from_a >= to_b) & (to_b <= near) & (target - a.low > loose), b.key, estimate);
+    if (((b.high - target > loose) | (target - a.low > loose)).any())
+      snap(list, probe, estimate, a, b);
     estimate = clamp(estimate, below_lower + 1, upper);
 
     const Reals fewest_up_to = pick(estimate < b.key, a.low, b.low);
