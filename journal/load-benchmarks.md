@@ -17,7 +17,8 @@ stops commits for as long as the copying takes, even for a rank that is only thr
 
 Afterwards, with 250,000 cells x 20 steps: no run lost, 0.95 of the healthy throughput with the rank
 still slow, and an acknowledgment p99 of 9.7 s in the phase when it slowed, against 1.5 s before and
-1.7 s after. A stop of 25 s lost no run either, with a p99 of 11.5 s.
+1.7 s after. A stop of 25 s lost no run either, with a p99 of 11.5 s. With runs a twelfth of that size,
+`send_p99_ratio` was 1.17, and each rank had its shards back within 20 s of being well again.
 
 ## Fan-in
 
@@ -67,8 +68,12 @@ nothing cached took 12 s to the first map, and 31 s with no checkpoints and a lo
 
 We expected the warm-up to give the slowest acknowledgments. Its epochs took 0.4 s. The slow ones came
 just after it, in runs 33 to 90, when new extremes and marker moves are most frequent: about 70 ns a value, and
-acknowledgments of 3 to 6.6 s at 1.3 runs a second. The first epochs took 3 to 6 s too, in touching
-the state's pages for the first time.
+acknowledgments of 3 to 6.6 s at 1.3 runs a second.
+
+The very first epochs were slower still, because they touched the pages of both states for the first
+time, which is dear on a virtual machine. A dozen runs are more than 1% of a study of 600. A rank now
+touches that memory when a new study starts, while nothing waits for it. In two alternated trials at 2
+runs a second, the slowest of the first 12 acknowledgments fell from 9.5 and 11.8 s to 3.7 and 1.7 s.
 
 ## Overload
 

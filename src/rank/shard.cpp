@@ -29,6 +29,7 @@ void Shard::reconcile() {
   const wire::Copy* order = context_.copy_order(id_);
   if (!context_.is_primary(id_) && !(order && order->load)) {
     previous_ = current_ = prepared_ = nullptr;
+    reserves_.clear();
   } else if (!computing_ && (!current_ || current_->epoch < stored_)) {
     load();
   }
@@ -50,12 +51,18 @@ void Shard::load() {
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const StatePtr state = arithmetic.allocate(id_, stored_, ledger.at(stored_));
   const std::vector<SlabGroup> groups = arithmetic.groups(id_);
-  const auto rebuild = [&arithmetic, id = id_, base, recipe = *recipe, state, groups](size_t part) {
+  reserves_.resize(stored_ == 0 ? 2 : 0);
+  for (StatePtr& reserve : reserves_) reserve = arithmetic.allocate(id_, 0, {.runs = 1});
+  const auto rebuild = [&arithmetic, id = id_, base, recipe = *recipe, state, groups,
+                        reserves = reserves_](size_t part) {
     const SlabRebuilder rebuilder(arithmetic, id, base, recipe);
     for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
       const Buffer slab = rebuilder.rebuild(index);
       QUORRA_CHECK(slab.size() == state->slabs[index].size());
       std::copy_n(slab.data(), slab.size(), state->slabs[index].data());
+      for (const StatePtr& reserve : reserves) {
+        std::fill_n(reserve->slabs[index].data(), reserve->slabs[index].size(), std::byte{});
+      }
     }
   };
   // Only a primary's load holds up commits.
@@ -82,6 +89,7 @@ void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs) {
   };
   QUORRA_CHECK(is_decided(current_));
   previous_ = prepared_ = nullptr;
+  if (!reserves_.empty()) reserves_.pop_back();
   fresh_record_ = {};
   computing_ = true;
   const ShardArithmetic& arithmetic = context_.arithmetic;

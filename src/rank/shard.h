@@ -58,6 +58,8 @@ class Shard {
   StatePtr previous_;
   StatePtr current_;
   StatePtr prepared_;
+  // Memory for a new study's first two states, touched while no acknowledgment waits for it.
+  std::vector<StatePtr> reserves_;
   FreshRecord fresh_record_;
   bool computing_ = false;
   Lifetime lifetime_;
