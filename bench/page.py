@@ -18,22 +18,25 @@ _PRELUDE = """
     const nextFrame = () => new Promise(requestAnimationFrame);
     const timed = async (act) => {
       const times = [];
-      for (let i = 0; i < count; ++i) {
+      while (times.length < count) {
         const start = performance.now();
-        await act(i);
-        times.push(performance.now() - start);
+        if ((await act(times.length)) !== false) times.push(performance.now() - start);
       }
       done(times);
     };
 """
-# From moving the slider to the first picture after the new map has been drawn.
+# From moving the slider to the first picture of the new map. Maps that the page remembers, and so
+# does not ask for, are left out.
 _STEP = """
     const slider = document.getElementById("step");
     timed(async () => {
+      performance.clearResourceTimings();
       slider.value = (slider.valueAsNumber + 1) % (Number(slider.max) + 1);
       slider.dispatchEvent(new Event("input"));
       while (map.ariaBusy === "true") await new Promise((go) => setTimeout(go, 1));
       await nextFrame();
+      const asked = ({ name }) => new URL(name).searchParams.get("steps") === slider.value;
+      return performance.getEntriesByType("resource").some(asked);
     });
 """
 # Between pictures, while the wheel turns in and out over a moving point.
@@ -119,7 +122,6 @@ def measure(workload: PageWorkload) -> Figures:
         figures |= _time(page, "playing_picture", _PLAY, 300)
         figures |= _time(page, "zooming_picture", _ZOOM, 150)
         figures |= _time(page, "zoomed_step", _STEP, 30)
-        figures["ingest_outlasted_timing"] = len(study.attempts().counted) < workload.runs
         study.wait_for(hosts)
         _check(page, study)
         totals = study.rank_totals()
@@ -130,5 +132,5 @@ def measure(workload: PageWorkload) -> Figures:
 if __name__ == "__main__":
     run_benchmark(
         measure,
-        PageWorkload(runs=80, cells=8_000_000, steps=4, ranks=4, concurrency=4, family="spillway"),
+        PageWorkload(runs=100, cells=8_000_000, steps=4, ranks=4, concurrency=4, family="spillway"),
     )

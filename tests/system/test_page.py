@@ -11,7 +11,7 @@ import pytest
 
 from support import mixed_mesh
 from support.browser import Browser, Reading, number, page_link
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, Node, wait_until
 from support.reference import reference_maps
 from support.studies import ENSEMBLE
 from support.synthetic import Ensemble
@@ -43,6 +43,10 @@ def spillway(make_cluster: MakeCluster, rows: int, steps: int) -> tuple[Cluster,
     mesh = {"shape": [2 * rows, rows], "origin": [100, 0], "spacing": [2, 2]}
     changes = {"cells": ensemble.cells, "steps": steps, "mesh": mesh, "time": {"step": 0.5}}
     return make_cluster(changes).up(), ensemble
+
+
+def link_at(coordinator: Node, cluster: Cluster) -> str:
+    return re.sub(r"^http://[^/]+", coordinator["url"], page_link(cluster))
 
 
 def reading_at(page: Browser, x: float, y: float) -> Reading:
@@ -252,7 +256,7 @@ def test_page_outlives_its_coordinator_and_says_when_it_is_stale_or_disconnected
     cluster = make_cluster(GRID).up()
     play(cluster, [0])
     leader = cluster.leader()
-    page.open(re.sub(r"^http://[^/]+", leader["url"], page_link(cluster)))
+    page.open(link_at(leader, cluster))
     page.wait_for_text("connection", "Live")
 
     with cluster.held_down(leader["name"]):
@@ -276,6 +280,17 @@ def test_page_outlives_its_coordinator_and_says_when_it_is_stale_or_disconnected
     cluster.down()
     page.wait_for_text("connection", "Disconnected")
     assert "This is epoch 3, with 3 runs" in page.text("warning")
+
+
+def test_page_leaves_a_coordinator_that_hangs(make_cluster: MakeCluster, page: Browser) -> None:
+    cluster = make_cluster(GRID).up()
+    leader = cluster.leader()
+    page.open(link_at(leader, cluster))
+    with cluster.paused(leader["name"]):
+        page.wait_for_text("connection", "Stale")
+        play(cluster, [0, 1])
+        page.wait_for_caption("2 runs")
+        page.wait_for_text("connection", "Live")
 
 
 def test_grid_of_three_axes_is_sliced_across_any_of_them(

@@ -19,7 +19,10 @@ function judge({ monitor, feed, frame, notice }) {
     const why = monitor.refusal
       ? `The coordinator says: ${monitor.refusal}`
       : "No coordinator answers.";
-    const remedy = " Still trying. If the study has ended, `quorra view` serves it again.";
+    const remedy =
+      served && finished(served)
+        ? " The study had finished: `quorra view` serves it again."
+        : " Still trying.";
     return ["Disconnected", "bad", why + heard + shown + remedy];
   }
   if (monitor.unansweredMs > SILENCE_MS) {
