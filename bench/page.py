@@ -65,10 +65,10 @@ def _write_quadrilaterals(file: Path, rows: int, columns: int) -> None:
     points = np.zeros((rows + 1, columns + 1, 3), "<f4")
     points[..., 1], points[..., 0] = np.indices(points.shape[:2])
     first = np.arange(points.size // 3, dtype="<i4").reshape(points.shape[:2])[:-1, :-1].ravel()
+    around = np.array([0, 1, columns + 2, columns + 1], "<i4")
     arrays: dict[str, Any] = {
         'type="Float32" NumberOfComponents="3"': points,
-        'type="Int32" Name="connectivity"': first[:, None]
-        + np.array([0, 1, columns + 2, columns + 1], "<i4"),
+        'type="Int32" Name="connectivity"': first[:, None] + around,
         'type="Int32" Name="offsets"': 4 * np.arange(1, first.size + 1, dtype="<i4"),
         'type="UInt8" Name="types"': np.full(first.size, 9, "u1"),
     }
@@ -100,14 +100,16 @@ def _check(page: Browser, study: Study) -> None:
     page.enter("step", 0)
     for x in np.linspace(0.1, 0.9, 9):
         reading = page.point_at(x, 0.5)
-        maps: Any = reading and study.api.maps(statistics="p95", steps=0, cells=reading.cell)[1]
-        if not reading or not np.isclose(reading.value, np.ravel(maps)[0], rtol=1e-4):
-            raise WrongAnswer(f"the page shows {reading}, but the API gives {maps}")
+        if not reading:
+            raise WrongAnswer("the page shows no cell in the middle of the map")
+        served = study.api.maps(statistics="p95", steps=0, cells=reading.cell)[1].item()
+        if not np.isclose(reading.value, served, rtol=1e-4):
+            raise WrongAnswer(f"the page shows {reading}, but the API gives {served}")
 
 
 def measure(workload: PageWorkload) -> Figures:
     rows, columns = workload.ensemble.shape
-    mesh: Any = {"file": "mesh.vtu"} if workload.unstructured else {"shape": [columns, rows]}
+    mesh: Figures = {"file": "mesh.vtu"} if workload.unstructured else {"shape": [columns, rows]}
     study = Study(workload, {"mesh": mesh})
     if workload.unstructured:
         _write_quadrilaterals(study.home / "mesh.vtu", rows, columns)

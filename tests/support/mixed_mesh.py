@@ -61,7 +61,7 @@ def write(file: Path, mesh: list[Cell]) -> None:
         return f'<DataArray {attributes} format="ascii">{text}</DataArray>'
 
     points = np.concatenate([cell.corners for cell in mesh])
-    lists = {"connectivity": range(len(points)), "offsets": ends, "faces": faces}
+    lists: dict[str, object] = {"connectivity": range(len(points)), "offsets": ends, "faces": faces}
     lists |= {"faceoffsets": face_ends, "types": [cell.type for cell in mesh]}
     file.write_text(
         '<VTKFile type="UnstructuredGrid" byte_order="LittleEndian"><UnstructuredGrid>'

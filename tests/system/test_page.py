@@ -286,11 +286,17 @@ def test_page_leaves_a_coordinator_that_hangs(make_cluster: MakeCluster, page: B
     cluster = make_cluster(GRID).up()
     leader = cluster.leader()
     page.open(link_at(leader, cluster))
+    page.script(
+        """const badge = document.getElementById("connection");
+        const record = () => said.push(badge.textContent);
+        window.said = [];
+        new MutationObserver(record).observe(badge, { childList: true });"""
+    )
     with cluster.paused(leader["name"]):
-        page.wait_for_text("connection", "Stale")
         play(cluster, [0, 1])
         page.wait_for_caption("2 runs")
         page.wait_for_text("connection", "Live")
+    assert "Stale" in page.script("return said")
 
 
 def test_grid_of_three_axes_is_sliced_across_any_of_them(
