@@ -54,7 +54,7 @@ with the map at 2.34 and the cell at 3.15.
 - **Real solvers are never dry.** We drew exact zeros as dry, which suited the synthetic spillway. OpenFOAM's
   air holds 10⁻³³ of water, and came out pale blue with a few dry specks. Its water fraction also strays just
   outside 0 to 1, which we rounded out to a bar from −0.1 to 1.1. Both now have a tolerance.
-- **Old epochs go quickly.** In the finished demo, at epoch 233, even 226 had gone. The page could pin one as it
+- **Old epochs go quickly.** In the demo, viewed again at epoch 269, even 263 had gone. The page could pin one as it
   opens, but every open tab would then hold disk on every rank for a view that few use. It pins only when
   *Change* or *Hold* is chosen.
 - **Without geometry**, wrapping ids into rows would invent neighbours. Cells against time invents nothing, and
