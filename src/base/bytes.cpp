@@ -1,7 +1,11 @@
 #include "base/bytes.h"
 
 #include <sys/mman.h>
+#if __x86_64__ && __has_include(<xxh_x86dispatch.h>)
+#include <xxh_x86dispatch.h>  // the same functions, on the widest vectors that the processor has
+#else
 #include <xxhash.h>
+#endif
 
 #include <algorithm>
 #include <bit>
@@ -19,7 +23,7 @@ namespace {
 constexpr size_t kPooledFrom = 64 << 10;
 constexpr size_t kHugePage = 2 << 20;
 // Buffers of different sizes are at their most at different moments, so the pool needs some slack.
-constexpr size_t kMostSlack = 32 << 20;
+constexpr size_t kMostSlack = 256 << 20;
 constexpr std::align_val_t kCacheLine{64};
 
 // Rounds up by at most a sixteenth, so that buffers of similar sizes can stand in for each other.

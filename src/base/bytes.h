@@ -43,7 +43,7 @@ class Buffer {
 };
 
 // Freed buffers are kept for reuse, because fresh pages fill several times more slowly. The pool
-// grows the process at most 32 MiB beyond the most that was in use, and keeps at most this much.
+// adds at most an eighth, or 256 MiB, to the most that was in use, and keeps at most this much.
 void limit_idle_buffers(size_t bytes);
 
 }  // namespace quorra
