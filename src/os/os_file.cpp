@@ -14,7 +14,6 @@ namespace {
 
 // Large transfers bypass the page cache, which costs more than a copy does, and whose backlog of
 // dirty pages would hold up small syncs (journal/disk-path.md). They go in whole blocks.
-constexpr size_t kBlock = 4 << 10;
 constexpr size_t kDirectReadFrom = 64 << 10;
 constexpr size_t kDirectWriteFrom = 128 << 10;
 
@@ -65,7 +64,7 @@ class OsFile final : public File {
   }
 
   void read(uint64_t offset, MutableBytes out) const override {
-    const bool possible = offset < INT64_MAX - kBlock - out.size();
+    const bool possible = offset < INT64_MAX - kDiskBlock - out.size();
     Descriptor direct = out.size() >= kDirectReadFrom ? open_direct() : Descriptor();
     while (!out.empty()) {
       const ssize_t count = !possible ? 0
@@ -86,9 +85,9 @@ class OsFile final : public File {
     Gatherer source(pieces);
     uint64_t end = size();
     if (Descriptor direct = source.left() >= kDirectWriteFrom ? open_direct() : Descriptor()) {
-      write_cached(source.take(-end % kBlock), end);
-      while (source.left() >= kBlock) {
-        const ByteView blocks = source.take(source.left() / kBlock * kBlock);
+      write_cached(source.take(-end % kDiskBlock), end);
+      while (source.left() >= kDiskBlock) {
+        const ByteView blocks = source.take(source.left() / kDiskBlock * kDiskBlock);
         const size_t count =
             std::max<ssize_t>(pwrite(direct.get(), blocks.data(), blocks.size(), end), 0);
         end += count;
@@ -115,9 +114,14 @@ class OsFile final : public File {
 
   // Like pread().
   static ssize_t read_direct(const Descriptor& direct, uint64_t offset, MutableBytes out) {
+    if ((offset | reinterpret_cast<uintptr_t>(out.data())) % kDiskBlock == 0 &&
+        out.size() >= kDiskBlock) {
+      return pread(direct.get(), out.data(), out.size() & -kDiskBlock, offset);
+    }
     const MutableBytes room = transfer_room();
-    const size_t skipped = offset % kBlock;
-    const size_t wanted = std::min(room.size(), (skipped + out.size() + kBlock - 1) & -kBlock);
+    const size_t skipped = offset % kDiskBlock;
+    const size_t wanted =
+        std::min(room.size(), (skipped + out.size() + kDiskBlock - 1) & -kDiskBlock);
     const ssize_t count = pread(direct.get(), room.data(), wanted, offset - skipped);
     if (count <= static_cast<ssize_t>(skipped)) return std::min<ssize_t>(count, 0);
     return std::copy_n(&room[skipped], std::min(count - skipped, out.size()), out.data()) -

@@ -73,8 +73,9 @@ void Supplier::receive(VisitorId visitor, const wire::GetCheckpoint& request) {
   context_.run(
       Lane::kBackground,
       [file, part, offset = request.offset] {
-        // Checked once for each transfer, or a damaged file would be fetched again and again.
-        if (offset == 0 && !file->verify()) throw CorruptData("a damaged checkpoint");
+        // Whoever fetches it checks it, but a damaged file would be fetched again and again.
+        if (offset == 0 && file->note_supplied() && !file->verify())
+          throw CorruptData("a damaged checkpoint");
         *part = file->read_part(offset, std::min(kTransferBytes, file->bytes() - offset));
       },
       [this, visitor, request, part, bytes = file->bytes()](bool sound) {

@@ -64,9 +64,11 @@ bool StoredBundle::verify() const {
     uint64_t start = 0;
     for (const auto& [section, offset] : extents()) {
       if (offset + section.bytes > start + window.size()) {
-        start = offset;
-        window = read_part(
-            start, std::max<uint64_t>(section.bytes, std::min(kWindowBytes, bytes() - start)));
+        start = offset - std::min(offset, (offset_ + offset) % kDiskBlock);
+        // Room for a whole number of sections like this one, so that little is read twice.
+        const uint64_t reach = std::max<uint64_t>(
+            section.bytes, kWindowBytes - kWindowBytes % (section.bytes + uint64_t{1}));
+        window = read_part(start, std::min((reach / kDiskBlock + 2) * kDiskBlock, bytes() - start));
       }
       section.verify(window.view().subspan(offset - start, section.bytes));
     }
