@@ -26,7 +26,8 @@ Duration step_delay(const Layout& layout) { return 1ms + layout.shards() * 5us; 
 Leader::Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
                const CoordinatorConfig& config, std::optional<uint64_t> witness)
     : election_(election),
-      reign_{loop, visitors, config, [this] { step_.request(); }},
+      reign_{loop, visitors, config,
+             [this] { step_.request(rest_between_passes(reign_.decided().running().size())); }},
       etcd_(loop, store, *election.mandate(), [this](const std::string& why) { resign(why); }),
       takeover_(reign_, roster_, etcd_, witness),
       last_tick_(loop.now()),
@@ -54,11 +55,11 @@ void Leader::receive(VisitorId visitor, wire::Message& message) {
                  [&](const wire::Hello& hello) { roster_.receive(visitor, hello); },
                  [&](wire::Report& report) {
                    roster_.receive(visitor, report);
-                   step_.request();
+                   reign_.changed();
                  },
                  [&](const wire::Entries& entries) {
                    takeover_.receive(visitor, entries);
-                   step_.request();
+                   reign_.changed();
                  },
                  [&](const wire::Probe& probe) { stragglers_.receive(visitor, probe); },
                  [](const auto&) { throw CorruptData("not a message for a coordinator"); },

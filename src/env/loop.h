@@ -2,10 +2,12 @@
 // ships (on src/os) also runs in a seeded simulation (on tests/simulated).
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
 namespace quorra {
@@ -84,10 +86,13 @@ class Deferred {
   Deferred(Loop& loop, Task task, Duration delay = {})
       : loop_(loop), task_(std::move(task)), delay_(delay) {}
 
-  void request() {
+  // The call also waits until `rest` after the last one.
+  void request(Duration rest = {}) {
     if (std::exchange(requested_, true)) return;
-    loop_.after(delay_, lifetime_.guard([this] {
+    const Duration rested = last_call_ ? loop_.now() - *last_call_ : rest;
+    loop_.after(std::max(delay_, rest - rested), lifetime_.guard([this] {
       requested_ = false;
+      last_call_ = loop_.now();
       task_();
     }));
   }
@@ -97,7 +102,14 @@ class Deferred {
   Task task_;
   Duration delay_;
   bool requested_ = false;
+  std::optional<Time> last_call_;
   Lifetime lifetime_;
 };
+
+// The rest after a pass that looks at every running attempt. Events and the cost of a pass both
+// grow with their number, so without it the passes would soon fill a core (journal/throughput.md).
+inline Duration rest_between_passes(size_t running) {
+  return std::min<Duration>(running * 50us, 20ms);
+}
 
 }  // namespace quorra

@@ -111,22 +111,30 @@ std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard,
       shard.store()->record(proposal->epoch, proposal->proposal)) {
     return std::nullopt;
   }
+  if (errand.download && errand.asked != proposal->proposal && shard.log_overgrown()) {
+    return std::nullopt;
+  }
   return wire::GetRecord{shard.id(), proposal->epoch, proposal->proposal};
 }
 
 void Fetcher::pursue(const Shard& shard, Errand& errand, Channel& channel) {
   if (context_.loop.now() < errand.resume_at) return;
+  download_if_due(shard, errand, channel);
   if (const auto request = errand.appending ? std::nullopt : next_record(shard, errand);
       request && std::exchange(errand.asked, request->proposal) != request->proposal) {
     channel.send(*request);
   }
+}
+
+void Fetcher::download_if_due(const Shard& shard, Errand& errand, Channel& channel) {
   if (errand.download || errand.source_checkpoint <= shard.checkpoint_epoch() ||
       errand.source_checkpoint > context_.decided().epoch()) {
     return;
   }
   const auto downloads = std::ranges::count_if(
       errands_, [](const auto& entry) { return entry.second.download.has_value(); });
-  if (errand.source_checkpoint > shard.stored() || downloads < kMostRoutineDownloads) {
+  if (errand.source_checkpoint > shard.stored() || downloads < kMostRoutineDownloads ||
+      shard.log_overgrown()) {
     errand.download = Download{errand.source_checkpoint};
     channel.send(wire::GetCheckpoint{shard.id(), errand.source_checkpoint, 0});
   }

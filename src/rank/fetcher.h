@@ -51,6 +51,7 @@ class Fetcher {
   void receive(const RankName& from, wire::Message& message, Buffer bulk);
   void receive(Errand& errand, const wire::Record& record, Buffer bulk);
   void receive(Errand& errand, const wire::CheckpointPart& part, Buffer bulk);
+  void download_if_due(const Shard& shard, Errand& errand, Channel& channel);
   void back_off(Errand& errand);
   void end_download(Errand& errand);
   void discard(const std::shared_ptr<ShardStore::Draft>& draft);

@@ -29,7 +29,9 @@ class RankNode : public Rank {
                  network,
                  config,
                  {disk, config.study_id, config.layout.slabs()},
-                 [this] { reconcile_.request(); },
+                 [this] {
+                   reconcile_.request(rest_between_passes(context_.decided().running().size()));
+                 },
                  [this](const std::string& problem) { fail(problem); }},
         incarnation_(loop.random()),
         marks_(context_),
@@ -140,6 +142,7 @@ class RankNode : public Rank {
       prepare();
       supplier_.reconcile();
       fetcher_.reconcile();
+      upkeep_.reconcile();
       retire_if_drained();
     }
     report();

@@ -12,6 +12,8 @@ constexpr uint32_t kMostRunsInLog = 1024;
 // First checkpoints fall due at this many different times, and so later ones never come in a wave.
 constexpr uint32_t kStaggers = 16;
 constexpr uint64_t kLogFilesPerState = 4;
+// How far a log may grow, in states, between a checkpoint falling due and commits waiting for it.
+constexpr double kMostLogExcess = 1;
 
 }  // namespace
 
@@ -79,7 +81,8 @@ void Shard::load() {
 
 bool Shard::can_prepare(const Commit& proposal) const {
   return !computing_ && current_ && current_->epoch + 1 == proposal.epoch &&
-         !(prepared_ && prepared_->proposal == proposal.proposal);
+         !(prepared_ && prepared_->proposal == proposal.proposal) &&
+         !(log_overgrown() && checkpoint_due());
 }
 
 void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs) {
@@ -155,18 +158,28 @@ StatePtr Shard::published_state() const {
   return nullptr;
 }
 
+// A log with no checkpoint before it may be as big as both would be.
+double Shard::log_excess() const {
+  const Epoch last = checkpoint_epoch();
+  const double allowed = context_.config.checkpoint_log_ratio * stagger() + (last == 0);
+  const uint32_t runs = context_.decided().at(context_.decided().epoch()).runs;
+  const uint64_t state_bytes = context_.arithmetic.state_bytes(id_, std::max(runs, 1u));
+  return double(store_->log_bytes_after(last)) / double(state_bytes) - allowed;
+}
+
+bool Shard::log_overgrown() const { return log_excess() >= kMostLogExcess; }
+
+double Shard::stagger() const {
+  return checkpoint_epoch() == 0 ? double(id_ % kStaggers + 1) / kStaggers : 1;
+}
+
 bool Shard::checkpoint_due() const {
   const StatePtr state = published_state();
   const Epoch last = checkpoint_epoch();
   if (!state || state->epoch <= last) return false;
   if (stored_ < state->epoch) return true;  // the files are damaged, but memory is not
-  uint64_t state_bytes = 0;
-  for (const Buffer& slab : state->slabs) state_bytes += slab.size();
-  // A log with no checkpoint before it may be as big as both would be.
-  const double stagger = last == 0 ? double(id_ % kStaggers + 1) / kStaggers : 1;
-  const double ratio = context_.config.checkpoint_log_ratio * stagger + (last == 0);
-  return double(store_->log_bytes_after(last)) >= ratio * double(state_bytes) ||
-         state->runs - context_.decided().at(last).runs >= kMostRunsInLog * (0.5 + stagger / 2);
+  return log_excess() >= 0 ||
+         state->runs - context_.decided().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
 }
 
 void Shard::write_checkpoint(Task done) {

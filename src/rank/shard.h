@@ -22,7 +22,8 @@ class Shard {
 
   // Follows the ledger: takes up a prepared state once it is decided, and loads or unloads.
   void reconcile();
-  // Whether prepare() may be called for this proposal, and has not been yet.
+  // Whether prepare() may be called for this proposal, and has not been yet. A shard whose log is
+  // overgrown waits for its checkpoint.
   bool can_prepare(const Commit& proposal) const;
   // Builds the proposal's state beside the present one, and logs its record.
   void prepare(const Commit& proposal, std::vector<RunValues> runs);
@@ -30,6 +31,10 @@ class Shard {
   void append(Buffer records, RankContext::Done done);
 
   bool checkpoint_due() const;
+  // By how many times the state's size the log is longer than when a checkpoint falls due.
+  double log_excess() const;
+  // Whether the log should take no more records while a checkpoint that shortens it is on its way.
+  bool log_overgrown() const;
   // `done` is called even if the shard has been dropped meanwhile.
   void write_checkpoint(Task done);
   void truncate();
@@ -49,6 +54,7 @@ class Shard {
   StatePtr published_state() const;
   void load();
   uint64_t log_file_limit() const;
+  double stagger() const;
 
   RankContext& context_;
   const ShardId id_;

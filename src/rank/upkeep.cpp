@@ -23,6 +23,11 @@ Upkeep::Upkeep(RankContext& context, Shards& shards) : context_(context), shards
   context.volume.disk.remove(kProbeFile);  // left by a crash
 }
 
+void Upkeep::reconcile() {
+  const Epoch epoch = context_.ledger.published().epoch();
+  if (std::exchange(tended_epoch_, epoch) != epoch) tend();
+}
+
 void Upkeep::tend() {
   if (shards_.empty()) return;
   // Until a leader has spoken, the rank does not know which epochs readers have pinned.
@@ -52,15 +57,19 @@ void Upkeep::probe(Bytes ballast, Task done) {
 
 // One at a time: each holds a state that the rank could otherwise free.
 void Upkeep::checkpoint_next() {
-  for (size_t tried = 0; tried < shards_.size() && !checkpointing_; ++tried) {
-    Shard& shard = next_after(shards_, last_checkpointed_);
-    if (!shard.checkpoint_due()) continue;
-    checkpointing_ = true;
-    shard.write_checkpoint([this] {
-      checkpointing_ = false;
-      tend();
-    });
+  if (checkpointing_) return;
+  Shard* neediest = nullptr;
+  for (auto& [id, shard] : shards_) {
+    if (shard.checkpoint_due() && (!neediest || shard.log_excess() > neediest->log_excess())) {
+      neediest = &shard;
+    }
   }
+  if (!neediest) return;
+  checkpointing_ = true;
+  neediest->write_checkpoint([this] {
+    checkpointing_ = false;
+    tend();
+  });
 }
 
 void Upkeep::scrub_next() {

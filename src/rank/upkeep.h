@@ -11,6 +11,8 @@ class Upkeep {
 
   // Starts whatever is due. Call it a few times a second.
   void tend();
+  // Tends as soon as an epoch is published, since that is when checkpoints fall due.
+  void reconcile();
   // Does the work of a wire::Probe, unless it is still at the last one.
   void probe(Bytes ballast, Task done);
 
@@ -22,7 +24,7 @@ class Upkeep {
   Shards& shards_;
   bool probing_ = false;
   bool checkpointing_ = false;
-  ShardId last_checkpointed_ = 0;
+  Epoch tended_epoch_ = 0;
   ShardId last_scrubbed_ = 0;
   Time scrub_at_;
 };
