@@ -1,7 +1,6 @@
 #include "rank/intake.h"
 
 #include <algorithm>
-#include <unordered_set>
 
 #include "wire/routes.h"
 
@@ -23,25 +22,32 @@ void Intake::forget(VisitorId visitor) {
   if (senders_.erase(visitor) > 0) context_.changed();
 }
 
-Staging::Demand Intake::demand() const {
+void Intake::follow_ledger() {
+  if (std::exchange(followed_, context_.ledger.head()) == context_.ledger.head()) return;
   const LedgerState& ledger = context_.decided();
-  Staging::Demand demand;
-  std::unordered_set<Token> live;
+  live_.clear();
+  pinned_.clear();
   for (RunId run : ledger.running()) {
     const Attempt& attempt = ledger.attempts_at(run).back();
     if (attempt.state != Attempt::State::kLive) continue;
-    live.insert(attempt.token);
-    if (attempt.pinned) demand.pinned.push_back(attempt.token);
+    live_.push_back(attempt.token);
+    if (attempt.pinned) pinned_.push_back(attempt.token);
   }
+  std::ranges::sort(live_);
+}
+
+Staging::Demand Intake::demand() const {
+  const auto is_live = [this](Token token) { return std::ranges::binary_search(live_, token); };
+  Staging::Demand demand{.pinned = pinned_};
   // Pinned attempts that have a slot keep it: they cannot be sent again.
   std::ranges::stable_partition(demand.pinned,
                                 [&](Token token) { return staging_.tenancy(token); });
   if (const Commit* proposal = context_.proposal()) demand.proposed = proposal->tokens;
   for (Token token : context_.directive.sealed) {
-    if (live.contains(token)) demand.sealed.push_back(token);
+    if (is_live(token)) demand.sealed.push_back(token);
   }
   for (const auto& [visitor, sender] : senders_) {
-    if (live.contains(sender.offer.token)) demand.streaming.push_back(sender.offer.token);
+    if (is_live(sender.offer.token)) demand.streaming.push_back(sender.offer.token);
   }
   return demand;
 }
@@ -51,6 +57,7 @@ void Intake::reconcile() {
   for (ShardId shard = 0; shard < context_.decided().shards(); ++shard) {
     if (context_.is_primary(shard)) primaries.push_back(shard);
   }
+  follow_ledger();
   staging_.allot(std::move(primaries), demand());
 
   std::optional<wire::Message> routes;

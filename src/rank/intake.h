@@ -33,6 +33,7 @@ class Intake {
     std::vector<ShardId> granted;
   };
 
+  void follow_ledger();
   Staging::Demand demand() const;
   void update_grant(VisitorId visitor, Sender& sender);
 
@@ -40,6 +41,9 @@ class Intake {
   Visitors& visitors_;
   Staging staging_;
   std::map<VisitorId, Sender> senders_;
+  Head followed_;            // the ledger from which these two come
+  std::vector<Token> live_;  // sorted
+  std::vector<Token> pinned_;
 };
 
 }  // namespace quorra

@@ -1,20 +1,23 @@
 #include "rank/staging.h"
 
 #include <algorithm>
-#include <unordered_set>
+#include <utility>
 
 namespace quorra {
 
-std::vector<Token> Staging::choose(const Demand& demand, size_t capacity) const {
-  std::vector<Token> chosen;
-  std::unordered_set<Token> taken;
+void Staging::choose(const Demand& demand, size_t capacity) {
+  size_t chosen = 0;
   enum Who { kAnyone, kOnlyTenants };
   const auto take = [&](std::span<const Token> tokens, Who who, size_t limit) {
     for (Token token : tokens) {
-      if (chosen.size() >= limit) return;
-      if ((who == kAnyone || slots_.contains(token)) && taken.insert(token).second) {
-        chosen.push_back(token);
+      if (chosen >= limit) return;
+      auto slot = slots_.find(token);
+      if (slot == slots_.end()) {
+        if (who == kOnlyTenants) continue;
+        slot =
+            slots_.emplace(token, Slot{++tenancies_, std::vector<Part>(primaries_.size())}).first;
       }
+      chosen += !std::exchange(slot->second.chosen, true);
     }
   };
   // Only the first sealed attempts may evict others: eviction wastes what was sent.
@@ -27,37 +30,38 @@ std::vector<Token> Staging::choose(const Demand& demand, size_t capacity) const 
   take(demand.sealed, kAnyone, capacity);
   // Some room stays free, so that an attempt which seals without a slot need evict nobody.
   take(demand.streaming, kAnyone, capacity - capacity / 4);
-  return chosen;
 }
 
 void Staging::allot(std::vector<ShardId> primaries, const Demand& demand) {
-  if (primaries != primaries_) {
-    primaries_ = std::move(primaries);
-    slot_bytes_ = 0;
-    for (ShardId shard : primaries_) slot_bytes_ += layout_.run_bytes({shard, shard + 1});
-    for (auto& [token, slot] : slots_) fit_to_primaries(slot);
-  }
-  const size_t capacity = primaries_.empty() ? 0 : std::max<uint64_t>(1, budget_ / slot_bytes_);
-  std::map<Token, Slot> kept;
-  for (Token token : choose(demand, capacity)) {
-    if (auto node = slots_.extract(token)) {
-      kept.insert(std::move(node));
-    } else {
-      fit_to_primaries(kept[token] = {.tenancy = ++tenancies_});
+  if (primaries != primaries_) change_primaries(std::move(primaries));
+  choose(demand, primaries_.empty() ? 0 : std::max<uint64_t>(1, budget_ / slot_bytes_));
+  for (auto slot = slots_.begin(); slot != slots_.end();) {
+    if (std::exchange(slot->second.chosen, false)) {
+      ++slot;
+      continue;
     }
+    evictions_ += std::ranges::count(demand.streaming, slot->first) > 0;
+    slot = slots_.erase(slot);
   }
-  for (const auto& [token, slot] : slots_) {
-    evictions_ += std::ranges::count(demand.streaming, token) > 0;
-  }
-  slots_ = std::move(kept);
 }
 
-void Staging::fit_to_primaries(Slot& slot) const {
-  std::erase_if(slot.parts, [this](const auto& part) {
-    return !std::ranges::binary_search(primaries_, part.first);
-  });
-  slot.whole_parts = 0;
-  for (ShardId shard : primaries_) slot.whole_parts += slot.parts[shard].held == layout_.slabs();
+void Staging::change_primaries(std::vector<ShardId> primaries) {
+  const std::vector<ShardId> former = std::exchange(primaries_, std::move(primaries));
+  slot_bytes_ = 0;
+  for (ShardId shard : primaries_) slot_bytes_ += layout_.run_bytes({shard, shard + 1});
+  for (auto& [token, slot] : slots_) {
+    std::vector<Part> parts = std::exchange(slot.parts, std::vector<Part>(primaries_.size()));
+    slot.whole_parts = 0;
+    for (size_t i = 0; i < former.size(); ++i) {
+      if (!std::ranges::binary_search(primaries_, former[i])) continue;
+      slot.whole_parts += parts[i].held == layout_.slabs();
+      slot.parts[position(former[i])] = std::move(parts[i]);
+    }
+  }
+}
+
+size_t Staging::position(ShardId shard) const {
+  return std::ranges::lower_bound(primaries_, shard) - primaries_.begin();
 }
 
 bool Staging::receive(Token token, const wire::Values& values, const Buffer& bulk) {
@@ -71,9 +75,9 @@ bool Staging::receive(Token token, const wire::Values& values, const Buffer& bul
   if (found == slots_.end() || whole(token)) return false;
   Slot& slot = found->second;
   const size_t width = layout_.value_bytes_of(values.slab);
-  for (auto it = slot.parts.lower_bound(range.first);
-       it != slot.parts.end() && it->first < range.end; ++it) {
-    auto& [shard, part] = *it;
+  for (size_t i = position(range.first), end = position(range.end); i < end; ++i) {
+    const ShardId shard = primaries_[i];
+    Part& part = slot.parts[i];
     if (part.held != values.sequence) continue;
     part.slabs.resize(layout_.slabs());
     if (!part.slabs[values.slab].empty()) throw CorruptData("a slab was sent twice");
@@ -92,8 +96,8 @@ uint64_t Staging::tenancy(Token token) const {
 std::vector<wire::Wanted> Staging::wanted(Token token, ShardRange range) const {
   std::vector<wire::Wanted> wanted;
   if (const auto found = slots_.find(token); found != slots_.end()) {
-    for (const auto& [shard, part] : found->second.parts) {
-      if (range.contains(shard)) wanted.push_back({shard, part.held});
+    for (size_t i = position(range.first), end = position(range.end); i < end; ++i) {
+      wanted.push_back({primaries_[i], found->second.parts[i].held});
     }
   }
   return wanted;
@@ -105,7 +109,7 @@ bool Staging::whole(Token token) const {
 }
 
 const RunValues& Staging::values(Token token, ShardId shard) const {
-  const Part& part = slots_.at(token).parts.at(shard);
+  const Part& part = slots_.at(token).parts.at(position(shard));
   QUORRA_CHECK(part.held == layout_.slabs());
   return part.slabs;
 }

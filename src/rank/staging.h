@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "rank/shard_arithmetic.h"
@@ -49,18 +49,22 @@ class Staging {
   };
   struct Slot {
     uint64_t tenancy = 0;
-    std::map<ShardId, Part> parts;
+    std::vector<Part> parts;  // one for each of primaries_
     size_t whole_parts = 0;
+    bool chosen = false;  // only during allot()
   };
 
-  std::vector<Token> choose(const Demand& demand, size_t capacity) const;
-  void fit_to_primaries(Slot& slot) const;
+  // Marks the slots that stay, and makes the new ones.
+  void choose(const Demand& demand, size_t capacity);
+  void change_primaries(std::vector<ShardId> primaries);
+  // How many of primaries_ come before the shard.
+  size_t position(ShardId shard) const;
 
   const Layout& layout_;
   uint64_t budget_;
   std::vector<ShardId> primaries_;
   uint64_t slot_bytes_ = 0;
-  std::map<Token, Slot> slots_;
+  std::unordered_map<Token, Slot> slots_;
   uint64_t tenancies_ = 0;
   uint64_t evictions_ = 0;
 };
