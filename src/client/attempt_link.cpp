@@ -27,7 +27,7 @@ void AttemptLink::abandon(std::string reason, bool counts) {
 void AttemptLink::introduce() {
   ++introductions_;
   if (!leader_) return;
-  leader_->send(wire::Attach{attempt_});
+  leader_->send(wire::Attach{attempt_, leader_->unreachable()});
   if (abandon_) leader_->send(*abandon_);
   report();
 }

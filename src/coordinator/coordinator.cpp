@@ -54,6 +54,8 @@ class CoordinatorNode : public Coordinator {
 
   void hear(VisitorId visitor, wire::Message& message, const Buffer&) {
     if (leader_) return leader_->receive(visitor, message);
+    if (const auto* attach = std::get_if<wire::Attach>(&message))
+      election_.hear_complaint(attach->unreachable);
     visitors_.send_if_idle(visitor,
                            wire::Redirect{other_leader() ? election_.leader()->address : ""});
   }

@@ -12,6 +12,10 @@ constexpr Duration kPollPeriod = 300ms;
 constexpr Duration kLeadersPollPeriod = 1s;
 constexpr Duration kOutOfTouch = kLeaseLifetime + 1s;
 
+// Longer than a solver goes on complaining of a leader that it can reach again.
+constexpr Duration kComplaintsToDepose = 5s;
+constexpr Duration kComplaintsForgotten = 4s;
+
 struct Bid {
   NodeCard card;
   uint64_t spell = 0;
@@ -58,6 +62,20 @@ void Election::resign(Duration pause) {
     }
   }
   set_mandate(std::nullopt);
+}
+
+void Election::hear_complaint(const Address& leader) {
+  if (!leader_ || leader_->address != leader) return;
+  const Time now = loop_.now();
+  if (complained_of_ != leader || now - last_complaint_ > kComplaintsForgotten)
+    complaints_since_ = now;
+  complained_of_ = leader;
+  last_complaint_ = now;
+}
+
+bool Election::leader_is_cut_off() const {
+  return leader_->address == complained_of_ && loop_.now() - last_complaint_ < 1s &&
+         last_complaint_ - complaints_since_ >= kComplaintsToDepose;
 }
 
 void Election::keep_lease() {
@@ -119,7 +137,8 @@ void Election::observe(const MetaStore::Result& result) {
   }
   // There is no need to wait for the lease of an earlier spell or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
-  if (!mandate_ && vacant && lease_is_fresh() && loop_.now() >= abstain_until_) {
+  if (!mandate_ && (vacant || leader_is_cut_off()) && lease_is_fresh() &&
+      loop_.now() >= abstain_until_) {
     if (bid_.empty()) bid_ = text_of(encode(Bid{card_, loop_.random()}));
     next.expect.push_back({keys::kLeader, holder});
     next.puts.push_back({keys::kLeader, bid_, lease_});

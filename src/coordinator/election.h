@@ -28,6 +28,9 @@ class Election {
   // Ends the spell. With a pause, the leader key is given up, so that another may lead.
   void resign(Duration pause);
 
+  // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
+  void hear_complaint(const Address& leader);
+
   const std::optional<NodeCard>& leader() const { return leader_; }
   const std::vector<NodeCard>& coordinators() const { return coordinators_; }
   bool in_touch() const;
@@ -37,6 +40,7 @@ class Election {
   uint64_t published() const { return published_; }
 
  private:
+  bool leader_is_cut_off() const;
   void keep_lease();
   void poll();
   void observe(const MetaStore::Result& result);
@@ -56,6 +60,9 @@ class Election {
   std::optional<Time> last_answer_;
   Time lease_fresh_until_;
   Time abstain_until_;
+  Address complained_of_;
+  Time complaints_since_;
+  Time last_complaint_;
   MetaStore::Lease registered_ = 0;
   bool leasing_ = false;
   bool polling_ = false;

@@ -53,12 +53,13 @@ void LeaderLink::dial() {
 
 void LeaderLink::receive(wire::Message& message) {
   if (const auto* redirect = std::get_if<wire::Redirect>(&message)) {
-    suggested_ = redirect->leader;
+    suggested_ = named_leader_ = redirect->leader;
     return hang_up("it does not lead");
   }
   failures_ = 0;
   turn_ = 0;
   trouble_.clear();
+  unreachable_.clear();
   if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
     if (std::exchange(learnt_, list->addresses) != list->addresses) contacts_.learn(learnt_);
     return;
@@ -68,6 +69,7 @@ void LeaderLink::receive(wire::Message& message) {
 }
 
 void LeaderLink::hang_up(const std::string& reason) {
+  if (address_ == named_leader_ && !trouble_.empty()) unreachable_ = address_;
   trouble_ = "coordinator " + address_ + ": " + reason;
   channel_.reset();
   const Duration pause = std::min(kLongestPause, kFirstPause * (1 << std::min(failures_++, 10u)));

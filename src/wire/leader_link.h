@@ -33,6 +33,8 @@ class LeaderLink {
   void send(const wire::Message& message);
   // Why the last channel ended; empty once a leader has spoken on the present one.
   const std::string& trouble() const { return trouble_; }
+  // The leader that a standby named, if calling it has failed and no leader has spoken since.
+  const Address& unreachable() const { return unreachable_; }
 
  private:
   void watch();
@@ -48,6 +50,8 @@ class LeaderLink {
   Address address_;
   Address suggested_;
   Address shunned_;
+  Address named_leader_;
+  Address unreachable_;
   Time shunned_until_;
   std::vector<Address> learnt_;
   uint64_t turn_ = 0;

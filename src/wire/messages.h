@@ -31,7 +31,8 @@ struct Coordinators {
 // Opens every link. Answered by Admitted, RetryLater or Outcome; a token's Outcome never changes.
 struct Attach {
   Admit attempt;
-  QUORRA_FIELDS(attempt)
+  Address unreachable;  // a leader that this solver was sent to and could not reach, if any
+  QUORRA_FIELDS(attempt, unreachable)
 };
 
 struct Route {
