@@ -13,6 +13,7 @@ namespace quorra {
 namespace {
 
 constexpr char kAloneMark[] = "alone";
+constexpr char kServedMark[] = "served";
 constexpr char kData[] = "data";
 constexpr char kLog[] = "etcd.log";
 constexpr uintmax_t kMaxLogBytes = 4 << 20;
@@ -60,10 +61,17 @@ void MemberProcess::start(const Offer& offer, bool alone) {
 void MemberProcess::wipe() {
   process_.reset();
   note_alone(false);
+  disk_->remove(kServedMark);
   std::error_code error;
   std::filesystem::remove_all(path(kData), error);
   if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
   if (first_port_ == 0) peer_port_ = reserve_port(1);
+}
+
+void MemberProcess::note_served() { disk_->create(kServedMark); }
+
+bool MemberProcess::data_has_served() const {
+  return std::ranges::count(disk_->list(), kServedMark);
 }
 
 void MemberProcess::trim_log() const {

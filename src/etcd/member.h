@@ -24,6 +24,9 @@ class MemberProcess {
   void start(const Offer& offer, bool alone);
   // Whether its data was last used as the only member, so that it can have outvoted nobody.
   bool was_alone() const { return was_alone_; }
+  void note_served();
+  // In this process or an earlier one.
+  bool data_has_served() const;
   // Stops it, deletes its data, and gives it a new peer URL unless its ports are fixed.
   void wipe();
   void trim_log() const;

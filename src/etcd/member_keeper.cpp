@@ -95,7 +95,9 @@ class MemberKeeper::Impl {
   void watch_member(const KeeperView& view) {
     const bool exited = !member_.running();
     if (exited || view.should_give_up(waited_)) {
-      const bool keep_data = member_.was_alone() && roster_.size() == 1 && ++failures_ < kTries;
+      // Killed during its first start, etcd can leave data on which it never elects a leader.
+      const bool keep_data = member_.was_alone() && roster_.size() == 1 &&
+                             (exited || member_.data_has_served()) && ++failures_ < kTries;
       if (keep_data) return start(taken_);
       if (!has_served_) rest_until_ = loop_.now() + kRest;
       return wipe(exited ? "it has exited (see etcd.log)" : "its generation has no use for it");
@@ -145,8 +147,10 @@ class MemberKeeper::Impl {
     ask("maintenance/status", Json::object(), standing_in, [this](auto standing) {
       status_.serving = standing && standing->leader_id != 0;
       if (!status_.serving) return;
-      if (!std::exchange(has_served_, true))
+      if (!std::exchange(has_served_, true)) {
+        member_.note_served();
         spdlog::info("etcd serves at {}", member_.client_url());
+      }
       failures_ = 0;
       status_.alone = member_.was_alone();
       if (standing->leader_id != standing->member_id || member_.was_alone()) return;

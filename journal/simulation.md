@@ -1,0 +1,79 @@
+# Proving it: two models and a seeded simulation
+
+**Problem.** The promises must hold through faults that last milliseconds and combine rarely. Tests
+on real processes try a few dozen such combinations a minute, and cannot replay one.
+[docs/testing.md](../docs/testing.md) describes what was built. This is why, and what it found.
+
+## What the model found
+
+Before any coordinator existed, `ledger.pml` broke the takeover in four ways. Each needs an etcd that
+forgets and one lost disk.
+
+| Counterexample | Outcome |
+|---|---|
+| A rank promises the new leader, loses its disk, and then marks for the old one. | Mended: marks count only once the process is enlisted, which takes an etcd write. |
+| Of four voters, two promise a term. One loses its disk, a lower term publishes, and the higher term's entry later wins. | Mended: a takeover needs a quorum of answers too. |
+| etcd goes back to a sleeping leader's key, and a voter has lost its promise. | Mended with a clock: a leader resigns when its lease has gone unrenewed. The alternative, counting only vouched marks, would stall three ranks whenever one restarts while another is down. |
+| Of two voters, one is replaced and the other loses its disk. | **Not mended.** The leader's evidence is that of a plain restart. Forbidding the replacement would stop a two-rank study at its first dead machine. It is a stated limit, which the witness narrows. |
+
+The searches that pass have 0.5 to 1.9 million states, and took 8 to 13 s each. Four ranks with a move,
+or with three elections, did not finish in the 25 s that we allowed, so the mend for four voters is shown
+to be needed but is searched exhaustively only without them.
+
+## What the simulation found
+
+| Bug | Found by | Mend |
+|---|---|---|
+| One flipped bit in a log header cost every later record in the file, but only at the next restart. Until then the rank counted as a good copy. | 12 of the first 2,000 seeds | Recovery searches on for the next header. |
+| The marks were never scrubbed. | Reading, after the first | They are reread every 30 s. |
+| After the leader's machine died, clients and ranks kept calling it. Over 300 seeds the next acknowledgment took 5.8 s at the median and 12.0 s at p99. | A failover scenario | A silent leader is shunned: 3.1 s and 3.5 s. |
+| A slow rank was never recalled, so with another rank dead, commits waited for it to recover. | A last fault that never heals | It is recalled when too few others remain. |
+| A takeover preferred a higher term's ledger that fell short of the witness, and then refused for ever. | 1 seed in 2,400 | Reaching the witness comes first. |
+| Of a record stored twice, only the last copy was used, even when damaged. | Inferred from one seed's trace | Either will do. |
+| A crash left the probe's file behind. | The check of disks at rest | It is removed on start. |
+| Patience with slow ranks grew with the wait that it was timing, so two ranks that could not talk stalled commits for ever. | A scenario, minutes after the change | Only waits that have ended count. |
+
+The fifth also showed a second story that defeats three voters with three replicas; it is in the
+limits. Thinking through the limits showed that nothing could replace a dead machine whose vote a
+takeover needs; hence `quorra server --replace`. ThreadSanitizer's slowness exposed one more, on real
+processes: a sole etcd member killed during its first start did not elect itself, and was restarted on
+the same data for a minute. Data that has never served is now wiped after the first 20 s.
+
+## Making it able to fail
+
+- **Faults follow messages,** not the clock, because a commit is a burst of a few milliseconds. Each
+  seed uses only a few kinds of fault.
+- **Wrong guess: that mixed random faults would reach the takeover's corners.** With the doubt about
+  old disks removed, 2,400 seeds showed nothing stale. Adding a compound fault (leave a rank behind,
+  turn etcd and a disk back, cut off the ranks that remember) was not enough either. With some seeds
+  given mostly to it, and the witness held back, seed 36 caught it.
+- Likewise, the read proof is only needed when a leader's clock stops. Once some seeds did that, its
+  removal was caught by seed 2, and that of the echoes alone by seed 46.
+
+We removed 22 rules from the code, one at a time, and ran 600 or 2,400 seeds and the scenarios.
+
+| Caught by | Rules |
+|---|---|
+| Seeds (12) | four syncs, dropping the cache in recovery, section checksums, keeping a copy until the move is published, waiting for backups, outcomes only from the published ledger, the read proof, its echoes, vouching |
+| Scenarios only (4) | promises, the witness, resigning by the clock, the old voters' quorum |
+| The models only (4) | enlisting, asking earlier voters, asking etcd before a read, checkpointing only the published |
+| Nothing (2) | forgiving silence during an outage; rechecking copies just before publishing |
+
+## Where the test was wrong
+
+The simulation must stay within the faults that the protocol tolerates, and its count of them was
+corrected after failing seeds. No check was loosened.
+
+- It lost a second disk once one voter knew that the first was no longer needed. Now all must know.
+- It forgave a former voter's old disk at once, and so let two disks go back with two replicas.
+- It made etcd forget, at the last cold start, while the only ledger on disk had unscrubbed damage. It
+  now first requires the whole ledger on disk.
+- Its contacts dropped coordinators that the leader had not listed yet. Real supervisors list them all.
+- It met the two-voter limit above, as the model had. That is the system's limit, not the test's
+  mistake; seeds now avoid it, but only while the witness is behind the replacement.
+
+## Cost
+
+A seed is about 27 simulated seconds and takes about 60 ms of one core. The profile is flat, led by
+`malloc`. Under sanitizers it takes 0.8 s, with the vector kernel left unoptimised: at `-O1` that one
+file had not compiled after five minutes, and at `-O0` it takes under 100 s on a busy machine.
