@@ -43,6 +43,9 @@ stop when it is killed.
   stop now gives up the leader key first.
 - **Draining a dead host of three stopped the study for 24 s.** etcd shrank to one keeper, whose member
   was outvoted by two empty seats, and which waited the 20 s meant for a slow start. It now waits 4.
+- **A full disk could go unnamed.** A node leaves its last words in the roster, which is on the same
+  disk. The test passed whenever a rank reached the leader before etcd died, and failed on two cores,
+  where etcd died first. The status now looks at the free space itself.
 - **Five pairs of classes shared a name,** such as `Member` in `ledger` and in `etcd`. They linked
   without complaint. We found them by searching before the first run, and `scripts/lint` now does.
 

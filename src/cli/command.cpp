@@ -35,7 +35,7 @@ int Command::main(int argc, char** argv) {
     if (app.exit(error) == 0) return 0;
   } catch (const std::exception& error) {
     std::fflush(stdout);
-    fmt::print(stderr, "error: {}\n", error.what());
+    std::fprintf(stderr, "error: %s\n", error.what());  // fmt would throw on a full disk
   }
   return kRefused;
 }

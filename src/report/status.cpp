@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "base/readable.h"
 #include "config/study_file.h"
 #include "directory/files.h"
@@ -16,6 +18,8 @@ namespace quorra {
 namespace {
 
 using nlohmann::json;
+
+constexpr uintmax_t kFewestFreeBytes = 8 << 20;
 
 std::string readable_counts(const json& status) {
   const json& runs = status["runs"];
@@ -44,6 +48,21 @@ void StatusReader::call_other_hosts() {
   }
 }
 
+// A node whose disk is full may be unable to say so anywhere.
+std::string StatusReader::full_disk() const {
+  std::set<std::filesystem::path> disks = {directory_.path()};
+  for (const Duty& host : active(roster_, Role::kSupervisor)) {
+    if (local_pid(roster_, host.name)) disks.insert(roster_.data_dir(host).parent_path());
+  }
+  for (const std::filesystem::path& disk : disks) {
+    std::error_code error;
+    if (std::filesystem::space(disk, error).available >= kFewestFreeBytes || error) continue;
+    return fmt::format("room for {}: {}. Free some, and the study goes on", disk.string(),
+                       std::strerror(ENOSPC));
+  }
+  return "";
+}
+
 json StatusReader::ask_coordinators() {
   json status = {{"name", study_.name},       {"serving", false}, {"url", nullptr},
                  {"leader", nullptr},         {"epoch", nullptr}, {"committed", nullptr},
@@ -53,6 +72,10 @@ json StatusReader::ask_coordinators() {
     status.update(api_.get("/v1/status"));
   } catch (const ApiError& error) {
     status["waiting_for"] = fmt::format("a coordinator to answer ({})", error.what());
+  }
+  if (status["waiting_for"] == "") return status;
+  if (const std::string room = full_disk(); !room.empty()) {
+    status["waiting_for"] = fmt::format("{}. Also for {}", room, shown(status["waiting_for"]));
   }
   return status;
 }

@@ -24,6 +24,7 @@ class StatusReader {
   std::string page();
 
  private:
+  std::string full_disk() const;
   nlohmann::json describe(const Duty& duty, const nlohmann::json* reported) const;
 
   const StudyDirectory& directory_;
