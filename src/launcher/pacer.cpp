@@ -7,11 +7,14 @@ namespace {
 
 constexpr double kBurstSeconds = 2;
 constexpr double kValuesPerRankSecond = 40e6;
+// A study's first runs bring the most new extremes, and cost far more to fold than later ones.
+constexpr size_t kCostlyRuns = 100;
 
 }  // namespace
 
 size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity) {
-  const double rate = measured_capacity > 0 ? measured_capacity : expected_;
+  const double guess = started_ < kCostlyRuns ? expected_ / 2 : expected_;
+  const double rate = measured_capacity > 0 ? measured_capacity : guess;
   spent_ = std::max(0.0, spent_ - rate * std::chrono::duration<double>(now - refilled_).count());
   refilled_ = now;
   // A small study's commits are all fixed cost, so its measured rate understates a burst's.

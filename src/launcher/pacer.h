@@ -15,11 +15,15 @@ class Pacer {
 
   // How many runs may start now. `measured_capacity` is 0 if unknown.
   size_t allowance(LauncherClock::time_point now, double measured_capacity);
-  void spend(size_t starts) { spent_ += starts; }
+  void spend(size_t starts) {
+    spent_ += starts;
+    started_ += starts;
+  }
 
  private:
   double expected_;
   double spent_ = 0;
+  size_t started_ = 0;
   LauncherClock::time_point refilled_;
 };
 
