@@ -28,3 +28,10 @@ however long the study. So the guess is meant to be low. Pacing buys nothing whe
 
 **Limit.** On Slurm we pace submissions. If the queue then releases many jobs at one moment, they
 are a wave all the same.
+
+## The first hundred runs go at half the guess
+
+`lockgate-slice` showed that the guess was too high where it matters: runs 33 to 90 cost the estimator
+several times as much as later ones ([load-benchmarks.md](load-benchmarks.md)). At the guessed 2 runs a second,
+on a busy machine, their acknowledgments took 2 to 6 s, while the next 80 runs' took under 1 s at the
+same pace. Halving the pace for the first hundred starts costs Lockgate 50 s, once.
