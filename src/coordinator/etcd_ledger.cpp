@@ -7,10 +7,15 @@
 namespace quorra {
 namespace {
 
-const std::string kLedger = "ledger/";
 const std::string kHead = "ledger/head";
 const std::string kEntries = "ledger/entries/";
 constexpr Duration kRetryPause = 50ms;
+
+// The key of the excerpt that follows `head`, and the prefix of the thousand keys around it.
+std::string key_after(const Head& head) { return fmt::format("{}{:020}", kEntries, head.index); }
+std::string page_after(const Head& head) {
+  return fmt::format("{}{:017}", kEntries, head.index / 1000);
+}
 
 std::string value_of(const auto& value) { return std::string(text_of(encode(value))); }
 
@@ -43,13 +48,16 @@ void EtcdLedger::confirm(Task done) {
   insist({}, [done](bool, const Values&) { done(); });
 }
 
+// A page at a time: etcd cannot list a long study's entries before the request times out.
 void EtcdLedger::load(Ledger& ledger, Task done) {
-  insist({.read_prefixes = {kLedger}}, [this, &ledger, done](bool, const Values& values) {
+  const std::string page = page_after(ledger.head());
+  insist({.read_prefixes = {kHead, page}}, [=, this, &ledger](bool, const Values& values) {
     head_value_ = lookup(values, kHead);
     try {
       for (const auto& [key, value] : values) {
-        if (key.starts_with(kEntries) && !ledger.merge(decode<Excerpt>(bytes_of(value)))) break;
+        if (key.starts_with(page) && !ledger.merge(decode<Excerpt>(bytes_of(value)))) break;
       }
+      if (page_after(ledger.head()) != page) return load(ledger, done);
       if (head_value_.value_or(value_of(Head{})) == value_of(ledger.head())) head_ = ledger.head();
     } catch (const CorruptData&) {
       // What was read so far still counts, and rewrite() replaces the rest.
@@ -75,7 +83,7 @@ void EtcdLedger::advance(MetaStore::Transaction transaction, const Head& head, T
 void EtcdLedger::write(const Excerpt& excerpt, Task done) {
   Head head = excerpt.after;
   for (const Entry& entry : excerpt.entries) head = Ledger::next_head(head, entry);
-  advance({.puts = {{fmt::format("{}{:020}", kEntries, excerpt.after.index), value_of(excerpt)},
+  advance({.puts = {{key_after(excerpt.after), value_of(excerpt)},
                     {keys::kPublished, value_of(excerpt.entries.back().published)}}},
           head, std::move(done));
 }

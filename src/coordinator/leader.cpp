@@ -173,6 +173,7 @@ void Leader::send_heartbeats() {
 }
 
 void Leader::yield_if_isolated() {
+  if (reign_.term == 0) last_in_company_ = reign_.now();  // a part of the ledger names old voters
   const auto& voters = reign_.decided().voters();
   const size_t heard = std::ranges::count_if(
       voters, [this](const auto& voter) { return roster_.at(voter.first).visitor != 0; });
@@ -205,8 +206,7 @@ std::string Leader::waiting_for() const {
   if (const auto& shards = placement_.short_of_copies(); !shards.empty()) {
     return fmt::format(
         "{} copies of shards {}, before more runs are acknowledged. They are being rebuilt if "
-        "there "
-        "are ranks enough; if not, start another rank or bring back {}",
+        "there are ranks enough; if not, start another rank or bring back {}",
         reign_.config.replicas, describe_shards(shards), absent_holders(shards));
   }
   return reign_.serving() ? "" : "a majority of the ranks, old and new, to sync the ledger";

@@ -102,6 +102,7 @@ std::optional<MetaStore::Result> Etcd::transact(const MetaStore::Transaction& tr
   for (const auto& prefix : transaction.read_prefixes) {
     for (const auto& key : keys_under(prefix)) result.values[key] = values_[key].bytes;
   }
+  if (result.values.size() > most_values_read) return std::nullopt;
   return result;
 }
 

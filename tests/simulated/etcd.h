@@ -18,6 +18,8 @@ class Etcd {
   Duration latency = 1ms;
   // That a request gets no answer. It is then lost, or applied at once, or applied seconds later.
   double unknown_chance = 0;
+  // A request that would read more takes too long, and gets no answer.
+  size_t most_values_read = SIZE_MAX;
   // While unavailable it answers nothing. Afterwards every lease starts afresh.
   void set_available(bool available);
   size_t changes() const { return history_.size(); }
