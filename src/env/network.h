@@ -10,8 +10,8 @@
 
 namespace quorra {
 
-constexpr size_t kMaxHeadBytes = 64 << 20;
-constexpr size_t kMaxBulkBytes = size_t{2} << 30;
+// Of a frame's head, and of its bulk. A head may hold the whole ledger of the longest study.
+constexpr size_t kMaxFramePartBytes = size_t{2} << 30;
 
 // An ordered, authenticated connection between two nodes of one study. It may break at any time,
 // or go silent without breaking. Destroying it closes it and drops what is unsent; no handler is

@@ -43,7 +43,7 @@ MutableBytes FrameReader::bulk_gap() const {
 }
 
 void FrameReader::begin_frame() {
-  if (sizes_[0] > kMaxHeadBytes || sizes_[1] > kMaxBulkBytes) {
+  if (std::max(sizes_[0], sizes_[1]) > kMaxFramePartBytes) {
     throw CorruptData("the peer sent an oversized frame");
   }
   try {
@@ -56,7 +56,7 @@ void FrameReader::begin_frame() {
 void FrameQueue::push(Bytes head, std::vector<Buffer> bulk) {
   size_t bulk_size = 0;
   for (const Buffer& piece : bulk) bulk_size += piece.size();
-  QUORRA_CHECK(head.size() <= kMaxHeadBytes && bulk_size <= kMaxBulkBytes);
+  QUORRA_CHECK(std::max(head.size(), bulk_size) <= kMaxFramePartBytes);
   const uint32_t sizes[] = {static_cast<uint32_t>(head.size()), static_cast<uint32_t>(bulk_size)};
   const Buffer& front = pieces_.emplace_back(Buffer::allocate(sizeof sizes + head.size()));
   std::memcpy(front.data(), sizes, sizeof sizes);

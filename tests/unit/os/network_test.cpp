@@ -173,6 +173,15 @@ TEST_P(RealNetwork, CarriesFramesOfAnyShapeInOrder) {
   EXPECT_GT(end.drained, 0);
 }
 
+TEST_P(RealNetwork, CarriesTheWholeLedgerOfTheLongestStudy) {
+  constexpr size_t kBytes = 490'000 * 200;  // runs, and the entries of each
+  dial().link->send(Bytes(kBytes), {});
+  ASSERT_TRUE(
+      run_until(loop, [&] { return !accepted.empty() && !accepted.front().frames.empty(); }));
+  const auto& [head, bulk] = accepted.front().frames[0];
+  EXPECT_EQ(head.size(), kBytes);
+}
+
 TEST_P(RealNetwork, DeliversWhatWasWrittenBeforeAClose) {
   End& end = dial();
   end.link->send(Bytes(5), {});
