@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <numeric>
+#include <set>
 
 namespace quorra::query {
 namespace {
@@ -33,7 +34,15 @@ Gatherer::Gatherer(Loop& loop, Network& network, Task refresh)
       ticker_(loop, 200ms, [this] { tick(); }) {}
 
 void Gatherer::learn(std::shared_ptr<const Placement> placement) {
-  if (!placement_ || placement->version > placement_->version) placement_ = std::move(placement);
+  if (placement_ && placement->version <= placement_->version) return;
+  placement_ = std::move(placement);
+  // A rank whose disk hangs goes on sending heartbeats. The sign is that it loses its shards.
+  std::set<Address> former;
+  for (const auto& [address, peer] : peers_) former.insert(address);
+  for (const std::vector<Address>& holders : placement_->holders) {
+    for (const Address& address : holders) former.erase(address);
+  }
+  for (const Address& address : former) lose(address, "it no longer holds any shard");
 }
 
 void Gatherer::start(Job job) {

@@ -26,6 +26,7 @@ struct FakeRank {
 
   void answer(Channel& channel, const wire::Read& read) {
     ++reads;
+    if (hung) return;
     channel.send(wire::Answer{read.id, status, "it says no", {claimed_size}},
                  {Buffer::copy_of(bytes_of(std::to_string(read.shard)))});
   }
@@ -35,6 +36,10 @@ struct FakeRank {
   Status status = Status::kOk;
   uint32_t claimed_size = 1;
   int reads = 0;
+  bool hung = false;  // it still sends heartbeats
+  Ticker heartbeat{node, 1s, [this] {
+                     for (Channel& channel : channels) channel.send(wire::Alive{});
+                   }};
 };
 
 // Its body starts with each shard's digit.
@@ -99,6 +104,16 @@ TEST_F(Gathering, BackupAnswersForAFrozenPrimary) {
   a.node.pause();
   ask();
   EXPECT_THAT(outcomes_after(Gatherer::kSilence + 1s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, RankWithAHungDiskHoldsUpNoViewerOnceItsShardsHaveMoved) {
+  a.hung = true;
+  for (; newest <= Answers::kMostRecentEpochs; ++newest) ask();
+  world.run_for(20s);
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "01", "01"));
 }
 
 TEST_F(Gathering, RequestOutlastsAFailover) {
