@@ -42,7 +42,6 @@ void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
   if (found == watches_.end()) return;
   Watch& watch = found->second;
   watch.visitor = visitor;
-  watch.ever_heard = true;
   watch.last_heard = watch.silent_since = reign_.now();
   if (progress.slabs_sent > watch.slabs_sent) {
     watch.slabs_sent = progress.slabs_sent;
@@ -71,7 +70,7 @@ void Attempts::forget(VisitorId visitor) { callers_.erase(visitor); }
 bool Attempts::in_touch(Token token) const {
   const auto found = watches_.find(token);
   return found != watches_.end() && callers_.contains(found->second.visitor) &&
-         reign_.now() - found->second.last_heard < kOutOfTouch;
+         found->second.last_heard > reign_.now() - kOutOfTouch;
 }
 
 void Attempts::follow_ledger() {
@@ -80,8 +79,7 @@ void Attempts::follow_ledger() {
   const Time now = reign_.now();
   for (RunId run : ledger.running()) {
     if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
-      watches_.try_emplace(token,
-                           Watch{.last_heard = now, .silent_since = now, .last_progress = now});
+      watches_.try_emplace(token, Watch{.silent_since = now, .last_progress = now});
     }
   }
   std::erase_if(watches_, [&](const auto& watch) { return !ledger.find(watch.first)->open(); });
@@ -113,7 +111,6 @@ bool Attempts::serve(VisitorId visitor, Caller& caller) {
   }
   if (std::exchange(caller.request, std::nullopt)) {
     watch->second.visitor = visitor;
-    watch->second.ever_heard = true;
     watch->second.last_heard = watch->second.silent_since = reign_.now();
     reign_.visitors.send(visitor, wire::Admitted{reign_.decided().find(caller.token)->number,
                                                  routes_of(reign_.decided())});
@@ -186,7 +183,7 @@ void Attempts::fence_the_dead() {
       fence(token,
             fmt::format("its solver was silent for {:g} s, after {} of {} sends",
                         seconds(config.silence_timeout), watch.slabs_sent, config.layout.slabs()),
-            watch.ever_heard);
+            watch.last_heard.has_value());
     } else if (reign_.now() - watch.last_progress > stall) {
       fence(token,
             fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "

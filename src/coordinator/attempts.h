@@ -50,8 +50,7 @@ class Attempts {
   // One live attempt.
   struct Watch {
     VisitorId visitor = 0;
-    bool ever_heard = false;
-    Time last_heard;
+    std::optional<Time> last_heard;  // by this leader
     Time silent_since;
     Time last_progress;
     Time complaining_until;

@@ -24,7 +24,7 @@ class Witness {
   // 0 for a study that was created here and never founded: only then may a coordinator found it.
   // Nothing if this host has no record.
   virtual std::optional<uint64_t> read() = 0;
-  // Never lowers it. Best effort; called on a background thread, about once a second.
+  // Never lowers it. Best effort; called on a background thread, four times a second.
   virtual void raise(uint64_t index) = 0;
 };
 
@@ -36,7 +36,6 @@ struct CoordinatorConfig {
   Duration rank_timeout = 3s;      // a rank that is silent for this long loses its shards
   Duration silence_timeout = 30s;  // an attempt whose process is silent for this long is fenced
   Duration step_timeout = 1h;      // as is one that is alive but sends nothing for this long
-  Duration pin_lifetime = 10min;
 };
 
 struct RankHealth {
@@ -79,8 +78,8 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual void read(Reader reader) = 0;
-  // Appends Claims, Fences, Drains or Settings, and then reads. After null they may yet take
-  // effect; repeating them is harmless.
+  // Appends Claims, Fences, Pardons, Drains or Settings, and then reads. After null they may yet
+  // take effect; repeating them is harmless.
   virtual void submit(std::vector<Operation> operations, Reader reader) = 0;
   // Asks the ranks to keep a published epoch readable for `lifetime` from now. Sure to work from
   // inside a Reader, for its epoch, and when renewed in time. Pins are bounded in number and in

@@ -8,7 +8,7 @@ namespace {
 // An entry costs a sync on every rank, and in etcd as much CPU as folding a million values. So what
 // no commit waits for is gathered, and for longer when many runs will go on meanwhile.
 Duration gathering(size_t running) { return std::clamp<Duration>(running * 500us, 10ms, 150ms); }
-// A ledger that has gone quiet gets an empty entry, which records that the last one was published.
+// A ledger that has gone quiet gets an empty entry, which records that all before were published.
 constexpr Duration kQuiet = 250ms;
 
 }  // namespace
@@ -33,8 +33,9 @@ bool Sequencer::append_due() {
     return due;
   }
   const uint64_t published = ledger.published().index();
-  return idle >= kQuiet && published == ledger.head().index &&
-         !ledger.entry(published).operations.empty();
+  if (idle < kQuiet || published < ledger.head().index) return false;
+  const Entry& last = ledger.entry(published);
+  return !last.operations.empty() || last.published + 1 < published;
 }
 
 void Sequencer::append_if_due() {

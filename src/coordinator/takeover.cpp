@@ -118,9 +118,8 @@ std::string Takeover::doubt_about_founding() const {
   if (witness_ != 0) {
     return fmt::format(
         "a rank that has the study's data, for shards 0-{}. The study has begun, but etcd and "
-        "these "
-        "directories are empty: {}. Restore the ranks' directories, or start the ranks that have "
-        "them",
+        "these directories are empty: {}. Restore the ranks' directories, or start the ranks that "
+        "have them",
         reign_.decided().shards() - 1, fmt::join(places, ", "));
   }
   if (places.size() >= wanted) return {};

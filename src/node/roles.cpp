@@ -89,8 +89,7 @@ void be_coordinator(Node& node) {
        .settings = {study.runs.count, study.runs.concurrency, study.runs.max_attempts},
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
-       .step_timeout = study.runs.step_timeout,
-       .pin_lifetime = study.server.pin_lifetime});
+       .step_timeout = study.runs.step_timeout});
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator);
   node.announce(card);

@@ -42,7 +42,7 @@ void Shard::load() {
   std::optional<Recipe> recipe = store_->recipe(ledger, stored_);
   if (!recipe) return;
   StatePtr base;
-  if (current_ && current_->epoch >= checkpoint_epoch()) {
+  if (current_ && current_->epoch + recipe->records.size() >= stored_) {
     base = current_;
     recipe->checkpoint.reset();
     std::erase_if(recipe->records,

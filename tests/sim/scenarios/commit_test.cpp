@@ -33,6 +33,17 @@ TEST(Commit, RetryCountsWithNoneOfTheDeadAttemptsSteps) {
   EXPECT_THAT(study.query().manifest, ElementsAre(0));  // and the checker compares the bits
 }
 
+TEST(Commit, RetryThatArrivesDuringATakeoverIsNotTakenForADuplicate) {
+  SimulatedStudy study({.coordinators = 1});
+  study.start_run(0, 1).kill();
+  study.cut_all_power();
+  study.coordinators[0].start();
+  Solver& retry = study.launch(0);
+  study.world.run_for(5s);
+  study.start_all();
+  EXPECT_TRUE(study.finish(retry).counted) << retry.outcome()->reason;
+}
+
 TEST(Commit, SecondSolverForOneRunIsRefused) {
   SimulatedStudy study({});
   Solver& first = study.start_run(0, 1);

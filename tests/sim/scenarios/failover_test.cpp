@@ -135,6 +135,29 @@ TEST(Leadership, LongOutageOfEtcdCostsNoRunningSolver) {
   EXPECT_TRUE(study.finish(running).counted);
 }
 
+TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
+  SimulatedStudy study({});
+  study.etcd.most_values_read = 1100;
+  for (int entry = 0; entry < 2100; ++entry) study.submit({Pardon{}});
+  study.complete_runs(0, 1);
+
+  study.leader()->node().kill();
+  study.complete_runs(1, 2);
+  EXPECT_THAT(study.query().manifest, SizeIs(2));
+}
+
+TEST(Elasticity, DrainedRankRetiresFromAnIdleStudyThoughTheLeaderDies) {
+  SimulatedStudy study({});
+  study.complete_runs(0, 1);
+  RankMachine& leaving = study.ranks[0];
+  study.submit({Drain{leaving.name()}});
+  CoordinatorMachine& leader = *study.leader();
+  study.await("its shards to move",
+              [&] { return leader.health().ranks[0].state == RankHealth::State::kRetired; });
+  leader.node().kill();
+  study.await("it to retire", [&] { return leaving.retired(); });
+}
+
 TEST(Elasticity, NewRankTakesItsShare) {
   SimulatedStudy study({.ranks = 2, .shards = 12});
   study.complete_runs(0, 4);
