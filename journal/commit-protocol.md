@@ -26,6 +26,11 @@ one what would break without it. [docs/protocol.md](../docs/protocol.md) is the 
   and with etcd rebuilt from them nothing would notice. Hence the witness file.
 - **That the takeover rule was right on paper.** The model broke it in three ways at once; see
   [docs/protocol.md](../docs/protocol.md) for the rules that it has now.
+- **That the ledger is small.** A new leader read it from etcd in one request, and simulated studies
+  are too short to object. On a real etcd, on a busy machine, a request for 200,000 entries of 90 bytes
+  timed out after 4 s, so no leader could ever have followed. In pages of 1,000 they took 7.7 s, and
+  20,000 took 0.8 s. A takeover is thus still linear in the study's length; standbys that follow the
+  ledger would end that, and have not been built.
 
 ## What it costs
 
