@@ -10,17 +10,11 @@
 #include <csignal>
 #include <sstream>
 
+#include "os/argv.h"
 #include "os/descriptor.h"
 
 namespace quorra {
 namespace {
-
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 // etcd reserves 128 MB for its log, and has no option against it. Told that the file system cannot
 // preallocate, it uses sparse files. If the kernel refuses the filter, only that space is lost.
@@ -68,7 +62,7 @@ ChildProcess::ChildProcess(const std::vector<std::string>& command,
                            const std::vector<std::string>& environment,
                            const std::filesystem::path& log) {
   const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  std::vector<char*> words = pointers_to(command), variables = pointers_to(environment);
+  std::vector<char*> words = argv_of(command), variables = argv_of(environment);
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child == 0) become(words.data(), variables.data(), parent, output.get());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "env/loop.h"
+
 namespace quorra {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr size_t kCostlyRuns = 100;
 size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity) {
   const double guess = started_ < kCostlyRuns ? expected_ / 2 : expected_;
   const double rate = measured_capacity > 0 ? measured_capacity : guess;
-  spent_ = std::max(0.0, spent_ - rate * std::chrono::duration<double>(now - refilled_).count());
+  spent_ = std::max(0.0, spent_ - rate * seconds(now - refilled_));
   refilled_ = now;
   // A small study's commits are all fixed cost, so its measured rate understates a burst's.
   const double burst = std::max(1.0, kBurstSeconds * std::max(rate, expected_));

@@ -14,18 +14,9 @@
 #include <thread>
 
 #include "directory/files.h"
+#include "os/argv.h"
 
 namespace quorra {
-namespace {
-
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-}  // namespace
 
 Environment own_environment() {
   Environment environment;
@@ -77,7 +68,7 @@ pid_t spawn(const JobSpec& spec) {
 
   pid_t pid = 0;
   const int error = ::posix_spawnp(&pid, spec.command.front().c_str(), &actions, &attributes,
-                                   pointers_to(spec.command).data(), pointers_to(variables).data());
+                                   argv_of(spec.command).data(), argv_of(variables).data());
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), spec.command.front());

@@ -3,27 +3,11 @@
 #include <pthread.h>
 #include <sys/resource.h>
 
-#include <csignal>
 #include <system_error>
 
+#include "os/signals_blocked.h"
+
 namespace quorra {
-namespace {
-
-// A new thread inherits its creator's mask, so there is no moment when it could take a signal.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_;
-};
-
-}  // namespace
 
 void ThreadPool::submit(Task task) {
   {

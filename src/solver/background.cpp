@@ -5,29 +5,15 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <mutex>
 
+#include "os/signals_blocked.h"
 #include "solver/failure.h"
 
 namespace quorra {
 namespace {
 
 constexpr size_t kMostThreads = 8;
-
-// Threads that begin while it lives inherit a full signal mask.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_;
-};
 
 struct Threads {
   std::mutex mutex;

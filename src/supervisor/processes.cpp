@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "directory/files.h"
+#include "os/argv.h"
 
 namespace quorra {
 namespace {
@@ -50,7 +51,7 @@ std::string shell_quoted(const std::vector<std::string>& words) {
 }
 
 // Returns the pid. Throws UserError.
-int spawn_detached(std::vector<std::string> words, const std::filesystem::path& log) {
+int spawn_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
   std::error_code ignored;
   std::filesystem::create_directories(log.parent_path(), ignored);
   int output = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
@@ -66,9 +67,7 @@ int spawn_detached(std::vector<std::string> words, const std::filesystem::path& 
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
 
-  std::vector<char*> argv;
-  for (std::string& word : words) argv.push_back(word.data());
-  argv.push_back(nullptr);
+  const std::vector<char*> argv = argv_of(words);
   pid_t pid = 0;
   const int error = posix_spawnp(&pid, argv[0], &files, &attributes, argv.data(), environ);
   posix_spawnattr_destroy(&attributes);

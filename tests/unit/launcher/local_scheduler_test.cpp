@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "directory/files.h"
-#include "unit/launcher/scratch.h"
+#include "unit/scratch.h"
 
 namespace quorra {
 namespace {
@@ -23,8 +23,11 @@ constexpr char kUnrulyTree[] = R"(trap '' TERM
   (setsid sleep 100 & echo $! >> ids)
   mv ids pids)";
 
-class LocalJobs : public ScratchTest {
+class LocalJobs : public testing::Test {
  protected:
+  const ScratchDirectory scratch_;
+  const std::filesystem::path folder_ = scratch_.path;
+
   void start(const std::string& script) {
     scheduler_.start(kJob, {{"sh", "-c", script}, {}, folder_, folder_ / "log"});
   }

@@ -4,7 +4,7 @@
 
 #include "directory/files.h"
 #include "launcher/process.h"
-#include "unit/launcher/scratch.h"
+#include "unit/scratch.h"
 
 namespace quorra {
 namespace {
@@ -12,8 +12,11 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::EndsWith;
 
-class WorkDirsTest : public ScratchTest {
+class WorkDirsTest : public testing::Test {
  protected:
+  const ScratchDirectory scratch_;
+  const std::filesystem::path folder_ = scratch_.path;
+
   WorkDirsTest() {
     for (const char* file : {"home/solver", "home/sh", "home/in.txt", "home/mesh/a", "tool"}) {
       replace_file(folder_ / file, "a { q {q}; ${q} {other} {{run}} }", 0755);
