@@ -1,1 +1,1 @@
-quorra_module(directory quorra_wire quorra_study)
+quorra_module(directory quorra_os quorra_wire quorra_study)

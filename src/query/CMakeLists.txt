@@ -1,4 +1,4 @@
-quorra_module(query quorra_http quorra_wire quorra_design quorra_mesh spdlog::spdlog)
+quorra_module(query quorra_http quorra_coordinator quorra_design quorra_mesh spdlog::spdlog)
 
 # Embeds web/page. Each file's hash is in the source, so that no cache can hold on to an old page.
 set(page ${PROJECT_SOURCE_DIR}/web/page)

@@ -1,0 +1,45 @@
+# The journal
+
+One entry for each design decision: the problem, what was tried and measured, and the wrong guesses.
+[docs/architecture.md](../docs/architecture.md) says what the system is; this says why. Read the first
+two, and then whichever part you mean to change.
+
+## The design
+
+- [The four ideas](01-four-ideas.md) that everything else follows from.
+- [Why not in place](02-why-not-in-place.md): estimators updated at each timestep cannot keep the promises.
+
+## Committing a run
+
+- [The commit protocol](commit-protocol.md): which steps proved unnecessary, and what the rest cost.
+- [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
+- [Links](links.md): what receiving a byte costs, and whom to let in.
+- [The disk path](disk-path.md): why logs and checkpoints go round the page cache.
+
+## The solver's side
+
+- [Redistribution](redistribution.md): a shuffle inside the run, against sending from every rank.
+- [The client's cost](client-cost.md): what a value costs the solver, for consecutive and scattered cells.
+- [Errors across ranks](errors-across-ranks.md): how one rank's mistake reaches the others without a hang.
+- [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
+
+## Running a study
+
+- [Supervision](supervision.md): who restarts what, and how hosts find each other.
+- [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
+- [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.
+- [Pacing](pacing.md): spacing out starts, so that runs do not all finish together.
+- [Stopping early](stopping-early.md): telling a broken solver from a hard study.
+
+## Reading the maps
+
+- [Serving maps](serving-maps.md): large answers from one epoch, while runs keep arriving.
+- [Reading results](reading-results.md): Python, stopped studies, exports and meshes.
+- [The live page](live-page.md): drawing 8 million cells without a GPU.
+
+## Knowing that it works
+
+- [Synthetic solvers](synthetic-solvers.md): values that a checker can recompute.
+- [Models and simulation](simulation.md): what they found, and where they were themselves wrong.
+- [The audit](audit.md): checking each promise from outside, on real processes under faults.
+- [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
