@@ -9,7 +9,8 @@ import numpy as np
 
 from harness import Figures, Study, Workload, note, percentile, run_benchmark
 from harness.workload import WrongAnswer
-from support.browser import Browser, page_link
+from support.browser import Browser
+from support.viewer import page_link
 
 # Each script ends by passing a list of milliseconds to done().
 _PRELUDE = """

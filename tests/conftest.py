@@ -1,15 +1,15 @@
 import contextlib
 import itertools
 from pathlib import Path
-from typing import Any, Callable, Iterator, Mapping
+from typing import Any, Iterator, Mapping
 
 import pytest
 
-from support.cluster import Cluster
+from support.cluster import Cluster, MakeCluster
 
 
 @pytest.fixture
-def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+def make_cluster(tmp_path: Path) -> Iterator[MakeCluster]:
     """Makes studies from changes to SMALL_STUDY, and stops them after the test."""
     numbers = itertools.count()
     with contextlib.ExitStack() as cleanup:

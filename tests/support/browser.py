@@ -1,7 +1,6 @@
 """A study's page in headless Chromium, used as a viewer would use it."""
 
 import os
-import re
 import shutil
 from pathlib import Path
 from typing import Any, NamedTuple, Optional
@@ -11,7 +10,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
-from support.cluster import PATIENCE_S, Cluster, wait_until
+from support.cluster import PATIENCE_S, wait_until
 
 FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
     --disable-component-update --disable-sync --disable-dev-shm-usage --no-proxy-server
@@ -53,12 +52,6 @@ class Reading(NamedTuple):
 
 def number(text: str) -> float:
     return float(text.replace("−", "-").replace(",", ""))
-
-
-def page_link(cluster: Cluster) -> str:
-    found = re.search(r"http\S+/view/\w+/", cluster.quorra("status").stdout)
-    assert found
-    return found[0]
 
 
 def program(name: str) -> str:

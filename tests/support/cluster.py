@@ -256,3 +256,7 @@ class Cluster:
         for process in self._started:
             process.kill()
             process.wait()
+
+
+# The type of the `make_cluster` fixture.
+MakeCluster = Callable[..., Cluster]

@@ -1,13 +1,12 @@
 """A solver that does what a test scripts for it, and ways to see what became of its attempts."""
 
 import contextlib
-import json
 import sys
-import urllib.request
 from pathlib import Path
 from typing import Any
 
 from support.cluster import Cluster, wait_until
+from support.viewer import Viewer
 
 # The test's lines run halfway through the run. They see `run`, `attempt` and `hold()`, which waits
 # until the test calls `release`.
@@ -65,10 +64,7 @@ def job_processes(cluster: Cluster) -> list[int]:
 
 def runs_of(cluster: Cluster) -> list[dict[str, Any]]:
     """What the running study says of each run."""
-    url = cluster.wait_for(lambda status: True, "the study to serve")["url"] + "/v1/runs"
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {cluster.secret}"})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
-        return json.load(answer)["runs"]
+    return Viewer(cluster).json("/v1/runs")["runs"]
 
 
 def manifest_of(cluster: Cluster) -> list[int]:

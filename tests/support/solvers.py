@@ -1,8 +1,6 @@
 """A small study for tests of the solver's interface, and the check of its maps."""
 
-import json
 import subprocess
-import urllib.request
 from typing import Any, Callable, Sequence
 
 import numpy as np
@@ -10,6 +8,7 @@ import numpy as np
 import quorra
 from support.cluster import PATIENCE_S, Argument, Cluster
 from support.reference import Array, reference_maps
+from support.viewer import Viewer
 
 CELLS = 3001
 STEPS = 4
@@ -54,10 +53,7 @@ def mpirun(cluster: Cluster, ranks: int, *command: Argument, **environment: str)
 
 
 def attempts_at(cluster: Cluster, run: int) -> list[dict[str, Any]]:
-    url = cluster.wait_for(lambda status: True, "a leader")["url"]
-    headers = {"Authorization": f"Bearer {cluster.secret}"}
-    with urllib.request.urlopen(urllib.request.Request(f"{url}/v1/runs/{run}", None, headers)) as r:
-        return json.load(r)["attempts"]
+    return Viewer(cluster).json(f"/v1/runs/{run}")["attempts"]
 
 
 def assert_maps_hold_exactly(

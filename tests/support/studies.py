@@ -1,12 +1,13 @@
 """Studies of the synthetic solver, and the check that their maps are exactly right."""
 
+import subprocess
 from pathlib import Path
-from typing import Any, Mapping
+from typing import Any, Iterable, Mapping
 
 import numpy as np
 import xarray
 
-from support.cluster import BUILD, Cluster, merged
+from support.cluster import BUILD, PATIENCE_S, Cluster, merged
 from support.reference import exact_quantiles, reference_maps
 from support.synthetic import Ensemble
 
@@ -22,6 +23,14 @@ def solver(*options: str, ensemble: Ensemble = ENSEMBLE) -> list[str]:
 def synthetic_study(runs: int, *options: str, changes: Mapping[str, Any] = {}) -> dict[str, Any]:
     """Changes to SMALL_STUDY, for `make_cluster`."""
     return merged({"runs": {"count": runs, "command": solver(*options)}}, changes)
+
+
+def play(cluster: Cluster, runs: Iterable[int], ensemble: Ensemble = ENSEMBLE) -> None:
+    """Returns once each run has been acknowledged, in an epoch of its own."""
+    for run in runs:
+        where = {"QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": str(run)}
+        command = solver(ensemble=ensemble)
+        subprocess.run(command, env=cluster.environment | where, check=True, timeout=PATIENCE_S)
 
 
 def check_maps(maps: xarray.Dataset, cluster: Cluster, planned_runs: int = 0) -> list[int]:

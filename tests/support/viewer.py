@@ -1,26 +1,23 @@
-"""A study's HTTP API as an outside script meets it, and studies that have something to show."""
+"""A study's HTTP API as an outside script meets it."""
 
 import http.client
 import json
+import re
 import socket
 import struct
-import subprocess
-from typing import Any, Iterable, Optional
+from typing import Any, Optional
 from urllib.parse import urlencode, urlsplit
 
 import numpy as np
 
 from support.cluster import PATIENCE_S, Cluster
-from support.studies import ENSEMBLE, solver
-from support.synthetic import Array, Ensemble
+from support.synthetic import Array
 
 
-def play(cluster: Cluster, runs: Iterable[int], ensemble: Ensemble = ENSEMBLE) -> None:
-    """Returns once each run has been acknowledged, in an epoch of its own."""
-    for run in runs:
-        where = {"QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": str(run)}
-        command = solver(ensemble=ensemble)
-        subprocess.run(command, env=cluster.environment | where, check=True, timeout=PATIENCE_S)
+def page_link(cluster: Cluster) -> str:
+    found = re.search(r"http\S+/view/\w+/", cluster.quorra("status").stdout)
+    assert found
+    return found[0]
 
 
 class Viewer:

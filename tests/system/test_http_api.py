@@ -5,18 +5,17 @@ import json
 import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Callable, Iterator
+from typing import Any, Iterator
 
 import numpy as np
 import pytest
 
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, MakeCluster, wait_until
 from support.reference import exact_quantiles
-from support.studies import ENSEMBLE, check_live
+from support.studies import ENSEMBLE, check_live, play
 from support.synthetic import Ensemble
-from support.viewer import Viewer, play
+from support.viewer import Viewer, page_link
 
-MakeCluster = Callable[..., Cluster]
 RUNS = [5, 2, 9, 0, 7, 3]
 PARAMETERS = {"inflow": {"distribution": "uniform", "min": 1, "max": 2}}
 
@@ -28,10 +27,6 @@ def study(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with Cluster(tmp_path_factory.mktemp("api"), changes) as cluster:
         play(cluster.up(), RUNS)
         yield cluster
-
-
-def link_of(cluster: Cluster) -> str:
-    return re.findall(r"http\S+/view/\S+", cluster.quorra("status").stdout)[0]
 
 
 def test_map_comes_with_its_manifest_and_any_statistic_is_bounded(study: Cluster) -> None:
@@ -142,7 +137,7 @@ def test_bad_request_is_told_why(study: Cluster) -> None:
 
 
 def test_nothing_is_shown_without_the_secret_and_the_link_only_reads(study: Cluster) -> None:
-    link = link_of(study)
+    link = page_link(study)
     prefix = link[link.index("/view/") : -1]
     for node in study.nodes("coordinator"):
         for token in ("", study.secret[:-1], study.secret[:32]):
@@ -245,7 +240,7 @@ def test_api_is_https_when_tls_is_on(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"server": {"tls": True}}).up()
     play(cluster, [4])
     assert check_live(cluster) == [4]
-    link = link_of(cluster)
+    link = page_link(cluster)
     for node in cluster.nodes("coordinator"):
         through = node["url"] + link[link.index("/view/") :]
         assert through.startswith("https://")

@@ -4,11 +4,10 @@ import os
 import signal
 import subprocess
 import sys
-from typing import Callable
 
 import pytest
 
-from support.cluster import BUILD, PATIENCE_S, ROOT, Cluster, wait_until
+from support.cluster import BUILD, PATIENCE_S, ROOT, MakeCluster, wait_until
 from support.launched import (
     attempts_started,
     job_processes,
@@ -19,7 +18,6 @@ from support.launched import (
     wait_until_holding,
 )
 
-MakeCluster = Callable[..., Cluster]
 
 INFLOW = {"inflow": {"distribution": "extreme-value", "location": 800, "scale": 150}}
 

@@ -4,12 +4,12 @@ import os
 import subprocess
 import sys
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any
 
 import numpy as np
 import pytest
 
-from support.cluster import BUILD, ROOT, Argument, Cluster
+from support.cluster import BUILD, ROOT, Argument, MakeCluster
 from support.solvers import assert_maps_hold_exactly, mpirun
 
 EXAMPLES = ROOT / "examples" / "solvers"
@@ -25,7 +25,7 @@ def flood(run: int, _field: str, step: int) -> Any:
 
 
 def test_examples_build_against_the_package_and_run_under_mpi(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+    make_cluster: MakeCluster, tmp_path: Path
 ):
     output_of("cmake", "--install", BUILD, "--prefix", tmp_path / "elsewhere")
     prefix = (tmp_path / "elsewhere").rename(tmp_path / "prefix")

@@ -4,20 +4,19 @@ import contextlib
 import itertools
 import json
 import re
-from typing import Any, Callable, Iterator
+from typing import Any, Iterator
 
 import numpy as np
 import pytest
 
 from support import mixed_mesh
-from support.browser import Browser, Reading, number, page_link
-from support.cluster import Cluster, Node, wait_until
+from support.browser import Browser, Reading, number
+from support.cluster import Cluster, MakeCluster, Node, wait_until
 from support.reference import reference_maps
-from support.studies import ENSEMBLE
+from support.studies import ENSEMBLE, play
 from support.synthetic import Ensemble
-from support.viewer import Viewer, play
+from support.viewer import Viewer, page_link
 
-MakeCluster = Callable[..., Cluster]
 
 GRID = {"mesh": {"shape": [50, 20]}}
 DRY_COLOUR = [226, 219, 205]

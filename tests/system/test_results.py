@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any
 
 import numpy as np
 import pytest
@@ -17,11 +17,10 @@ import xarray
 
 import quorra
 from support import meshes
-from support.cluster import PATIENCE_S, Cluster, wait_until
-from support.studies import check_file, check_maps
-from support.viewer import Viewer, play
+from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
+from support.studies import check_file, check_maps, play
+from support.viewer import Viewer
 
-MakeCluster = Callable[..., Cluster]
 DESCRIBED = {
     "fields": {"depth": {"units": "m"}, "speed": {"units": "m s-1", "precision": "float64"}},
     "mesh": {"shape": [25, 8, 5], "origin": [10, 20, 30], "spacing": [1, 2, 3]},

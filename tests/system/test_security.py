@@ -4,10 +4,9 @@ import contextlib
 import os
 import socket
 from pathlib import Path
-from typing import Callable
 
 import pytest
-from support.cluster import BUILD, Cluster
+from support.cluster import BUILD, MakeCluster
 
 
 def with_descendants(pids: list[int]) -> list[int]:
@@ -30,7 +29,7 @@ def listening_addresses(pids: list[int]) -> set[tuple[str, int]]:
 
 @pytest.mark.parametrize("tls", [False, True])
 def test_a_study_finishes_among_strangers_and_never_shows_its_secret(
-    make_cluster: Callable[..., Cluster], tls: bool
+    make_cluster: MakeCluster, tls: bool
 ) -> None:
     solver = [BUILD / "bin" / "quorra-synthetic-host", "--cells=1000", "--steps=4"]
     cluster = make_cluster({"server": {"tls": tls}, "runs": {"count": 6, "command": solver}}).up()

@@ -7,7 +7,7 @@ from typing import Any, Callable, Iterator
 
 import pytest
 
-from support.cluster import PATIENCE_S, Cluster, wait_until
+from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
 from support.launched import (
     attempts_started,
     job_processes,
@@ -29,7 +29,7 @@ def slurm() -> Iterator[Slurm]:
 
 
 @pytest.fixture
-def make_study(slurm: Slurm, make_cluster: Callable[..., Cluster]) -> MakeStudy:
+def make_study(slurm: Slurm, make_cluster: MakeCluster) -> MakeStudy:
     """Its solvers hold halfway until they are released."""
 
     def make(**runs: Any) -> Cluster:

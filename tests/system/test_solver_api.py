@@ -8,13 +8,12 @@ import subprocess
 import sys
 import threading
 from pathlib import Path
-from typing import Callable
 
 import numpy as np
 import pytest
 
 import quorra
-from support.cluster import PATIENCE_S, Cluster, wait_until
+from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
 from support.solvers import (
     CELLS,
     SHUFFLED_CELLS,
@@ -26,7 +25,6 @@ from support.solvers import (
     send_steps,
 )
 
-MakeCluster = Callable[..., Cluster]
 SOLVERS = Path(__file__).with_name("solvers")
 ALL_CELLS = np.arange(CELLS)
 
