@@ -13,7 +13,7 @@ constexpr uint32_t kMostRunsInLog = 1024;
 constexpr uint32_t kStaggers = 16;
 constexpr uint64_t kLogFilesPerState = 4;
 // How far a log may grow, in states, between a checkpoint falling due and commits waiting for it.
-constexpr double kMostLogExcess = 1;
+constexpr double kMostLogExcess = 0.5;
 
 }  // namespace
 

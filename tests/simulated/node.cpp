@@ -65,7 +65,7 @@ void Node::after(Duration delay, Task task) {
 }
 
 void Node::offload(Lane lane, Task work, Task done) {
-  const Duration typical = work_time * (lane == Lane::kBackground ? 10 : 1);
+  const Duration typical = work_time * (lane == Lane::kBackground ? background_slowdown : 1);
   after(world().around(typical),
         [this, typical, work = std::move(work), done = std::move(done)]() mutable {
           std::exchange(work, nullptr)();

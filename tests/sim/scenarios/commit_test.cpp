@@ -96,6 +96,26 @@ TEST(Commit, DiskUseDoesNotGrowWithTheRunCount) {
   study.await_rest();
 }
 
+TEST(Commit, CheckpointsThatFallBehindHoldUpCommitsAndNeverFillTheDisk) {
+  const auto peak_bytes = [](int background_slowdown) {
+    SimulatedStudy study({.runs = 400, .estimator = EstimatorKind::kCompact});
+    for (RankMachine& rank : study.ranks) rank.node().background_slowdown = background_slowdown;
+    uint64_t peak = 0;
+    for (RunId run = 0; run < 400; ++run) {
+      study.complete_runs(run, run + 1);
+      uint64_t bytes = 0;
+      for (const RankMachine& rank : study.ranks) {
+        for (const auto& [name, contents] : rank.disk().image()) {
+          if (name.starts_with("shard-")) bytes += contents.size();
+        }
+      }
+      peak = std::max(peak, bytes);
+    }
+    return peak;
+  };
+  EXPECT_LT(peak_bytes(2000), 2 * peak_bytes(10));
+}
+
 TEST(Reading, PinnedEpochOutlivesCheckpointsUntilThePinEnds) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   study.complete_runs(0, 3);
