@@ -39,7 +39,7 @@ that the protocol claims to survive in any number.
 | | Fault | What happened | State |
 |---|---|---|---|
 | 1 | `host_cut_from_the_clients`: solvers cannot reach a host's ranks, but the servers can | The ranks looked well and kept their shards. Nothing was acknowledged in 120 s, and the status named no problem. | Mended: shards move off such ranks. Three trials then took 4.8 to 5.2 s. |
-| 2 | `leader_cut_from_the_clients`: the same, for the leader's host | Nothing was acknowledged in 120 s, though solvers could reach both standbys. After 30 s the leader gave up a running solver as silent. | Open |
+| 2 | `leader_cut_from_the_clients`: the same, for the leader's host | Nothing was acknowledged in 120 s, though solvers could reach both standbys. After 30 s the leader gave up a running solver as silent. | Mended: solvers tell a standby, which takes over after 5 s of complaints. One trial took 19.7 s, and lost no run. |
 
 Both are failures of progress. No run has shown a wrong bit, a stale answer or a lost acknowledgment.
 
@@ -55,6 +55,32 @@ Fifteen more storms also showed none. Six of them had 60,000 cells and only 2 MB
 
 A whole host takes longer than one node: up to 13.5 s was seen, when the leader's host was cut from the
 other servers.
+
+## On separate machines
+
+Six virtual machines had a rank each, three of them a coordinator and an etcd member too, with the
+study's directory on a disk that drops unsynced writes when the power is cut. Two more ran the recorder
+for 330 s. In that time, 20 to 40 s apart:
+
+1. the leader's machine was cut off for 20 s;
+2. a machine lost power for 8 s;
+3. a machine could hear but not speak for 15 s;
+4. all six lost power, within a few seconds of each other;
+5. a machine was paused for 15 s;
+6. a machine was destroyed;
+7. another machine with a coordinator was cut off for 20 s;
+8. a machine lost power, and came back with an empty disk;
+9. the machine that had founded the study was destroyed.
+
+There were no violations in 2,442 attempts, 1,770 acknowledgments and 3,371 answers, and no run was lost.
+The longest gap between acknowledgments was 16.3 s. That run found no bug. Setting up the earlier ones on
+separate machines found three, none of which gave a wrong answer:
+
+| What happened | Why | Mend |
+|---|---|---|
+| Nobody could reach the HTTP API | With `--listen 0.0.0.0`, coordinators advertised that address | They advertise `--host` |
+| etcd never served again | A keeper whose directory was deleted under it stayed up, and the other two waited for it to found a generation | A keeper exits on a disk error, and is restarted |
+| Throughput collapsed on 48 machines | Ranks were shed as slow or unreachable on too little evidence | See [lockgate.md](lockgate.md) |
 
 ## Mistakes in the audit itself
 

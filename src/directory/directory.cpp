@@ -14,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
+// take an older study's files for damaged ones.
 constexpr std::string_view kIdentityHeading = "quorra study, format 1\n";
 constexpr size_t kShortestSecret = 32;
 
