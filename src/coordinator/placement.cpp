@@ -114,7 +114,18 @@ Epoch Placement::lag(ShardId shard, const Holders& target) const {
   return lag;
 }
 
-void Placement::tend(ShardId shard, bool proposal_open, bool& nearly_ready) {
+bool Placement::can_leave_slow_ranks() const {
+  const auto is_slow = [this](const RankName& rank) { return roster_.at(rank).slow; };
+  bool any = false;
+  for (const auto& [shard, target] : targets_) {
+    if (std::ranges::none_of(reign_.decided().holders(shard), is_slow)) continue;
+    if (lag(shard, target) != 0) return false;
+    any = true;
+  }
+  return any;
+}
+
+void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
   const LedgerState& ledger = reign_.decided();
   const Holders& holders = ledger.holders(shard);
   const auto is_current = [&](const RankName& rank) {
@@ -139,10 +150,7 @@ void Placement::tend(ShardId shard, bool proposal_open, bool& nearly_ready) {
 
   const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
   const RankView& primary = roster_.at(holders.front());
-  // A move undoes the open proposal, which is a saving if that is waiting for a slow rank.
-  const bool urgent =
-      std::ranges::any_of(holders, [this](const RankName& rank) { return roster_.at(rank).slow; });
-  if (behind == 0 && (!proposal_open || urgent)) {
+  if (behind == 0 && may_move) {
     sequencer_.submit(Place{shard, target});
   } else if ((primary.down() || (primary.up() && !is_current(holders.front()))) &&
              ledger.holds(*source, shard)) {
@@ -168,9 +176,12 @@ void Placement::step(bool proposal_open) {
   copies_.clear();
   short_.clear();
   lost_.clear();
+  // A move undoes the open proposal. That is a saving only if the next need not wait for a slow
+  // rank.
+  const bool may_move = !proposal_open || can_leave_slow_ranks();
   bool nearly_ready = false;
   for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
-    tend(shard, proposal_open, nearly_ready);
+    tend(shard, may_move, nearly_ready);
   }
   settled_ = targets_.empty() && short_.empty() && !was_short;
   if (!nearly_ready || proposal_open) {

@@ -37,7 +37,9 @@ class Placement {
   TargetChooser::Candidates candidates() const;
   void choose_targets();
   const RankName* source_for(ShardId shard) const;
-  void tend(ShardId shard, bool proposal_open, bool& nearly_ready);
+  // Whether every move off a slow rank is ready, and there is one.
+  bool can_leave_slow_ranks() const;
+  void tend(ShardId shard, bool may_move, bool& nearly_ready);
   // By how many epochs the target's slowest member trails.
   Epoch lag(ShardId shard, const Holders& target) const;
 
