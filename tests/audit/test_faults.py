@@ -60,7 +60,7 @@ def test_every_promise_is_kept_under_faults(tmp_path: Path, scenario: str) -> No
 
 
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:
-    audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 2, {"server": {"replicas": 3}})
+    audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 3, {"server": {"replicas": 3}})
 
 
 def test_one_host_with_two_ranks_and_one_etcd_member_keeps_every_promise(tmp_path: Path) -> None:

@@ -1,0 +1,45 @@
+# What 48 real machines taught us
+
+[docs/lockgate.md](../docs/lockgate.md) has the results. This is what went wrong on the way to them.
+
+## The cure for slow ranks was the disease
+
+**How we knew.** Three and twelve machines behaved. The first unpaced study on 48, at Lockgate's size,
+had acknowledged 36 runs after about 140 s and 153 after 280 s. Its log showed 32 ranks shed as slow,
+three more as unreachable, and proposal after proposal given up because the placement had changed.
+
+The machines were shared, and uneven: at one moment they had lost between 0% and 38% of their time
+to other tenants. Shedding a rank copies 10 GB and undoes the open proposal, which made others late in
+turn. Every single-machine test had passed, because its epochs were short and its ranks alike.
+
+| What we had assumed | Why it was wrong | Now |
+|---|---|---|
+| Four seconds of waiting for one rank shows that it is slow | A warm-up epoch takes over ten, so a rank only 1.4 times slower than its peers looked guilty | The evidence must last four epochs, and as long as moving the rank's data would take |
+| The rank that values reach last is slow | When the network is full, somebody is always last, however small the deficit | It must also be receiving at under a quarter of its peers' best rate |
+| Five seconds of silence between two ranks is a partition | It was congestion | The same rank must stay in dispute for half of that longer time |
+| A leader that has gone silent should not be called again for a while | One hiccup then kept a healthy rank away until it was declared down | Only after a second silence |
+
+We changed all four together, and raised `rank_timeout` from 3 s to 6 s for these machines, so we
+cannot say how much each gave. The same study then shed no rank in its first 182 runs, and ended in
+148 s.
+
+**The price.** A rank that is really slow is found later. In the full study, one whose link was cut to
+100 Mbit/s was shed after 48 s; on twelve machines, before the change, it had taken 20 s. Its heartbeats
+queued behind data in the throttled link, so it also kept dropping out and coming back, and no blame is
+counted while any rank is away. That is still so.
+
+## Moving shards one at a time undid ten proposals
+
+In the full study one machine became slow by itself. Each of its shards moved as soon as it was ready,
+each move undid the open proposal, and nothing was acknowledged for 23 s more. They now move together.
+That was changed after the study, and has been run only in the simulation and on one machine.
+
+## Seen, and left alone
+
+- **Failover is slower at this size than the 10 s that small studies meet.** The new primary must replay
+  its log, a new backup must copy 0.5 GB a shard, and the solvers must send the waiting runs again.
+  Keeping backups loaded would save the first, for twice the memory and folding.
+- **Supervisors gossip with every other one.** On 100 machines that took 2.7% of a core on each,
+  and it grows with their number.
+- **Moves are one shard at a time from many ranks,** so after several faults a rank's shards are no longer
+  contiguous, and the number of flows creeps up.
