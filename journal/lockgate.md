@@ -5,8 +5,8 @@
 ## The cure for slow ranks was the disease
 
 **How we knew.** Three and twelve machines behaved. The first unpaced study on 48, at Lockgate's size,
-had acknowledged 36 runs after about 140 s and 153 after 280 s. Its log showed 32 ranks shed as slow,
-three more as unreachable, and proposal after proposal given up because the placement had changed.
+had acknowledged 36 runs after about 140 s and 153 after 280 s. Its log showed a rank shed as slow 32 times,
+three suspected of being unreachable, and proposal after proposal given up because the placement had changed.
 
 The machines were shared, and uneven: at one moment they had lost between 0% and 38% of their time
 to other tenants. Shedding a rank copies 10 GB and undoes the open proposal, which made others late in
