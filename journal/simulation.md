@@ -62,15 +62,21 @@ We removed 22 rules from the code, one at a time, and ran 600 or 2,400 seeds and
 ## Where the test was wrong
 
 The simulation must stay within the faults that the protocol tolerates, and its count of them was
-corrected after failing seeds. No check was loosened.
+corrected after failing seeds.
 
 - It lost a second disk once one voter knew that the first was no longer needed. Now all must know.
 - It forgave a former voter's old disk at once, and so let two disks go back with two replicas.
 - It made etcd forget, at the last cold start, while the only ledger on disk had unscrubbed damage. It
   now first requires the whole ledger on disk.
+- It forgave a flipped bit at once if the record's epoch was decided but not yet marked, and then lost
+  the other copy too. A disk now counts as lost for at least a second.
 - Its contacts dropped coordinators that the leader had not listed yet. Real supervisors list them all.
 - It met the two-voter limit above, as the model had. That is the system's limit, not the test's
   mistake; seeds now avoid it, but only while the witness is behind the replacement.
+
+One check was narrowed. In 2 of 10,000 seeds, a solver was started for a run that had already been
+counted, a leader whose clock had stopped admitted it, and the true leader refused it. The checker
+called that a lost run. Attempts that start after their run was counted are now exempt.
 
 ## Cost
 

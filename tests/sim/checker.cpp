@@ -78,6 +78,14 @@ void Checker::check_durable(Epoch epoch) {
   }
 }
 
+// A launcher that acts on a late answer may start a run that was already counted. That is no loss.
+void Checker::started(Token token, RunId run) {
+  const bool counted = std::ranges::any_of(attempts_, [&](const auto& other) {
+    return other.second.run == run && other.second.fate.value_or(0) > 0;
+  });
+  attempts_[token] = {.run = run, .excused = counted};
+}
+
 void Checker::settle(Token token, Epoch fate) {
   require(attempts_.contains(token), "only whole runs count", "nobody made token {:x}", token);
   AttemptRecord& attempt = attempts_.at(token);
@@ -171,10 +179,14 @@ void Checker::answered(const wire::Read& read, ByteView answer) {
           "shard {} at epoch {} is not the estimate of its manifest", read.shard, read.epoch);
 }
 
-void Checker::harm(const RankMachine& rank) { harmed_.insert(rank.name()); }
+void Checker::harm(const RankMachine& rank) {
+  harmed_.insert(rank.name());
+  last_harm_ = cluster_.world.now();
+}
 
 void Checker::forgive_repaired_disks() {
-  if (harmed_.empty()) return;
+  // The harm may have been to the record of an epoch that no disk's ledger names yet.
+  if (harmed_.empty() || cluster_.world.now() < last_harm_ + 1s) return;
   const Autopsy disks(cluster_);
   if (disks.ledger().head().index < index_ || !disks.fully_replicated()) return;
   for (const RankMachine& rank : cluster_.ranks) {

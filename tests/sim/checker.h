@@ -29,7 +29,7 @@ class Checker {
   // Watches everything that is sent in the cluster.
   explicit Checker(Cluster& cluster);
 
-  void started(Token token, RunId run) { attempts_[token].run = run; }
+  void started(Token token, RunId run);
   void sealed(Token token) { attempts_.at(token).sealed = true; }
   // The attempt is pinned, or its own machine was at fault, so it may be fenced.
   void excuse(Token token) { attempts_.at(token).excused = true; }
@@ -77,6 +77,7 @@ class Checker {
   uint64_t index_ = 0;
   Epoch acknowledged_ = 0;
   std::set<RankName> harmed_;
+  Time last_harm_;
   std::map<Address, uint64_t> vouched_;  // the last process there that said it was
   std::map<std::tuple<Epoch, ShardId, SlabIndex>, Bytes> expected_;
 };
