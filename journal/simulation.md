@@ -83,3 +83,11 @@ called that a lost run. Attempts that start after their run was counted are now 
 A seed is about 27 simulated seconds and takes about 60 ms of one core. The profile is flat, led by
 `malloc`. Under sanitizers it takes 0.8 s, with the vector kernel left unoptimised: at `-O1` that one
 file had not compiled after five minutes, and at `-O0` it takes under 100 s on a busy machine.
+
+## Sanitizers on real processes
+
+Each run was of 36 system tests, and each passed 35. ThreadSanitizer's one report was the standard
+library's uninstrumented count of references to an exception, now suppressed; its failed test was the
+etcd bug above. Address and UndefinedBehavior sanitizers reported nothing. Their failed test found two
+nodes still present just after `quorra run` had returned. We suspect the leak check at exit, but have
+not shown it.

@@ -39,19 +39,16 @@ BUGS = {
     # A half-filled slot is put aside, and given uncleared to the next attempt that needs one.
     "keeping a dead attempt's steps": Bug(
         "rank/staging.cpp",
-        "slots_ = std::move(kept);",
-        """for (auto& [token, slot] : kept) {
-             if (slot.tenancy == tenancies_ && slots_.contains(0) &&
-                 slot.parts.begin()->second.held == 0) {
-               slot.parts = slots_.extract(0).mapped().parts;
-               fit_to_primaries(slot);
-             }
+        "if (std::exchange(slot->second.chosen, false)) {",
+        """static std::map<Staging*, Slot> spare;
+           if (tenancies_ == 1) spare.erase(this);
+           Slot& now = slot->second;
+           const bool begun = !now.parts.empty() && now.parts[0].held > 0;
+           if (!now.chosen && begun && !now.whole_parts) spare[this] = now;
+           if (now.chosen && !begun && spare[this].parts.size() == now.parts.size()) {
+             now.parts = std::exchange(spare[this].parts, {});
            }
-           for (auto& [token, slot] : slots_) {
-             if (slot.whole_parts == 0 && !std::ranges::count(demand.streaming, token))
-               kept[0] = slot;
-           }
-           slots_ = std::move(kept);""",
+           if (std::exchange(slot->second.chosen, false)) {""",
         "bit for bit",
     ),
     # A primary answers from its newest state, whichever epoch the other shards were read at.
