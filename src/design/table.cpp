@@ -75,13 +75,6 @@ void drop_run_column(ParameterTable& table, std::string_view source) {
   }
 }
 
-std::string quoted_if_needed(const std::string& value) {
-  if (value.find_first_of(",\"\n\r\t ") == value.npos) return value;
-  std::string quoted = "\"";
-  for (char letter : value) quoted.append(letter == '"' ? 2 : 1, letter);
-  return quoted + '"';
-}
-
 }  // namespace
 
 std::optional<std::vector<double>> ParameterTable::numbers(size_t column) const {
@@ -130,20 +123,6 @@ ParameterTable parse_csv(std::string_view text, std::string_view source) {
   }
   if (table.names.front() == "run") drop_run_column(table, source);
   return table;
-}
-
-std::string to_csv(const ParameterTable& table) {
-  std::string text;
-  const auto add_line = [&text](const std::string& first, const Row& rest) {
-    text += first;
-    for (const std::string& value : rest) text += ',' + quoted_if_needed(value);
-    text += '\n';
-  };
-  add_line("run", table.names);
-  for (size_t run = 0; run < table.rows.size(); ++run) {
-    add_line(std::to_string(run), table.rows[run]);
-  }
-  return text;
 }
 
 }  // namespace quorra

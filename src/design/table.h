@@ -26,7 +26,5 @@ std::optional<double> parse_number(std::string_view text);
 // RFC 4180, with the names in the first row. A first column called "run" must count from 0, and is
 // dropped. Throws UserError, which names `source` and the row.
 ParameterTable parse_csv(std::string_view text, std::string_view source);
-// With a "run" column.
-std::string to_csv(const ParameterTable& table);
 
 }  // namespace quorra

@@ -90,7 +90,6 @@ TEST(Table, ReadsWhatASpreadsheetWritesAndKeepsTheText) {
   EXPECT_THAT(table.rows, ElementsAre(ElementsAre("1.50", "a, \"b\""), ElementsAre("2e3", "")));
   EXPECT_THAT(*table.numbers(0), ElementsAre(1.5, 2000));
   EXPECT_FALSE(table.numbers(1));
-  EXPECT_EQ(parse_csv(to_csv(table), "copy").rows, table.rows);
 }
 
 TEST(Table, MistakesAreNamed) {
