@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/errors.h"
 #include "directory/files.h"
 
 namespace quorra {

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string>
 
-#include "coordinator/coordinator.h"
+#include "env/witness.h"
 
 namespace quorra {
 

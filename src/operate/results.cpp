@@ -4,6 +4,7 @@
 
 #include "base/readable.h"
 #include "directory/witness.h"
+#include "env/loop.h"
 #include "http/access.h"
 #include "report/progress.h"
 #include "store/mark_file.h"

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "coordinator/coordinator.h"
 #include "sim/shape.h"
 #include "simulated/directory.h"
 #include "simulated/disk.h"

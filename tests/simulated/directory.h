@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "coordinator/coordinator.h"
+#include "env/witness.h"
 #include "wire/leader_link.h"
 
 namespace quorra::simulated {
