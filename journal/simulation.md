@@ -70,6 +70,8 @@ corrected after failing seeds.
   now first requires the whole ledger on disk.
 - It forgave a flipped bit at once if the record's epoch was decided but not yet marked, and then lost
   the other copy too. A disk now counts as lost for at least a second.
+- A slow rank's job could be delayed by up to 200 s, so the fault went on after faults had ended (1 seed
+  in 10,000). Each delay is now at most 50 s.
 - Its contacts dropped coordinators that the leader had not listed yet. Real supervisors list them all.
 - It met the two-voter limit above, as the model had. That is the system's limit, not the test's
   mistake; seeds now avoid it, but only while the witness is behind the replacement.

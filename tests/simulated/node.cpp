@@ -66,11 +66,12 @@ void Node::after(Duration delay, Task task) {
 
 void Node::offload(Lane lane, Task work, Task done) {
   const Duration typical = work_time * (lane == Lane::kBackground ? background_slowdown : 1);
-  after(world().around(typical),
-        [this, typical, work = std::move(work), done = std::move(done)]() mutable {
-          std::exchange(work, nullptr)();
-          after(world().around(typical), std::move(done));
-        });
+  // Bounded, so that a slow spell's last job does not outlast the spell by minutes.
+  const auto wait = [this, typical] { return std::min<Duration>(world().around(typical), 50s); };
+  after(wait(), [this, wait, work = std::move(work), done = std::move(done)]() mutable {
+    std::exchange(work, nullptr)();
+    after(wait(), std::move(done));
+  });
 }
 
 std::unique_ptr<Link> Node::connect(const std::string& address) {
