@@ -40,7 +40,7 @@ which was about 2% of the rank. The causes were these.
 
 1. **The buffer pool made room by unmapping its smallest idle buffers,** which are staging frames, whenever
    a record of a new size was wanted. The frames were then faulted in again. It now takes a buffer up to
-   half as large again, drops the one that has been idle longest, and has 32 MiB of slack.
+   half as large again, drops the one that has been idle longest, and has some slack ([since raised](throughput.md)).
 2. **Receive windows stayed small,** because a run's link carries too little for the kernel to tune it.
    Each read sent a window update, and on loopback then did the sender's transmitting too. Opening the
    window at the start took `recvmsg` from 25% of the rank's time to 13%, together with the pool.

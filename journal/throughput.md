@@ -1,0 +1,85 @@
+# Where the server's time goes
+
+`scripts/bench throughput` sends 2e10 values. Its bar, 0.32 of a bare sink, allows the whole server about
+115 CPU-seconds. **We have not reached it here: the best run gave 0.22.** Every figure below comes from a
+32-core virtual machine with a load average of 60 to 140, so we worked from `perf` samples of the server's
+processes, not from wall time. Each column is one run, and the sink itself varied from 479 to 697 million
+values a CPU-second. [The load benchmarks](load-benchmarks.md) tell of the gains before these.
+
+| CPU-seconds | At first | After 1-4 | After 5 | After 6 |
+|---|---|---|---|---|
+| Ranks | 202 | 188 | 176 | 179 |
+| - compute threads | 95 | 93 | 80 | |
+| - loop threads | 81 | 74 | 64 | |
+| - checkpoints and scrubbing | 16 | 11 | 10 | |
+| - appending to logs | 13 | 12 | 11 | |
+| Coordinators | 12.0 | 8.8 | 8.5 | 9.9 |
+| etcd | 6.3 | 6.0 | 5.3 | 7.3 |
+| `share_of_sink` | 0.17 | 0.19 | 0.22 | 0.19 |
+| `disk_peak_share` | 0.047 | 0.0299 | 0.0303 | 0.0299 |
+| `disk_written_share` | 0.183 | 0.191 | 0.190 | 0.191 |
+| `ack_p99_s` | 6.5 | 6.5 | 5.5 | 14.3 |
+
+The threads' rows are sample counts, so they add up only roughly. None of these changes touches the
+estimator: the fall in the compute threads is not their doing. The last run shared the machine and its disk
+with a `lockgate-slice`.
+
+## The changes
+
+1. **Disk use had no bound.** Nothing stopped a log from growing while its checkpoint waited on a
+   low-priority thread, and the disks peaked at 5.9 times the state for each replica. Now the longest log is
+   checkpointed first, as soon as an epoch is published, and a copy that is too far overdue takes no more
+   records, as primary or backup. More is written, because checkpoints no longer get skipped by lateness.
+2. **The pool still churned.** Records change size with every batch, and 32 MiB of slack was less than
+   one epoch's. With an eighth of the peak, up to 256 MiB, mapping and faulting fell from 16 s to 9. The
+   four ranks use 0.9 GB more, of 9.5.
+3. **Checkpoints were copied and checked too often.** They are now read back straight into aligned memory,
+   and the sender checks one again only if it is asked for twice. XXH3 picks its instruction set at run time.
+   The background threads' user time fell from 7.1 s to 3.8.
+4. **Passes rest.** A rank and the leader each looked at all 300 attempts a millisecond after any event.
+   They now rest 50 us for each running attempt, up to 20 ms. That took a quarter off the coordinators. We
+   expected as much of the ranks, and got almost nothing: 23.6 s of user time in their loops became 21.8.
+5. **A rank's pass was dear,** as it rebuilt two hash sets and a tree of every attempt, on cold caches.
+   Slots are now marked where they are, and the live attempts are listed once for each ledger entry: 14.5 s.
+6. **Half a state of grace, not a whole one.** A simulated study whose background work is 200 times slower
+   peaked at 10 times the usual disk without the hold, 2.1 times with a whole state, and under 2 with half. The
+   benchmark's peak did not move. A backup hears of a checkpoint only with the next record, and one
+   epoch's record is itself up to half a state.
+
+## What failed
+
+A third of the time in the estimator's inner loop falls just after its load of a value. A batch is a hundred
+streams, each read 64 bytes at a time, so we suspected DRAM row misses, or cache sets shared by page-aligned
+frames. In the kernel alone, at 3.48 ns a value, prefetching 4, 8, 16 or 32 lines of one stream at a time gave
+3.41, 3.40, 3.67 and 3.78. Staggering the frames' offsets gave 3.37 to 3.75. We kept neither.
+
+## What is left
+
+After change 5, of 190 CPU-seconds:
+
+| | |
+|---|---|
+| The estimator | 72 |
+| `recvmsg`, at about the sink's cost for each byte | 25 |
+| Sending records and checkpoints to backups | 11 |
+| The loops' own code, with no function above 1.5 | 15 |
+| Logs, checkpoints and scrubbing | 21 |
+| Coordinators and etcd, which cost by wall time | 14 |
+| Waking, first touches of memory, and the rest | 32 |
+
+The first three alone are nearly the whole allowance, so the bar needs a cheaper estimator as well, or a
+quieter machine. With a fifth of the cells the ranks still took 61 s, so about 30 s is spent for each frame,
+link and file, whatever its size. Creating and removing log files is 4 s of that. Longer files would raise the disk's peak.
+
+## Other workloads
+
+`--family spillway`, after change 5: 124 million values a CPU-second, `disk_written_share` 0.063 and
+`disk_peak_share` 0.015. The rest were run once, with `--cells 50000 --threads 2`:
+
+| | Million values a CPU-second | `disk_written_share` | `disk_peak_share` |
+|---|---|---|---|
+| float32 | 59 | 0.19 | 0.026-0.028 |
+| float64 | 50 | 0.21 | 0.043 |
+| `bracketed-wide` | 43 | 0.26 | 0.051 |
+
+`compact` had not finished when we stopped it after 70 s; the others took 16 to 26 s. We did not find out why.
