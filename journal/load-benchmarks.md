@@ -75,6 +75,12 @@ time, which is dear on a virtual machine. A dozen runs are more than 1% of a stu
 touches that memory when a new study starts, while nothing waits for it. In two alternated trials at 2
 runs a second, the slowest of the first 12 acknowledgments fell from 9.5 and 11.8 s to 3.7 and 1.7 s.
 
+With that, and with the first runs started more slowly ([pacing.md](pacing.md)), the whole benchmark had
+a blocked share of 0.0052 and an acknowledgment p99 of 2.3 s. More of the blocked time is in `send`, at
+0.87 s a run, than in the median wait for the acknowledgment. A wave of 300 took 46 s to clear, and its
+ranks grew to 15.6 GB, which is 4.5 GB beyond two states and the staging. We suspect the early epochs'
+records, which are as large as their batches' values and have no budget, but have not confirmed it.
+
 ## Overload
 
 Nothing deadlocked or was lost with 600 runs attached and room to stage 60, and memory kept within its
