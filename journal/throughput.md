@@ -3,26 +3,26 @@
 `scripts/bench throughput` sends 2e10 values. Its bar, 0.32 of a bare sink, allows the whole server about
 115 CPU-seconds. **We have not reached it here: the best run gave 0.22.** Every figure below comes from a
 32-core virtual machine with a load average of 60 to 140, so we worked from `perf` samples of the server's
-processes, not from wall time. Each column is one run, and the sink itself varied from 479 to 697 million
+processes, not from wall time. Each figure is one run, and the sink itself varied from 479 to 697 million
 values a CPU-second. [The load benchmarks](load-benchmarks.md) tell of the gains before these.
 
 | CPU-seconds | At first | After 1-4 | After 5 | After 6 |
 |---|---|---|---|---|
-| Ranks | 202 | 188 | 176 | 179 |
+| Ranks | 202 | 188 | 176 | 179, 158 |
 | - compute threads | 95 | 93 | 80 | |
 | - loop threads | 81 | 74 | 64 | |
 | - checkpoints and scrubbing | 16 | 11 | 10 | |
 | - appending to logs | 13 | 12 | 11 | |
-| Coordinators | 12.0 | 8.8 | 8.5 | 9.9 |
-| etcd | 6.3 | 6.0 | 5.3 | 7.3 |
-| `share_of_sink` | 0.17 | 0.19 | 0.22 | 0.19 |
-| `disk_peak_share` | 0.047 | 0.0299 | 0.0303 | 0.0299 |
-| `disk_written_share` | 0.183 | 0.191 | 0.190 | 0.191 |
-| `ack_p99_s` | 6.5 | 6.5 | 5.5 | 14.3 |
+| Coordinators | 12.0 | 8.8 | 8.5 | 9.9, 5.8 |
+| etcd | 6.3 | 6.0 | 5.3 | 7.3, 4.2 |
+| `share_of_sink` | 0.17 | 0.19 | 0.22 | 0.19, 0.20 |
+| `disk_peak_share` | 0.047 | 0.0299 | 0.0303 | 0.0299, 0.0298 |
+| `disk_written_share` | 0.183 | 0.191 | 0.190 | 0.191, 0.192 |
+| `ack_p99_s` | 6.5 | 6.5 | 5.5 | 14.3, 4.0 |
 
 The threads' rows are sample counts, so they add up only roughly. None of these changes touches the
-estimator: the fall in the compute threads is not their doing. The last run shared the machine and its disk
-with a `lockgate-slice`.
+estimator: the fall in the compute threads is not their doing. The first run after change 6 shared the machine
+and its disk with a `lockgate-slice`.
 
 ## The changes
 
@@ -82,4 +82,5 @@ link and file, whatever its size. Creating and removing log files is 4 s of that
 | float64 | 50 | 0.21 | 0.043 |
 | `bracketed-wide` | 43 | 0.26 | 0.051 |
 
-`compact` had not finished when we stopped it after 70 s; the others took 16 to 26 s. We did not find out why.
+`compact` had not finished when we stopped it after 70 s; the others took 16 to 26 s. Its fold alone costs
+194 ns a value, against under 4 for `bracketed`.
