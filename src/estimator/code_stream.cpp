@@ -115,13 +115,14 @@ template <class Real>
 void CodeReader<Real>::next_tile(CodeRow* rows, uint16_t* escaped_lanes,
                                  std::array<Real, kTileCells>* values) {
   for (uint32_t run = shape_.warm_runs; run < shape_.runs; ++run, ++nibble_words_) {
-    std::array<uint64_t, 2> halves{};
-    for (size_t plane = 0; plane < nibble_planes(shape_); ++plane) {
-      const uint64_t word = nibbles_[plane * coded_rows(shape_) + nibble_words_];
-      halves[0] |= (word & kLowNibbles) << 4 * plane;
-      halves[1] |= (word >> 4 & kLowNibbles) << 4 * plane;
+    const uint64_t low = nibbles_[nibble_words_];
+    const uint64_t high =
+        nibble_planes(shape_) == 2 ? nibbles_[coded_rows(shape_) + nibble_words_] : 0;
+    for (const int half : {0, 1}) {
+      const uint64_t codes = (low >> 4 * half & kLowNibbles) | (high >> 4 * half & kLowNibbles)
+                                                                   << 4;
+      std::memcpy(&rows[run][8 * half], &codes, sizeof codes);
     }
-    rows[run] = std::bit_cast<CodeRow>(halves);
     if (shape_.distinct_codes != 16 && std::ranges::max(rows[run]) >= shape_.distinct_codes) {
       throw CorruptData("a code names no gap");
     }

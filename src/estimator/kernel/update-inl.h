@@ -30,13 +30,13 @@ template <class Real>
 struct FromValues {
   static constexpr bool kHasCodes = false;
   // Each run is a stream of its own, and a batch has more than the processor can follow.
-  static constexpr size_t kPrefetchBytes = 256;
+  static constexpr size_t kPrefetchBytes = 128;
   const std::byte* const* values;
   size_t offset;  // of the tile
 
   HWY_INLINE Pack<KeyOf<Real>> keys(uint32_t run, size_t lane) const {
     const std::byte* first = values[run] + offset + lane * sizeof(Real);
-    __builtin_prefetch(first + kPrefetchBytes, 0, 2);
+    __builtin_prefetch(first + kPrefetchBytes);
     return to_key(Pack<Real>::load(first));
   }
 };
