@@ -1,4 +1,4 @@
-"""Draws the pictures in docs/accuracy.md, from the file of `scripts/bench accuracy --rows FILE`."""
+"""Draws the pictures in docs/accuracy.md, given the FILE of `scripts/bench accuracy --rows`."""
 
 import json
 import sys
@@ -49,5 +49,7 @@ def draw_interval() -> Figure:
 
 
 if __name__ == "__main__":
-    draw_families(json.loads(Path(sys.argv[1]).read_text())).savefig(IMAGES / "accuracy-families.png")
+    draw_families(json.loads(Path(sys.argv[1]).read_text())).savefig(
+        IMAGES / "accuracy-families.png"
+    )
     draw_interval().savefig(IMAGES / "accuracy-interval.png")

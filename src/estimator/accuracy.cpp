@@ -36,12 +36,6 @@ void AccuracySummary::merge(const AccuracySummary& other) {
   }
 }
 
-uint32_t target_rank(double percentile, uint32_t runs) {
-  constexpr uint64_t kWhole = 100'000'000;
-  const auto share = static_cast<uint64_t>(percentile * 1e6 + 0.5);
-  return std::max<uint32_t>(1, (share * runs + kWhole - 1) / kWhole);
-}
-
 double exact_quantile(std::span<const double> sorted, double percentile) {
   return sorted[target_rank(percentile, sorted.size()) - 1];
 }

@@ -2,6 +2,7 @@
 // Rank errors are fractions of the manifest: 0.01 is one percentile point.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -44,7 +45,11 @@ struct AccuracySummary {
 };
 
 // ceil(percentile / 100 * runs), and at least 1. Percentiles count to six decimal places.
-uint32_t target_rank(double percentile, uint32_t runs);
+constexpr uint32_t target_rank(double percentile, uint32_t runs) {
+  constexpr uint64_t kWhole = 100'000'000;
+  const uint64_t share = static_cast<uint32_t>(percentile * 1e6 + 0.5);
+  return std::max<uint32_t>(1, (share * runs + kWhole - 1) / kWhole);
+}
 
 // The target_rank()-th of `sorted`, which is ascending and not empty.
 double exact_quantile(std::span<const double> sorted, double percentile);

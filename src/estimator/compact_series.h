@@ -32,7 +32,7 @@ struct CompactRules {
   std::vector<double> percentiles;
 };
 
-// The same calls as BracketedSeries.
+// The same calls as BracketedSeries. The bit fields are unpacked for as long as the view lives.
 template <class Real>
 class CompactSeries {
  public:
@@ -45,7 +45,22 @@ class CompactSeries {
         max_(state[1]),
         iterates_(state.subspan(2, rules.percentiles.size())),
         fields_(std::as_writable_bytes(state.subspan(2 + iterates_.size()))),
-        phase_(phase) {}
+        phase_(phase),
+        ties_at_min_(field(0, Model::kTieBits)),
+        ties_at_max_(field(Model::kTieBits, Model::kTieBits)) {
+    for (size_t i = 0; i < iterates_.size(); ++i) {
+      const int bits = field(excess_bit(i), Model::kExcessBits);
+      excess_[i] = bits > kMostExcess ? bits - (1 << Model::kExcessBits) : bits;
+    }
+  }
+  CompactSeries(const CompactSeries&) = delete;
+
+  ~CompactSeries() {
+    set_field(0, Model::kTieBits, ties_at_min_);
+    set_field(Model::kTieBits, Model::kTieBits, ties_at_max_);
+    for (size_t i = 0; i < iterates_.size(); ++i)
+      set_field(excess_bit(i), Model::kExcessBits, excess_[i]);
+  }
 
   void prepare(uint32_t) {}
 
@@ -65,12 +80,13 @@ class CompactSeries {
         seen.escapes ? seen.key >= max_ : seen.code == int(rules_.codes()) - 1 || min_ == max_;
     for (size_t i = 0; i < iterates_.size(); ++i) {
       const bool counted = seen.escapes ? seen.key <= iterates_[i] : seen.code <= int(i) + 1;
-      set_excess(i, excess(i) + counted - (target(i, runs) - target(i, runs - 1)));
+      const int due = target(i, runs) - target(i, runs - 1);
+      excess_[i] = std::clamp(excess_[i] + counted - due, -kMostExcess, kMostExcess);
     }
-    if (at_min) set_field(0, Model::kTieBits, seen.escapes ? 1 : ties_at_min() + 1);
-    if (at_max) set_field(Model::kTieBits, Model::kTieBits, seen.escapes ? 1 : ties_at_max() + 1);
+    if (at_min) ties_at_min_ = seen.escapes ? 1 : ties_at_min_ + 1;
+    if (at_max) ties_at_max_ = seen.escapes ? 1 : ties_at_max_ + 1;
     if (seen.escapes) min_ = std::min(min_, seen.key), max_ = std::max(max_, seen.key);
-    if ((runs + phase_) % std::bit_floor(runs / 16 + 1) == 0) step(runs);
+    if (((runs + phase_) & (std::bit_floor(runs / 16 + 1) - 1)) == 0) step(runs);
   }
 
   Reading<Real> read(const Probe<Real>& probe, uint32_t runs) const {
@@ -93,28 +109,20 @@ class CompactSeries {
     for (int i = first_bit / 8; change != 0; ++i, change >>= 8) fields_[i] ^= std::byte(change);
   }
 
-  int ties_at_min() const { return field(0, Model::kTieBits); }
-  int ties_at_max() const { return field(Model::kTieBits, Model::kTieBits); }
   static int excess_bit(size_t i) { return 2 * Model::kTieBits + i * Model::kExcessBits; }
-  int excess(size_t i) const {
-    const int bits = field(excess_bit(i), Model::kExcessBits);
-    return bits > kMostExcess ? bits - (1 << Model::kExcessBits) : bits;
-  }
-  void set_excess(size_t i, int excess) {
-    set_field(excess_bit(i), Model::kExcessBits, std::clamp(excess, -kMostExcess, kMostExcess));
-  }
   int target(size_t i, uint32_t runs) const {
     return runs == 0 ? 0 : target_rank(rules_.percentiles[i], runs);
   }
 
   // Only the markers at the extremes have known counts.
   std::vector<Marker<Real>> markers(uint32_t runs) const {
-    const Real bottom = ties_at_min(), top = Real(runs) - ties_at_max();
+    const Real bottom = ties_at_min_, top = Real(runs) - ties_at_max_;
     std::vector<Marker<Real>> list = {{min_ - 1, 0, 0, 0}, {min_, bottom, bottom, bottom}};
     if (min_ == max_) return list;
+    list.reserve(iterates_.size() + 4);
     for (size_t i = 0; i < iterates_.size(); ++i) {
       if (iterates_[i] <= list.back().key || iterates_[i] >= max_ - 1) continue;
-      const Real rank = std::clamp<Real>(target(i, runs) + excess(i), list.back().rank, top);
+      const Real rank = std::clamp<Real>(target(i, runs) + excess_[i], list.back().rank, top);
       list.push_back({iterates_[i], bottom, rank, top});
     }
     if (max_ - 1 > min_) list.push_back({max_ - 1, top, top, top});
@@ -126,7 +134,7 @@ class CompactSeries {
     const std::vector<Marker<Real>> list = markers(runs);
     for (size_t i = 0; i < iterates_.size(); ++i) {
       iterates_[i] = MarkerList<Real>(list).key_at(target(i, runs));
-      set_excess(i, 0);
+      excess_[i] = 0;
     }
   }
 
@@ -136,6 +144,8 @@ class CompactSeries {
   std::span<Key> iterates_;
   std::span<std::byte> fields_;
   uint32_t phase_;
+  int ties_at_min_, ties_at_max_;
+  std::array<int, 256> excess_;
 };
 
 }  // namespace quorra

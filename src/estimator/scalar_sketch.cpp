@@ -87,8 +87,8 @@ class ScalarSketch final : public Sketch<Real> {
     for (size_t lane = 0; lane < kTileCells; ++lane) {
       std::ranges::fill(state, 0);
       if (advance.before) load(advance.before + tile, lane, state);
-      Series series(model_, state, phase);
-      for (uint32_t run = 0; run < advance.runs; ++run) {
+      uint32_t run = 0;
+      for (Series series(model_, state, phase); run < advance.runs; ++run) {
         series.prepare(advance.runs_before + run + 1);
         series.apply(observe(series, lane, run), advance.runs_before + run + 1);
       }

@@ -49,7 +49,7 @@ constexpr double kOuterRanks = 4;
 
 // An answer whose bound would exceed kLooseBound snaps to a marker within kSnapShare, if that has
 // no more than kTightSlack.
-constexpr double kTightSlack = 0.06;
+constexpr double kTightSlack = 0.09;
 constexpr double kLooseBound = 0.075;
 constexpr double kSnapShare = 0.025;
 
