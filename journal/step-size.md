@@ -75,6 +75,7 @@ showed that the logarithmic axis was straight among subnormals.
 |---|---|---|---|---|
 | `--seed 0` | 0.196 | 3 | 3.78 | 8.72 |
 | `--seed 1` | 0.195 | 2.85 | 3.77 | 8.45 |
+| `--seed 2` | 0.198 | 2.93 | 3.78 | 8.53 |
 
 All three bars are met on these seeds, and none by much. The worst cell is a maximum over 560,000
 trials, so other data can exceed it: on the noise and atom families, up to 1 cell in 1,000 is above
