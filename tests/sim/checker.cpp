@@ -181,16 +181,19 @@ void Checker::answered(const wire::Read& read, ByteView answer) {
 
 void Checker::harm(const RankMachine& rank) {
   harmed_.insert(rank.name());
-  last_harm_ = cluster_.world.now();
+  last_harm_[rank.name()] = {rank.node().process(), cluster_.world.now()};
 }
 
 void Checker::forgive_repaired_disks() {
-  // The harm may have been to the record of an epoch that no disk's ledger names yet.
-  if (harmed_.empty() || cluster_.world.now() < last_harm_ + 1s) return;
+  if (harmed_.empty()) return;
   const Autopsy disks(cluster_);
   if (disks.ledger().head().index < index_ || !disks.fully_replicated()) return;
   for (const RankMachine& rank : cluster_.ranks) {
     const Node& node = rank.node();
+    // A process that lived through the harm may have reported a record that is now damaged, of an
+    // epoch that no disk's ledger names yet.
+    const auto [process, time] = last_harm_[rank.name()];
+    if (process == node.process() && cluster_.world.now() < time + 1s) continue;
     const bool caught_up =
         vouched_[node.address()] == node.process() && disks.marks_sound(rank.name());
     // One that returns could still vouch for an old ledger, in which it is a voter.

@@ -78,7 +78,7 @@ class Checker {
   uint64_t index_ = 0;
   Epoch acknowledged_ = 0;
   std::set<RankName> harmed_;
-  Time last_harm_;
+  std::map<RankName, std::pair<uint64_t, Time>> last_harm_;  // to which process, and when
   std::map<Address, uint64_t> vouched_;  // the last process there that said it was
   std::map<std::tuple<Epoch, ShardId, SlabIndex>, Bytes> expected_;
 };

@@ -103,6 +103,8 @@ TEST_F(Sending, SilentPrimaryIsReplacedOnTheLeadersWord) {
   EXPECT_EQ(leader.links, 1);
   right.say(wire::Grant{{{2, 0}, {3, 0}, {4, 0}, {5, 0}}});
   EXPECT_THAT(frames(right), ElementsAre("0:12-15"));
+  world.run_for(60s);
+  EXPECT_EQ(leader.links, 1);
 }
 
 TEST_F(Sending, OnlyNewerRoutesFromARankAreFollowed) {
