@@ -69,16 +69,24 @@ corrected after failing seeds.
 - It made etcd forget, at the last cold start, while the only ledger on disk had unscrubbed damage. It
   now first requires the whole ledger on disk.
 - It forgave a flipped bit at once if the record's epoch was decided but not yet marked, and then lost
-  the other copy too. A disk now counts as lost for at least a second.
+  the other copy too (seed 1006255). That seed means to lose too many disks. The study still stops, with
+  nothing acknowledged, and names what it needs; the checker now accepts that. At first every harmed
+  disk then counted as lost for a second, which also ruled out tolerable losses in quick succession.
+  Now only one whose process lived through the harm does.
 - A slow rank's job could be delayed by up to 200 s, so the fault went on after faults had ended (1 seed
-  in 10,000). Each delay is now at most 50 s.
+  in 10,000). Each of a job's two delays is now at most 50 s, which is still longer than any storm.
+  That seed, 2006628, also showed a limit that is **not mended**: a move waited 127 s for its new
+  primary to load, and was never given up. Commits went on, but no stray copy was deleted meanwhile.
 - Its contacts dropped coordinators that the leader had not listed yet. Real supervisors list them all.
 - It met the two-voter limit above, as the model had. That is the system's limit, not the test's
   mistake; seeds now avoid it, but only while the witness is behind the replacement.
 
 One check was narrowed. In 2 of 10,000 seeds, a solver was started for a run that had already been
 counted, a leader whose clock had stopped admitted it, and the true leader refused it. The checker
-called that a lost run. Attempts that start after their run was counted are now exempt.
+called that a lost run. Attempts that start after their run was counted are now exempt: refusal
+is their only right outcome. Seed 1874 failed in the same way, and its trace is the same up to the
+refusal, before and after. The system did not change. It admits from the decided ledger, so an etcd
+that forgets can take an admission back, as [the protocol](../docs/protocol.md#attempts) now says.
 
 ## Cost
 
