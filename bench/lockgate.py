@@ -142,6 +142,7 @@ def resource_figures(records: Records) -> Figures:
     roles: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
     machines = [[s for s in lines if "time" in s] for lines in records.by_machine("meter")]
     kinds: dict[str, list[list[Line]]] = defaultdict(list)
+    began = records.attempts.began
     for samples in machines:
         processes = {pid: p for sample in samples for pid, p in sample["processes"].items()}
         for process in processes.values():
@@ -153,7 +154,7 @@ def resource_figures(records: Records) -> Figures:
         kind = (
             "solver" if "quorra-synthetic-host" in present else "rank" if "rank" in present else ""
         )
-        during = [s for s in samples if records.attempts.began <= s["time"]]
+        during = [s for s in samples if began <= s["time"]]
         kinds[kind or "other"].append(during or samples)
 
     def growth(group: list[list[Line]], key: str) -> int:

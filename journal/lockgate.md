@@ -36,10 +36,13 @@ That was changed after the study, and has been run only in the simulation and on
 
 ## Seen, and left alone
 
+- **A rank that joins can be called slow** while it loads its first shards. It was cleared 12 s later.
+- **The worst guaranteed bound grows with the mesh.** Over 960 million series it was 25%, where 20,000
+  cells of each family stay under 10%. The worst error that was measured was 2.8%.
 - **Failover is slower at this size than the 10 s that small studies meet.** The new primary must replay
   its log, a new backup must copy 0.5 GB a shard, and the solvers must send the waiting runs again.
   Keeping backups loaded would save the first, for twice the memory and folding.
-- **Supervisors gossip with every other one.** On 100 machines that took 2.7% of a core on each,
+- **Supervisors gossip with every other one.** On 100 machines that took 1.6% to 2.7% of a core on each,
   and it grows with their number.
 - **Moves are one shard at a time from many ranks,** so after several faults a rank's shards are no longer
   contiguous, and the number of flows creeps up.
