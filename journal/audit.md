@@ -27,7 +27,7 @@ refused to serve and named all six directories.
 
 **Hold a fault until the study has got past it.** With a fixed length, a restart can pass for a failover.
 A fault is now held until a run that called `finish` *after* it is acknowledged; an acknowledgment that
-was already on its way would flatter the figure. This is what found both hangs below, which end by
+was already on its way would flatter the figure. This is what found the hangs below, which end by
 themselves as soon as the network heals.
 
 **Single faults and storms.** Waiting for full health between faults keeps each within what is promised,
@@ -40,8 +40,9 @@ that the protocol claims to survive in any number.
 |---|---|---|---|
 | 1 | `host_cut_from_the_clients`: solvers cannot reach a host's ranks, but the servers can | The ranks looked well and kept their shards. Nothing was acknowledged in 120 s, and the status named no problem. | Mended: shards move off such ranks. Three trials then took 4.8 to 5.2 s. |
 | 2 | `leader_cut_from_the_clients`: the same, for the leader's host | Nothing was acknowledged in 120 s, though solvers could reach both standbys. After 30 s the leader gave up a running solver as silent. | Mended: solvers tell a standby, which takes over after 5 s of complaints. One trial took 19.7 s, and lost no run. |
+| 3 | `two_hosts_cut_apart`, when neither is the leader's | Nothing was acknowledged for 27 s to over 120 s, and the status named no problem. | **Open**: see [the second audit](#the-second-audit). |
 
-Both are failures of progress. No run has shown a wrong bit, a stale answer or a lost acknowledgment.
+All are failures of progress. No run has shown a wrong bit, a stale answer or a lost acknowledgment.
 
 Runs of `scripts/bench faults`, on a 32-core machine with a load average of about 100 to 240 from other work:
 
@@ -55,6 +56,63 @@ Fifteen more storms also showed none. Six of them had 60,000 cells and only 2 MB
 
 A whole host takes longer than one node: up to 13.5 s was seen, when the leader's host was cut from the
 other servers.
+
+## The second audit
+
+The audit was repeated at commit 2acfdca, by someone who had written neither it nor the system.
+`scripts/bench faults` ran once, with its defaults and seed 4219699870
+([the figures](../bench/results/faults.json)): 55 faults of all 43 kinds, 1,400 runs and 2,211 answers.
+It showed no violation and lost no run. `failover_p99_s` was 6.24, but `host_failover_p99_s` was **65.97**.
+
+| Scope | Seconds from each fault to the acknowledgment of a new run |
+|---|---|
+| One node | `leader_deposed_and_woken` 5.98, 6.24; `leader_down` 3.28; `rank_stopped` 3.15, 3.26; `etcd_wiped` 3.12; `rank_down` 1.16; `rank_restored` 0.93; `rank_bits_flipped_while_running` 0.63; `rank_bits_flipped` 0.54, 0.41; `rank_torn` 0.53; `supervisor_killed` 0.14, 0.45; `leader_killed` 0.42; `rank_wiped` 0.36; `etcd_bits_flipped` 0.29; `rank_killed` 0.28; `etcd_stopped` 0.12; `etcd_restored` 0.11; `standby_down` 0.07 |
+| One host | `two_hosts_cut_apart` 65.97, 3.29; `leader_cut_from_the_clients` 19.25; `host_mute` 13.39; `host_destroyed_and_replaced` 7.36; `host_cut_off` 7.01; `host_loses_power` 6.78; `leader_cut_off_with_the_clients` 6.31, 6.25; `host_deaf` 5.92; `host_cut_from_the_clients` 5.56; `disk_full` 0.87, 0.64; `disk_failing` 0.46 |
+| Several at once | `etcd_amnesia` 9.33; `disk_lost_while_another_is_full` 3.66, 5.56; `every_host_cut_off` 3.18; `too_many_disks_lost` 2.71, 0.75; `storm_of_crashes_and_cuts` 2.07, 0.91; `everything_loses_power` 1.99; `everything_killed` 1.82, 1.13; `storm_with_one_forgetful_rank` 1.53; `storm_while_shards_move` 1.48, 0.69; `rank_killed_while_recovering` 1.36; `rank_restored_as_leader_and_etcd_forget` 1.31; `as_many_disks_lost_as_allowed` 0.93; `study_stopped_and_started` 0.75 |
+| Membership | `rank_joins_and_one_is_drained` 0.48; `oldest_host_replaced` 0.34 |
+
+A few faults are not held, so their time starts once they are over or repaired, as for `too_many_disks_lost`.
+
+### The hang behind that figure
+
+The 66 s were within the audit's 120 s only by luck. Three more studies, with fresh seeds, each had
+`--only two_hosts_cut_apart` three times over:
+
+| Seed | Seconds | Violations |
+|---|---|---|
+| 1985514292 | 3.28, 86.82, 3.31 | 0 |
+| 97691129 | 3.2, 3.12, **no acknowledgment in 120 s** | 1, of `study_goes_on` |
+| 1857390620 | 59.78, 26.56, 3.23 | 0 |
+
+If the leader's host is one of the two, the other's ranks fall silent and lose their shards in 3 s.
+Otherwise every rank looks well to the leader, while primaries cannot reach their backups. The leader
+treats one rank as down, takes it back after 10 s, and later tries another; the four ranks of the two
+hosts took turns. The status said `serving` and `fully_replicated`, with every rank `up`. Commits began
+again when the network healed. No answer was wrong, and no run was lost.
+
+One strike has one chance in three of choosing that pair, and even then usually ends within 120 s. That
+is how a test that passes hid it. Taking out all the ranks of one host, and keeping them out, is the
+obvious mend; it has not been tried.
+
+### Promises that the audit does not check
+
+These were tried by hand on the same build, and all held.
+
+| Promise | Trial |
+|---|---|
+| Runs of several MPI ranks count once; so do those under TLS, and with the wide and compact estimators. `quorra run` resumes, and a finished study can be extended. | Four studies, with 640 runs of 3 ranks, scattered partitions and ghost cells. One rank was killed in the first attempt at every seventh run. There were 91 kills: of a rank (also wiped), the leader, etcd, the launcher, the supervisor, `quorra run`, and all at once. One study had `checkpoint_log_ratio` 0.1 and 2 MB of staging. Every run was acknowledged once. 25 honest attempts ended because the study was stopped, and none was a strike. |
+| Extremes and gauges are exact; unlisted percentiles and exceedances have true intervals; percentiles never cross; dry cells are 0. | In those studies, against NumPy: 11.5 million intervals at the end, and 131 live readings of extremes and gauges. |
+| `quorra.open` stays on its epoch, follows a new leader, and raises rather than giving NaN. It does not trust a stale `maps.nc`. | The same readings, among which were three `Unavailable` and one `Expired`; and one trial each. |
+| `send` does not wait for servers that are down. A solver that only computes is not silent. | Three sends took 15 ms with everything stopped. A pause of 20 s outlasted a `silence_timeout` of 8 s. |
+| The witness exposes a rollback of every rank. A copied directory is a backup. Deleting it stops the nodes. | One trial each. |
+| Two hosts survive the loss of one, by hand. | `drain` of its etcd member and `server --replace` of its rank. A run in flight was acknowledged. |
+| The viewer token only reads. | Claims and drains gave 403. |
+| The README's demo and plan. | 400 of 400 runs, and 0 of 100,000 quantiles outside their intervals; 124 GB of state and 867 GB of disk. |
+
+Neither the audit nor these trials check: that no run is written to disk, or how far disks and memory grow;
+the error tables of accuracy.md; the HTTP API's limits; how long a pin lasts; `/v1/accuracy` and
+`/v1/convergence`; Slurm; an external etcd; a slow rank; or a checkpoint large enough to delay ingest. See
+[testing.md](../docs/testing.md) and the [benchmarks](../docs/benchmarks.md) for what covers those.
 
 ## On separate machines
 
