@@ -40,7 +40,7 @@ that the protocol claims to survive in any number.
 |---|---|---|---|
 | 1 | `host_cut_from_the_clients`: solvers cannot reach a host's ranks, but the servers can | The ranks looked well and kept their shards. Nothing was acknowledged in 120 s, and the status named no problem. | Mended: shards move off such ranks. Three trials then took 4.8 to 5.2 s. |
 | 2 | `leader_cut_from_the_clients`: the same, for the leader's host | Nothing was acknowledged in 120 s, though solvers could reach both standbys. After 30 s the leader gave up a running solver as silent. | Mended: solvers tell a standby, which takes over after 5 s of complaints. One trial took 19.7 s, and lost no run. |
-| 3 | `two_hosts_cut_apart`, when neither is the leader's | Nothing was acknowledged for 27 s to over 120 s, and the status named no problem. | **Open**: see [the second audit](#the-second-audit). |
+| 3 | `two_hosts_cut_apart`, when neither is the leader's | Nothing was acknowledged for 27 s to over 120 s, and the status named no problem. | Mended: see [the second audit](#the-second-audit). The stalled proposal had been taken for a long epoch, which stretched the wait before each next suspicion past the 10 s that the last one lasted. Now such a wait is not counted, and a host's ranks are taken out together. Nine strikes, three with the seed that had hung, then took 3.2 to 12.6 s. |
 
 All are failures of progress. No run has shown a wrong bit, a stale answer or a lost acknowledgment.
 

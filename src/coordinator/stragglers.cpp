@@ -159,7 +159,17 @@ void Stragglers::isolate_the_unreachable() {
   // A rank that has just come back needs a moment, and a congested one longer.
   if (!name.empty() && reign_.now() - disputed_since_ > patience(roster_.at(name)) / 2) {
     disputed_.clear();
-    suspect(name, "it and other ranks cannot reach each other");
+    const std::string why = "it and other ranks cannot reach each other";
+    // A cut between hosts parts all of their ranks. Taken out one by one, the first would be back
+    // before the last had gone.
+    const std::string& host = roster_.at(name).hello.card.host;
+    const bool between_hosts = std::ranges::any_of(disputes, [&](const auto& party) {
+      return roster_.at(party.first).hello.card.host != host;
+    });
+    suspect(name, why);
+    for (const auto& [other, rank] : roster_.views()) {
+      if (between_hosts && rank.up() && rank.hello.card.host == host) suspect(other, why);
+    }
   }
 }
 
@@ -169,7 +179,10 @@ void Stragglers::suspect(const RankName& name, std::string why) {
   spdlog::warn("treating {} as down: {}", name, why);
   Record& record = records_[name];
   if (reign_.now() - rank.suspected_until > kOffencesForgotten) record.suspicions = 0;
-  rank.suspected_until = reign_.now() + kSuspicion * (1 << std::min(record.suspicions++, 3u));
+  rank.suspected_until = reign_.now() + std::max(kSuspicion, patience(rank)) *
+                                            (1 << std::min(record.suspicions++, 3u));
+  rank.state = RankView::State::kDown;
+  crowded_for_ = {};  // this wait was a fault, and says nothing of how long epochs take
   rank.suspicion = std::move(why);
   record.awaited_since.reset();
 }
