@@ -1,7 +1,8 @@
 # Where the server's time goes
 
 `scripts/bench throughput` sends 2e10 values. Its bar, 0.32 of a bare sink, allows the whole server about
-115 CPU-seconds. **We have not reached it here: the best run gave 0.22.** Every figure below comes from a
+115 CPU-seconds. **We have not reached it here: the best run gave 0.22.** On an idle machine, where
+the sink is quicker, it is 0.128 ([BASELINE.md](../bench/BASELINE.md)). Every figure below comes from a
 32-core virtual machine with a load average of 60 to 140, so we worked from `perf` samples of the server's
 processes, not from wall time. Each figure is one run, and the sink itself varied from 479 to 697 million
 values a CPU-second. [The load benchmarks](load-benchmarks.md) tell of the gains before these.
