@@ -60,8 +60,8 @@ other servers.
 ## The second audit
 
 The audit was repeated at commit 2acfdca, by someone who had written neither it nor the system.
-`scripts/bench faults` ran once, with its defaults and seed 4219699870
-([the figures](../bench/results/faults.json)): 55 faults of all 43 kinds, 1,400 runs and 2,211 answers.
+`scripts/bench faults` ran once, with its defaults and seed 4219699870:
+55 faults of all 43 kinds, 1,400 runs and 2,211 answers.
 It showed no violation and lost no run. `failover_p99_s` was 6.24, but `host_failover_p99_s` was **65.97**.
 
 | Scope | Seconds from each fault to the acknowledgment of a new run |
@@ -84,15 +84,15 @@ The 66 s were within the audit's 120 s only by luck. Three more studies, with fr
 | 97691129 | 3.2, 3.12, **no acknowledgment in 120 s** | 1, of `study_goes_on` |
 | 1857390620 | 59.78, 26.56, 3.23 | 0 |
 
-If the leader's host is one of the two, the other's ranks fall silent and lose their shards in 3 s.
-Otherwise every rank looks well to the leader, while primaries cannot reach their backups. The leader
-treats one rank as down, takes it back after 10 s, and later tries another; the four ranks of the two
+If the leader's host was one of the two, the other's ranks fell silent and lost their shards in 3 s.
+Otherwise every rank looked well to the leader, while primaries could not reach their backups. The leader
+treated one rank as down, took it back after 10 s, and later tried another; the four ranks of the two
 hosts took turns. The status said `serving` and `fully_replicated`, with every rank `up`. Commits began
 again when the network healed. No answer was wrong, and no run was lost.
 
-One strike has one chance in three of choosing that pair, and even then usually ends within 120 s. That
-is how a test that passes hid it. Taking out all the ranks of one host, and keeping them out, is the
-obvious mend; it has not been tried.
+One strike has one chance in three of choosing that pair, and even then the stall usually ended within
+120 s. That is how a test that passed hid it. Commit c615270 mended it: a host's ranks are now taken out
+together ([finding 3](#what-it-found)).
 
 ### Promises that the audit does not check
 
@@ -113,6 +113,25 @@ Neither the audit nor these trials check: that no run is written to disk, or how
 the error tables of accuracy.md; the HTTP API's limits; how long a pin lasts; `/v1/accuracy` and
 `/v1/convergence`; Slurm; an external etcd; a slow rank; or a checkpoint large enough to delay ingest. See
 [testing.md](../docs/testing.md) and the [benchmarks](../docs/benchmarks.md) for what covers those.
+
+## The third audit
+
+After that mend, at commit c615270, `scripts/bench faults --seconds 480` ran once, with seed 3097619828
+([the figures](../bench/results/faults.json)): 30 faults of 30 kinds, 850 runs and 1,394 answers. It
+showed no violation and lost no run. But `failover_p99_s` was **13.8**, which misses its bar of 10,
+`host_failover_p99_s` was **44.58**, and the longest gap between acknowledgments was 60.61 s.
+
+The slowest three were `host_cut_off` (44.58 s), `two_hosts_cut_apart` (39.88 s) and `rank_torn` (13.8
+s). They came in a row, during five minutes in which the whole test suite ran on the same machine and the
+load average rose from 40 to 2,655. That is the likely cause, but it was not shown. Otherwise a node took
+at most 5.92 s, and a host 19.17 s. So this run does not confirm the mend: it struck
+`two_hosts_cut_apart` once, under that load, and did not record whether the leader's host was one of the
+two. The evidence for the mend is still the nine strikes of finding 3.
+
+The run did not reach 13 of the 43 kinds: `disk_full`, `etcd_amnesia`, `etcd_restored`,
+`every_host_cut_off`, `everything_killed`, `host_loses_power`, `host_mute`, `leader_killed`,
+`rank_bits_flipped`, `rank_bits_flipped_while_running`, `rank_restored_as_leader_and_etcd_forget`,
+`storm_of_crashes_and_cuts` and `supervisor_killed`.
 
 ## On separate machines
 
