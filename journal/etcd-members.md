@@ -33,6 +33,10 @@ The rules are pure functions, in `src/etcd/membership.cpp`.
 - **etcd reserves 128 MB for its log,** and has no option against it. A seccomp rule makes `fallocate`
   fail in the child, and etcd falls back to sparse files: 392 KB on disk after 500 transactions.
 
+- **A sole member that restarted slowly was wiped.** On an overloaded machine it took over 4 s to come
+  back while growing to three, and was judged short of a quorum. It is a quorum by itself, so it now gets
+  the 20 s of any member that may only be slow. That overload has not been repeated since.
+
 ## Costs
 
 Measured once, on a busy machine (load 35 on 32 cores), through the JSON gateway with mutual TLS:

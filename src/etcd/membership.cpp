@@ -59,7 +59,7 @@ bool KeeperView::should_give_up(Duration leaderless) const {
   if (!anyone_serves && !is_majority(heard.size(), roster)) return false;
   // The last keeper of a roster that has shrunk may be outnumbered by seats that nobody will fill.
   const bool stranded = roster.size() == 1 && !self.alone;
-  const bool may_be_slow = is_majority(comrades, roster) && !stranded;
+  const bool may_be_slow = self.alone || (is_majority(comrades, roster) && !stranded);
   return leaderless >= (may_be_slow ? kLongPatience : kShortPatience);
 }
 
