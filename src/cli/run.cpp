@@ -55,7 +55,6 @@ std::optional<Ending> launch_all(StartedStudy& started) {
     if (ending) return ending;
     std::this_thread::sleep_for(kPoll);
   }
-  restarter.await_newborns();
   return std::nullopt;
 }
 

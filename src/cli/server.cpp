@@ -70,35 +70,45 @@ Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& o
   return site;
 }
 
-// For a batch job, which ends when its command does.
-void stay(const StudyDirectory& directory, StudyRoster& roster, const Site& site) {
+void keep_until_stopped(const StudyDirectory& directory, StudyRoster& roster, const Site& site) {
   const std::atomic<bool>& stop_requested = catch_stop_signals();
+  Supervisors(directory, roster, {site}, {}).wait_until_listening();
+  std::fflush(stdout);
   Restarter restarter(directory, roster);
   for (; !stop_requested && roster.wants(site.host); roster.refresh()) {
     restarter.reap();
     restarter.keep(*roster.duty(supervisor_name(site.host)));
     std::this_thread::sleep_for(200ms);
   }
+}
+
+// For a batch job, which ends when its command does.
+void stay(const StudyDirectory& directory, StudyRoster& roster, const Site& site) try {
+  keep_until_stopped(directory, roster, site);
   stop_here(directory, site.host);
+} catch (const UserError&) {
+  stop_here(directory, site.host);
+  throw;
 }
 
 int serve(const Options& options) {
   if (!options.invitation.empty()) accept_invitation(options.invitation, *options.directory);
   const StudyDirectory directory(*options.directory);
   std::optional<FileLock> setup = lock_for_setup(directory.path());
+  catch_stop_signals();  // a host that is half added, or half started, is of no use
   StudyRoster roster(directory);
   const Site site = join(directory, roster, options);
   setup.reset();
 
+  if (options.foreground) {
+    stay(directory, roster, site);
+    return 0;
+  }
   Supervisors supervisors(directory, roster, {site}, {});
   supervisors.wait_until_listening();
-  if (options.foreground) {
-    std::fflush(stdout);
-    stay(directory, roster, site);
-  } else if (!options.no_wait) {
-    if (!supervisors.wait_until_ready(std::nullopt)) return Command::kInterrupted;
-    fmt::print("{} is serving {}.\n", site.host, directory.identity().name);
-  }
+  if (options.no_wait) return 0;
+  if (!supervisors.wait_until_ready(std::nullopt)) return Command::kInterrupted;
+  fmt::print("{} is serving {}.\n", site.host, directory.identity().name);
   return 0;
 }
 

@@ -36,6 +36,9 @@ class FileLock {
   FileLock& operator=(FileLock other) noexcept;
   ~FileLock();
 
+  // Leaves the lock to the kernel, so that whoever finds it free knows that the process has gone.
+  void hold_until_exit() && { descriptor_ = -1; }
+
  private:
   explicit FileLock(const std::filesystem::path& path);
   bool lock(int command);

@@ -155,6 +155,7 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   StudyRoster roster(directory);
   std::optional<FileLock> lock = FileLock::try_take(roster.lock_file(name));
   if (!lock) return spdlog::info("{} is running already", name);
+  std::move(*lock).hold_until_exit();
 
   spdlog::info("{} starts, as process {}", name, ::getpid());
   try {

@@ -240,6 +240,7 @@ void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kin
 }
 
 StartedStudy::~StartedStudy() {
+  supervisors_.reset();  // waits for any that a stop could not find yet
   if (run_lock_) stop_launching(*directory_, *roster_);
   if (stop_at_end_) bring_down(*directory_);
 }

@@ -30,6 +30,7 @@ void stop_nodes(const StudyRoster& roster, const std::vector<Duty>& duties);
 class Restarter {
  public:
   Restarter(const StudyDirectory& directory, const StudyRoster& roster);
+  ~Restarter() { await_newborns(); }
 
   // Starts the node, unless it is running or its pause is not over. Call it a few times a second.
   // With a `remote_shell`, such as {"ssh", "n02"}, that is given the command line to run.

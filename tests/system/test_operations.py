@@ -5,7 +5,9 @@ import random
 import shutil
 import subprocess
 
-from support.cluster import PATIENCE_S, QUORRA, Cluster, wait_until
+import pytest
+
+from support.cluster import PATIENCE_S, QUORRA, Argument, Cluster, wait_until
 from support.studies import check_file, check_live, synthetic_study
 
 ENDLESS = 5000
@@ -181,6 +183,35 @@ def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
             finally:
                 server.terminate()
         assert not any(node["running"] for node in cluster.nodes() if node["host"] == "127.0.0.2")
+
+
+def stop_as_its_supervisor_starts(cluster: Cluster, host: str, *arguments: Argument) -> None:
+    log = cluster.dir / "logs" / f"supervisor-{host}.log"  # opened just before it is started
+    log.unlink(missing_ok=True)
+    with subprocess.Popen(cluster.command(*arguments, "--host", host)) as command:
+        while not log.exists() and command.poll() is None:
+            pass
+        command.terminate()
+    assert command.returncode in (0, 130)
+
+
+def test_a_host_that_is_stopped_while_it_starts_leaves_nothing_running(make_cluster):
+    cluster = make_cluster().up()
+    for _ in range(3):
+        stop_as_its_supervisor_starts(cluster, "127.0.0.2", "server", "--foreground")
+        for name in ("supervisor-127.0.0.2", "rank-127.0.0.2-0", "coordinator-127.0.0.2-0"):
+            assert cluster.processes(name) == []
+
+
+@pytest.mark.parametrize("command", ["up", "run"])
+def test_a_study_that_is_stopped_while_it_starts_leaves_nothing_running(make_cluster, command):
+    cluster = make_cluster(busy_study({"ranks": 2}))
+    never_ready = ("--ranks", 1)  # the other rank is awaited from another host
+    for _ in range(3):
+        stop_as_its_supervisor_starts(
+            cluster, "127.0.0.1", command, cluster.study_file, *never_ready
+        )
+        assert cluster.processes() == []
 
 
 def test_a_study_may_use_an_etcd_that_someone_else_runs(make_cluster, tmp_path):
