@@ -47,8 +47,8 @@ void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
     watch.slabs_sent = progress.slabs_sent;
     watch.last_progress = reign_.now();
   }
-  if (progress.sealed && !std::exchange(watch.sealed, true)) {
-    watch.last_progress = reign_.now();
+  if (progress.sealed && !watch.sealed_at) {
+    watch.sealed_at = watch.last_progress = reign_.now();
     sealed_.push_back(found->first);
     ++seals_seen_;
     reign_.changed();
@@ -131,11 +131,45 @@ void Attempts::consider(VisitorId visitor, Caller& caller) {
   sequencer_.submit(*caller.request);
 }
 
-size_t Attempts::pinned() const {
-  return std::ranges::count_if(admitting_, [](const auto& admit) { return admit.second.pinned; }) +
-         std::ranges::count_if(watches_, [this](const auto& watch) {
-           return reign_.decided().find(watch.first)->pinned;
+std::vector<Token> Attempts::pinned() const {
+  std::vector<Token> tokens;
+  for (RunId run : reign_.decided().running()) {
+    const Attempt& attempt = reign_.decided().attempts_at(run).back();
+    if (attempt.pinned) tokens.push_back(attempt.token);
+  }
+  return tokens;
+}
+
+// Pinned attempts may have half of the slots. A single slot is shared by taking turns.
+bool Attempts::may_pin() const {
+  const uint32_t slots = roster_.staging_slots().value_or(1);
+  const size_t taken = pinned().size() + std::ranges::count_if(admitting_, [](const auto& admit) {
+                         return admit.second.pinned;
+                       });
+  if (slots > 1) return taken < slots / 2;
+  return taken == 0 && std::ranges::none_of(sealed_, [&](Token token) {
+           return in_touch(token) && *watches_.at(token).sealed_at < last_pinned_at_;
          });
+}
+
+// Staging shrinks when ranks inherit shards. A pinned attempt without a slot could only wait, and
+// might meanwhile hold, on another rank, the slot that the others lack.
+void Attempts::fit_pinned_to_staging() {
+  const std::vector<Token> tokens = pinned();
+  if (tokens.empty()) return;
+  last_pinned_at_ = reign_.now();
+  const std::optional<uint32_t> slots = roster_.staging_slots();
+  if (!slots || tokens.size() < *slots) return;
+  for (Token token : std::span(tokens).subspan(*slots)) {
+    fence(token,
+          "the servers no longer have room for a run that is too big for its solver to keep. It "
+          "will be run again; raise runs.client_memory or server.staging_memory",
+          false);
+  }
+  // No slot is left for the finished attempts, so their lack of progress is not their fault.
+  for (Token token : sealed_) {
+    if (!reign_.decided().find(token)->pinned) watches_.at(token).last_progress = reign_.now();
+  }
 }
 
 std::string Attempts::why_wait(const Caller& caller) {
@@ -157,7 +191,7 @@ std::string Attempts::why_wait(const Caller& caller) {
   if (sealed_.size() >= std::max(kLeastBacklog, ledger.settings().concurrency)) {
     return "the servers are behind with finished runs";
   }
-  if (request.pinned && pinned() >= std::max(1u, roster_.staging_slots() / 2)) {
+  if (request.pinned && !may_pin()) {
     return "this run is too big for its solver to keep, and the servers have no room for it yet";
   }
   return {};
@@ -173,11 +207,12 @@ void Attempts::fence(Token token, std::string reason, bool counts) {
 
 void Attempts::fence_the_dead() {
   follow_ledger();
+  fit_pinned_to_staging();
   const CoordinatorConfig& config = reign_.config;
   for (const auto& [token, watch] : watches_) {
     // A sealed attempt is waiting on the servers, so it gets longer.
     const Duration stall =
-        std::max(config.step_timeout, watch.sealed ? 10 * config.silence_timeout : Duration{});
+        std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
     if (reign_.now() - watch.silent_since > config.silence_timeout) {
       // One that this leader has never heard may have died of the outage that brought it to power.
       fence(token,

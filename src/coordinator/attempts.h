@@ -55,7 +55,7 @@ class Attempts {
     Time last_progress;
     Time complaining_until;
     uint32_t slabs_sent = 0;
-    bool sealed = false;
+    std::optional<Time> sealed_at;
     bool fencing = false;
   };
 
@@ -64,7 +64,10 @@ class Attempts {
   bool serve(VisitorId visitor, Caller& caller);
   void consider(VisitorId visitor, Caller& caller);
   std::string why_wait(const Caller& caller);
-  size_t pinned() const;
+  // The live ones, in the order in which ranks give them slots.
+  std::vector<Token> pinned() const;
+  bool may_pin() const;
+  void fit_pinned_to_staging();
   void fence(Token token, std::string reason, bool counts);
 
   Reign& reign_;
@@ -74,6 +77,7 @@ class Attempts {
   std::map<Token, Watch> watches_;
   std::map<Token, Admit> admitting_;
   std::vector<Token> sealed_;
+  Time last_pinned_at_;  // when a pinned attempt was last seen to be live
   uint64_t seals_seen_ = 0;
   uint64_t followed_index_ = 0;
 };

@@ -101,7 +101,7 @@ std::map<Token, size_t> Epochs::count_whole(const std::vector<RankName>& ranks) 
 size_t Epochs::batch_limit() const {
   const uint64_t by_record = kMostRecordBytes / reign_.config.layout.run_bytes({0, 1});
   return std::max<uint64_t>(
-      1, std::min<uint64_t>({roster_.staging_slots() / 2, by_record, 2 * kFullBatch}));
+      1, std::min<uint64_t>({roster_.staging_slots().value_or(1) / 2, by_record, 2 * kFullBatch}));
 }
 
 bool Epochs::worth_waiting(size_t ready) {

@@ -159,7 +159,7 @@ bool Roster::loaded(const RankView& rank, ShardId shard) const {
   return current(rank, shard) && rank.holding(shard)->loaded == reign_.decided().epoch();
 }
 
-uint32_t Roster::staging_slots() const {
+std::optional<uint32_t> Roster::staging_slots() const {
   const LedgerState& ledger = reign_.decided();
   std::map<RankName, uint64_t> shares;
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
@@ -167,7 +167,9 @@ uint32_t Roster::staging_slots() const {
   }
   uint64_t slots = UINT32_MAX;
   for (const auto& [name, bytes] : shares) {
-    slots = std::min(slots, at(name).report.stats.staging_budget / bytes);
+    const uint64_t budget = at(name).report.stats.staging_budget;
+    if (budget == 0) return std::nullopt;
+    slots = std::min(slots, budget / bytes);
   }
   return std::max<uint32_t>(1, slots);
 }

@@ -70,8 +70,8 @@ class Roster {
   // It is up, and its files rebuild the shard at the newest decided epoch.
   bool current(const RankView& rank, ShardId shard) const;
   bool loaded(const RankView& rank, ShardId shard) const;
-  // How many whole attempts fit in the staging of the fullest rank.
-  uint32_t staging_slots() const;
+  // How many whole attempts fit in the staging of the fullest rank, once every primary has said.
+  std::optional<uint32_t> staging_slots() const;
 
  private:
   void disconnect(RankView& rank, Duration grace);

@@ -79,7 +79,8 @@ void CoordinatorMachine::start() {
          .layout = cluster_.layout,
          .replicas = shape.replicas,
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
-         .silence_timeout = shape.silence_timeout});
+         .silence_timeout = shape.silence_timeout,
+         .step_timeout = shape.step_timeout});
     coordinator_ = coordinator.get();
     return coordinator;
   });

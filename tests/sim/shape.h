@@ -22,6 +22,7 @@ struct Shape {
   double checkpoint_log_ratio = 0.5;
   bool witnessed = true;  // or else the witness knows only that the study has begun
   Duration silence_timeout = 8s;
+  Duration step_timeout = 1h;
 
   Layout layout() const;
   uint64_t staging_bytes() const;

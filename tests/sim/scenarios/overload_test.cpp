@@ -1,0 +1,55 @@
+// However short memory is, admitted runs finish, and nobody starves.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::Each;
+using testing::Ge;
+using testing::HasSubstr;
+
+TEST(Overload, PinnedRunThatFailoversLeaveNoRoomForIsRunAgainWithoutAStrike) {
+  SimulatedStudy study({.ranks = 6, .steps = 6, .staged_runs = 4});
+  study.complete_runs(2, 3);
+  Solver& first = study.start_run(0, 0, {.pinned = true});
+  Solver& second = study.start_run(1, 0, {.pinned = true});
+  for (size_t rank = 2; rank < 6; ++rank) {  // the last two have three times the share: one slot
+    study.ranks[rank].destroy();
+    study.world.run_for(20s);
+  }
+
+  EXPECT_THAT(study.finish(second).reason, HasSubstr("no longer have room"));
+  study.submit({},
+               [](const LedgerState& ledger) { EXPECT_FALSE(ledger.attempts_at(1)[0].counts); });
+  EXPECT_TRUE(study.finish(first).counted);
+  EXPECT_TRUE(study.finish(study.launch(1, {.pinned = true})).counted);
+}
+
+TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAPinnedOne) {
+  SimulatedStudy study({.steps = 6, .staged_runs = 1, .step_timeout = 80s});
+  Solver& big = study.start_run(0, 0, {.pinned = true, .step_time = 30s});
+  big.go_on();
+  Solver& small = study.launch(1);
+  study.await(
+      "both outcomes", [&] { return big.outcome() && small.outcome(); }, 400s);
+  EXPECT_TRUE(big.counted());
+  EXPECT_TRUE(small.counted()) << small.outcome()->reason;
+}
+
+TEST(Overload, PinnedRunsTakeTurnsWithOthersAtASingleSlot) {
+  SimulatedStudy study({.runs = 50, .staged_runs = 1});
+  Solver& holder = study.start_run(0, 1, {.pinned = true});
+  for (RunId run = 1; run < 20; ++run) study.launch(run, {.pinned = true});
+  for (RunId run = 20; run < 50; ++run) study.launch(run);
+  study.world.run_for(10s);
+
+  holder.go_on();
+  for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
+  const std::vector<RunId> manifest = study.query().manifest;
+  EXPECT_THAT(std::vector(manifest.begin() + 1, manifest.begin() + 31), Each(Ge(20)));
+}
+
+}  // namespace
+}  // namespace quorra::simulated
