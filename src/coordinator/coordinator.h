@@ -67,7 +67,7 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual void read(Reader reader) = 0;
-  // Appends Claims, Fences, Pardons, Drains or Settings, and then reads. After null they may yet
+  // Appends Claims, Fences, Pardons, Drains or Amends, and then reads. After null they may yet
   // take effect; repeating them is harmless.
   virtual void submit(std::vector<Operation> operations, Reader reader) = 0;
   // Asks the ranks to keep a published epoch readable for `lifetime` from now. Sure to work from

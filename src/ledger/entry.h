@@ -94,7 +94,17 @@ struct Pardon {
   QUORRA_FIELDS(run, attempt)
 };
 
-using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon>;
+// Changes only the settings that it names, so that two changes at once cannot undo each other.
+struct Amend {
+  std::optional<uint32_t> run_count;
+  std::optional<uint32_t> concurrency;
+  std::optional<uint32_t> max_attempts;
+  std::optional<bool> paused;
+  QUORRA_FIELDS(run_count, concurrency, max_attempts, paused)
+};
+
+using Operation =
+    std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon, Amend>;
 
 struct Entry {
   Term term = 0;

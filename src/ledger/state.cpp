@@ -75,6 +75,13 @@ void LedgerState::apply(const Settings& settings) {
   if (settings.run_count >= settings_.run_count) settings_ = settings;
 }
 
+void LedgerState::apply(const Amend& amend) {
+  apply(Settings{amend.run_count.value_or(settings_.run_count),
+                 amend.concurrency.value_or(settings_.concurrency),
+                 amend.max_attempts.value_or(settings_.max_attempts),
+                 amend.paused.value_or(settings_.paused)});
+}
+
 void LedgerState::apply(const Claim& claim) {
   if (settings_.paused || claim.run >= settings_.run_count ||
       state_of(claim.run) != RunState::kWaiting ||

@@ -86,6 +86,7 @@ class LedgerState {
   void apply(const Drain& drain);
   void apply(const Place& place);
   void apply(const Settings& settings);
+  void apply(const Amend& amend);
   void apply(const Claim& claim);
   void apply(const Admit& admit);
   void apply(const Fence& fence);

@@ -83,6 +83,16 @@ std::vector<Claim> choose_claims(const LedgerState& ledger, uint64_t seed, size_
   return claims;
 }
 
+Amend amend_in(const Json& changes) {
+  const auto whole = [&](const std::string& name, uint32_t least) {
+    return changes.contains(name) ? std::optional(whole_member(changes, name, least))
+                                  : std::nullopt;
+  };
+  Amend amend{whole("run_count", 0), whole("concurrency", 1), whole("max_attempts", 1)};
+  if (changes.contains("paused")) amend.paused = changes["paused"].get<bool>();
+  return amend;
+}
+
 void check_run_count(uint32_t count, const Settings& present, const Catalogue& catalogue) {
   if (count < present.run_count) {
     throw http::Error(400, fmt::format("the study has {} runs, and that number never shrinks. "
@@ -171,16 +181,10 @@ void post_settings(Gateway& gateway, const CallPtr& call) {
     }
     call->reply(settings);
   };
+  const Amend amend = amend_in(changes);
   gateway.read(call, [=, &gateway](const LedgerState& ledger) {
-    Json wanted = settings_json(ledger.settings());
-    wanted.update(changes);
-    const Settings settings = {whole_member(wanted, "run_count"),
-                               whole_member(wanted, "concurrency", 1),
-                               whole_member(wanted, "max_attempts", 1), wanted["paused"]};
-    if (changes.contains("run_count")) {
-      check_run_count(settings.run_count, ledger.settings(), gateway.catalogue);
-    }
-    gateway.submit(call, {settings}, confirm);
+    if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), gateway.catalogue);
+    gateway.submit(call, {amend}, confirm);
   });
 }
 

@@ -187,6 +187,16 @@ def test_own_launcher_claims_fences_and_follows_through_a_standby(
     assert claim(3, "me") == 1
 
 
+def test_changes_to_different_settings_at_once_all_stand(make_cluster: MakeCluster) -> None:
+    api = Viewer(make_cluster().up())
+    with ThreadPoolExecutor() as pool:
+        for n in range(21, 41):
+            wanted = {"run_count": n, "concurrency": n, "max_attempts": n, "paused": n % 2 == 0}
+            changes = [{name: value} for name, value in wanted.items()]
+            list(pool.map(lambda change: api.json("/v1/settings", change), changes))
+            assert api.json("/v1/status")["settings"] == wanted
+
+
 def test_map_is_whole_or_refused_while_ranks_are_down(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"server": {"ranks": 3}}).up()
     play(cluster, range(3))
