@@ -74,6 +74,11 @@ std::map<std::string, Presence> Node::etcd_members() const {
 }
 
 void Node::run(OsLoop& loop, Task take_leave) {
+  try {
+    exchange_with_roster();  // so that no node is seen at work before its address is known
+  } catch (const UserError&) {
+    // The housekeeper tries again, and says why it cannot.
+  }
   const Ticker watch(loop, kRound, [&] {
     if (!stop_requested_) return;
     take_leave ? std::exchange(take_leave, {})() : loop.stop();
@@ -100,6 +105,7 @@ void Node::keep_house(const std::stop_token& stop) {
       restarter.reap();
       const bool missing = !FileLock::holder(roster_.lock_file(supervisor));
       if (std::exchange(supervisor_missed, missing) && missing) {
+        const std::lock_guard roster_lock(roster_mutex_);
         restarter.keep(duty_of(roster_, supervisor));
       }
     } catch (const UserError& error) {
@@ -109,6 +115,7 @@ void Node::keep_house(const std::stop_token& stop) {
 }
 
 void Node::exchange_with_roster() {
+  const std::lock_guard roster_lock(roster_mutex_);
   if (duty_.role == Role::kCoordinator || duty_.role == Role::kEtcd) roster_.refresh();
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.board().changes()) != roster_.board().changes()) {

@@ -56,7 +56,8 @@ class Node {
 
   StudyDirectory directory_;
   Study study_;
-  StudyRoster roster_;  // once constructed, the thread's alone
+  std::mutex roster_mutex_;  // for the notices in roster_, and changes_seen_
+  StudyRoster roster_;
   Duty duty_;
   std::filesystem::path data_dir_;
   Presence last_presence_;
