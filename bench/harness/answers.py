@@ -5,10 +5,10 @@ from typing import Collection, Sequence
 
 import numpy as np
 
-from harness.api import Api
 from harness.workload import Figures, Workload, WrongAnswer
 from support.reference import PERCENTILES, exact_quantiles, reference_maps
 from support.synthetic import Array
+from support.viewer import Viewer
 
 _VALUES_AT_ONCE = 20_000_000
 
@@ -58,7 +58,7 @@ def rank_errors(values: Array, estimates: Array) -> Array:
     return np.maximum(np.maximum(below - wanted, wanted - through), 0)
 
 
-def check_answers(api: Api, workload: Workload, acknowledged: Collection[int]) -> Figures:
+def check_answers(api: Viewer, workload: Workload, acknowledged: Collection[int]) -> Figures:
     """Checks the manifest, and evenly spaced cells, which cover every shard, at several steps."""
     steps = np.unique(np.linspace(0, workload.steps - 1, 5).astype(int))
     stride = max(workload.cells * len(steps) // workload.checked_pairs - 1, 0) | 1

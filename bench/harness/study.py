@@ -11,12 +11,12 @@ from typing import Any, Iterable, Mapping, Optional
 import psutil
 
 from harness.answers import check_answers
-from harness.api import Api
 from harness.attempts import Attempts
 from harness.hosts import Hosts
 from harness.meter import Meter, Repeater
 from harness.workload import Figures, Workload, note
-from support.cluster import Cluster, merged, wait_until
+from support.cluster import PATIENCE_S, Cluster, merged, wait_until
+from support.viewer import Viewer
 
 _LONGEST_WAIT_S = 1200
 _COSTLY_RUNS = 1000
@@ -56,7 +56,8 @@ class Study:
     def __enter__(self) -> "Study":
         try:
             self.cluster.up()
-            self.api = Api(self.cluster.wait_until_healthy()["url"], self.cluster.secret)
+            url = self.cluster.wait_until_healthy()["url"]
+            self.api = Viewer(self.cluster, url, patience=PATIENCE_S)
             self.meter = Meter(self.cluster)
             if self.workload.pin:
                 self._give_ranks_their_own_cores()

@@ -5,6 +5,7 @@ import json
 import re
 import socket
 import struct
+import time
 from typing import Any, Optional
 from urllib.parse import urlencode, urlsplit
 
@@ -21,13 +22,25 @@ def page_link(cluster: Cluster) -> str:
 
 
 class Viewer:
-    """Asks one coordinator, by default the leader, once."""
+    """Asks one coordinator, by default the leader. While that says "not now", it asks again for
+    `patience` seconds."""
 
-    def __init__(self, cluster: Cluster, url: str = "", token: Optional[str] = None) -> None:
+    def __init__(
+        self, cluster: Cluster, url: str = "", token: Optional[str] = None, patience: float = 0
+    ) -> None:
         self.address = urlsplit(url or cluster.leader()["url"])
         self.token = cluster.secret if token is None else token
+        self.patience = patience
 
     def request(self, target: str, body: Any = None) -> tuple[int, bytes]:
+        deadline = time.monotonic() + self.patience
+        while (answer := self._request_once(target, body))[0] == 503:
+            if time.monotonic() >= deadline:
+                break
+            time.sleep(0.1)
+        return answer
+
+    def _request_once(self, target: str, body: Any) -> tuple[int, bytes]:
         connection = http.client.HTTPConnection(self.address.netloc, timeout=PATIENCE_S)
         text = body if body is None or isinstance(body, str) else json.dumps(body)
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
@@ -43,14 +56,18 @@ class Viewer:
         assert status == 200, answer
         return json.loads(answer)
 
-    def framed(self, target: str) -> tuple[Any, bytes]:
+    def status(self) -> Any:
+        return self.json("/v1/status")
+
+    def framed(self, target: str) -> tuple[Any, memoryview]:
         status, answer = self.request(target)
         assert status == 200, answer
         end = 4 + struct.unpack_from("<I", answer)[0]
         assert end % 8 == 0
-        return json.loads(answer[4:end]), answer[end:]
+        return json.loads(answer[4:end]), memoryview(answer)[end:]
 
     def maps(self, field: str = "depth", **parameters: Any) -> tuple[Any, Array]:
+        """The answer's header, and its values as [statistic, plane, step, cell]."""
         header, values = self.framed(f"/v1/maps/{field}?{urlencode(parameters)}")
         return header, np.frombuffer(values, header["dtype"]).reshape(header["shape"])
 

@@ -194,7 +194,7 @@ def test_changes_to_different_settings_at_once_all_stand(make_cluster: MakeClust
             wanted = {"run_count": n, "concurrency": n, "max_attempts": n, "paused": n % 2 == 0}
             changes = [{name: value} for name, value in wanted.items()]
             list(pool.map(lambda change: api.json("/v1/settings", change), changes))
-            assert api.json("/v1/status")["settings"] == wanted
+            assert api.status()["settings"] == wanted
 
 
 def test_map_is_whole_or_refused_while_ranks_are_down(make_cluster: MakeCluster) -> None:
