@@ -1,8 +1,6 @@
 """Mistakes in a study's file, directory or machine get a clear error, and do no harm."""
 
-import contextlib
 import errno
-import itertools
 import socket
 import subprocess
 from pathlib import Path
@@ -11,6 +9,7 @@ from typing import Iterator
 import pytest
 
 from support.cluster import PATIENCE_S, Cluster, wait_until
+from support.sockets import listening_addresses
 from support.studies import check_file, check_live, synthetic_study
 
 
@@ -64,16 +63,10 @@ def test_a_fixed_port_that_is_taken_is_named(make_cluster):
 def test_a_local_study_listens_on_loopback_only(make_cluster):
     cluster = make_cluster().up()
     pids = {*cluster.processes(), *(node["pid"] for node in cluster.nodes())}
-    sockets = set()
-    for descriptor in (fd for pid in pids for fd in Path(f"/proc/{pid}/fd").iterdir()):
-        with contextlib.suppress(FileNotFoundError):
-            sockets.add(str(descriptor.readlink()))
-    tables = (table.read_text().splitlines()[1:] for table in Path("/proc/net").glob("tcp*"))
-    rows = [line.split() for line in itertools.chain(*tables)]
-    listening = [row[1] for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets]
+    listening = listening_addresses(pids)
 
     assert len(listening) >= len(cluster.nodes())
-    assert {address.split(":")[0] for address in listening} == {"0100007F"}
+    assert {host for host, _ in listening} == {"127.0.0.1"}
 
 
 @pytest.fixture

@@ -1,30 +1,12 @@
 """Strangers at every port of a real cluster (docs/security.md)."""
 
 import contextlib
-import os
 import socket
 from pathlib import Path
 
 import pytest
 from support.cluster import BUILD, MakeCluster
-
-
-def with_descendants(pids: list[int]) -> list[int]:
-    children = [
-        int(child)
-        for pid in pids
-        for listing in Path(f"/proc/{pid}/task").glob("*/children")
-        for child in listing.read_text().split()
-    ]
-    return pids + with_descendants(children) if children else pids
-
-
-def listening_addresses(pids: list[int]) -> set[tuple[str, int]]:
-    descriptors = [path for pid in pids for path in Path(f"/proc/{pid}/fd").iterdir()]
-    held = {Path(os.path.realpath(path)).name for path in descriptors}
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    ends = [row[1].split(":") for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in held]
-    return {(socket.inet_ntoa(bytes.fromhex(ip)[::-1]), int(port, 16)) for ip, port in ends}
+from support.sockets import listening_addresses, with_descendants
 
 
 @pytest.mark.parametrize("tls", [False, True])
