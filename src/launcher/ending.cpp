@@ -26,8 +26,12 @@ void write_ending(const std::filesystem::path& study_dir, const Ending& ending) 
 std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
   const std::optional<std::string> text = read_file(study_dir / kEndingFile);
   if (!text) return std::nullopt;
-  const auto json = nlohmann::json::parse(*text);
-  return Ending{json.at("outcome"), json.at("message")};
+  try {
+    const auto json = nlohmann::json::parse(*text);
+    return Ending{json.at("outcome"), json.at("message")};
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;  // the next launcher writes it again
+  }
 }
 
 void clear_ending(const std::filesystem::path& study_dir) {

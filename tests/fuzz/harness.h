@@ -1,6 +1,7 @@
 // A fuzz target defines these two functions.
 #pragma once
 
+#include <filesystem>
 #include <vector>
 
 #include "base/codec.h"
@@ -11,6 +12,10 @@ namespace quorra {
 void fuzz(ByteView input);
 // Good inputs to start from. They are made by the real encoders, so they never go out of date.
 std::vector<Bytes> fuzz_seeds();
+
+// An empty folder, in memory. It is the same one each time, and is removed at exit.
+std::filesystem::path fresh_folder();
+void write_file(const std::filesystem::path& file, ByteView contents);
 
 inline Bytes joined(std::initializer_list<ByteView> pieces) {
   Bytes whole;

@@ -1,0 +1,81 @@
+// Requests about runs and settings, one on each line, are answered or refused, and never get a 5xx.
+#include <spdlog/spdlog.h>
+
+#include "catalogue.h"
+#include "harness.h"
+#include "http/text.h"
+#include "ledger/ledger.h"
+#include "query/routes.h"
+
+namespace quorra {
+namespace {
+
+using namespace query;
+
+// A line is the route's letter, then a target, a space and a body.
+const std::map<char, void (*)(Gateway&, const CallPtr&)> kRoutes = {
+    {'a', get_attempts}, {'c', post_claims}, {'d', post_drain},   {'e', get_epochs},
+    {'f', post_fences},  {'m', get_metrics}, {'n', get_snapshot}, {'p', post_retries},
+    {'r', get_runs},     {'s', get_status},  {'t', post_settings}};
+
+// Publishes whatever it is given, at once.
+class EagerCoordinator final : public Coordinator {
+ public:
+  EagerCoordinator() : ledger_(small_catalogue().layout.shards()) {
+    ledger_.append({1, {Settings{6, 3, 2}, Enlist{{"a"}}, Enlist{{"b"}}, Enlist{{"c"}}}});
+  }
+
+  void read(Reader reader) override { reader(&ledger_.decided()); }
+  void submit(std::vector<Operation> operations, Reader reader) override {
+    ledger_.append({1, std::move(operations)});
+    read(std::move(reader));
+  }
+  void pin(Epoch, Duration) override {}
+  void step_down() override {}
+  Health health() const override { return {}; }
+
+ private:
+  Ledger ledger_;
+};
+
+void ask(Gateway& gateway, std::string_view line) try {
+  if (line.empty() || !kRoutes.contains(line[0])) return;
+  const auto [target, body] = http::cut(line.substr(1), ' ');
+  http::Request request{.body = std::string(body)};
+  http::parse_target(target, request);
+  const auto check = [answered = false](const http::Response& response) mutable {
+    QUORRA_CHECK(std::exchange(answered, true) || response.status < 500);
+  };
+  const auto call = std::make_shared<Call>(request, check);
+  call->argument = request.path.substr(request.path.rfind('/') + 1);
+  call->attempt([&] { kRoutes.at(line[0])(gateway, call); });
+  call->reply(Json{});  // it may be waiting for news
+} catch (const http::Error&) {
+}
+
+}  // namespace
+
+void fuzz(ByteView input) {
+  OsLoop loop;
+  EagerCoordinator coordinator;
+  Gateway gateway(small_catalogue(), {"study", "secret"}, loop, coordinator, [] {});
+  for (const std::string_view line : http::split(text_of(input), '\n')) ask(gateway, line);
+}
+
+std::vector<Bytes> fuzz_seeds() {
+  return {joined({bytes_of(R"(c/ {"count":2,"owner":"me"}
+c/ {"claims":[{"run":5,"attempt":1,"owner":"me"}]}
+f/ {"fences":[{"run":5,"attempt":1,"reason":"why","counts":false}]}
+p/ {"runs":[5]}
+t/ {"run_count":9,"concurrency":4,"max_attempts":1,"paused":true}
+d/ {"rank":"a","draining":true}
+a/?cursor=0&wait=1
+r/?state=waiting&first=1&limit=2
+r/5
+n/?epoch=0&brief=true
+e/
+m/
+s/)")})};
+}
+
+}  // namespace quorra

@@ -1,0 +1,28 @@
+// What the targets of the HTTP API share.
+#pragma once
+
+#include "config/study_file.h"
+#include "query/catalogue.h"
+
+namespace quorra {
+
+// A study on a grid, with shards that end in the middle of its rows.
+inline const query::Catalogue& small_catalogue() {
+  static const query::Catalogue catalogue = [] {
+    const Study study = parse_study(R"(
+        name = "small"
+        cells = 1050
+        steps = 3
+        gauges = [7, 900]
+        fields.depth = {}
+        mesh.shape = [21, 10, 5]
+        parameters.inflow = {distribution = "uniform", min = 1, max = 2}
+        runs = {count = 6, concurrency = 3, max_attempts = 2}
+        server.ranks = 3)",
+                                    "study.toml", "/");
+    return query::Catalogue(study, study.fresh_layout());
+  }();
+  return catalogue;
+}
+
+}  // namespace quorra

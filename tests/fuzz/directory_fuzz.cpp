@@ -1,0 +1,96 @@
+// One file of a study's directory is replaced. What reads it refuses it, or carries on. An
+// invitation holds a roster's notices, as gossip does.
+#include "directory/directory.h"
+
+#include "config/study_file.h"
+#include "directory/contacts.h"
+#include "directory/files.h"
+#include "directory/witness.h"
+#include "harness.h"
+#include "launcher/ending.h"
+#include "operate/invitation.h"
+#include "roster/staffing.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kFiles[] = {"identity",
+                                  "secret",
+                                  "invitation",
+                                  "coordinators/a",
+                                  "witness/created",
+                                  "launcher/ending.json",
+                                  "roster/tenure",
+                                  "roster/study",
+                                  "roster/settings",
+                                  "roster/rank-0.duty",
+                                  "roster/rank-0.presence",
+                                  "roster/supervisor-a.duty"};
+
+fs::path make_directory() {
+  static const Study study = parse_study(
+      "name = 'a'\ncells = 9\nsteps = 2\nfields.depth = {}\nruns.count = 2", "study.toml", "/");
+  const StudyDirectory directory = StudyDirectory::create(fresh_folder() / "study", study);
+  FileContacts(directory.path()).announce("a", "a:1", "http://a:2");
+  write_ending(directory.path(), {});
+  StudyRoster roster(directory);
+  roster.set(Tenure{Tenure::Kind::kUp});
+  roster.set(StudyTexts{study.text});
+  roster.set_applied({});
+  roster.set(Duty{"rank-0", Role::kRank, {"a"}});
+  roster.set("rank-0", Presence{"a:3"});
+  roster.set(Duty{"supervisor-a", Role::kSupervisor, {"a"}});
+  write_invitation(directory, directory.path() / "invitation");
+  return directory.path();
+}
+
+// Mends the checksum of what follows the first line.
+Bytes resealed_identity(ByteView contents) {
+  const size_t heading = text_of(contents).find('\n') + 1;
+  if (contents.size() < heading + sizeof(uint64_t)) return {};
+  const ByteView unsealed = contents.first(contents.size() - sizeof(uint64_t));
+  return joined({unsealed, encode(checksum(unsealed.subspan(heading)))});
+}
+
+void read_everything(const fs::path& path) {
+  const StudyDirectory directory(path);
+  FileContacts(path).urls();
+  FileWitness(path, "a").read();
+  read_ending(path);
+  StudyRoster roster(directory);
+  roster.wants("a");
+  roster.study_texts();
+  roster.applied_settings();
+  for (const Duty& duty : roster.on_duty({})) roster.presence(duty.name);
+  add_node(roster, Role::kRank, {"a"}, true);
+}
+
+}  // namespace
+
+void fuzz(ByteView input) try {
+  Decoder decoder(input);
+  const std::string file = kFiles[decoder.next<uint8_t>() % std::size(kFiles)];
+  const ByteView contents = decoder.rest();
+  fs::path path = make_directory();
+  write_file(path / file, file == "identity" ? resealed_identity(contents) : joined({contents}));
+  if (file == "invitation") {
+    accept_invitation(path / file, path / "copy");
+    path /= "copy";
+  }
+  read_everything(path);
+} catch (const UserError&) {
+}
+
+std::vector<Bytes> fuzz_seeds() {
+  const fs::path path = make_directory();
+  read_everything(path);
+  std::vector<Bytes> seeds;
+  for (const char* file : kFiles) {
+    seeds.push_back(joined({encode<uint8_t>(seeds.size()), bytes_of(*read_file(path / file))}));
+  }
+  return seeds;
+}
+
+}  // namespace quorra

@@ -1,0 +1,59 @@
+// A study's file and its table of parameters are refused, or else give a layout and a design.
+#include "config/study_file.h"
+
+#include "design/design.h"
+#include "harness.h"
+#include "http/text.h"
+
+namespace quorra {
+namespace {
+
+constexpr char kSeparator = '\f';
+constexpr uint32_t kMostRunsDrawn = 100;
+
+void read(ByteView input) {
+  const auto [text, table] = http::cut(text_of(input), kSeparator);
+  const std::filesystem::path home = fresh_folder();
+  write_file(home / "design.csv", bytes_of(table));
+  const Study study = parse_study(std::string(text), "study.toml", home, home / "design.csv");
+  QUORRA_CHECK(study.fresh_layout().shards() > 0);
+  const uint32_t runs = std::min(study.runs.count, kMostRunsDrawn);
+  draw_parameters(study.design, runs, runs).describe(0);
+}
+
+}  // namespace
+
+void fuzz(ByteView input) try { read(input); } catch (const UserError&) {
+}
+
+std::vector<Bytes> fuzz_seeds() {
+  const Bytes seed = joined({bytes_of(R"(name = "a"
+cells = 400
+steps = 30
+gauges = [200]
+percentiles = [5, 99.5]
+estimator = "compact"
+fields.depth = {units = "m", precision = "float64"}
+mesh = {shape = [20, 20], origin = [0, 1], spacing = [1, 2]}
+time = {start = 1, step = 2}
+design = {table = "design.csv", sampling = "latin-hypercube"}
+[parameters]
+a = {distribution = "extreme-value", location = 400, scale = 100}
+b = {distribution = "lognormal", median = 0.02, sigma = 0.15}
+c = {distribution = "uniform", min = 1, max = 2}
+[runs]
+count = 2
+concurrency = 4
+silence_timeout = 3
+command = ["solver", "{a}", "{model}"]
+environment = {B = "{b}"}
+[server]
+ranks = 3
+replicas = 2
+)"),
+                             encode(kSeparator), bytes_of("run,model\n0,\"k,\"\"e\"\r\n1,2.5\n")});
+  read(seed);
+  return {seed};
+}
+
+}  // namespace quorra
