@@ -94,7 +94,7 @@ def test_a_killed_launcher_adopts_its_jobs(make_cluster: MakeCluster) -> None:
     script_solver(cluster, "hold()")
     running = cluster.start_run()
     wait_until_holding(cluster, 3)
-    (killed,) = cluster.processes("launcher")
+    killed = cluster.node("launcher")["pid"]
     os.kill(killed, signal.SIGKILL)
     cluster.quorra("concurrency", 4)
     wait_until_holding(cluster, 4)

@@ -86,7 +86,7 @@ def test_a_restarted_launcher_adopts_its_jobs_and_stopping_leaves_none(
     wait_until_holding(cluster, 3)
     wait_until(lambda: slurm.jobs("pending"), "a job to queue")
     before = set(slurm.jobs())
-    (killed,) = cluster.processes("launcher")
+    killed = cluster.node("launcher")["pid"]
     os.kill(killed, signal.SIGKILL)
     cluster.quorra("concurrency", 5)
     wait_until(lambda: len(slurm.jobs("all")) >= 5, "the next launcher to submit")
