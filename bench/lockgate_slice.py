@@ -44,6 +44,7 @@ def measure(workload: Slice) -> Figures:
             "wall_s": attempts.ended - attempts.began,
             **viewers.stop(),
             "rank_peak_bytes": max(use.peak_bytes for use in study.meter.usages("rank")),
+            "rank_planned_bytes": study.planned_rank_bytes(),
             "server_cpu_s": study.meter.cpu_s_by_role(),
             **study.check(),
         }

@@ -20,6 +20,7 @@ def measure(workload: Slice) -> Figures:
             **attempts.figures(),
             **viewers.stop(),
             "rank_peak_bytes": max(use.peak_bytes for use in study.meter.usages("rank")),
+            "rank_planned_bytes": study.planned_rank_bytes(),
             **study.check(),
         }
 

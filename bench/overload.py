@@ -36,8 +36,9 @@ def memory(study: Study, host_peak: float) -> Figures:
     workload = study.workload
     state = workload.values_per_run * _STATE_BYTES[workload.precision] // workload.ranks
     solver_arrays = 16 * workload.cells
+    rank_allowance = 2 * state + workload.staging_mb * _MB + _SERVER_ALLOWANCE
     budgets = {
-        "rank": 2 * state + workload.staging_mb * _MB + _SERVER_ALLOWANCE,
+        "rank": min(rank_allowance, study.planned_rank_bytes()),
         "coordinator": _SERVER_ALLOWANCE,
         "etcd": _SERVER_ALLOWANCE,
     }

@@ -1,7 +1,9 @@
 """One study of a benchmark, on real processes, in a scratch folder."""
 
+import json
 import os
 import shutil
+import subprocess
 import tempfile
 import time
 from math import inf
@@ -15,7 +17,7 @@ from harness.attempts import Attempts
 from harness.hosts import Hosts
 from harness.meter import Meter, Repeater
 from harness.workload import Figures, Workload, note
-from support.cluster import PATIENCE_S, Cluster, merged, wait_until
+from support.cluster import PATIENCE_S, QUORRA, Cluster, merged, wait_until
 from support.viewer import Viewer
 
 _LONGEST_WAIT_S = 1200
@@ -133,8 +135,14 @@ class Study:
         stats = [node["stats"] for node in self.api.status()["nodes"] if node.get("stats")]
         return {name: sum(rank[name] for rank in stats) for name in stats[0]} if stats else {}
 
+    def planned_rank_bytes(self) -> int:
+        """The most memory that `quorra plan` allows a rank."""
+        plan = subprocess.check_output([QUORRA, "plan", self.cluster.study_file, "--json"])
+        return int(json.loads(plan)["rank_most_memory_bytes"])
+
     def check(self, unrecorded: Iterable[int] = ()) -> Figures:
         """Raises WrongAnswer unless the maps are those of exactly the acknowledged runs."""
+        note("Checking the answers, while nothing more is committed")
         recorded = [attempt["run"] for attempt in self.attempts().counted]
         return check_answers(self.api, self.workload, [*recorded, *unrecorded])
 

@@ -26,9 +26,9 @@ constexpr size_t kHugePage = 2 << 20;
 constexpr size_t kMostSlack = 256 << 20;
 constexpr std::align_val_t kCacheLine{64};
 
-// Rounds up by at most a sixteenth, so that buffers of similar sizes can stand in for each other.
+// Rounds up, so that buffers of similar sizes can stand in for each other.
 size_t size_class(size_t size) {
-  const size_t grain = std::bit_floor(size) / 16;
+  const size_t grain = static_cast<size_t>(double(std::bit_floor(size)) * kBufferRounding);
   return (size + grain - 1) / grain * grain;
 }
 
@@ -42,33 +42,39 @@ MutableBytes map_pages(size_t size) {
 
 class Pool {
  public:
-  // May be larger than was asked for, by up to a half.
+  // May be larger than was asked for, by up to a half. The excess counts as slack.
   MutableBytes take(size_t size) {
     std::unique_lock lock(mutex_);
+    asked_ += size;
+    peak_ = std::max(peak_, asked_);
     const auto fit = by_size_.lower_bound(size);
-    const bool reused = fit != by_size_.end() && fit->first <= size + size / 2;
-    used_ += reused ? fit->first : size;
-    peak_ = std::max(peak_, used_);
-    if (reused) return remove(fit);
-    trim(peak_ - used_ + std::min(peak_ / 8, kMostSlack), lock);
+    if (fit != by_size_.end() && fit->first <= size + size / 2 &&
+        (fit->first == size || excess_ + (fit->first - size) <= slack())) {
+      excess_ += fit->first - size;
+      return remove(fit);
+    }
+    const size_t allowed = peak_ + slack();
+    trim(allowed - std::min(allowed, asked_ + excess_), lock);
     return map_pages(size);
   }
 
-  void give_back(MutableBytes block) {
-    std::unique_lock lock(mutex_);
-    used_ -= block.size();
+  // `size` is what take() was asked for.
+  void give_back(MutableBytes block, size_t size) {
+    const std::lock_guard lock(mutex_);
+    asked_ -= size;
+    excess_ -= block.size() - size;
     idle_bytes_ += block.size();
     by_age_.push_back({block.data()});
     // At the front of its size, so that the warmest is taken and the rest grow old.
     by_age_.back().entry =
         by_size_.emplace_hint(by_size_.lower_bound(block.size()), block.size(), --by_age_.end());
-    trim(limit_, lock);
   }
 
-  void set_limit(size_t bytes) {
+  void set_ceiling(size_t bytes) {
     std::unique_lock lock(mutex_);
-    limit_ = bytes;
-    trim(limit_, lock);
+    ceiling_ = bytes;
+    peak_ = asked_;
+    trim(0, lock);
   }
 
  private:
@@ -78,6 +84,11 @@ class Pool {
     std::byte* memory;
     BySize::iterator entry;
   };
+
+  size_t slack() const {
+    const size_t headroom = std::max(ceiling_ - std::min(ceiling_, peak_), kLeastBufferSlack);
+    return std::min({peak_ / 8, kMostSlack, headroom});
+  }
 
   MutableBytes remove(BySize::iterator entry) {
     const MutableBytes block(entry->second->memory, entry->first);
@@ -99,9 +110,10 @@ class Pool {
   std::list<Idle> by_age_;
   BySize by_size_;
   size_t idle_bytes_ = 0;
-  size_t used_ = 0;
-  size_t peak_ = 0;
-  size_t limit_ = SIZE_MAX;
+  size_t asked_ = 0;   // for the buffers in use
+  size_t excess_ = 0;  // what they were given beyond that
+  size_t peak_ = 0;    // of asked_
+  size_t ceiling_ = SIZE_MAX;
 };
 
 Pool& pool() {
@@ -119,8 +131,10 @@ Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
   buffer.size_ = size;
   if (size >= kPooledFrom) {
-    const MutableBytes block = pool().take(size_class(size));
-    buffer.data_.reset(block.data(), [block](std::byte*) { pool().give_back(block); });
+    const size_t asked = size_class(size);
+    const MutableBytes block = pool().take(asked);
+    buffer.data_.reset(block.data(),
+                       [block, asked](std::byte*) { pool().give_back(block, asked); });
   } else if (size > 0) {
     buffer.data_.reset(static_cast<std::byte*>(operator new(size, kCacheLine)),
                        [](std::byte* memory) { operator delete(memory, kCacheLine); });
@@ -142,6 +156,6 @@ Buffer Buffer::slice(size_t offset, size_t size) const {
   return part;
 }
 
-void limit_idle_buffers(size_t bytes) { pool().set_limit(bytes); }
+void set_buffer_ceiling(size_t bytes) { pool().set_ceiling(bytes); }
 
 }  // namespace quorra

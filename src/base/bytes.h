@@ -42,8 +42,13 @@ class Buffer {
   size_t size_ = 0;
 };
 
-// Freed buffers are kept for reuse, because fresh pages fill several times more slowly. The pool
-// adds at most an eighth, or 256 MiB, to the most that was in use, and keeps at most this much.
-void limit_idle_buffers(size_t bytes);
+// Freed buffers are kept for reuse, because fresh pages fill several times more slowly. Sizes are
+// rounded up by at most this share of themselves.
+constexpr double kBufferRounding = 1.0 / 32;
+// To the most that was ever in use at once, the pool adds slack: an eighth, up to 256 MiB. But it
+// adds no more than this least slack if that would take it over its ceiling.
+constexpr size_t kLeastBufferSlack = 16 << 20;
+// Also frees the idle buffers, and forgets how much has been in use.
+void set_buffer_ceiling(size_t bytes);
 
 }  // namespace quorra

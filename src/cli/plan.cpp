@@ -64,6 +64,12 @@ json plan_of(const Study& study, const Options& options) {
   const uint32_t senders = layout.senders(solver_ranks);
   const uint32_t at_once = std::min(study.runs.concurrency, study.runs.count);
   const double runs_per_s = at_once / options.run_time_s;
+  const uint64_t staging =
+      study.server.staging_memory ? study.server.staging_memory : uint64_t(needs.staging / ranks);
+  const unsigned threads = threads_of_rank(study, this_machine("."), {ranks, ranks});
+  const auto most_memory = [&](uint32_t among) {
+    return memory_of_rank(study, needs, among, staging, threads).process;
+  };
   json errors = json::array();
   for (const PercentileAccuracy& one : forecast_accuracy(layout.estimator, study.runs.count)) {
     const bool guaranteed = layout.estimator.kind != EstimatorKind::kCompact;
@@ -76,6 +82,9 @@ json plan_of(const Study& study, const Options& options) {
           {"rank_state_bytes", needs.state / ranks},
           {"rank_least_memory_bytes", needs.memory / ranks},
           {"rank_full_staging_bytes", needs.staging / ranks},
+          {"rank_staging_bytes", staging},
+          {"rank_most_memory_bytes", most_memory(ranks)},
+          {"rank_failover_memory_bytes", most_memory(std::max(ranks - 1, 1u))},
           {"rank_disk_bytes", needs.disk / ranks},
           {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
           {"solver_ranks", solver_ranks},
@@ -88,7 +97,8 @@ json plan_of(const Study& study, const Options& options) {
 
 void print_plan(const Study& study, const Options& options, const json& plan) {
   const auto size = [&](const char* key) { return readable_bytes(plan[key]); };
-  const auto each_and_all = [&](const char* what, const char* key, const std::string& per = "") {
+  const auto each_and_all = [&](const std::string& what, const char* key,
+                                const std::string& per = "") {
     const double all = plan[key].get<double>() * study.server.ranks;
     return std::vector<std::string>{what, size(key) + per, readable_bytes(all) + per};
   };
@@ -103,6 +113,10 @@ void print_plan(const Study& study, const Options& options, const json& plan) {
                each_and_all("  estimator state", "rank_state_bytes"),
                each_and_all("  least memory", "rank_least_memory_bytes"),
                each_and_all("  staging, to hold every run in flight", "rank_full_staging_bytes"),
+               each_and_all(
+                   fmt::format("  most memory, with {} of staging", size("rank_staging_bytes")),
+                   "rank_most_memory_bytes"),
+               {"  the same, while a rank is out", size("rank_failover_memory_bytes"), ""},
                each_and_all("  disk, with replicas", "rank_disk_bytes"),
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])}}));

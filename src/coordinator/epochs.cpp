@@ -12,8 +12,10 @@ namespace {
 constexpr Duration kLinger = 500ms;
 constexpr size_t kFullBatch = 64;
 constexpr uint64_t kQuickSealsPerSecond = 8;
-// During the warm-up a record is as big as the values, and it travels in one frame.
+// A record travels in one frame.
 constexpr uint64_t kMostRecordBytes = 512 << 20;
+// A batch is chosen so that its records still fit if each run adds this much more than lately.
+constexpr double kRecordMargin = 1.15;
 // These two double each time that they strike, until an epoch commits.
 constexpr Duration kStall = 4s;
 constexpr Duration kProposalTimeout = 60s;
@@ -53,7 +55,8 @@ void Epochs::settle() {
   for (const auto& [name, shards] : ledger.voters()) {
     const RankView& rank = roster_.at(name);
     if (!rank.up()) return give_up(name + " is away");
-    if (rank.report.refused == commit.proposal) return give_up(name + " lacks one of its attempts");
+    if (rank.report.refused == commit.proposal)
+      return give_up(name + " lacks one of its attempts, or room for its records");
     prepared = prepared && rank.report.prepared == commit.proposal;
   }
   if (prepared) {
@@ -97,11 +100,25 @@ std::map<Token, size_t> Epochs::count_whole(const std::vector<RankName>& ranks) 
   return counts;
 }
 
+uint64_t Epochs::most_record_bytes() const {
+  return std::min(kMostRecordBytes, roster_.record_room());
+}
+
+// A record's size depends on the data. It is about that of the values during the warm-up, or while
+// every run sets new extremes, and otherwise a seventh of that or less.
+size_t Epochs::runs_in_a_record() const {
+  uint64_t per_run = 0;
+  for (const auto& [name, shards] : reign_.decided().voters()) {
+    per_run = std::max(per_run, roster_.at(name).report.record_bytes_per_run);
+  }
+  if (per_run == 0) per_run = reign_.config.layout.run_bytes({0, 1});
+  return static_cast<size_t>(double(most_record_bytes()) / (kRecordMargin * double(per_run)));
+}
+
 // Half of the staging is left for the next batch to stream into meanwhile.
 size_t Epochs::batch_limit() const {
-  const uint64_t by_record = kMostRecordBytes / reign_.config.layout.run_bytes({0, 1});
-  return std::max<uint64_t>(
-      1, std::min<uint64_t>({roster_.staging_slots().value_or(1) / 2, by_record, 2 * kFullBatch}));
+  return std::max<uint64_t>(1, std::min<uint64_t>({roster_.staging_slots().value_or(1) / 2,
+                                                   runs_in_a_record(), 2 * kFullBatch}));
 }
 
 bool Epochs::worth_waiting(size_t ready) {
@@ -133,7 +150,8 @@ void Epochs::propose_if_ready() {
   ready_since_.reset();
   batch.resize(std::min(batch.size(), batch_limit()));
   proposal_ = {{ledger.epoch() + 1, reign_.loop.random() | 1, std::move(batch)},
-               ledger.placement_version()};
+               ledger.placement_version(),
+               most_record_bytes()};
   proposed_at_ = now;
 }
 

@@ -31,6 +31,8 @@ class Epochs {
   std::vector<RankName> primaries() const;
   // For each sealed attempt, how many of those ranks hold it whole.
   std::map<Token, size_t> count_whole(const std::vector<RankName>& ranks) const;
+  uint64_t most_record_bytes() const;
+  size_t runs_in_a_record() const;
   size_t batch_limit() const;
   bool worth_waiting(size_t ready);
   void note_stall();

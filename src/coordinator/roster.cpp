@@ -174,4 +174,12 @@ std::optional<uint32_t> Roster::staging_slots() const {
   return std::max<uint32_t>(1, slots);
 }
 
+uint64_t Roster::record_room() const {
+  uint64_t room = UINT64_MAX;
+  for (const auto& [name, shards] : reign_.decided().voters()) {
+    room = std::min(room, at(name).report.record_budget / shards);
+  }
+  return room;
+}
+
 }  // namespace quorra

@@ -72,6 +72,8 @@ class Roster {
   bool loaded(const RankView& rank, ShardId shard) const;
   // How many whole attempts fit in the staging of the fullest rank, once every primary has said.
   std::optional<uint32_t> staging_slots() const;
+  // How large each shard's record may be, for every rank to have room for those of all its shards.
+  uint64_t record_room() const;
 
  private:
   void disconnect(RankView& rank, Duration grace);

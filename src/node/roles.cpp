@@ -28,9 +28,13 @@ void be_rank(Node& node) {
       std::max(known, study.server.ranks)};
   const Machine machine = this_machine(node.data_dir());
   const Needs needs = needs_of(study, node.directory().layout());
+  const unsigned threads = threads_of_rank(study, machine, share);
+  const uint64_t staging = staging_of_rank(study, needs, machine, share);
+  const RankMemory memory = memory_of_rank(study, needs, share.all, staging, threads);
+  set_buffer_ceiling(memory.buffers);
 
   const auto disk = open_disk(node.data_dir());
-  OsLoop loop({.compute = threads_of_rank(study, machine, share)});
+  OsLoop loop({.compute = threads});
   const auto network = node.open_network(loop);
   FileContacts contacts(node.directory().path());
   std::optional<std::string> ending;
@@ -38,7 +42,8 @@ void be_rank(Node& node) {
                                {.card = node.card(*network),
                                 .study_id = node.directory().identity().study_id,
                                 .layout = node.directory().layout(),
-                                .staging_bytes = staging_of_rank(study, needs, machine, share),
+                                .staging_bytes = staging,
+                                .record_bytes = memory.records,
                                 .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
                                 .on_exit = [&](const std::string& failure) {
                                   ending = failure;

@@ -18,6 +18,20 @@ constexpr uint32_t kWarmUpRuns = 32;  // whose values are kept, and so logged, w
 constexpr double kCodeBytes = 0.5;
 constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
 
+// Enough, for each replica, for the usual records of a batch that fills the staging.
+constexpr double kRecordsPerStagedByte = 1.0 / 6;
+constexpr double kLeastRecordBytes = 32e6;
+constexpr double kWorstRecordGrowth = 1.25;  // a value, its code and its share of a header
+// A checkpoint and a reader may each hold on to a state that has been replaced.
+constexpr uint32_t kLingeringStates = 2;
+constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
+constexpr double kProgramBytes = 48e6;   // code, the ledger, sockets and messages
+constexpr double kThreadBytes = 16e6;    // its stack, and the codes that it is writing
+
+double with_records(const Study& study, double staging) {
+  return staging * (1 + study.server.replicas * kRecordsPerStagedByte);
+}
+
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
   const auto estimator = make_estimator(layout.estimator, field.precision);
   const Slab sample{.cells = static_cast<uint32_t>(std::min<uint64_t>(layout.cells, 1 << 16))};
@@ -48,7 +62,8 @@ double cgroup_memory_limit() {
 
 Needs needs_of(const Study& study, const Layout& layout) {
   const uint32_t runs = study.runs.count;
-  Needs needs{.run = static_cast<double>(layout.run_bytes({0, layout.shards()}))};
+  Needs needs{.run = static_cast<double>(layout.run_bytes({0, layout.shards()})),
+              .shards = layout.shards()};
   for (const Field& field : layout.fields) needs.state += state_bytes(layout, field, runs);
   needs.memory = 2 * needs.state + needs.run;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
@@ -86,8 +101,23 @@ uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& 
                          Share share) {
   if (study.server.staging_memory) return study.server.staging_memory;
   const double spare = machine.memory - 2 * needs.state * share.fraction();
-  const double budget = kSpareMemoryForStaging * spare / std::max(share.here, 1u);
+  const double budget =
+      kSpareMemoryForStaging * spare / with_records(study, std::max(share.here, 1u));
   return static_cast<uint64_t>(std::max(budget, needs.run / share.all));
+}
+
+RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
+                          unsigned threads) {
+  const double primaries = std::ceil(double(needs.shards) / ranks);
+  const double run = needs.run * primaries / needs.shards;
+  const double staged = std::max(run, double(staging));
+  const double records = std::max({with_records(study, staged) - staged, kLeastRecordBytes,
+                                   study.server.replicas * kWorstRecordGrowth * run});
+  const double states = (2 * primaries + kLingeringStates) * needs.state / needs.shards;
+  const double buffers =
+      (states + staged + records) * (1 + kBufferRounding) + kTransferBytes + kLeastBufferSlack;
+  return {uint64_t(records), uint64_t(buffers),
+          uint64_t(buffers + kProgramBytes + threads * kThreadBytes)};
 }
 
 void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share) {
@@ -102,10 +132,10 @@ void check_memory(const Study& study, const Needs& needs, const Machine& machine
   }
   const double staged = std::min<double>(study.server.staging_memory, needs.staging / share.all);
   const double spare = machine.memory - 2 * needs.state * share.fraction();
-  if (staged * share.here > spare) {
+  if (with_records(study, staged) * share.here > spare) {
     throw UserError(fmt::format(
         "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "
-        "machine,\n  which has {} to spare. Lower it, or leave it out.",
+        "machine,\n  which has {} to spare for that and their records. Lower it, or leave it out.",
         readable_bytes(study.server.staging_memory), share.here, readable_bytes(spare)));
   }
 }

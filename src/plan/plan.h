@@ -14,6 +14,7 @@ struct Needs {
   double memory = 0;   // the least that works: two states, and one run staged
   double staging = 0;  // enough for every run in flight to be staged whole
   double disk = 0;     // every replica's checkpoints and logs, at their largest
+  uint32_t shards = 1;
 };
 Needs needs_of(const Study& study, const Layout& layout);
 
@@ -37,6 +38,15 @@ struct Share {
 unsigned threads_of_rank(const Study& study, const Machine& machine, Share share);
 uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                          Share share);
+
+// The most that one of `ranks` ranks uses, while the shards are spread evenly among them.
+struct RankMemory {
+  uint64_t records = 0;  // of one epoch, as primary and as backup
+  uint64_t buffers = 0;  // those, the states, the staging and all else that is pooled
+  uint64_t process = 0;  // those, and the program itself
+};
+RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
+                          unsigned threads);
 
 // Each throws a UserError that names the settings to change.
 void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share);

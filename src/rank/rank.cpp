@@ -170,6 +170,7 @@ class RankNode : public Rank {
     if (!proposal) return;
     const Staging& staging = intake_.staging();
     for (auto& [id, shard] : shards_) {
+      if (shard.overflowed(*proposal)) refused_ = proposal->proposal;
       if (!context_.is_primary(id) || !shard.can_prepare(*proposal)) continue;
       std::vector<RunValues> runs;
       for (Token token : proposal->tokens) {
@@ -179,7 +180,7 @@ class RankNode : public Rank {
         }
         runs.push_back(staging.values(token, id));
       }
-      shard.prepare(*proposal, std::move(runs));
+      shard.prepare(*proposal, std::move(runs), context_.directive.proposal->most_record_bytes);
     }
   }
 
@@ -213,9 +214,15 @@ class RankNode : public Rank {
                         .marked = marks_.marked(),
                         .vouched = is_vouched(),
                         .refused = refused_,
+                        .record_budget = context_.config.record_bytes,
                         .unreachable = fetcher_.unreachable(),
                         .problem = problem_};
-    for (const auto& [id, shard] : shards_) report.holdings.push_back(shard.holding());
+    for (const auto& [id, shard] : shards_) {
+      report.holdings.push_back(shard.holding());
+      if (!context_.is_primary(id)) continue;
+      report.record_bytes_per_run =
+          std::max(report.record_bytes_per_run, shard.record_bytes_per_run());
+    }
     for (Token token : directive.sealed) {
       if (intake_.staging().whole(token)) report.whole.push_back(token);
     }

@@ -18,6 +18,7 @@ struct RankConfig {
   uint64_t study_id = 0;
   Layout layout;
   uint64_t staging_bytes = 0;  // exceeded only if a single run's share is larger
+  uint64_t record_bytes = 0;   // for an epoch's records, its own and others'; likewise
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = 2.5;
   // Called once, when the rank has nothing more to do and its process should end. `failure` is

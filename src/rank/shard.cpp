@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 
 namespace quorra {
 namespace {
@@ -16,6 +17,15 @@ constexpr uint64_t kLogFilesPerState = 4;
 constexpr double kMostLogExcess = 0.5;
 
 }  // namespace
+
+// A record in the making.
+struct Shard::Codes {
+  Codes(size_t slabs, size_t groups) : table(slabs), pieces(groups + 1) {}
+
+  std::vector<Section> table;
+  std::vector<Buffer> pieces;       // the preface, then each group's codes
+  std::atomic<uint64_t> bytes = 0;  // of all the codes, kept or not
+};
 
 bool Shard::is_decided(const StatePtr& state) const {
   return state && context_.decided().decided(state->epoch, state->proposal);
@@ -81,15 +91,12 @@ void Shard::load() {
 
 bool Shard::can_prepare(const Commit& proposal) const {
   return !computing_ && current_ && current_->epoch + 1 == proposal.epoch &&
-         !(prepared_ && prepared_->proposal == proposal.proposal) &&
+         !(prepared_ && prepared_->proposal == proposal.proposal) && !overflowed(proposal) &&
          !(log_overgrown() && checkpoint_due());
 }
 
-void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs) {
-  struct Output {
-    std::vector<Section> table;
-    std::vector<Buffer> pieces;  // the preface, then each group's codes
-  };
+void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs,
+                    uint64_t most_record_bytes) {
   QUORRA_CHECK(is_decided(current_));
   previous_ = prepared_ = nullptr;
   if (!reserves_.empty()) reserves_.pop_back();
@@ -97,36 +104,42 @@ void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs) {
   computing_ = true;
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const Layout& layout = arithmetic.layout();
-  const uint64_t values = runs.size() * layout.cells_in({id_, id_ + 1}) * layout.slabs();
-  const auto total_runs = static_cast<uint32_t>(current_->runs + runs.size());
-  const StatePtr after = arithmetic.allocate(id_, proposal.epoch, {proposal.proposal, total_runs});
+  const auto count = static_cast<uint32_t>(runs.size());
+  const uint64_t room = count > 1 ? most_record_bytes : UINT64_MAX;
+  const StatePtr after =
+      arithmetic.allocate(id_, proposal.epoch, {proposal.proposal, current_->runs + count});
   const std::vector<SlabGroup> groups = arithmetic.groups(id_);
-  const auto output = std::make_shared<Output>(
-      Output{std::vector<Section>(layout.slabs()), std::vector<Buffer>(groups.size() + 1)});
+  const auto codes = std::make_shared<Codes>(layout.slabs(), groups.size());
 
   auto fold = [&arithmetic, id = id_, before = current_, after, runs = std::move(runs), groups,
-               output](size_t part) {
-    output->pieces[part + 1] =
-        arithmetic.fold(id, groups[part], *before, runs, *after, output->table);
+               codes, room](size_t part) {
+    Buffer piece = arithmetic.fold(id, groups[part], *before, runs, *after, codes->table);
+    if ((codes->bytes += piece.size()) <= room) codes->pieces[part + 1] = std::move(piece);
   };
-  const auto log = [this, after, output, values](bool sound) {
+  const auto finish = [this, &layout, after, codes, count, room](bool sound) {
     QUORRA_CHECK(sound);
     computing_ = false;
-    prepared_ = after;
-    context_.stats.values_folded += values;
-    const uint64_t study_id = context_.config.study_id;
-    const BundleLabel label{BundleKind::kRecord, id_, after->epoch, after->proposal, after->runs};
-    output->pieces[0] = bundle_preface(study_id, label, output->table);
-    fresh_record_ = {after->proposal, output->pieces};
-    const BundleHeader header = parse_header(study_id, output->pieces[0].view());
-    context_.run(
-        Lane::kCommitDisk,
-        [store = store_, header, output, limit = log_file_limit()] {
-          store->append({&header, 1}, output->pieces, limit);
-        },
-        nullptr);
+    context_.stats.values_folded += count * layout.cells_in({id_, id_ + 1}) * layout.slabs();
+    record_bytes_per_run_ = codes->bytes / count + 1;
+    if (codes->bytes <= room) return log(after, codes);
+    overflowed_ = after->proposal;
   };
-  context_.run_parts(Lane::kCompute, groups.size(), std::move(fold), lifetime_.guard(log));
+  context_.run_parts(Lane::kCompute, groups.size(), std::move(fold), lifetime_.guard(finish));
+}
+
+void Shard::log(const StatePtr& after, const std::shared_ptr<Codes>& codes) {
+  prepared_ = after;
+  const uint64_t study_id = context_.config.study_id;
+  const BundleLabel label{BundleKind::kRecord, id_, after->epoch, after->proposal, after->runs};
+  codes->pieces[0] = bundle_preface(study_id, label, codes->table);
+  fresh_record_ = {after->proposal, codes->pieces};
+  const BundleHeader header = parse_header(study_id, codes->pieces[0].view());
+  context_.run(
+      Lane::kCommitDisk,
+      [store = store_, header, codes, limit = log_file_limit()] {
+        store->append({&header, 1}, codes->pieces, limit);
+      },
+      nullptr);
 }
 
 void Shard::append(Buffer records, RankContext::Done done) {

@@ -25,8 +25,12 @@ class Shard {
   // Whether prepare() may be called for this proposal, and has not been yet. A shard whose log is
   // overgrown waits for its checkpoint.
   bool can_prepare(const Commit& proposal) const;
-  // Builds the proposal's state beside the present one, and logs its record.
-  void prepare(const Commit& proposal, std::vector<RunValues> runs);
+  // Builds the proposal's state beside the present one, and logs its record. If there are several
+  // runs and the record would be too large, it keeps neither, and has overflowed().
+  void prepare(const Commit& proposal, std::vector<RunValues> runs, uint64_t most_record_bytes);
+  bool overflowed(const Commit& proposal) const { return overflowed_ == proposal.proposal; }
+  // In the last fold, even if it overflowed.
+  uint64_t record_bytes_per_run() const { return record_bytes_per_run_; }
   // Checks and logs records from another holder. `done` is told whether they were sound.
   void append(Buffer records, RankContext::Done done);
 
@@ -50,9 +54,12 @@ class Shard {
   const FreshRecord& fresh_record() const { return fresh_record_; }
 
  private:
+  struct Codes;
+
   bool is_decided(const StatePtr& state) const;
   StatePtr published_state() const;
   void load();
+  void log(const StatePtr& after, const std::shared_ptr<Codes>& codes);
   uint64_t log_file_limit() const;
   double stagger() const;
 
@@ -67,6 +74,8 @@ class Shard {
   // Memory for a new study's first two states, touched while no acknowledgment waits for it.
   std::vector<StatePtr> reserves_;
   FreshRecord fresh_record_;
+  ProposalId overflowed_ = 0;
+  uint64_t record_bytes_per_run_ = 0;
   bool computing_ = false;
   Lifetime lifetime_;
 };

@@ -156,7 +156,9 @@ struct Entries {
 struct Proposal {
   Commit commit;
   uint64_t placement_version = 0;
-  QUORRA_FIELDS(commit, placement_version)
+  // A rank refuses a proposal of several runs if the record of any shard would be larger.
+  uint64_t most_record_bytes = 0;
+  QUORRA_FIELDS(commit, placement_version, most_record_bytes)
 };
 
 // Bring a shard up to date from `source`, and keep it even if the placement does not say so yet.
@@ -221,11 +223,13 @@ struct Report {
   ProposalId folded = 0;     // its primary shards have this proposal's record, synced
   ProposalId prepared = 0;   // every shard that it holds has this proposal's record, synced
   ProposalId refused = 0;
+  uint64_t record_budget = 0;         // its memory for one epoch's records, of all its shards
+  uint64_t record_bytes_per_run = 0;  // the most in any primary shard's last fold; 0 before any
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
   QUORRA_FIELDS(promised, sequence, head, marked, vouched, holdings, whole, folded, prepared,
-                refused, unreachable, problem, stats)
+                refused, record_budget, record_bytes_per_run, unreachable, problem, stats)
 };
 
 // The rank computes on the ballast, syncs it to its disk, and sends the message back without it.

@@ -23,6 +23,7 @@ void RankMachine::start() {
                          .study_id = kStudyId,
                          .layout = cluster_.layout,
                          .staging_bytes = cluster_.shape.staging_bytes(),
+                         .record_bytes = cluster_.shape.record_bytes,
                          .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
                          .on_exit = [this](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {

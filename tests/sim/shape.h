@@ -18,7 +18,8 @@ struct Shape {
   uint32_t steps = 3;
   uint32_t fields = 1;  // the second is in float64
   EstimatorKind estimator = EstimatorKind::kBracketed;
-  uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
+  uint32_t staged_runs = 8;         // each rank's budget, in runs of its share at the start
+  uint64_t record_bytes = 1 << 30;  // each rank's budget
   double checkpoint_log_ratio = 0.5;
   bool witnessed = true;  // or else the witness knows only that the study has begun
   Duration silence_timeout = 8s;

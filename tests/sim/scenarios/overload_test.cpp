@@ -2,13 +2,17 @@
 #include <gmock/gmock.h>
 
 #include "sim/simulated_study.h"
+#include "store/bundle.h"
 
 namespace quorra::simulated {
 namespace {
 
+using testing::AllOf;
 using testing::Each;
 using testing::Ge;
 using testing::HasSubstr;
+using testing::Le;
+using testing::SizeIs;
 
 TEST(Overload, PinnedRunThatFailoversLeaveNoRoomForIsRunAgainWithoutAStrike) {
   SimulatedStudy study({.ranks = 6, .steps = 6, .staged_runs = 4});
@@ -49,6 +53,51 @@ TEST(Overload, PinnedRunsTakeTurnsWithOthersAtASingleSlot) {
   for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
   const std::vector<RunId> manifest = study.query().manifest;
   EXPECT_THAT(std::vector(manifest.begin() + 1, manifest.begin() + 31), Each(Ge(20)));
+}
+
+// Three ranks that each hold four copies, with room for records of about five runs' values.
+class ShortOfRecordMemory : public testing::Test {
+ protected:
+  static constexpr uint64_t kRoom = 1000;
+
+  ShortOfRecordMemory() {
+    study.fabric.on_send = [this, checker = study.fabric.on_send](const Node& from,
+                                                                  const Address& to, ByteView head,
+                                                                  const Buffer& bulk) {
+      checker(from, to, head, bulk);
+      if (!std::holds_alternative<wire::Record>(decode<wire::Message>(head))) return;
+      largest = std::max(largest, parse_header(kStudyId, bulk.view()).payload_bytes);
+    };
+  }
+
+  void commit_a_wave() {
+    for (RunId run = 0; run < 60; ++run) study.start_run(run, 2, {.step_time = 0ms});
+    for (Solver& solver : study.solvers) solver.go_on();
+    for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
+    EXPECT_THAT(study.query().manifest, SizeIs(60));
+  }
+
+  SimulatedStudy study{{.runs = 60, .staged_runs = 60, .record_bytes = 4 * kRoom}};
+  uint64_t largest = 0;
+};
+
+TEST_F(ShortOfRecordMemory, AWaveIsCutIntoBatchesWhoseRecordsFit) {
+  commit_a_wave();
+  EXPECT_THAT(largest, AllOf(Ge(kRoom / 2), Le(kRoom)));
+}
+
+TEST_F(ShortOfRecordMemory, ABatchWithLargerRecordsThanForetoldIsRefusedAndCut) {
+  bool refused = false;
+  study.fabric.tamper = [&](Bytes& head) {
+    auto message = decode<wire::Message>(head);
+    auto* report = std::get_if<wire::Report>(&message);
+    if (!report || (refused = refused || report->refused != 0)) return;
+    report->record_bytes_per_run = 1;
+    head = encode(message);
+  };
+  commit_a_wave();
+  EXPECT_TRUE(refused);
+  EXPECT_LE(largest, kRoom);
 }
 
 }  // namespace
