@@ -12,6 +12,7 @@ two, and then whichever part you mean to change.
 ## Committing a run
 
 - [The commit protocol](commit-protocol.md): which steps proved unnecessary, and what the rest cost.
+- [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
 - [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
 - [Links](links.md): what receiving a byte costs, and whom to let in.
 - [The disk path](disk-path.md): why logs and checkpoints go round the page cache.

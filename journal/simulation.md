@@ -13,8 +13,8 @@ forgets and one lost disk.
 |---|---|
 | A rank promises the new leader, loses its disk, and then marks for the old one. | Mended: marks count only once the process is enlisted, which takes an etcd write. |
 | Of four voters, two promise a term. One loses its disk, a lower term publishes, and the higher term's entry later wins. | Mended: a takeover needs a quorum of answers too. |
-| etcd goes back to a sleeping leader's key, and a voter has lost its promise. | Mended with a clock: a leader resigns when its lease has gone unrenewed. The alternative, counting only vouched marks, would stall three ranks whenever one restarts while another is down. |
-| Of two voters, one is replaced and the other loses its disk. | **Not mended.** The leader's evidence is that of a plain restart. Forbidding the replacement would stop a two-rank study at its first dead machine. It is a stated limit, which the witness narrows. |
+| etcd goes back to a sleeping leader's key, and a voter has lost its promise. | Mended with a clock: a leader resigns when its lease has gone unrenewed. We [later](quorums-of-few.md) took the alternative, and doubt unvouched marks. |
+| Of two voters, one is replaced and the other loses its disk. | At first left as a stated limit, which was wrong. [Now mended](quorums-of-few.md). |
 
 The searches that pass have 0.5 to 1.9 million states, and took 8 to 13 s each. Four ranks with a move,
 or with three elections, did not finish in the 25 s that we allowed, so the mend for four voters is shown
@@ -33,8 +33,8 @@ to be needed but is searched exhaustively only without them.
 | A crash left the probe's file behind. | The check of disks at rest | It is removed on start. |
 | Patience with slow ranks grew with the wait that it was timing, so two ranks that could not talk stalled commits for ever. | A scenario, minutes after the change | Only waits that have ended count. |
 
-The fifth also showed a second story that defeats three voters with three replicas; it is in the
-limits. Thinking through the limits showed that nothing could replace a dead machine whose vote a
+The fifth also showed a second story that defeats three voters with three replicas, since
+mended too. Thinking through the limits showed that nothing could replace a dead machine whose vote a
 takeover needs; hence `quorra server --replace`. ThreadSanitizer's slowness exposed one more, on real
 processes: a sole etcd member killed during its first start did not elect itself, and was restarted on
 the same data for a minute. Data that has never served is now wiped after the first 20 s.
@@ -78,8 +78,8 @@ corrected after failing seeds.
   That seed, 2006628, also showed a limit that is **not mended**: a move waited 127 s for its new
   primary to load, and was never given up. Commits went on, but no stray copy was deleted meanwhile.
 - Its contacts dropped coordinators that the leader had not listed yet. Real supervisors list them all.
-- It met the two-voter limit above, as the model had. That is the system's limit, not the test's
-  mistake; seeds now avoid it, but only while the witness is behind the replacement.
+- It met the two-voter limit above, as the model had. That was the system's fault, and for a while we
+  wrongly had the seeds avoid it. They no longer do.
 
 One check was narrowed. In 2 of 10,000 seeds, a solver was started for a run that had already been
 counted, a leader whose clock had stopped admitted it, and the true leader refused it. The checker

@@ -52,7 +52,7 @@ void Epochs::settle() {
     return give_up("one of its attempts was fenced");
   }
   bool prepared = true;
-  for (const auto& [name, shards] : ledger.voters()) {
+  for (const auto& [name, shards] : ledger.loads()) {
     const RankView& rank = roster_.at(name);
     if (!rank.up()) return give_up(name + " is away");
     if (rank.report.refused == commit.proposal)
@@ -108,7 +108,7 @@ uint64_t Epochs::most_record_bytes() const {
 // every run sets new extremes, and otherwise a seventh of that or less.
 size_t Epochs::runs_in_a_record() const {
   uint64_t per_run = 0;
-  for (const auto& [name, shards] : reign_.decided().voters()) {
+  for (const auto& [name, shards] : reign_.decided().loads()) {
     per_run = std::max(per_run, roster_.at(name).report.record_bytes_per_run);
   }
   if (per_run == 0) per_run = reign_.config.layout.run_bytes({0, 1});
@@ -168,7 +168,7 @@ std::vector<RankName> Epochs::unprepared() const {
   if (!proposal_) return names;
   // A backup cannot prepare until its primaries have folded.
   for (const auto stage : {&wire::Report::folded, &wire::Report::prepared}) {
-    for (const auto& [name, shards] : reign_.decided().voters()) {
+    for (const auto& [name, shards] : reign_.decided().loads()) {
       if (roster_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
     }
     if (!names.empty()) break;

@@ -121,6 +121,7 @@ void Leader::govern() {
     if (reign_.serving()) attempts_.step();
     epochs_.settle();
     placement_.step(epochs_.proposal().has_value());
+    arbiters_.step();
     if (reign_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
     std::vector<RankName> busy = epochs_.unprepared();
     stragglers_.step(busy.empty() ? sequencer_.unmarked() : std::move(busy), epochs_.starved());
@@ -174,7 +175,7 @@ void Leader::send_heartbeats() {
 
 void Leader::yield_if_isolated() {
   if (reign_.term == 0) last_in_company_ = reign_.now();  // a part of the ledger names old voters
-  const auto& voters = reign_.decided().voters();
+  const auto& voters = reign_.decided().loads();
   const size_t heard = std::ranges::count_if(
       voters, [this](const auto& voter) { return roster_.at(voter.first).visitor != 0; });
   if (2 * heard >= voters.size() || election_.coordinators().size() < 2) {
@@ -202,6 +203,13 @@ std::string Leader::waiting_for() const {
         "a current copy of shards {}, at epoch {}. They can be neither read nor added to until one "
         "of their directories is back: {}",
         describe_shards(lost), ledger.epoch(), absent_holders(lost));
+  }
+  if (const auto missing = sequencer_.missing_voters(); !missing.empty()) {
+    return fmt::format(
+        "{}, before more runs are acknowledged. The other ranks are too few to vote alone. Bring "
+        "it back; or, if its machine is gone for good, start it on another with `quorra server "
+        "--replace {}`",
+        describe_ranks(ledger, missing), missing.front());
   }
   if (const auto& shards = placement_.short_of_copies(); !shards.empty()) {
     return fmt::format(
@@ -244,7 +252,7 @@ void Leader::describe(Health& health) const {
   health.committed = reign_.published().at(health.epoch).runs;
   health.fully_replicated =
       health.serving && placement_.fully_replicated() &&
-      std::ranges::all_of(reign_.decided().voters(), [this](const auto& voter) {
+      std::ranges::all_of(reign_.decided().loads(), [this](const auto& voter) {
         return roster_.at(voter.first).up() && roster_.at(voter.first).visitor != 0;
       });
   for (const auto& [name, rank] : roster_.views()) health.ranks.push_back(health_of(name, rank));

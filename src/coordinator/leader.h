@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "coordinator/arbiters.h"
 #include "coordinator/election.h"
 #include "coordinator/epochs.h"
 #include "coordinator/placement.h"
@@ -28,7 +29,7 @@ class Leader {
   uint64_t published_index() const { return reign_.published().index(); }
 
  private:
-  bool founded() const { return !reign_.decided().voters().empty(); }
+  bool founded() const { return !reign_.decided().loads().empty(); }
   void resign(const std::string& why, Duration pause = {});
   void tick();
   void step();
@@ -50,6 +51,7 @@ class Leader {
   Attempts attempts_{reign_, roster_, sequencer_};
   Epochs epochs_{reign_, roster_, sequencer_, attempts_};
   Placement placement_{reign_, roster_, sequencer_};
+  Arbiters arbiters_{reign_, roster_, sequencer_};
   Stragglers stragglers_{reign_, roster_};
 
   bool resigned_ = false;

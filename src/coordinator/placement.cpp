@@ -74,8 +74,7 @@ void Placement::choose_targets() {
     return;
   }
   const TargetChooser::Candidates ranks = candidates();
-  if (std::ranges::all_of(ledger.voters(),
-                          [&](const auto& v) { return ranks.contains(v.first); })) {
+  if (std::ranges::all_of(ledger.loads(), [&](const auto& v) { return ranks.contains(v.first); })) {
     targets_ = TargetChooser(ledger, ranks, reign_.config.replicas).balance();
   }
 }
@@ -166,7 +165,7 @@ void Placement::step(bool proposal_open) {
   // Reports from before the last epoch or placement would make every copy look old.
   const auto& views = roster_.views();
   if (sequencer_.reshaping() || std::ranges::any_of(views, [this](const auto& view) {
-        return view.second.up() && reign_.decided().voters().contains(view.first) &&
+        return view.second.up() && reign_.decided().loads().contains(view.first) &&
                !roster_.informed(view.second);
       })) {
     return;

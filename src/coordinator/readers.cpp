@@ -22,17 +22,17 @@ void Readers::add(Coordinator::Reader reader, Sequencer::Ticket ticket) {
   reign_.changed();
 }
 
-bool Readers::quorum_echoes(uint64_t sequence) const {
+bool Readers::enough_echo(uint64_t sequence) const {
   const Electorate& electorate = reign_.ledger.electorates().front();
   const size_t echoes = std::ranges::count_if(electorate.voters, [&](const RankName& voter) {
     const RankView& rank = roster_.at(voter);
     return roster_.promised(rank) && rank.report.vouched && rank.report.sequence >= sequence;
   });
-  return echoes >= electorate.quorum();
+  return echoes >= electorate.meets_every_quorum(reign_.config.replicas);
 }
 
 bool Readers::step(uint64_t sequence) {
-  if (round_ && round_->etcd_agrees && quorum_echoes(round_->sequence)) {
+  if (round_ && round_->etcd_agrees && enough_echo(round_->sequence)) {
     round_.reset();
     ++rounds_done_;
   }

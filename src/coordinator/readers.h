@@ -37,7 +37,7 @@ class Readers {
     bool etcd_agrees = false;
   };
 
-  bool quorum_echoes(uint64_t sequence) const;
+  bool enough_echo(uint64_t sequence) const;
 
   Reign& reign_;
   const Roster& roster_;

@@ -83,11 +83,11 @@ void Roster::refresh() {
       disconnect(rank, {});
     }
     const bool faulty = !rank.report.problem.empty() || now < rank.suspected_until;
-    const bool follows = rank.ledger_sent && reign_.ledger.extends(rank.report.head);
+
     const bool just_arrived =
         rank.visitor != 0 && now < rank.give_up_at + reign_.config.rank_timeout;
     RankView::State state = RankView::State::kDown;
-    if (!faulty && follows) {
+    if (!faulty && follows(rank)) {
       state = RankView::State::kUp;
     } else if (!faulty && !rank.down() && (now < rank.give_up_at || just_arrived)) {
       state = RankView::State::kAbsent;
@@ -130,6 +130,10 @@ void Roster::direct(RankView& rank, wire::Directive directive, bool always) {
 
 bool Roster::promised(const RankView& rank) const {
   return reign_.term != 0 && rank.report.promised == reign_.term;
+}
+
+bool Roster::follows(const RankView& rank) const {
+  return rank.ledger_sent && reign_.ledger.extends(rank.report.head);
 }
 
 uint64_t Roster::marked(const RankView& rank) const {
@@ -176,7 +180,7 @@ std::optional<uint32_t> Roster::staging_slots() const {
 
 uint64_t Roster::record_room() const {
   uint64_t room = UINT64_MAX;
-  for (const auto& [name, shards] : reign_.decided().voters()) {
+  for (const auto& [name, shards] : reign_.decided().loads()) {
     room = std::min(room, at(name).report.record_budget / shards);
   }
   return room;

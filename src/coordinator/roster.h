@@ -63,6 +63,8 @@ class Roster {
 
   // Its last report came after its promise to this leader.
   bool promised(const RankView& rank) const;
+  // It is connected, has promised, and has a ledger that agrees.
+  bool follows(const RankView& rank) const;
   // How much of this leader's ledger it has synced.
   uint64_t marked(const RankView& rank) const;
   // Its last report knows of the newest epoch and placement.

@@ -57,12 +57,37 @@ void Sequencer::append_if_due() {
   });
 }
 
-uint64_t Sequencer::nth_highest_mark(const Electorate& electorate, size_t n) const {
-  std::vector<uint64_t> marks;
-  for (const RankName& voter : electorate.voters)
-    marks.push_back(roster_.marked(roster_.at(voter)));
-  std::ranges::sort(marks, std::greater());
-  return marks[n - 1];
+uint64_t Sequencer::marked_by_all(const std::vector<RankName>& ranks) const {
+  uint64_t least = UINT64_MAX;
+  for (const RankName& rank : ranks) least = std::min(least, roster_.marked(roster_.at(rank)));
+  return least;
+}
+
+// A voter that is not vouched may have forgotten a promise to a later leader. Only processes that
+// began before an entry vote on it, so that the disks which they lost were all lost at one moment.
+uint64_t Sequencer::marked_decisively(const Electorate& electorate) const {
+  struct Vote {
+    uint64_t from, through;
+    bool vouched;
+  };
+  std::vector<Vote> votes;
+  std::set<uint64_t, std::greater<>> marks;
+  for (const RankName& voter : electorate.voters) {
+    const RankView& rank = roster_.at(voter);
+    votes.push_back({reign_.decided().members().at(voter).enlisted_at, roster_.marked(rank),
+                     rank.report.vouched});
+    marks.insert(votes.back().through);
+  }
+  for (const uint64_t index : marks) {
+    size_t heard = 0, unvouched = 0;
+    for (const Vote& vote : votes) {
+      if (index < vote.from || vote.through < index) continue;
+      ++heard;
+      unvouched += !vote.vouched;
+    }
+    if (electorate.is_decisive(reign_.config.replicas, heard, unvouched)) return index;
+  }
+  return 0;
 }
 
 // Every holder had synced the epoch when it was decided, but one may have lost its disk since.
@@ -81,13 +106,13 @@ void Sequencer::publish_if_marked() {
   if (ledger.published().index() == ledger.head().index) return;
   const std::span<const Electorate> electorates = ledger.electorates();
   uint64_t best = 0;
-  uint64_t allowed = ledger.head().index;  // by the quorums of the earlier electorates
+  uint64_t allowed = ledger.head().index;  // by this electorate and the earlier ones
   for (size_t i = 0; i < electorates.size(); ++i) {
     const Electorate& electorate = electorates[i];
-    uint64_t index = std::min(allowed, nth_highest_mark(electorate, electorate.voters.size()));
+    allowed = std::min(allowed, marked_decisively(electorate));
+    uint64_t index = std::min(allowed, marked_by_all(electorate.holders));
     if (i + 1 < electorates.size()) index = std::min(index, electorates[i + 1].from - 1);
     if (index >= electorate.from) best = index;
-    allowed = std::min(allowed, nth_highest_mark(electorate, electorate.quorum()));
   }
   const LedgerState& decided = ledger.decided();
   if (decided.epoch() > ledger.published().epoch() && !newest_epoch_is_replicated()) {
@@ -100,9 +125,30 @@ void Sequencer::publish_if_marked() {
                               last_ticket_of_entry_.upper_bound(best));
 }
 
+std::vector<RankName> Sequencer::missing_voters() const {
+  std::set<RankName> names;
+  for (const Electorate& electorate : reign_.ledger.electorates()) {
+    size_t heard = 0, unvouched = 0;
+    std::vector<RankName> down;
+    for (const RankName& voter : electorate.voters) {
+      const RankView& rank = roster_.at(voter);
+      if (rank.down() && !roster_.follows(rank)) {
+        down.push_back(voter);
+      } else {
+        ++heard;
+        unvouched += !rank.report.vouched;
+      }
+    }
+    if (!electorate.is_decisive(reign_.config.replicas, heard, unvouched)) {
+      names.insert(down.begin(), down.end());
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
 std::vector<RankName> Sequencer::unmarked() const {
   std::vector<RankName> names;
-  for (const auto& [name, shards] : reign_.decided().voters()) {
+  for (const auto& [name, shards] : reign_.decided().loads()) {
     // One that has no marks yet is waiting for etcd to enlist it.
     const uint64_t marked = roster_.marked(roster_.at(name));
     if (0 < marked && marked < reign_.ledger.head().index) names.push_back(name);

@@ -26,12 +26,15 @@ class Sequencer {
   bool is_published(Ticket ticket) const { return ticket <= published_; }
   // Whether the epoch or the placement is about to change.
   bool reshaping() const { return !is_decided(last_reshaping_); }
-  // The voters that have yet to mark the head.
+  // The holders that have yet to mark the head.
   std::vector<RankName> unmarked() const;
+  // Voters that are down, and without which nothing more can be published.
+  std::vector<RankName> missing_voters() const;
 
  private:
   bool append_due();
-  uint64_t nth_highest_mark(const Electorate& electorate, size_t n) const;
+  uint64_t marked_by_all(const std::vector<RankName>& ranks) const;
+  uint64_t marked_decisively(const Electorate& electorate) const;
   bool newest_epoch_is_replicated() const;
 
   Reign& reign_;

@@ -34,7 +34,7 @@ double fade(Duration elapsed, Duration memory) {
 }  // namespace
 
 void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved) {
-  const size_t voters = reign_.decided().voters().size();
+  const size_t voters = reign_.decided().loads().size();
   const bool crowded = busy.size() > std::max<size_t>(1, voters / 4);
   // After a pause of this process, nobody can be blamed for the time that has passed.
   if (const Duration elapsed = reign_.now() - std::exchange(last_step_, reign_.now());
@@ -45,9 +45,8 @@ void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved)
     assign_blame(elapsed);
   }
   measure_intake();
-  const bool all_up = std::ranges::all_of(reign_.decided().voters(), [this](const auto& voter) {
-    return roster_.at(voter.first).up();
-  });
+  const bool all_up = std::ranges::all_of(
+      reign_.decided().loads(), [this](const auto& voter) { return roster_.at(voter.first).up(); });
   // When the network is full, everyone waits for the slowest rank, however small its deficit.
   std::erase_if(starved, [this](const RankName& rank) { return !trickles(rank); });
   laggards_.clear();
@@ -69,7 +68,7 @@ void Stragglers::measure_intake() {
   if (elapsed < 1s) return;
   intake_measured_at_ = reign_.now();
   std::vector<double> bests;
-  for (const auto& [name, shards] : reign_.decided().voters()) {
+  for (const auto& [name, shards] : reign_.decided().loads()) {
     Record& record = records_[name];
     const uint64_t total = roster_.at(name).report.stats.bytes_received;
     const uint64_t before = std::exchange(record.bytes_received, total);

@@ -21,7 +21,21 @@ Takeover::Takeover(Reign& reign, Roster& roster, EtcdLedger& etcd, std::optional
 void Takeover::outbid(Term seen) {
   reign_.term = (((seen >> 32) + 1) << 32) | (reign_.loop.random() & UINT32_MAX);
   fetching_from_ = 0;
+  called_.clear();
   roster_.announce_term();
+}
+
+// Promises bar earlier leaders only if they all held at one moment. Otherwise a rank may have lost
+// its disk, and been vouched by an earlier leader, before the next rank promised.
+void Takeover::call_the_roll() {
+  std::set<VisitorId> promised;
+  for (const auto& [name, rank] : roster_.views()) {
+    if (has_answered(rank)) promised.insert(rank.visitor);
+  }
+  if (std::ranges::includes(called_, promised)) return;
+  called_ = std::move(promised);
+  ++roll_call_;
+  for (VisitorId rank : called_) reign_.visitors.send(rank, wire::Lead{reign_.term, roll_call_});
 }
 
 // A ledger that falls short of the witness lacks published entries, whatever its term.
@@ -32,8 +46,10 @@ bool Takeover::is_newer(const Head& a, const Head& b) const {
   return merit(a) > merit(b);
 }
 
-bool Takeover::has_answered(const RankView& rank) const {
-  return rank.visitor != 0 && roster_.promised(rank) && rank.report.problem.empty();
+bool Takeover::has_answered(const RankView& rank, Answers answers) const {
+  const bool confirmed = called_.contains(rank.visitor) && rank.report.roll_call == roll_call_;
+  return rank.visitor != 0 && roster_.promised(rank) && rank.report.problem.empty() &&
+         (confirmed || answers == Answers::kAll);
 }
 
 void Takeover::step() {
@@ -43,10 +59,11 @@ void Takeover::step() {
     highest = std::max(highest, rank.report.promised);
   if (highest > reign_.term) outbid(highest);
   if (!fetch_newest()) return;
-  if (std::string missing = doubt(); !missing.empty()) {
+  if (std::string missing = doubt(Answers::kAll); !missing.empty()) {
     waiting_for_ = std::move(missing);
     return;
   }
+  if (!doubt(Answers::kConfirmed).empty()) return call_the_roll();
   stage_ = Stage::kRewriting;
   waiting_for_ = "etcd to take the ledger";
   etcd_.rewrite(reign_.ledger, [this] {
@@ -81,11 +98,11 @@ void Takeover::receive(VisitorId visitor, const wire::Entries& entries) {
   }
 }
 
-std::string Takeover::doubt() const {
+std::string Takeover::doubt(Answers answers) const {
   const Ledger& ledger = reign_.ledger;
   if (ledger.head().index == 0) return doubt_about_founding();
   for (const Electorate& electorate : ledger.electorates()) {
-    if (std::string missing = doubt_about(electorate); !missing.empty()) return missing;
+    if (std::string missing = doubt_about(electorate, answers); !missing.empty()) return missing;
   }
   if (ledger.head().index < witness_.value_or(0)) {
     return fmt::format(
@@ -126,12 +143,12 @@ std::string Takeover::doubt_about_founding() const {
   return fmt::format("the study's first {} ranks to join; {} have", wanted, places.size());
 }
 
-std::string Takeover::doubt_about(const Electorate& electorate) const {
+std::string Takeover::doubt_about(const Electorate& electorate, Answers answers) const {
   std::vector<RankName> silent_or_blank;
   size_t silent = 0, blank = 0, unvouched = 0;
   for (const RankName& name : electorate.voters) {
     const auto found = roster_.views().find(name);
-    if (found == roster_.views().end() || !has_answered(found->second)) {
+    if (found == roster_.views().end() || !has_answered(found->second, answers)) {
       ++silent;
     } else if (found->second.report.head.index == 0) {
       ++blank;
@@ -141,16 +158,11 @@ std::string Takeover::doubt_about(const Electorate& electorate) const {
     }
     silent_or_blank.push_back(name);
   }
-  const size_t losable = reign_.config.replicas - 1;
-  const size_t maybe_old = std::min(unvouched, losable - std::min(losable, blank));
+  const uint32_t replicas = reign_.config.replicas;
+  const size_t heard = electorate.voters.size() - silent;
+  if (electorate.is_decisive(replicas, heard, unvouched, blank)) return {};
   // Ranks are blank with good reason if the study's first entry never reached them.
-  const bool never_served = reign_.published().index() == 0 && witness_.value_or(0) == 0;
-  const bool nothing_hidden = silent + blank + maybe_old < electorate.quorum() ||
-                              (silent == 0 && (blank <= losable || never_served));
-  // Any two takeovers must also share a rank, so that the later one picks the higher term.
-  if (nothing_hidden && electorate.voters.size() - silent >= electorate.quorum()) {
-    return {};
-  }
+  if (silent == 0 && reign_.published().index() == 0 && witness_.value_or(0) == 0) return {};
   std::vector<ShardId> shards;
   for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
     const auto holds = [&](const RankName& rank) { return reign_.decided().holds(rank, shard); };
@@ -160,7 +172,7 @@ std::string Takeover::doubt_about(const Electorate& electorate) const {
       "{}, with shards {}. Too many ranks are missing or empty to be sure of what was "
       "acknowledged. Start them with their directories; {} at most may come back empty, or be "
       "started on another machine with `quorra server --replace RANK`",
-      describe_ranks(reign_.decided(), silent_or_blank), describe_shards(shards), losable);
+      describe_ranks(reign_.decided(), silent_or_blank), describe_shards(shards), replicas - 1);
 }
 
 }  // namespace quorra

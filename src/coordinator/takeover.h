@@ -26,15 +26,19 @@ class Takeover {
  private:
   enum class Stage { kLoading, kCanvassing, kRewriting, kComplete };
 
+  // Which answers count: all, or only those that the last roll call confirmed.
+  enum class Answers { kAll, kConfirmed };
+
   void outbid(Term seen);
+  void call_the_roll();
   bool is_newer(const Head& a, const Head& b) const;
-  bool has_answered(const RankView& rank) const;
+  bool has_answered(const RankView& rank, Answers answers = Answers::kAll) const;
   // Returns whether no rank has a newer ledger.
   bool fetch_newest();
   // Each of these returns what is missing, or nothing if all is well.
-  std::string doubt() const;
+  std::string doubt(Answers answers) const;
   std::string doubt_about_founding() const;
-  std::string doubt_about(const Electorate& electorate) const;
+  std::string doubt_about(const Electorate& electorate, Answers answers) const;
 
   Reign& reign_;
   Roster& roster_;
@@ -42,6 +46,8 @@ class Takeover {
   const std::optional<uint64_t> witness_;
   Stage stage_ = Stage::kLoading;
   VisitorId fetching_from_ = 0;
+  uint64_t roll_call_ = 0;
+  std::set<VisitorId> called_;  // the ranks that had promised when it began
   std::string waiting_for_ = "etcd to answer";
 };
 

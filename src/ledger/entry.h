@@ -103,8 +103,14 @@ struct Amend {
   QUORRA_FIELDS(run_count, concurrency, max_attempts, paused)
 };
 
-using Operation =
-    std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon, Amend>;
+// Names the arbiters: ranks that vote on the ledger even if they hold no shard.
+struct Appoint {
+  std::vector<RankName> arbiters;
+  QUORRA_FIELDS(arbiters)
+};
+
+using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon,
+                               Amend, Appoint>;
 
 struct Entry {
   Term term = 0;

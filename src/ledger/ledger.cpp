@@ -16,11 +16,11 @@ Excerpt Ledger::excerpt_after(const Head& head) const {
 void Ledger::append(Entry entry) {
   heads_.push_back(next_head(head(), entry));
   decided_.apply(entry);
-  if (decided_.placement_version() == head().index) {
-    std::vector<RankName> voters;
-    for (const auto& [name, shards] : decided_.voters()) voters.push_back(name);
-    if (!voters.empty() && (electorates_.empty() || electorates_.back().voters != voters)) {
-      electorates_.push_back({head().index, std::move(voters)});
+  if (decided_.placement_version() == head().index && !decided_.loads().empty()) {
+    Electorate electorate = Electorate::of(decided_);
+    if (electorates_.empty() || electorates_.back().voters != electorate.voters ||
+        electorates_.back().holders != electorate.holders) {
+      electorates_.push_back(std::move(electorate));
     }
   }
   publish_through(std::min(entry.published, head().index - 1));

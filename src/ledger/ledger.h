@@ -3,18 +3,10 @@
 #include <optional>
 #include <vector>
 
+#include "ledger/electorate.h"
 #include "ledger/state.h"
 
 namespace quorra {
-
-// The ranks that vote on the entries from index `from` until the next electorate's.
-struct Electorate {
-  uint64_t from = 0;
-  std::vector<RankName> voters;
-
-  // Of two, one is enough: otherwise neither could ever be replaced.
-  size_t quorum() const { return voters.size() <= 2 ? 1 : voters.size() / 2 + 1; }
-};
 
 // A hash-chained list of entries in memory, with the state at its head and at its published prefix.
 // Entries beyond that prefix are decided, but a leader that never saw them may yet replace them.

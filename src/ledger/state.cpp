@@ -41,7 +41,8 @@ bool LedgerState::holds(const RankName& rank, ShardId shard) const {
 
 bool LedgerState::retired(const RankName& rank) const {
   const auto found = members_.find(rank);
-  return found != members_.end() && found->second.draining && !voters_.contains(rank);
+  return found != members_.end() && found->second.draining && !loads_.contains(rank) &&
+         !arbiters_.contains(rank);
 }
 
 void LedgerState::apply(const Enlist& enlist) {
@@ -49,6 +50,7 @@ void LedgerState::apply(const Enlist& enlist) {
   if (member.card.address != enlist.card.address) placement_version_ = index_;
   member.card = enlist.card;
   member.incarnation = enlist.incarnation;
+  member.enlisted_at = index_;
 }
 
 void LedgerState::apply(const Drain& drain) {
@@ -63,11 +65,11 @@ void LedgerState::apply(const Place& place) {
     return;
   }
   for (const RankName& rank : placement_[place.shard]) {
-    if (--voters_[rank] == 0) voters_.erase(rank);
+    if (--loads_[rank] == 0) loads_.erase(rank);
   }
   if (homes_[place.shard].empty()) homes_[place.shard] = place.holders.front();
   placement_[place.shard] = place.holders;
-  for (const RankName& rank : place.holders) ++voters_[rank];
+  for (const RankName& rank : place.holders) ++loads_[rank];
   placement_version_ = index_;
 }
 
@@ -163,6 +165,13 @@ void LedgerState::apply(const Pardon& pardon) {
   for (Attempt& attempt : attempts_[pardon.run]) {
     if (pardon.attempt == 0 || pardon.attempt == attempt.number) attempt.counts = false;
   }
+}
+
+void LedgerState::apply(const Appoint& appoint) {
+  const auto is_member = [this](const RankName& rank) { return members_.contains(rank); };
+  if (loads_.empty() || !std::ranges::all_of(appoint.arbiters, is_member)) return;
+  arbiters_ = {appoint.arbiters.begin(), appoint.arbiters.end()};
+  placement_version_ = index_;
 }
 
 Attempt& LedgerState::open_attempt(RunId run) {

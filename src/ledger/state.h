@@ -31,6 +31,7 @@ enum class RunState : uint8_t { kWaiting, kRunning, kCommitted, kFailed };
 struct Member {
   NodeCard card;
   uint64_t incarnation = 0;
+  uint64_t enlisted_at = 0;  // the index of the entry that introduced that process
   bool draining = false;
 };
 
@@ -75,10 +76,11 @@ class LedgerState {
   // Its first primary. Shards at home are contiguous, which keeps flows few.
   const RankName& home(ShardId shard) const { return homes_[shard]; }
   uint32_t shards() const { return static_cast<uint32_t>(placement_.size()); }
-  // The ranks that hold any shard, with the number that each holds. They vote on the ledger.
-  const std::map<RankName, uint32_t>& voters() const { return voters_; }
+  // The ranks that hold any shard, with the number that each holds.
+  const std::map<RankName, uint32_t>& loads() const { return loads_; }
+  const std::set<RankName>& arbiters() const { return arbiters_; }
   bool retired(const RankName& rank) const;
-  // The index of the last entry that changed a shard's holders or a rank's address.
+  // The index of the last entry that changed a shard's holders, the arbiters or a rank's address.
   uint64_t placement_version() const { return placement_version_; }
 
  private:
@@ -92,6 +94,7 @@ class LedgerState {
   void apply(const Fence& fence);
   void apply(const Commit& commit);
   void apply(const Pardon& pardon);
+  void apply(const Appoint& appoint);
 
   std::string why_refused(const Admit& admit) const;
   Attempt& open_attempt(RunId run);
@@ -109,7 +112,8 @@ class LedgerState {
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;
   std::vector<RankName> homes_;
-  std::map<RankName, uint32_t> voters_;
+  std::map<RankName, uint32_t> loads_;
+  std::set<RankName> arbiters_;
   uint64_t placement_version_ = 0;
 };
 

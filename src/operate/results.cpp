@@ -30,7 +30,8 @@ std::unique_ptr<StartedStudy> start_if_stopped(const StudyDirectory& directory) 
   return started;
 }
 
-// A later epoch would have been marked by a quorum of the newest ledger's voters.
+// A later epoch would have been marked by a quorum of the newest ledger's voters, which
+// includes a holder.
 bool maps_file_is_current(const StudyDirectory& directory) {
   const std::optional<Epoch> exported = epoch_in_maps_file(directory);
   const std::optional<uint64_t> witness = FileWitness(directory.path(), "").read();
@@ -49,7 +50,7 @@ bool maps_file_is_current(const StudyDirectory& directory) {
   }
   const auto was_seen = [&](const auto& voter) { return seen.contains(voter.first); };
   return !seen.empty() && newest.head().index >= *witness &&
-         std::ranges::all_of(newest.decided().voters(), was_seen);
+         std::ranges::all_of(newest.decided().loads(), was_seen);
 }
 
 Exported export_with_progress(const StudyDirectory& directory, const Study& study,

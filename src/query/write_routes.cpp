@@ -194,7 +194,7 @@ void post_drain(Gateway& gateway, const CallPtr& call) {
   const auto confirm = [call, rank = drain.rank](const LedgerState& ledger) {
     call->reply(Json{{"rank", rank},
                      {"draining", ledger.members().at(rank).draining},
-                     {"shards", ledger.voters().contains(rank) ? ledger.voters().at(rank) : 0}});
+                     {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0}});
   };
   gateway.read(call, [=, &gateway](const LedgerState& ledger) {
     if (!ledger.members().contains(drain.rank)) {

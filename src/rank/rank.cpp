@@ -61,26 +61,30 @@ class RankNode : public Rank {
   void hear_leader(wire::Message& message) {
     context_.changed();
     if (!problem_.empty()) return;
-    std::visit(Overloaded{
-                   [&](const wire::Lead& lead) {
-                     marks_.promise(lead.term);
-                     last_report_.clear();
-                   },
-                   [&](const wire::GetEntries& request) {
-                     leader_.send(wire::Entries{marks_.synced_promise(),
-                                                context_.ledger.excerpt_after(request.after)});
-                   },
-                   [&](const wire::Entries& entries) {
-                     if (marks_.follows(entries.term)) marks_.receive(entries.excerpt);
-                   },
-                   [&](wire::Directive& directive) { obey(directive); },
-                   [&](wire::Probe& probe) {
-                     upkeep_.probe(std::move(probe.ballast),
-                                   [this, id = probe.id] { leader_.send(wire::Probe{id}); });
-                   },
-                   [](const auto&) { throw CorruptData("not a leader's message"); },
-               },
-               message);
+    std::visit(
+        Overloaded{
+            [&](const wire::Lead& lead) {
+              marks_.promise(lead.term);
+              if (std::tie(lead.term, lead.roll_call) > std::tie(lead_.term, lead_.roll_call)) {
+                lead_ = lead;
+              }
+              last_report_.clear();
+            },
+            [&](const wire::GetEntries& request) {
+              leader_.send(wire::Entries{marks_.synced_promise(),
+                                         context_.ledger.excerpt_after(request.after)});
+            },
+            [&](const wire::Entries& entries) {
+              if (marks_.follows(entries.term)) marks_.receive(entries.excerpt);
+            },
+            [&](wire::Directive& directive) { obey(directive); },
+            [&](wire::Probe& probe) {
+              upkeep_.probe(std::move(probe.ballast),
+                            [this, id = probe.id] { leader_.send(wire::Probe{id}); });
+            },
+            [](const auto&) { throw CorruptData("not a leader's message"); },
+        },
+        message);
   }
 
   void obey(wire::Directive& directive) {
@@ -209,6 +213,7 @@ class RankNode : public Rank {
   void report() {
     const wire::Directive& directive = context_.directive;
     wire::Report report{.promised = marks_.synced_promise(),
+                        .roll_call = lead_.term == marks_.synced_promise() ? lead_.roll_call : 0,
                         .sequence = marks_.follows(directive.term) ? directive.sequence : 0,
                         .head = context_.ledger.head(),
                         .marked = marks_.marked(),
@@ -276,6 +281,7 @@ class RankNode : public Rank {
   LeaderLink leader_;
 
   std::string problem_;
+  wire::Lead lead_;  // the latest
   bool vouched_ = false;
   ProposalId refused_ = 0;
   std::vector<Epoch> inherited_pins_;

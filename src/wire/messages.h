@@ -138,7 +138,8 @@ struct Hello {
 // Asks the rank to sync a promise to follow no lower term. Answered by a Report.
 struct Lead {
   Term term = 0;
-  QUORRA_FIELDS(term)
+  uint64_t roll_call = 0;  // for the rank to echo
+  QUORRA_FIELDS(term, roll_call)
 };
 
 // Asks a rank for its ledger, during a takeover.
@@ -213,11 +214,12 @@ struct RankStats {
 
 // All that a rank has to tell the leader.
 struct Report {
-  Term promised = 0;      // synced
-  uint64_t sequence = 0;  // of the last Directive in that term
-  Head head;              // its ledger in memory, to which the rest refers
-  Head marked;            // its ledger on disk
-  bool vouched = false;   // this process has caught up with a published ledger, and forgot nothing
+  Term promised = 0;       // synced
+  uint64_t roll_call = 0;  // of the last Lead in that term
+  uint64_t sequence = 0;   // of the last Directive in that term
+  Head head;               // its ledger in memory, to which the rest refers
+  Head marked;             // its ledger on disk
+  bool vouched = false;    // this process has caught up with a published ledger, and forgot nothing
   std::vector<Holding> holdings;
   std::vector<Token> whole;  // sealed attempts that are fully staged for all its primary shards
   ProposalId folded = 0;     // its primary shards have this proposal's record, synced
@@ -228,8 +230,8 @@ struct Report {
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
-  QUORRA_FIELDS(promised, sequence, head, marked, vouched, holdings, whole, folded, prepared,
-                refused, record_budget, record_bytes_per_run, unreachable, problem, stats)
+  QUORRA_FIELDS(promised, roll_call, sequence, head, marked, vouched, holdings, whole, folded,
+                prepared, refused, record_budget, record_bytes_per_run, unreachable, problem, stats)
 };
 
 // The rank computes on the ballast, syncs it to its disk, and sends the message back without it.

@@ -4,6 +4,7 @@
  * The promise: whatever has been published is part of everything published or shown later.
  *
  * A leader acts on a rank directly, at any time, which stands for messages that are late or lost.
+ * The real leader also asks etcd before a read. The promise holds without that.
  * A crash that keeps the disk is a rank that is left alone for a while. Defining WITHOUT_X drops
  * rule X. test_models.py sets these, and the bounds and faults below. */
 
@@ -12,9 +13,6 @@
 #endif
 #ifndef FOUNDERS
 #define FOUNDERS RANKS /* the first voters; the other ranks are spare */
-#endif
-#ifndef FEWEST_VOTERS
-#define FEWEST_VOTERS 1
 #endif
 #ifndef REPLICAS
 #define REPLICAS 2
@@ -47,8 +45,16 @@
 #define HAS(set, r) (((set) >> (r)) & 1)
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#ifdef WITHOUT_OUTNUMBERING_LOST_DISKS
 #define QUORUM(set) (SIZE(set) <= 2 -> 1 : SIZE(set) / 2 + 1)
+#else
+#define QUORUM(set) MAX(SIZE(set) / 2 + 1, MIN(SIZE(set), REPLICAS))
+#endif
 #define QUORUM_OF(set, among) (SIZE((set) & (among)) >= QUORUM(set))
+/* The voters that could be hiding something from a leader that has heard these, and doubts those. */
+#define HIDING(set, heard, doubted) \
+  ((set) & ~(heard) -> SIZE((set) & ~(heard)) + MIN(REPLICAS - 1, SIZE((set) & (doubted))) : 0)
 
 /* Entries form a tree, numbered as they are made. A ledger is named by its last entry, and entry 0
  * founds the study. Within one term there are no branches, so a higher number is a longer ledger. */
@@ -69,7 +75,7 @@ typedef Coordinator {
   byte term, head;
   byte known;    /* the last entry that it knows to be published */
   byte answered; /* the ranks that have promised; once it leads, those that have marked `head` */
-  byte doubted;  /* those that were unvouched when they promised */
+  byte doubted;  /* those that were unvouched when they answered */
   byte enlisted; /* those whose present process began before its last append */
 };
 Coordinator co[2];
@@ -77,7 +83,7 @@ Coordinator co[2];
 byte published, ever_published = 1; /* the truth: the last such entry, and the set of them */
 byte terms_used, moves, revivals, disk_losses;
 
-hidden byte at, each, echoes, hiding, found;
+hidden byte at, each, echoes, found;
 
 inline find_in(entry, ledger) {
   at = ledger;
@@ -130,12 +136,11 @@ inline check_nothing_hidden(c) {
   at = co[c].head;
   found = true;
   do
-  :: hiding = SIZE(voters[at] & ~co[c].answered);
-#ifndef WITHOUT_DOUBTING_DISKS
-     if :: hiding > 0 -> hiding = hiding + MIN(REPLICAS - 1, SIZE(voters[at] & co[c].doubted))
-        :: else fi;
+#ifdef WITHOUT_DOUBTING_DISKS
+  :: found = found && HIDING(voters[at], co[c].answered, 0) < QUORUM(voters[at]);
+#else
+  :: found = found && HIDING(voters[at], co[c].answered, co[c].doubted) < QUORUM(voters[at]);
 #endif
-     found = found && hiding < QUORUM(voters[at]);
 #ifndef WITHOUT_QUORUM_OF_PROMISES
      found = found && QUORUM_OF(voters[at], co[c].answered);
 #endif
@@ -148,7 +153,7 @@ inline check_nothing_hidden(c) {
   do :: HAS(ever_published, at) -> break :: else -> at = parent[at] od
 }
 
-/* An entry keeps the voters, or drops one, adds one, or both. */
+/* An entry keeps the voters, or names any others. */
 inline append(c) {
   last_entry++;
   parent[last_entry] = co[c].head;
@@ -159,8 +164,7 @@ inline append(c) {
   :: moves < MOVES ->
      choose_up_to(EVERYONE);
      if
-     :: choice != voters[last_entry] && SIZE(choice) >= FEWEST_VOTERS &&
-        SIZE(choice & ~voters[last_entry]) <= 1 && SIZE(voters[last_entry] & ~choice) <= 1 ->
+     :: choice != voters[last_entry] && SIZE(choice) >= REPLICAS ->
         voters[last_entry] = choice; moves++
      :: else
      fi
@@ -169,15 +173,23 @@ inline append(c) {
   co[c].head = last_entry; co[c].answered = 0; co[c].doubted = 0; co[c].enlisted = EVERYONE
 }
 
+#ifdef WITHOUT_DOUBTING_MARKS
+#define DECISIVE(set, c) QUORUM_OF(set, co[c].answered)
+#else
+#define DECISIVE(set, c) \
+  (QUORUM_OF(set, co[c].answered) && HIDING(set, co[c].answered, co[c].doubted) < QUORUM(set))
+#endif
+
+/* That every holder has marked the entry too is left out, so any voter may be an arbiter. */
 inline publish_if_marked(c) {
   at = co[c].head;
 #ifdef WITHOUT_MARKS
   found = true; /* one mark is enough */
 #else
-  found = (voters[at] & ~co[c].answered) == 0;
+  found = DECISIVE(voters[at], c);
 #ifndef WITHOUT_MARKS_OF_EARLIER_VOTERS
   do
-  :: at != co[c].known -> at = parent[at]; found = found && QUORUM_OF(voters[at], co[c].answered)
+  :: at != co[c].known -> at = parent[at]; found = found && DECISIVE(voters[at], c)
   :: else -> break
   od;
 #endif
@@ -201,17 +213,16 @@ inline read(c) {
   for (each : 0 .. RANKS - 1) {
     if :: promised[each] <= co[c].term -> echoes = echoes | ONLY(each) :: else fi
   }
+#ifndef WITHOUT_VOUCHED_ECHOES
+  echoes = echoes & ~unvouched;
+#endif
 #ifdef WITHOUT_ECHOES
   echoes = EVERYONE;
 #endif
-  assert(!QUORUM_OF(voters[co[c].known], echoes) || co[c].known == published) /* never stale */
+  /* Never stale: either a quorum has not echoed, or there is nothing newer to show. */
+  assert(QUORUM_OF(voters[co[c].known], ~echoes) || co[c].known == published)
 }
 
-#ifdef WITHOUT_ASKING_ETCD
-#define CONFIRMED(c) true
-#else
-#define CONFIRMED(c) (etcd_leader == c)
-#endif
 #define MAY_APPEND(c) (etcd_leader == c && last_entry < APPENDS)
 
 proctype coordinator(byte c) {
@@ -235,10 +246,10 @@ end:
        co[c].role == leading && MAY_APPEND(c) && etcd_head == co[c].head -> append(c); choice = 0
      }
   :: d_step {
-       co[c].role == leading && CONFIRMED(c) && term_of[co[c].known] == co[c].term -> read(c); skip
+       co[c].role == leading && term_of[co[c].known] == co[c].term -> read(c); skip
      }
   :: d_step {
-       revivals < REVIVALS && co[c].role == leading && etcd_leader != c ->
+       revivals < REVIVALS && co[c].role != standby && etcd_leader != c ->
        revivals++; etcd_leader = c; etcd_head = co[c].head
      }
   od
@@ -259,10 +270,20 @@ end:
        co[c].role == leading && LISTENS(r, c) && ENLISTED(c, r) ->
        promised[r] = co[c].term; mark[r] = co[c].head;
        co[c].answered = co[c].answered | ONLY(r);
+       co[c].doubted = co[c].doubted | (unvouched & ONLY(r));
        publish_if_marked(c);
        skip
      }
   od
+}
+
+/* The roll call shows that every promise held at the moment when step 4 is checked here. */
+inline strike_off(c, r) {
+  if
+  :: co[c].role == taking_over ->
+     co[c].answered = co[c].answered & ~ONLY(r); co[c].doubted = co[c].doubted & ~ONLY(r)
+  :: else
+  fi
 }
 
 /* An old disk has any earlier ledger, and the lowest promise that goes with it. */
@@ -276,6 +297,9 @@ end:
        unvouched = unvouched | ONLY(r);
        co[0].enlisted = co[0].enlisted & ~ONLY(r);
        co[1].enlisted = co[1].enlisted & ~ONLY(r);
+#ifndef WITHOUT_ROLL_CALL
+       strike_off(0, r); strike_off(1, r);
+#endif
        do :: mark[r] > 0 -> mark[r]-- :: break od;
        promised[r] = term_of[mark[r]]
      }

@@ -10,18 +10,23 @@ import pytest
 AMNESIA = "ETCD_FORGETS=1 APPENDS=2"
 AMNESIA_AND_A_DISK = f"{AMNESIA} DISK_LOSSES=1 MOVES=1"
 TWO_DISKS = "DISK_LOSSES=2 LOST_AT_ONCE=2 APPENDS=2 MOVES=1"
+THREE_REPLICAS = f"{AMNESIA} REPLICAS=3 DISK_LOSSES=2 MOVES=0"
+WAVERING = "ETCD_FORGETS=1 APPENDS=4 DISK_LOSSES=2 MOVES=0 REVIVALS=3 ELECTIONS=1"
 
 TOLERATED = {
     "epochs, with a lost disk": "epoch",
     "etcd forgets anything, and no clock is right": f"ledger {AMNESIA} REVIVALS=1",
     "more disks are lost than replicas allows": f"ledger {TWO_DISKS}",
     "etcd forgets and a disk is lost, with three voters": f"ledger {AMNESIA_AND_A_DISK}",
+    "the same, with two": f"ledger {AMNESIA_AND_A_DISK} FOUNDERS=2",
     "the same, with four": f"ledger {AMNESIA} DISK_LOSSES=1 MOVES=0 RANKS=4",
+    "the same, and no clock is right": f"ledger {AMNESIA_AND_A_DISK} REVIVALS=1",
+    "the same, as two disks go in turn and etcd wavers between leaders": f"ledger {WAVERING}",
+    "etcd forgets and two disks are lost, with three replicas": f"ledger {THREE_REPLICAS}",
 }
 
 BEYOND_THE_LIMITS = {
-    "etcd forgets and a disk is lost, with two voters": f"ledger {AMNESIA_AND_A_DISK} FOUNDERS=2",
-    "etcd forgets, a disk is lost, and a clock stops": f"ledger {AMNESIA_AND_A_DISK} REVIVALS=1",
+    "etcd forgets and `replicas` disks are lost": f"ledger {TWO_DISKS} ETCD_FORGETS=1",
 }
 
 # Each rule, and tolerated faults under which the model breaks without it.
@@ -33,14 +38,17 @@ RULES = {
     "CHECKPOINTING_ONLY_THE_PUBLISHED": "epoch",
     "DELETING_ONLY_BEHIND_THE_PUBLISHED": "epoch",
     "MARKS": f"ledger {AMNESIA}",
-    "MARKS_OF_EARLIER_VOTERS": f"ledger {AMNESIA}",
+    "MARKS_OF_EARLIER_VOTERS": f"ledger {AMNESIA} REPLICAS=1",
     "PROMISES": f"ledger {AMNESIA}",
-    "ASKING_EARLIER_VOTERS": f"ledger {AMNESIA} RANKS=2 FOUNDERS=1 ELECTIONS=3",
+    "ASKING_EARLIER_VOTERS": f"ledger {AMNESIA} REPLICAS=1 RANKS=2 FOUNDERS=1 ELECTIONS=3",
     "ECHOES": f"ledger {AMNESIA} REVIVALS=1",
-    "ASKING_ETCD": f"ledger {TWO_DISKS}",
+    "VOUCHED_ECHOES": f"ledger {AMNESIA_AND_A_DISK}",
     "DOUBTING_DISKS": f"ledger {AMNESIA_AND_A_DISK}",
-    "ENLISTING": f"ledger {AMNESIA_AND_A_DISK}",
-    "QUORUM_OF_PROMISES": f"ledger {AMNESIA_AND_A_DISK} RANKS=4 FEWEST_VOTERS=3 ELECTIONS=3",
+    "DOUBTING_MARKS": f"ledger {AMNESIA_AND_A_DISK} REVIVALS=1",
+    "ENLISTING": f"ledger {WAVERING}",
+    "ROLL_CALL": f"ledger {AMNESIA_AND_A_DISK} REVIVALS=1",
+    "OUTNUMBERING_LOST_DISKS": f"ledger {THREE_REPLICAS}",
+    "QUORUM_OF_PROMISES": f"ledger {AMNESIA} DISK_LOSSES=1 MOVES=0 RANKS=4 ELECTIONS=3",
 }
 
 

@@ -223,8 +223,7 @@ std::string Checker::untidiness() const {
     files.erase(MarkFile::kName);
     uint64_t bytes = 0;
     for (const auto& [name, contents] : files) bytes += contents.size();
-    const uint32_t held =
-        ledger.voters().contains(rank.name()) ? ledger.voters().at(rank.name()) : 0;
+    const uint32_t held = ledger.loads().contains(rank.name()) ? ledger.loads().at(rank.name()) : 0;
     if (double(bytes) > held * allowance) {
       return fmt::format("{} keeps {} bytes for {} shards of {}, in {}", rank.name(), bytes, held,
                          state, fmt::join(rank.disk().list(), " "));

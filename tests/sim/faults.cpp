@@ -220,15 +220,23 @@ void Nemesis::turn_back_time() {
       2s);
 }
 
-// It wakes sure that it still leads. etcd may agree, and ranks that know better may be cut off.
+// It wakes sure that it still leads. etcd may agree, and ranks that know better may be cut off, or
+// back on the disks that they had when it fell asleep.
 void Nemesis::suspend_leader() {
   Node& node = any_coordinator().node();
   if (!node.running()) return;
   node.suspend();
   if (world_.chance(0.5)) isolate(any_rank().node().address(), 4s);
+  std::map<RankMachine*, SimulatedDisk::Image> then;
+  for (RankMachine& rank : study_.ranks) then[&rank] = rank.disk().image();
   for_a_while(
-      [this, &node, changes = study_.etcd.changes()] {
+      [=, this, &node, changes = study_.etcd.changes()]() mutable {
         if (active_ && world_.chance(0.7)) study_.etcd.forget_since(changes);
+        if (RankMachine* rank = active_ && world_.chance(0.5) ? victim() : nullptr) {
+          rank->swap_disk(then[rank]);
+          if (!rank->gone()) rank->start();
+          isolate(any_rank().node().address(), 4s);
+        }
         node.resume();
       },
       4s);

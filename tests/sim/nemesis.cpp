@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "sim/autopsy.h"
-
 namespace quorra::simulated {
 
 Nemesis::Nemesis(SimulatedStudy& study, Workload& workload, Temper temper)
@@ -108,47 +106,14 @@ Node& Nemesis::any_node() {
 }
 
 RankMachine* Nemesis::victim() {
-  if (temper_ == Temper::kTimeless) return nullptr;
   Checker& checker = study_.checker;
   checker.forgive_repaired_disks();
   RankMachine& rank = any_rank();
   const size_t others = checker.harmed().size() - checker.harmed().count(rank.name());
   if (temper_ != Temper::kReckless && others + 1 >= study_.shape.replicas) return nullptr;
-  // What is shown next was decided after etcd had been filled again, or the one after that was.
-  const bool etcd_lags = forgot_at_ && checker.floor().index <= *forgot_at_ + 2;
-  if (etcd_lags && only_etcd_or_disks_may_forget()) return nullptr;
   spdlog::info("  harmed");
   checker.harm(rank);
   return &rank;
-}
-
-// The limit in docs/protocol.md: the voters were once so few that lost disks could be a quorum of
-// them, one of them has since been replaced, and the witness does not know of it.
-bool Nemesis::only_etcd_or_disks_may_forget() const {
-  const Autopsy disks(study_);
-  LedgerState state(study_.layout.shards());
-  std::set<RankName> once_among_few;
-  for (uint64_t index = 1; index <= disks.ledger().head().index; ++index) {
-    const auto before = state.voters();
-    state.apply(disks.ledger().entry(index));
-    for (const auto& [name, shards] : before) {
-      if (before.size() <= 2 * (study_.shape.replicas - 1)) once_among_few.insert(name);
-      if (once_among_few.contains(name) && !state.voters().contains(name) &&
-          study_.witness.index < index) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-bool Nemesis::may_forget() {
-  study_.checker.forgive_repaired_disks();
-  if (temper_ == Temper::kReckless ||
-      (!study_.checker.harmed().empty() && only_etcd_or_disks_may_forget()))
-    return false;
-  forgot_at_ = study_.checker.floor().index;
-  return true;
 }
 
 void Nemesis::restart_later(RankMachine& rank) {

@@ -11,7 +11,7 @@ class Nemesis {
   enum class Temper {
     kMixed,      // fewer than `replicas` disks are in want of repair at any time
     kForgetful,  // likewise, but the faults are few, and mostly turn_back_time()
-    kTimeless,   // leaders' clocks stop and etcd forgets, but no disk is harmed
+    kTimeless,   // likewise, but mostly suspend_leader()
     kReckless,   // any number of disks may be, and etcd never forgets
   };
 
@@ -38,9 +38,7 @@ class Nemesis {
   Node& any_node();
   // A rank whose disk may be harmed, which from now on counts as harmed; or null.
   RankMachine* victim();
-  bool only_etcd_or_disks_may_forget() const;
-  // If so, etcd counts from now on as having forgotten.
-  bool may_forget();
+  bool may_forget() const { return temper_ != Temper::kReckless; }
   void isolate(const Address& address, Duration at_least = {});
   void restart_later(RankMachine& rank);
   void arm_crash(RankMachine& rank);
@@ -85,7 +83,7 @@ class Nemesis {
   std::map<uint64_t, Task> undos_;
   uint64_t undos_made_ = 0;
   std::map<RankName, std::vector<SimulatedDisk::Image>> old_disks_;
-  std::optional<uint64_t> forgot_at_;  // the last entry shown before etcd last forgot
+
   std::set<RankName> drained_;
   std::map<std::string, uint32_t> tally_;
 };

@@ -69,9 +69,9 @@ BUGS = {
         "bit for bit",
     ),
     "trusting an old disk's ledger": Bug(
-        "coordinator/takeover.cpp",
-        "unvouched += !found->second.report.vouched;",
-        "",
+        "ledger/electorate.cpp",
+        "(blank + unvouched,",
+        "(blank,",
         "never stale",
     ),
 }

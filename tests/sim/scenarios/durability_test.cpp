@@ -47,8 +47,20 @@ TEST(Durability, CommitsWaitForACopyButReadsDoNot) {
   EXPECT_FALSE(waiting.outcome());
   EXPECT_THAT(study.query().manifest, SizeIs(2));
 
-  study.add_rank();
+  EXPECT_THAT(study.complaint(), HasSubstr("--replace rank-1"));
+  study.ranks[1].start_elsewhere();
   EXPECT_TRUE(study.finish(waiting).counted);
+}
+
+TEST(Durability, SpareThatHoldsNothingLetsOneOfTwoHoldersBeReplaced) {
+  SimulatedStudy study({.ranks = 3, .shards = 1});
+  study.complete_runs(0, 2);
+  RankName primary;
+  study.submit({}, [&](const LedgerState& ledger) { primary = ledger.holders(0).front(); });
+  for (size_t index = 0; index < study.ranks.size(); ++index) {
+    if (study.ranks[index].name() == primary) lose_disk(study, index);
+  }
+  study.complete_runs(2, 4);
 }
 
 TEST(Durability, OldDiskCatchesUpAndThenCarriesTheStudyAlone) {
@@ -82,7 +94,7 @@ TEST(Durability, FullOrFailingDiskTakesItsRankOut) {
   study.complete_runs(2, 4);
   study.ranks[1].disk().failing_syncs = true;
   study.complete_runs(4, 6);
-  study.submit({}, [](const LedgerState& ledger) { EXPECT_THAT(ledger.voters(), SizeIs(3)); });
+  study.submit({}, [](const LedgerState& ledger) { EXPECT_THAT(ledger.loads(), SizeIs(3)); });
 }
 
 // Rank 2 misses the newest runs, rank 1 goes back to before them, etcd forgets them, and the one
@@ -102,6 +114,59 @@ TEST(Amnesia, StudyWaitsForTheOnlyRankThatRemembers) {
   EXPECT_FALSE(study.try_view(30s));
 
   study.fabric.heal();
+  EXPECT_THAT(study.query().manifest, SizeIs(4));
+}
+
+// Rank 1 never hears of rank 2. Once rank 0 and etcd have gone back, and with rank 2 cut off, it
+// looks like a plain restart. So nothing may have been acknowledged without rank 1.
+TEST(Amnesia, OneOfTwoRanksCannotGoOnWithAStranger) {
+  SimulatedStudy study({.ranks = 2, .witnessed = false});
+  study.complete_runs(0, 2);
+  const SimulatedDisk::Image old = study.ranks[0].disk().image();
+  study.ranks[1].kill();
+  const Address stranger = study.add_rank().node().address();
+  Solver& solver = study.launch(2);
+  study.world.run_for(30s);
+
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  lose_disk(study, 0, old);
+  study.fabric.isolate(stranger);
+  study.start_all();
+  study.query();  // the checker compares it with what was acknowledged
+
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(solver).counted || study.finish(study.launch(2)).counted);
+  EXPECT_THAT(study.query().manifest, SizeIs(3));
+}
+
+// The leader and rank 2 sleep through a takeover. etcd and rank 1 then forget it, and rank 0, which
+// remembers, is cut off. No clock tells the leader that it was deposed.
+TEST(Amnesia, RankOnAnOldDiskCannotVoteADeposedLeaderBackIn) {
+  SimulatedStudy study({.ranks = 3, .witnessed = false});
+  study.complete_runs(0, 2);
+  study.world.run_for(1s);
+  const SimulatedDisk::Image old = study.ranks[1].disk().image();
+  const size_t changes_before = study.etcd.changes();
+  Node& deposed = study.leader()->node();
+  deposed.suspend();
+  study.fabric.isolate(study.ranks[2].node().address());
+  study.complete_runs(2, 4);
+
+  for (CoordinatorMachine& machine : study.coordinators) {
+    if (&machine.node() != &deposed) machine.node().kill();
+  }
+  study.etcd.forget_since(changes_before);
+  lose_disk(study, 1, old);
+  study.ranks[1].start();
+  study.fabric.heal();
+  study.fabric.isolate(study.ranks[0].node().address());
+  deposed.resume();
+  study.world.run_for(20s);
+  EXPECT_FALSE(study.try_view(10s));
+
+  study.fabric.heal();
+  study.start_all();
   EXPECT_THAT(study.query().manifest, SizeIs(4));
 }
 

@@ -77,7 +77,7 @@ TEST(SlowRank, LosesItsShardsAndGetsThemBackWhenAnotherRankFails) {
   study.complete_runs(0, 2);
   study.ranks[2].node().work_time = 300ms;
   study.complete_runs(2, 30);
-  study.submit({}, [](const LedgerState& ledger) { EXPECT_THAT(ledger.voters(), SizeIs(2)); });
+  study.submit({}, [](const LedgerState& ledger) { EXPECT_THAT(ledger.loads(), SizeIs(2)); });
 
   study.ranks[0].kill();
   study.complete_runs(30, 32);
@@ -119,7 +119,12 @@ TEST(Leadership, OneVoterOfThreeCannotReplaceTheOtherTwo) {
   study.world.run_for(30s);
   EXPECT_FALSE(waiting.outcome());
 
+  // Nor may two: with three replicas, both could lose their disks.
   study.fabric.rejoin(study.ranks[0].node().address());
+  study.world.run_for(30s);
+  EXPECT_FALSE(waiting.outcome());
+
+  study.fabric.rejoin(study.ranks[1].node().address());
   EXPECT_TRUE(study.finish(waiting).counted);
 }
 
@@ -163,7 +168,7 @@ TEST(Elasticity, NewRankTakesItsShare) {
   study.complete_runs(0, 4);
   const RankName newcomer = study.add_rank().name();
   study.world.run_for(10s);
-  study.submit({}, [&](const LedgerState& ledger) { EXPECT_GE(ledger.voters().at(newcomer), 7); });
+  study.submit({}, [&](const LedgerState& ledger) { EXPECT_GE(ledger.loads().at(newcomer), 7); });
   study.await_rest();
 }
 

@@ -68,7 +68,7 @@ TEST_F(TargetsTest, AStudyBeginsContiguousEvenAndOnSeparateHosts) {
 TEST_F(TargetsTest, ManyRanksShareTheWorkOfOneThatFails) {
   found(48, 48);
   lose("rank-7");
-  EXPECT_FALSE(ledger.voters().contains("rank-7"));
+  EXPECT_FALSE(ledger.loads().contains("rank-7"));
   EXPECT_EQ(most_primaries(), 17);
 }
 

@@ -72,6 +72,14 @@ TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
   EXPECT_TRUE(published.decided().decided(1, 7));
 }
 
+TEST_F(LedgerTest, AnArbiterVotesWithoutShardsAndRetiresOnlyOnceDismissed) {
+  append({Enlist{{"a"}}, Enlist{{"b"}}, Place{0, {"a"}}, Appoint{{"b"}}, Drain{"b"}});
+  EXPECT_THAT(ledger.electorates().back().voters, ElementsAre("a", "b"));
+  EXPECT_FALSE(ledger.decided().retired("b"));
+  append({Appoint{}});
+  EXPECT_TRUE(ledger.decided().retired("b"));
+}
+
 TEST_F(LedgerTest, OldVotersCountUntilTheirReplacementIsPublished) {
   append({Enlist{{"a"}}, Enlist{{"b"}}, Place{0, {"a"}}, Place{1, {"a"}}});
   append({Place{0, {"b"}}, Place{1, {"b"}}});
