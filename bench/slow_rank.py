@@ -1,18 +1,20 @@
 """One rank at a tenth of its speed, and then one stopped, under a load of half the capacity."""
 
 import contextlib
-import signal
 import time
 from dataclasses import dataclass
-from typing import ContextManager, Iterator
+from pathlib import Path
+from typing import ContextManager
 
 from harness import Attempts, Figures, Study, Viewers, Workload, note, percentile, run_benchmark
-from harness.meter import Repeater
-from support.cluster import send_signal
+from harness import brakes
+
+_SLOWED = "rank-1"
 
 
 @dataclass(frozen=True)
 class SlowRank(Workload):
+    slow: str = "processor"  # or "network", or "disk"
     phase_s: float = 30
     seconds: float = 1  # of the median run
 
@@ -33,23 +35,16 @@ class Phase:
         }
 
 
-@contextlib.contextmanager
-def slowed(pid: int) -> Iterator[None]:
-    """Lets the process run for 10 ms in every 100."""
-
-    def hold() -> None:
-        send_signal(pid, signal.SIGSTOP)
-        time.sleep(0.09)
-        send_signal(pid, signal.SIGCONT)
-
-    brake = Repeater(0.01, hold)
-    try:
-        yield
-    finally:
-        brake.stop()
+def slowness(study: Study, part: str, capacity: float) -> ContextManager[None]:
+    rank, workload = study.cluster.node(_SLOWED), study.workload
+    if part == "network":
+        return brakes.slow_network(rank["pid"], capacity * workload.run_bytes / workload.ranks / 10)
+    if part == "disk":
+        return brakes.slow_disk(Path(rank["dir"]))
+    return brakes.slow_processor(rank["pid"])
 
 
-def play_phases(study: Study, length: float) -> dict[str, Phase]:
+def play_phases(study: Study, slowed: ContextManager[None], length: float) -> dict[str, Phase]:
     phases = {}
 
     def play(fault: ContextManager[None], *names: str) -> None:
@@ -63,7 +58,7 @@ def play_phases(study: Study, length: float) -> dict[str, Phase]:
                 phases[name] = Phase(start, time.time(), primaries)
 
     play(contextlib.nullcontext(), "healthy")
-    play(slowed(study.cluster.node("rank-1")["pid"]), "slowed", "still_slow")
+    play(slowed, "slowed", "still_slow")
     play(contextlib.nullcontext(), "well_again")
     play(study.cluster.paused("rank-2"), "stopped")
     play(contextlib.nullcontext(), "continued")
@@ -72,7 +67,14 @@ def play_phases(study: Study, length: float) -> dict[str, Phase]:
 
 def measure(workload: SlowRank) -> Figures:
     length = workload.phase_s
-    with Study(workload) as study:
+    if workload.slow not in ("processor", "network", "disk"):
+        raise SystemExit("--slow takes processor, network or disk.")
+    if workload.slow == "network":
+        brakes.enter_own_network()
+    with Study(workload) as study, contextlib.ExitStack() as mounts:
+        if workload.slow == "disk":
+            mounts.enter_context(brakes.own_disk(study.cluster, _SLOWED))
+            study.pin_ranks()
         study.warm_up()
         capacity = study.throughput(length, concurrency=workload.concurrency // 3)
         # The burst faults in all the memory that the host will use. Otherwise a send's time would
@@ -86,7 +88,7 @@ def measure(workload: SlowRank) -> Figures:
         )
         viewers = Viewers(study, 4)
         time.sleep(length)
-        phases = play_phases(study, length)
+        phases = play_phases(study, slowness(study, workload.slow, capacity), length)
         attempts = study.wait_for(hosts)
         figures = {**attempts.figures(), **viewers.stop(), **study.check()}
 

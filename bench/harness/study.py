@@ -61,8 +61,7 @@ class Study:
             url = self.cluster.wait_until_healthy()["url"]
             self.api = Viewer(self.cluster, url, patience=PATIENCE_S)
             self.meter = Meter(self.cluster)
-            if self.workload.pin:
-                self._give_ranks_their_own_cores()
+            self.pin_ranks()
         except BaseException:
             self._close(failed=True)
             raise
@@ -104,12 +103,11 @@ class Study:
             note(f"{count} attempts were lost: {error}")
         return attempts
 
-    def wait_for_acknowledged(self, runs: int) -> None:
+    def wait_for_acknowledged(self, runs: int, hosts: Optional[Hosts] = None) -> None:
         def reached() -> bool:
             time.sleep(0.5)
-            return (
-                sum(record.read_bytes().count(b'"counted"') for record in self._records()) >= runs
-            )
+            records = [hosts.record] if hosts else self._records()
+            return sum(record.read_bytes().count(b'"counted"') for record in records) >= runs
 
         wait_until(reached, f"{runs} runs to be acknowledged", _LONGEST_WAIT_S)
 
@@ -146,11 +144,10 @@ class Study:
         recorded = [attempt["run"] for attempt in self.attempts().counted]
         return check_answers(self.api, self.workload, [*recorded, *unrecorded])
 
-    def _records(self) -> Iterable[Path]:
-        return self.home.glob("attempts-*.jsonl")
-
-    def _give_ranks_their_own_cores(self) -> None:
-        """As if each had a machine. Solvers, which start from this thread, get the other cores."""
+    def pin_ranks(self) -> None:
+        """With --pin, as if each had a machine. Solvers started from this thread get the rest."""
+        if not self.workload.pin:
+            return
         cores, each = sorted(self._all_cores), self.workload.threads
         if not 0 < each * self.workload.ranks < len(cores):
             note("The ranks are not pinned: there are too few cores, or --threads is not given.")
@@ -160,6 +157,9 @@ class Study:
             for thread in psutil.Process(node["pid"]).threads():
                 os.sched_setaffinity(thread.id, own)
         os.sched_setaffinity(0, cores)
+
+    def _records(self) -> Iterable[Path]:
+        return self.home.glob("attempts-*.jsonl")
 
     def _show_progress(self) -> None:
         status = self.cluster.status()
