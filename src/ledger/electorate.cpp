@@ -22,7 +22,9 @@ size_t Electorate::meets_every_quorum(uint32_t replicas) const {
 
 bool Electorate::is_decisive(uint32_t replicas, size_t heard, size_t unvouched,
                              size_t blank) const {
-  const size_t forgetful = std::max(blank, std::min<size_t>(blank + unvouched, replicas - 1));
+  // There are fewer voters than replicas while a study grows from one rank.
+  const size_t losable = std::min<size_t>(replicas, voters.size()) - 1;
+  const size_t forgetful = std::max(blank, std::min(blank + unvouched, losable));
   return heard >= quorum(replicas) && heard >= forgetful + meets_every_quorum(replicas);
 }
 
