@@ -13,6 +13,9 @@ using Status = wire::Answer::Status;
 // Wide enough for any usual job at once: a rank holds on to the state that a Read names, whereas it
 // must replay its log for one that arrives two epochs later. The answers' bytes are budgeted apart.
 constexpr size_t kMostReads = 4096;
+constexpr size_t kMostFormerHolders = 4;
+// A rank without shards may have lost them to a hung disk, so its heartbeats are not enough.
+constexpr Duration kHung = 20s;
 
 void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView bulk) {
   if (answer.sizes.size() != job.parts[part].steps.size() ||
@@ -35,14 +38,23 @@ Gatherer::Gatherer(Loop& loop, Network& network, Task refresh)
 
 void Gatherer::learn(std::shared_ptr<const Placement> placement) {
   if (placement_ && placement->version <= placement_->version) return;
-  placement_ = std::move(placement);
-  // A rank whose disk hangs goes on sending heartbeats. The sign is that it loses its shards.
-  std::set<Address> former;
-  for (const auto& [address, peer] : peers_) former.insert(address);
-  for (const std::vector<Address>& holders : placement_->holders) {
-    for (const Address& address : holders) former.erase(address);
+  const auto before = std::exchange(placement_, std::move(placement));
+  former_holders_.resize(placement_->holders.size());
+  const std::set<Address> were_holding = std::exchange(holding_, {});
+  for (ShardId shard = 0; shard < placement_->holders.size(); ++shard) {
+    const std::vector<Address>& holders = placement_->holders[shard];
+    holding_.insert(holders.begin(), holders.end());
+    if (!before) continue;
+    std::vector<Address>& former = former_holders_[shard];
+    former.insert(former.begin(), before->holders[shard].begin(), before->holders[shard].end());
+    for (const Address& address : holders) std::erase(former, address);
+    former.resize(std::min(former.size(), kMostFormerHolders));
   }
-  for (const Address& address : former) lose(address, "it no longer holds any shard");
+  // A rank whose disk hangs goes on sending heartbeats. The sign is that it loses its shards.
+  for (const Address& address : were_holding) {
+    if (!holding_.contains(address) && peers_.contains(address))
+      lose(address, "it no longer holds any shard");
+  }
 }
 
 void Gatherer::start(Job job) {
@@ -55,8 +67,13 @@ void Gatherer::start(Job job) {
 }
 
 void Gatherer::queue(Running& running, size_t part) {
-  const std::vector<Address>& holders = placement_->holders[running.job.parts[part].shard];
-  running.windows[holders[running.tries[part].count % holders.size()]].queued.push_back(part);
+  const ShardId shard = running.job.parts[part].shard;
+  const std::vector<Address>& holders = placement_->holders[shard];
+  const size_t turn = running.tries[part].count;
+  running
+      .windows[turn < holders.size() ? holders[turn]
+                                     : former_holders_[shard][turn - holders.size()]]
+      .queued.push_back(part);
 }
 
 void Gatherer::send_queued(uint64_t job) {
@@ -95,6 +112,7 @@ Gatherer::Peer& Gatherer::peer_at(const Address& address) {
 void Gatherer::receive(const Address& address, const wire::Answer& answer, const Buffer& bulk) {
   const auto entry = peers_.at(address).sent.extract(answer.id);
   if (entry.empty()) return;
+  peers_.at(address).busy_since = loop_.now();
   settle(address, entry.mapped(), answer, bulk);
   send_queued(entry.mapped().job);
 }
@@ -126,9 +144,10 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
   const size_t holders = placement_->holders[shard].size();
   Tries& tries = running.tries[part];
   tries.first_failure = tries.first_failure.value_or(loop_.now());
-  tries.gone += gone;
+  tries.gone += gone && tries.count < holders;
   troubled_ = true;
-  if (++tries.count < holders) return queue(running, part);
+  const size_t former = tries.gone > 0 ? former_holders_[shard].size() : 0;
+  if (++tries.count < holders + former) return queue(running, part);
 
   if (tries.gone >= holders) {
     end(job, http::Error(410, fmt::format("epoch {} is no longer kept. Take a new snapshot.",
@@ -168,7 +187,8 @@ void Gatherer::tick() {
   std::vector<Address> silent;
   for (const auto& [address, peer] : peers_) {
     const Duration silence = loop_.now() - std::max(peer.busy_since, peer.channel->last_heard());
-    if (!peer.sent.empty() && silence > kSilence) silent.push_back(address);
+    const bool hung = !holding_.contains(address) && loop_.now() - peer.busy_since > kHung;
+    if (!peer.sent.empty() && (silence > kSilence || hung)) silent.push_back(address);
   }
   for (const Address& address : silent) lose(address, "it has gone silent");
 

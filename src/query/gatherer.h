@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "http/message.h"
 #include "wire/channel.h"
@@ -15,7 +16,8 @@ struct Placement {
 };
 
 // Puts many questions to the ranks about one epoch. Each goes to the shard's primary, then to its
-// backups, and round again until a failover has had time to finish.
+// backups, and round again until a failover has had time to finish. An epoch that they lack
+// may still be with those that held the shard before them.
 class Gatherer {
  public:
   struct Job {
@@ -63,7 +65,7 @@ class Gatherer {
   struct Peer {
     std::optional<Channel> channel;
     std::map<uint64_t, Sent> sent;  // by Read id
-    Time busy_since;
+    Time busy_since;                // or its last answer, if that is later
   };
 
   void queue(Running& running, size_t part);
@@ -80,6 +82,8 @@ class Gatherer {
   Network& network_;
   Task refresh_;
   std::shared_ptr<const Placement> placement_;
+  std::vector<std::vector<Address>> former_holders_;  // of each shard, the latest first
+  std::set<Address> holding_;                         // any shard
   std::map<uint64_t, Running> jobs_;
   std::map<Address, Peer> peers_;
   uint64_t next_id_ = 1;

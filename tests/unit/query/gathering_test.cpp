@@ -143,6 +143,28 @@ TEST_F(Gathering, EpochIsGoneOnlyOnceEveryHolderSaysSo) {
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
 }
 
+TEST_F(Gathering, EpochFromBeforeAMoveIsReadFromThoseThatHeldItThen) {
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  c.status = Status::kGone;
+  a.node.kill();
+  ask();
+  world.run_for(1s);
+  b.status = Status::kUnavailable;  // it has deleted its copies
+  ++newest;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
+}
+
+TEST_F(Gathering, FormerHolderWithAHungDiskIsNotAwaitedForEver) {
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  c.status = Status::kGone;
+  a.hung = true;
+  ask();
+  EXPECT_THAT(outcomes_after(30s), ElementsAre("01"));
+}
+
 TEST_F(Gathering, MalformedAnswerIsNeverPassedOn) {
   a.claimed_size = 2;
   ask();
