@@ -63,7 +63,6 @@ class VectorSketch final : public Sketch<Real> {
       reader.next_tile(batch.rows.data(), batch.escaped.data(), escapes.data());
       update_tile(advance, cell, FromCodes<Real>{escapes.data()}, batch);
     }
-    hwy::FlushStream();
     reader.finish();
   }
 
@@ -123,11 +122,16 @@ class VectorSketch final : public Sketch<Real> {
       StripUpdate<Real, kMarkers, Source>(batch, source, lane, strip).run(phase);
       lane += kLanes<Real>;
     }
-    // The new state will not be read again before it has left the cache, so it bypasses it.
+    // A folded state will not be read again before it has left the cache, so it bypasses it. A
+    // replayed one is read at once, to replay the next record.
     auto* out = reinterpret_cast<KeyOf<Real>*>(advance.after + cell * kSeriesBytes);
     for (int word = 0; word < State::kWords; ++word) {
       for (const State& strip : strips) {
-        hn::Stream(strip.state[word].v, kTag<KeyOf<Real>>, out);
+        if constexpr (std::is_same_v<Source, FromCodes<Real>>) {
+          hn::Store(strip.state[word].v, kTag<KeyOf<Real>>, out);
+        } else {
+          hn::Stream(strip.state[word].v, kTag<KeyOf<Real>>, out);
+        }
         out += kLanes<Real>;
       }
     }
