@@ -57,9 +57,7 @@ class Study:
 
     def __enter__(self) -> "Study":
         try:
-            self.cluster.up()
-            url = self.cluster.wait_until_healthy()["url"]
-            self.api = Viewer(self.cluster, url, patience=PATIENCE_S)
+            self._start_servers()
             self.meter = Meter(self.cluster)
             self.pin_ranks()
         except BaseException:
@@ -74,6 +72,12 @@ class Study:
             self.meter.stop()
         finally:
             self._close(failed=error is not None)
+
+    def resume(self, changes: Mapping[str, Any]) -> None:
+        """Stops the servers, and starts them again with an amended study file."""
+        self.cluster.down()
+        self.cluster.revise(changes)
+        self._start_servers()
 
     def start_runs(
         self,
@@ -157,6 +161,10 @@ class Study:
             for thread in psutil.Process(node["pid"]).threads():
                 os.sched_setaffinity(thread.id, own)
         os.sched_setaffinity(0, cores)
+
+    def _start_servers(self) -> None:
+        url = self.cluster.up().wait_until_healthy()["url"]
+        self.api = Viewer(self.cluster, url, patience=PATIENCE_S)
 
     def _records(self) -> Iterable[Path]:
         return self.home.glob("attempts-*.jsonl")
