@@ -10,7 +10,8 @@ AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, Admit
       heartbeat_(loop, 1s, [this] { report(); }) {
   leader_.emplace(loop, network, contacts,
                   LeaderLink::Handlers{[this] { introduce(); },
-                                       [this](wire::Message& message) { receive(message); }});
+                                       [this](wire::Message& message) { receive(message); }},
+                  LeaderLink::IfUnreachable::kComplain);
 }
 
 void AttemptLink::seal() {
@@ -27,7 +28,7 @@ void AttemptLink::abandon(std::string reason, bool counts) {
 void AttemptLink::introduce() {
   ++introductions_;
   if (!leader_) return;
-  leader_->send(wire::Attach{attempt_, leader_->unreachable()});
+  leader_->send(wire::Attach{attempt_});
   if (abandon_) leader_->send(*abandon_);
   report();
 }

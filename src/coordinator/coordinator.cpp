@@ -53,11 +53,11 @@ class CoordinatorNode : public Coordinator {
   }
 
   void hear(VisitorId visitor, wire::Message& message, const Buffer&) {
-    if (leader_) return leader_->receive(visitor, message);
-    if (const auto* attach = std::get_if<wire::Attach>(&message))
-      election_.hear_complaint(attach->unreachable);
-    visitors_.send_if_idle(visitor,
-                           wire::Redirect{other_leader() ? election_.leader()->address : ""});
+    const auto* question = std::get_if<wire::WhoLeads>(&message);
+    if (leader_ && !question) return leader_->receive(visitor, message);
+    if (question) election_.hear_complaint(question->unreachable, visitor);
+    const bool known = leader_ ? election_.leader().has_value() : other_leader();
+    visitors_.send_if_idle(visitor, wire::Redirect{known ? election_.leader()->address : ""});
   }
 
   void follow_election() {

@@ -12,9 +12,11 @@ constexpr Duration kPollPeriod = 300ms;
 constexpr Duration kLeadersPollPeriod = 1s;
 constexpr Duration kOutOfTouch = kLeaseLifetime + 1s;
 
-// Longer than a solver goes on complaining of a leader that it can reach again.
-constexpr Duration kComplaintsToDepose = 5s;
-constexpr Duration kComplaintsForgotten = 4s;
+// A solver complains a few times a second, and stops as soon as it hears the leader. One alone may
+// well be at fault itself.
+constexpr Duration kComplaintsToDepose = 1500ms;
+constexpr Duration kLoneComplaintsToDepose = 5s;
+constexpr Duration kComplaintsForgotten = 1s;
 
 struct Bid {
   NodeCard card;
@@ -64,18 +66,21 @@ void Election::resign(Duration pause) {
   set_mandate(std::nullopt);
 }
 
-void Election::hear_complaint(const Address& leader) {
+void Election::hear_complaint(const Address& leader, uint64_t solver) {
   if (!leader_ || leader_->address != leader) return;
   const Time now = loop_.now();
-  if (complained_of_ != leader || now - last_complaint_ > kComplaintsForgotten)
-    complaints_since_ = now;
-  complained_of_ = leader;
-  last_complaint_ = now;
+  if (complaints_.about != leader || now - complaints_.last > kComplaintsForgotten) {
+    complaints_ = {.about = leader, .first = now, .first_solver = solver};
+  }
+  complaints_.last = now;
+  complaints_.from_several |= solver != complaints_.first_solver;
 }
 
 bool Election::leader_is_cut_off() const {
-  return leader_->address == complained_of_ && loop_.now() - last_complaint_ < 1s &&
-         last_complaint_ - complaints_since_ >= kComplaintsToDepose;
+  return leader_->address == complaints_.about &&
+         loop_.now() - complaints_.last < kComplaintsForgotten &&
+         complaints_.last - complaints_.first >=
+             (complaints_.from_several ? kComplaintsToDepose : kLoneComplaintsToDepose);
 }
 
 void Election::keep_lease() {

@@ -29,7 +29,7 @@ class Election {
   void resign(Duration pause);
 
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
-  void hear_complaint(const Address& leader);
+  void hear_complaint(const Address& leader, uint64_t solver);
 
   const std::optional<NodeCard>& leader() const { return leader_; }
   const std::vector<NodeCard>& coordinators() const { return coordinators_; }
@@ -40,6 +40,15 @@ class Election {
   uint64_t published() const { return published_; }
 
  private:
+  // An unbroken series of them.
+  struct Complaints {
+    Address about;
+    Time first;
+    Time last;
+    uint64_t first_solver = 0;
+    bool from_several = false;
+  };
+
   bool leader_is_cut_off() const;
   void keep_lease();
   void poll();
@@ -60,9 +69,7 @@ class Election {
   std::optional<Time> last_answer_;
   Time lease_fresh_until_;
   Time abstain_until_;
-  Address complained_of_;
-  Time complaints_since_;
-  Time last_complaint_;
+  Complaints complaints_;
   MetaStore::Lease registered_ = 0;
   bool leasing_ = false;
   bool polling_ = false;

@@ -124,7 +124,11 @@ void Leader::govern() {
     arbiters_.step();
     if (reign_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
     std::vector<RankName> busy = epochs_.unprepared();
-    stragglers_.step(busy.empty() ? sequencer_.unmarked() : std::move(busy), epochs_.starved());
+    stragglers_.step({.runs = !attempts_.sealed().empty(),
+                      .busy = busy.empty() ? sequencer_.unmarked() : std::move(busy),
+                      .starved = epochs_.starved(),
+                      .stuck = placement_.stuck(),
+                      .arriving = placement_.arriving()});
   } else if (!std::exchange(founding_, true)) {
     const size_t ranks = std::ranges::count_if(
         roster_.views(), [](const auto& view) { return view.second.enlisted; });

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Epoch kNearlyCurrent = 2;
 
+bool holds_up_commits(const RankView& rank) { return rank.missed() || rank.blocking; }
+
 }  // namespace
 
 void Placement::found() {
@@ -28,7 +30,7 @@ std::string Placement::situation() const {
   for (const auto& [name, member] : reign_.decided().members()) {
     const RankView& rank = roster_.at(name);
     const bool fit = rank.up() && roster_.marked(rank) > 0;
-    text += rank.down() || shunned(name) ? '-' : fit ? '+' : '?';
+    text += rank.missed() || shunned(name) ? '-' : fit ? '+' : '?';
   }
   return text;
 }
@@ -37,7 +39,7 @@ TargetChooser::Candidates Placement::candidates() const {
   TargetChooser::Candidates ranks;
   for (const auto& [name, member] : reign_.decided().members()) {
     const RankView& rank = roster_.at(name);
-    if (!rank.up() || shunned(name) || roster_.marked(rank) == 0) continue;
+    if (!rank.up() || rank.quiet || shunned(name) || roster_.marked(rank) == 0) continue;
     TargetChooser::Candidate& candidate = ranks[name] = {member.card.host};
     for (const wire::Holding& holding : rank.report.holdings) {
       candidate.copies[holding.shard] = holding.stored;
@@ -48,26 +50,24 @@ TargetChooser::Candidates Placement::candidates() const {
 
 void Placement::choose_targets() {
   const LedgerState& ledger = reign_.decided();
-  std::erase_if(targets_,
-                [&](const auto& move) { return ledger.holders(move.first) == move.second; });
   const std::string now = situation();
   if (std::exchange(chosen_for_, now) != now) {
     // Copies already made are preferred, so choosing afresh wastes little.
-    targets_.clear();
     balanced_at_version_ = 0;
-    std::set<RankName> keep;
+    std::set<RankName> keep, failed;
     for (const auto& [name, member] : ledger.members()) {
-      if (!roster_.at(name).down() && !shunned(name)) keep.insert(name);
+      if (!roster_.at(name).missed() && !shunned(name)) keep.insert(name);
+      if (roster_.at(name).missed() || roster_.at(name).slow) failed.insert(name);
     }
-    TargetChooser chooser(ledger, candidates(), reign_.config.replicas);
-    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
-      Holders target = chooser.repair(shard, keep);
-      // A rank that is only slow or draining is a better primary than one that is down.
+    targets_ = TargetChooser(ledger, candidates(), reign_.config.replicas).repair(keep, failed);
+    // A rank that is only slow or draining is a better primary than one that is down.
+    for (auto& [shard, target] : targets_) {
       std::ranges::stable_partition(target,
-                                    [&](const RankName& r) { return !roster_.at(r).down(); });
-      if (target != ledger.holders(shard)) targets_[shard] = std::move(target);
+                                    [&](const RankName& r) { return !roster_.at(r).missed(); });
     }
   }
+  std::erase_if(targets_,
+                [&](const auto& move) { return ledger.holders(move.first) == move.second; });
   if (!targets_.empty() || !short_.empty() ||
       std::exchange(balanced_at_version_, ledger.placement_version()) ==
           ledger.placement_version()) {
@@ -83,14 +83,22 @@ const RankName* Placement::source_for(ShardId shard) const {
   const RankName* source = nullptr;
   for (const RankName& holder : reign_.decided().holders(shard)) {
     if (!roster_.current(roster_.at(holder), shard)) continue;
-    if (!roster_.at(holder).slow) return &holder;
-    source = &holder;
+    if (!roster_.at(holder).slow && !roster_.at(holder).quiet) return &holder;
+    if (!source || !roster_.at(holder).quiet) source = &holder;
   }
   if (source) return source;
   for (const auto& [name, member] : reign_.decided().members()) {
     if (roster_.current(roster_.at(name), shard)) return &name;
   }
   return nullptr;
+}
+
+const RankName& Placement::other_source(ShardId shard, const RankName& source) const {
+  for (const RankName& holder : reign_.decided().holders(shard)) {
+    const RankView& rank = roster_.at(holder);
+    if (holder != source && roster_.current(rank, shard) && !rank.slow) return holder;
+  }
+  return source;
 }
 
 Epoch Placement::lag(ShardId shard, const Holders& target) const {
@@ -124,28 +132,45 @@ bool Placement::can_leave_slow_ranks() const {
   return any;
 }
 
+void Placement::order_copies(ShardId shard, const Holders& target, const RankName& source) {
+  const Holders& holders = reign_.decided().holders(shard);
+  const auto is_current = [&](const RankName& rank) {
+    return roster_.current(roster_.at(rank), shard);
+  };
+  const bool urgent = std::ranges::any_of(holders, [&](const RankName& rank) {
+    return holds_up_commits(roster_.at(rank)) || !is_current(rank);
+  });
+  const auto order = [&](const RankName& rank, bool load) {
+    const bool doubted = watch_.doubts_source(rank, shard);
+    copies_[rank].push_back({shard, doubted ? other_source(shard, source) : source, load, urgent});
+  };
+  for (const RankName& rank : holders) {
+    if (!is_current(rank) && std::ranges::count(target, rank) == 0) order(rank, false);
+  }
+  for (const RankName& rank : target) {
+    const bool promoted = rank == target.front() && rank != holders.front();
+    if (promoted || !reign_.decided().holds(rank, shard) || !is_current(rank))
+      order(rank, promoted);
+  }
+}
+
 void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
   const LedgerState& ledger = reign_.decided();
   const Holders& holders = ledger.holders(shard);
   const auto is_current = [&](const RankName& rank) {
     return roster_.current(roster_.at(rank), shard);
   };
+  const bool in_suspense =
+      std::ranges::any_of(holders, [this](const RankName& rank) { return roster_.at(rank).quiet; });
   if (std::ranges::count_if(holders, is_current) < reign_.config.replicas) short_.push_back(shard);
   const RankName* source = source_for(shard);
-  if (!source) return lost_.push_back(shard);
+  if (!source && !in_suspense) lost_.push_back(shard);
+  if (!source) return;
 
   const auto planned = targets_.find(shard);
   const Holders& target = planned == targets_.end() ? holders : planned->second;
-  for (const RankName& rank : holders) {
-    if (!is_current(rank) && std::ranges::count(target, rank) == 0)
-      copies_[rank].push_back({shard, *source});
-  }
-  for (const RankName& rank : target) {
-    const bool promoted = rank == target.front() && rank != holders.front();
-    if (promoted || !ledger.holds(rank, shard) || !is_current(rank)) {
-      copies_[rank].push_back({shard, *source, promoted});
-    }
-  }
+  order_copies(shard, target, *source);
+  if (in_suspense) return;
 
   const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
   const RankView& primary = roster_.at(holders.front());
@@ -165,8 +190,8 @@ void Placement::step(bool proposal_open) {
   // Reports from before the last epoch or placement would make every copy look old.
   const auto& views = roster_.views();
   if (sequencer_.reshaping() || std::ranges::any_of(views, [this](const auto& view) {
-        return view.second.up() && reign_.decided().loads().contains(view.first) &&
-               !roster_.informed(view.second);
+        return view.second.up() && !view.second.quiet &&
+               reign_.decided().loads().contains(view.first) && !roster_.informed(view.second);
       })) {
     return;
   }
@@ -182,12 +207,36 @@ void Placement::step(bool proposal_open) {
   for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
     tend(shard, may_move, nearly_ready);
   }
+  watch_progress();
   settled_ = targets_.empty() && short_.empty() && !was_short;
   if (!nearly_ready || proposal_open) {
     holding_since_.reset();
   } else if (!holding_since_) {
     holding_since_ = reign_.now();
   }
+}
+
+void Placement::watch_progress() {
+  CopyWatch::Work work = copies_;
+  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
+    const RankName& primary = reign_.decided().holders(shard).front();
+    const RankView& rank = roster_.at(primary);
+    if (roster_.current(rank, shard) && !roster_.loaded(rank, shard)) {
+      work[primary].push_back({.shard = shard, .load = true});
+    }
+  }
+  watch_.step(work);
+}
+
+std::set<RankName> Placement::arriving() const {
+  std::set<RankName> names;
+  for (const auto& [shard, target] : targets_) {
+    for (const RankName& rank : target) {
+      if (!reign_.decided().holds(rank, shard)) names.insert(rank);
+    }
+    if (target.front() != reign_.decided().holders(shard).front()) names.insert(target.front());
+  }
+  return names;
 }
 
 std::vector<wire::Copy> Placement::copies_for(const RankName& rank) const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/copy_watch.h"
 #include "coordinator/sequencer.h"
 #include "coordinator/targets.h"
 
@@ -11,7 +12,8 @@ namespace quorra {
 
 // Keeps every shard on `replicas` healthy ranks. A shard that should move gets a target; the new
 // holders copy it while commits go on; and it is placed on them between two epochs, once they are
-// current. Only a failed primary is replaced at once, by one of its backups.
+// current. Only a failed primary is replaced at once, by one of its backups. The shards of a rank
+// that has only gone quiet are copied and loaded, but not placed until it is down.
 class Placement {
  public:
   Placement(Reign& reign, const Roster& roster, Sequencer& sequencer)
@@ -22,6 +24,9 @@ class Placement {
   void step(bool proposal_open);
 
   std::vector<wire::Copy> copies_for(const RankName& rank) const;
+  // The ranks that are taking on shards; and those whose copying or loading has come to a halt.
+  std::set<RankName> arriving() const;
+  std::vector<RankName> stuck() const { return watch_.stuck(); }
   // A move is nearly ready, and would be overtaken by another epoch.
   bool holds_commits() const { return holding_since_ && reign_.now() - *holding_since_ < 500ms; }
   bool fully_replicated() const { return short_.empty(); }
@@ -37,6 +42,10 @@ class Placement {
   TargetChooser::Candidates candidates() const;
   void choose_targets();
   const RankName* source_for(ShardId shard) const;
+  // Another current and healthy holder if there is one, and otherwise `source` again.
+  const RankName& other_source(ShardId shard, const RankName& source) const;
+  void order_copies(ShardId shard, const Holders& target, const RankName& source);
+  void watch_progress();
   // Whether every move off a slow rank is ready, and there is one.
   bool can_leave_slow_ranks() const;
   void tend(ShardId shard, bool may_move, bool& nearly_ready);
@@ -49,7 +58,8 @@ class Placement {
   std::map<ShardId, Holders> targets_;
   std::string chosen_for_;
   uint64_t balanced_at_version_ = 0;
-  std::map<RankName, std::vector<wire::Copy>> copies_;
+  CopyWatch::Work copies_;
+  CopyWatch watch_{reign_, roster_};
   std::optional<Time> holding_since_;
   std::vector<ShardId> short_{0};
   std::vector<ShardId> lost_;

@@ -96,6 +96,17 @@ void Roster::refresh() {
       spdlog::info("{} is {}", name, rank.up() ? "up" : "down");
     }
   }
+  note_the_quiet();
+}
+
+void Roster::note_the_quiet() {
+  const Duration limit = std::max(3 * kHeartbeat, reign_.config.rank_timeout / 3);
+  size_t quiet = 0;
+  for (auto& [name, rank] : views_) {
+    quiet += rank.quiet = rank.up() && reign_.now() - rank.last_heard > limit;
+  }
+  if (3 * quiet <= views_.size()) return;
+  for (auto& [name, rank] : views_) rank.quiet = false;  // more likely, this process hears badly
 }
 
 void Roster::announce_term() {

@@ -24,7 +24,9 @@ struct RankView {
   Time give_up_at;        // when absent becomes down
   Time suspected_until;   // treated as down until then, although it answers
   std::string suspicion;  // why
+  bool quiet = false;     // up, but it has missed heartbeats, and may soon be down
   bool slow = false;
+  bool blocking = false;  // slow, and nothing has been committed since that was found
   bool enlisted = false;
 
   // What has been sent on the present channel.
@@ -34,6 +36,7 @@ struct RankView {
 
   bool up() const { return state == State::kUp; }
   bool down() const { return state == State::kDown; }
+  bool missed() const { return down() || quiet; }
   const wire::Holding* holding(ShardId shard) const;
 };
 
@@ -78,6 +81,7 @@ class Roster {
   uint64_t record_room() const;
 
  private:
+  void note_the_quiet();
   void disconnect(RankView& rank, Duration grace);
 
   Reign& reign_;

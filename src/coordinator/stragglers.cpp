@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kLeastPatience = 4s;
 // Moving shards is work too, so more evidence is needed against a rank that holds much.
 constexpr double kMovedBytesPerSecond = 500e6;
+// Many peers move them side by side. That is counted on only when waiting gains nothing.
+constexpr size_t kPeersPerSpeedup = 4;
+constexpr size_t kMostSpeedup = 4;
 constexpr double kEpochsOfPatience = 4;
 constexpr Duration kPeaksFade = 60s;
 // A rank with twice the work of its peers stays below this; one at a third of their speed does not.
@@ -31,9 +34,23 @@ double fade(Duration elapsed, Duration memory) {
   return std::exp(-seconds(elapsed) / seconds(memory));
 }
 
+Duration patience_for(double pace, uint64_t bytes_to_move) {
+  const std::chrono::duration<double> wanted(
+      std::max(kEpochsOfPatience * pace, double(bytes_to_move) / kMovedBytesPerSecond));
+  return std::max(kLeastPatience, std::chrono::duration_cast<Duration>(
+                                      std::min<std::chrono::duration<double>>(wanted, 10min)));
+}
+
+template <class T>
+T median(std::vector<T> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
 }  // namespace
 
-void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved) {
+void Stragglers::step(Waits waits) {
+  auto& [runs_wait, busy, starved, stuck, arriving] = waits;
   const size_t voters = reign_.decided().loads().size();
   const bool crowded = busy.size() > std::max<size_t>(1, voters / 4);
   // After a pause of this process, nobody can be blamed for the time that has passed.
@@ -42,8 +59,10 @@ void Stragglers::step(std::vector<RankName> busy, std::vector<RankName> starved)
     // Only a wait that has ended sets the pace, or patience would outgrow one that never does.
     pace_ = std::max(pace_ * fade(elapsed, kPeaksFade), crowded ? 0 : seconds(crowded_for_));
     crowded_for_ = crowded ? crowded_for_ + elapsed : Duration{};
-    assign_blame(elapsed);
+    assign_blame(elapsed, arriving);
+    time_standstill(elapsed, runs_wait);
   }
+  for (const RankName& name : stuck) shed(name, "makes no progress in copying or loading");
   measure_intake();
   const bool all_up = std::ranges::all_of(
       reign_.decided().loads(), [this](const auto& voter) { return roster_.at(voter.first).up(); });
@@ -67,28 +86,40 @@ void Stragglers::measure_intake() {
   const Duration elapsed = reign_.now() - intake_measured_at_;
   if (elapsed < 1s) return;
   intake_measured_at_ = reign_.now();
+  std::map<RankName, int> primaries;
+  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
+    ++primaries[reign_.decided().holders(shard).front()];
+  }
   std::vector<double> bests;
+  std::vector<uint64_t> stored;
   for (const auto& [name, shards] : reign_.decided().loads()) {
     Record& record = records_[name];
     const uint64_t total = roster_.at(name).report.stats.bytes_received;
     const uint64_t before = std::exchange(record.bytes_received, total);
     record.intake = before == 0 || before > total ? 0 : double(total - before) / seconds(elapsed);
+    record.intake /= std::max(1, primaries[name]);
     record.best_intake = std::max(record.best_intake * fade(elapsed, kPeaksFade), record.intake);
     bests.push_back(record.best_intake);
+    stored.push_back(roster_.at(name).report.stats.stored_bytes);
   }
-  std::ranges::sort(bests);
-  usual_best_intake_ = bests[bests.size() / 2];
+  usual_best_intake_ = median(std::move(bests));
+  usual_stored_bytes_ = median(std::move(stored));
 }
 
 bool Stragglers::trickles(const RankName& rank) const {
   return records_.contains(rank) && 4 * records_.at(rank).intake <= usual_best_intake_;
 }
 
+// One that has just joined stores little so far, but will have as much as the others.
 Duration Stragglers::patience(const RankView& rank) const {
-  const std::chrono::duration<double> wanted(std::max(
-      kEpochsOfPatience * pace_, double(rank.report.stats.stored_bytes) / kMovedBytesPerSecond));
-  return std::max(kLeastPatience, std::chrono::duration_cast<Duration>(
-                                      std::min<std::chrono::duration<double>>(wanted, 10min)));
+  return patience_for(pace_, std::max(rank.report.stats.stored_bytes, usual_stored_bytes_));
+}
+
+Duration Stragglers::patience_with_standstill(const RankView& rank) const {
+  const size_t speedup =
+      std::clamp<size_t>(reign_.decided().loads().size() / kPeersPerSpeedup, 1, kMostSpeedup);
+  return patience_for(pace_,
+                      std::max(rank.report.stats.stored_bytes, usual_stored_bytes_) / speedup);
 }
 
 // A slow or suspect rank is better than none, once others have failed.
@@ -99,7 +130,7 @@ void Stragglers::recall_if_needed() {
   });
   if (usable >= reign_.config.replicas) return;
   for (auto& [name, rank] : roster_.views()) {
-    rank.slow = false;
+    rank.slow = rank.blocking = false;
     rank.suspected_until = std::min(rank.suspected_until, reign_.now());
   }
 }
@@ -116,13 +147,13 @@ bool Stragglers::can_spare_one() const {
   return healthy > reign_.config.replicas && healthy > slow + 1;
 }
 
-void Stragglers::assign_blame(Duration elapsed) {
+void Stragglers::assign_blame(Duration elapsed, const std::set<RankName>& excused) {
   const Time now = reign_.now();
   for (auto& [name, rank] : roster_.views()) {
     const double weight = 1 - fade(elapsed, patience(rank));
     Record& record = records_[name];
     const bool awaited = std::ranges::count(laggards_, name) > 0;
-    record.blame += weight * ((awaited ? 1 : 0) - record.blame);
+    record.blame += weight * ((awaited && !excused.contains(name) ? 1 : 0) - record.blame);
     if (!awaited) {
       record.awaited_since.reset();
     } else if (!record.awaited_since) {
@@ -130,14 +161,44 @@ void Stragglers::assign_blame(Duration elapsed) {
     } else if (now - *record.awaited_since > std::max(kHung, 2 * patience(rank))) {
       suspect(name, "it has kept every other rank waiting");
     }
-    if (rank.slow || record.blame < kSlowBlame || !can_spare_one()) continue;
-    spdlog::warn("{} is much slower than its peers, and will give up its shards", name);
-    rank.slow = true;
-    if (now - record.cleared_at > kOffencesForgotten) record.offences = 0;
-    record.earliest_return =
-        now + std::max(kLeastAbsence, 2 * patience(rank)) * (1 << std::min(record.offences++, 6u));
-    record.probes_passed = 0;
+    if (record.blame >= kSlowBlame) shed(name, "is much slower than its peers");
   }
+}
+
+// A choked link makes a rank drop out now and then, so absences count too. One alone never
+// suffices.
+void Stragglers::time_standstill(Duration elapsed, bool runs_wait) {
+  const LedgerState& ledger = reign_.decided();
+  const bool moving = std::exchange(epoch_, ledger.epoch()) != ledger.epoch() || !runs_wait;
+  for (auto& [name, rank] : roster_.views()) {
+    Record& record = records_[name];
+    const Duration limit = patience_with_standstill(rank);
+    const bool away = !rank.up() || rank.quiet;
+    record.away = away ? record.away + elapsed : Duration{};
+    if (moving) {
+      record.held_up = {};
+      rank.blocking = false;
+    } else if (away ? record.away < limit / 2 && ledger.loads().contains(name)
+                    : std::ranges::count(laggards_, name) > 0) {
+      record.held_up += elapsed;
+    }
+    if (away || record.held_up < limit) continue;
+    shed(name, "lets nothing be committed");
+    rank.blocking = rank.slow;
+  }
+}
+
+void Stragglers::shed(const RankName& name, std::string_view why) {
+  RankView& rank = roster_.views().at(name);
+  if (rank.slow || !can_spare_one()) return;
+  spdlog::warn("{} {}, and will give up its shards", name, why);
+  rank.slow = true;
+  Record& record = records_[name];
+  const Time now = reign_.now();
+  if (now - record.cleared_at > kOffencesForgotten) record.offences = 0;
+  record.earliest_return =
+      now + std::max(kLeastAbsence, 2 * patience(rank)) * (1 << std::min(record.offences++, 6u));
+  record.probes_passed = 0;
 }
 
 // Two ranks that both reach the leader may not reach each other. Whoever is in most disputes goes.
@@ -225,8 +286,9 @@ void Stragglers::judge_probes() {
     record.probes_passed = passed ? record.probes_passed + 1 : 0;
     if (record.probes_passed < kProbesToPass || reign_.now() < record.earliest_return) continue;
     spdlog::info("{} is as quick as its peers again", name);
-    rank.slow = false;
+    rank.slow = rank.blocking = false;
     record.blame = 0;
+    record.held_up = {};
     record.cleared_at = reign_.now();
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "coordinator/roster.h"
@@ -18,15 +19,24 @@ class Stragglers {
   Stragglers(Reign& reign, Roster& roster)
       : reign_(reign), roster_(roster), last_step_(reign.now()) {}
 
-  // The study is waiting at this moment for the `busy` ranks to finish their work, and for values
-  // to reach the `starved` ones.
-  void step(std::vector<RankName> busy, std::vector<RankName> starved);
+  // What the study is waiting for at this moment.
+  struct Waits {
+    bool runs = false;              // any finished run, for its acknowledgment
+    std::vector<RankName> busy;     // to finish their part of a commit
+    std::vector<RankName> starved;  // for values to reach them
+    std::vector<RankName> stuck;    // to go on copying or loading
+    std::set<RankName> arriving;    // to take on shards, which is work that their peers do not have
+  };
+
+  void step(Waits waits);
   void receive(VisitorId visitor, const wire::Probe& probe);
 
  private:
   struct Record {
     double blame = 0;  // the recent share of time for which it has held up all the others
     std::optional<Time> awaited_since;
+    Duration held_up{};  // for how long in all, since the last commit
+    Duration away{};     // in its present absence
     uint32_t offences = 0;
     uint32_t suspicions = 0;
     uint32_t probes_passed = 0;
@@ -34,7 +44,7 @@ class Stragglers {
     Time earliest_return;
     std::optional<Duration> probe_time;  // in the present round
     uint64_t bytes_received = 0;
-    double intake = 0;       // bytes a second, lately
+    double intake = 0;       // bytes a second for each primary shard, lately
     double best_intake = 0;  // the same at its recent best
   };
 
@@ -42,7 +52,11 @@ class Stragglers {
   bool trickles(const RankName& rank) const;
   // How long the evidence against a rank must last.
   Duration patience(const RankView& rank) const;
-  void assign_blame(Duration elapsed);
+  // The same, when it lets nothing at all be committed.
+  Duration patience_with_standstill(const RankView& rank) const;
+  void assign_blame(Duration elapsed, const std::set<RankName>& excused);
+  void time_standstill(Duration elapsed, bool runs_wait);
+  void shed(const RankName& rank, std::string_view why);
   void isolate_the_unreachable();
   void probe();
   void judge_probes();
@@ -56,6 +70,8 @@ class Stragglers {
   std::vector<RankName> laggards_;
   Time last_step_;
   Time intake_measured_at_;
+  Epoch epoch_ = 0;
+  uint64_t usual_stored_bytes_ = 0;
   double usual_best_intake_ = 0;
   Duration crowded_for_{};  // for which many ranks have now been busy
   double pace_ = 0;         // the same at its recent longest, in seconds

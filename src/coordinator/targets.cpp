@@ -7,6 +7,10 @@ namespace {
 
 // Bounds the copying, and the extra states in memory, of one round.
 constexpr int kMostArriving = 4;
+// The parts of rebuilding a shard, by roughly how much each slows a rank's other such work.
+constexpr int kWorkToSend = 1;
+constexpr int kWorkToLoad = 2;
+constexpr int kWorkToReceive = 3;
 
 bool among(const RankName& rank, const Holders& holders) {
   return std::ranges::find(holders, rank) != holders.end();
@@ -44,16 +48,18 @@ int TargetChooser::clashes(const Holders& holders) const {
       holders, [&](const RankName& rank) { return shares_host(rank, holders); }));
 }
 
-std::optional<RankName> TargetChooser::pick_backup(ShardId shard, const Holders& holders) const {
+std::optional<RankName> TargetChooser::pick_backup(ShardId shard, const Holders& holders,
+                                                   bool urgent) const {
   std::optional<RankName> best;
-  std::tuple<bool, int64_t, int, int> lowest;
+  std::tuple<bool, int64_t, int, int, int> lowest;
   for (const auto& [name, candidate] : candidates_) {
     if (among(name, holders)) continue;
     const auto copy = candidate.copies.find(shard);
     const auto pairing = pairings_.find({holders.empty() ? "" : holders.front(), name});
-    const std::tuple cost{
-        shares_host(name, holders), copy == candidate.copies.end() ? 0 : -int64_t{copy->second},
-        loads_.at(name).backups, pairing == pairings_.end() ? 0 : pairing->second};
+    const std::tuple cost{shares_host(name, holders),
+                          copy == candidate.copies.end() ? 1 : -int64_t{copy->second},
+                          urgent ? loads_.at(name).rebuilding : 0, loads_.at(name).backups,
+                          pairing == pairings_.end() ? 0 : pairing->second};
     if (!best || cost < lowest) std::tie(best, lowest) = std::pair(name, cost);
   }
   return best;
@@ -81,15 +87,34 @@ std::vector<Place> TargetChooser::found() {
   return places;
 }
 
-Holders TargetChooser::repair(ShardId shard, const std::set<RankName>& keep) {
+std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
+                                                 const std::set<RankName>& failed) {
+  std::vector<Holders> staying(ledger_.shards());
+  std::vector<bool> urgent(ledger_.shards());
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    const Holders& present = ledger_.holders(shard);
+    std::ranges::copy_if(present, std::back_inserter(staying[shard]), [&](const RankName& rank) {
+      return candidates_.contains(rank) || keep.contains(rank);
+    });
+    urgent[shard] =
+        std::ranges::any_of(present, [&](const RankName& rank) { return failed.contains(rank); });
+    if (!urgent[shard] || staying[shard].empty()) continue;
+    const RankName& source = staying[shard].front();
+    loads_[source].rebuilding += kWorkToSend + (source == present.front() ? 0 : kWorkToLoad);
+  }
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    Holders holders = replace_missing(shard, std::move(staying[shard]), urgent[shard]);
+    if (holders != ledger_.holders(shard)) moves_[shard] = std::move(holders);
+  }
+  return moves_;
+}
+
+Holders TargetChooser::replace_missing(ShardId shard, Holders holders, bool urgent) {
   const Holders& present = ledger_.holders(shard);
-  Holders holders;
-  std::ranges::copy_if(present, std::back_inserter(holders), [&](const RankName& rank) {
-    return candidates_.contains(rank) || keep.contains(rank);
-  });
   while (holders.size() < replicas_) {
-    const std::optional<RankName> next = pick_backup(shard, holders);
+    const std::optional<RankName> next = pick_backup(shard, holders, urgent);
     if (!next) break;
+    if (urgent) loads_[*next].rebuilding += kWorkToReceive;
     holders.push_back(*next);
   }
   // With nobody to take its place, a holder stays: it may come back, and it is still a voter.

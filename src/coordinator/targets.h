@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,8 +26,10 @@ class TargetChooser {
 
   // Contiguous primaries, with each rank's backups spread over the others.
   std::vector<Place> found();
-  // Keeps the shard's holders that are candidates or in `keep`, and replaces the rest if it can.
-  Holders repair(ShardId shard, const std::set<RankName>& keep);
+  // Moves that keep the holders that are candidates or in `keep`, and replace the rest if they can.
+  // Commits wait until those in `failed` are replaced, so that work is spread as thinly as can be.
+  std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
+                                    const std::set<RankName>& failed);
   // A round of moves towards even loads and separate hosts. Every holder must be a candidate.
   std::map<ShardId, Holders> balance();
 
@@ -35,12 +38,15 @@ class TargetChooser {
     int primaries = 0;
     int backups = 0;
     int arriving = 0;
+    int rebuilding = 0;  // its work for the shards that commits are waiting for
   };
 
   void count(const Holders& holders, int weight);
   bool shares_host(const RankName& rank, const Holders& others) const;
   int clashes(const Holders& holders) const;
-  std::optional<RankName> pick_backup(ShardId shard, const Holders& holders) const;
+  std::optional<RankName> pick_backup(ShardId shard, const Holders& holders,
+                                      bool urgent = false) const;
+  Holders replace_missing(ShardId shard, Holders holders, bool urgent);
   bool move_a_primary();
   void move_backups();
   void move(ShardId shard, Holders holders, const RankName& receiver);

@@ -9,13 +9,25 @@ constexpr Duration kSilence = 3s;
 constexpr Duration kRetryPause = 200ms;
 // A backup that is current takes new checkpoints this many at a time, leaving its disk to commits.
 constexpr ptrdiff_t kMostRoutineDownloads = 2;
+// So that the source's disk, the network and this disk all work at once.
+constexpr uint32_t kMostAppending = 2;
+
+// The label of the last of some whole records.
+BundleLabel last_label(uint64_t study_id, ByteView records) {
+  while (true) {
+    const BundleHeader header = parse_header(study_id, records);
+    if (header.total_bytes() >= records.size()) return header.label;
+    records = records.subspan(header.total_bytes());
+  }
+}
 
 }  // namespace
 
 const RankName* Fetcher::source_for(ShardId shard) const {
   const LedgerState& ledger = context_.decided();
   const RankName* source = nullptr;
-  if (const wire::Copy* order = context_.copy_order(shard)) {
+  if (const wire::Copy* order = context_.copy_order(shard);
+      order && order->source != context_.name()) {
     source = &order->source;
   } else if (ledger.holds(context_.name(), shard)) {
     source = &ledger.holders(shard).front();
@@ -42,13 +54,12 @@ void Fetcher::reconcile() {
   }
   for (const auto& [id, shard] : shards_) {
     const RankName* source = source_for(id);
-    if (!source) continue;
-    Channel* channel = channel_to(*source);
-    if (!channel) continue;
+    if (!source || !channel_to(*source)) continue;
     Errand& errand = errands_[id];
     errand.source = *source;
     errand.store = shard.store();
-    pursue(shard, errand, *channel);
+    download_if_due(shard, errand);
+    ask_for_record(shard, errand);
   }
   std::erase_if(peers_, [this](const auto& peer) {
     return std::ranges::none_of(shards_, [&](const auto& shard) {
@@ -99,15 +110,31 @@ std::vector<RankName> Fetcher::unreachable() const {
   return names;
 }
 
+uint64_t Fetcher::downloaded(const Shard& shard) const {
+  const auto errand = errands_.find(shard.id());
+  if (errand == errands_.end()) return 0;
+  const std::optional<Download>& download = errand->second.download;
+  return download && download->epoch > shard.stored() ? download->offset : 0;
+}
+
+bool Fetcher::urgent(ShardId shard) const {
+  const wire::Copy* order = context_.copy_order(shard);
+  return order && order->urgent;
+}
+
 std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard,
                                                     const Errand& errand) const {
   const LedgerState& ledger = context_.decided();
-  if (errand.source_checkpoint > shard.stored()) return std::nullopt;  // that comes first
-  if (const Epoch next = shard.stored() + 1; next <= ledger.epoch()) {
-    return wire::GetRecord{shard.id(), next, ledger.at(next).proposal};
+  // The log after the source's checkpoint is fetched while that checkpoint is still on its way.
+  Epoch have =
+      std::max({shard.stored(), errand.source_checkpoint, errand.appending ? errand.arrived : 0});
+  have += static_cast<Epoch>(shard.store()->records(ledger, have, ledger.epoch()).size());
+  if (have < ledger.epoch()) {
+    return wire::GetRecord{shard.id(), have + 1, ledger.at(have + 1).proposal};
   }
   const Commit* proposal = context_.proposal();
-  if (!proposal || ledger.holders(shard.id()).front() != errand.source ||
+  if (errand.appending || shard.stored() != have || !proposal ||
+      ledger.holders(shard.id()).front() != errand.source ||
       shard.store()->record(proposal->epoch, proposal->proposal)) {
     return std::nullopt;
   }
@@ -117,17 +144,17 @@ std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard,
   return wire::GetRecord{shard.id(), proposal->epoch, proposal->proposal};
 }
 
-void Fetcher::pursue(const Shard& shard, Errand& errand, Channel& channel) {
-  if (context_.loop.now() < errand.resume_at) return;
-  download_if_due(shard, errand, channel);
-  if (const auto request = errand.appending ? std::nullopt : next_record(shard, errand);
+void Fetcher::ask_for_record(const Shard& shard, Errand& errand) {
+  if (context_.loop.now() < errand.resume_at || errand.appending >= kMostAppending) return;
+  if (const auto request = next_record(shard, errand);
       request && std::exchange(errand.asked, request->proposal) != request->proposal) {
-    channel.send(*request);
+    peers_.at(errand.source).channel->send(*request);
   }
 }
 
-void Fetcher::download_if_due(const Shard& shard, Errand& errand, Channel& channel) {
-  if (errand.download || errand.source_checkpoint <= shard.checkpoint_epoch() ||
+void Fetcher::download_if_due(const Shard& shard, Errand& errand) {
+  if (context_.loop.now() < errand.resume_at || errand.download ||
+      errand.source_checkpoint <= shard.checkpoint_epoch() ||
       errand.source_checkpoint > context_.decided().epoch()) {
     return;
   }
@@ -136,8 +163,15 @@ void Fetcher::download_if_due(const Shard& shard, Errand& errand, Channel& chann
   if (errand.source_checkpoint > shard.stored() || downloads < kMostRoutineDownloads ||
       shard.log_overgrown()) {
     errand.download = Download{errand.source_checkpoint};
-    channel.send(wire::GetCheckpoint{shard.id(), errand.source_checkpoint, 0});
+    ask_for_part(shard.id(), errand);
   }
+}
+
+void Fetcher::ask_for_part(ShardId shard, const Errand& errand) {
+  const Download& download = *errand.download;
+  peers_.at(errand.source)
+      .channel->send(wire::GetCheckpoint{shard, download.epoch, download.offset, urgent(shard),
+                                         errand.distrusts_checkpoint && download.offset == 0});
 }
 
 void Fetcher::receive(const RankName& from, wire::Message& message, Buffer bulk) {
@@ -169,17 +203,18 @@ void Fetcher::receive(const RankName& from, wire::Message& message, Buffer bulk)
 }
 
 void Fetcher::receive(Errand& errand, const wire::Record& record, Buffer bulk) {
+  const uint64_t study_id = context_.config.study_id;
   errand.source_checkpoint = record.checkpoint;
-  if (parse_header(context_.config.study_id, bulk.view()).label.proposal != errand.asked ||
-      std::exchange(errand.appending, true)) {
-    return;
-  }
-  shards_.at(record.shard)
-      .append(std::move(bulk), errand.lifetime.guard([this, &errand](bool sound) {
-        errand.appending = false;
-        errand.asked = 0;
-        if (!sound) back_off(errand);
-      }));
+  if (parse_header(study_id, bulk.view()).label.proposal != errand.asked) return;
+  errand.arrived = last_label(study_id, bulk.view()).epoch;
+  errand.asked = 0;
+  ++errand.appending;
+  Shard& shard = shards_.at(record.shard);
+  shard.append(std::move(bulk), errand.lifetime.guard([this, &shard, &errand](bool sound) {
+    --errand.appending;
+    sound ? ask_for_record(shard, errand) : back_off(errand);
+  }));
+  ask_for_record(shard, errand);
 }
 
 void Fetcher::receive(Errand& errand, const wire::CheckpointPart& part, Buffer bulk) {
@@ -204,14 +239,12 @@ void Fetcher::receive(Errand& errand, const wire::CheckpointPart& part, Buffer b
     }
     Errand& errand = found->second;
     errand.download->writing = false;
-    if (!last) {
-      return peers_.at(errand.source)
-          .channel->send(wire::GetCheckpoint{id, errand.download->epoch, errand.download->offset});
-    }
+    if (!last) return ask_for_part(id, errand);
     errand.download.reset();
+    errand.distrusts_checkpoint = !sound;
     if (!sound) back_off(errand);
   };
-  context_.run(Lane::kBackground, write, go_on);
+  context_.run(urgent(part.shard) ? Lane::kCommitDisk : Lane::kBackground, write, go_on);
 }
 
 void Fetcher::back_off(Errand& errand) { errand.resume_at = context_.loop.now() + kRetryPause; }

@@ -17,6 +17,8 @@ class Fetcher {
   void reconcile();
   // The ranks that this one has been unable to fetch from for some seconds.
   std::vector<RankName> unreachable() const;
+  // How much has come of a checkpoint without which the shard cannot catch up.
+  uint64_t downloaded(const Shard& shard) const;
 
  private:
   struct Peer {
@@ -37,7 +39,9 @@ class Fetcher {
     std::shared_ptr<ShardStore> store;
     Epoch source_checkpoint = 0;
     ProposalId asked = 0;
-    bool appending = false;
+    uint32_t appending = 0;  // transfers that have arrived, and are not yet in the log
+    Epoch arrived = 0;       // the last record of those
+    bool distrusts_checkpoint = false;
     Time resume_at;
     std::optional<Download> download;
     Lifetime lifetime;
@@ -46,12 +50,14 @@ class Fetcher {
   const RankName* source_for(ShardId shard) const;
   Channel* channel_to(const RankName& rank);
   void hang_up(const RankName& rank);
-  void pursue(const Shard& shard, Errand& errand, Channel& channel);
+  bool urgent(ShardId shard) const;
+  void ask_for_record(const Shard& shard, Errand& errand);
+  void ask_for_part(ShardId shard, const Errand& errand);
   std::optional<wire::GetRecord> next_record(const Shard& shard, const Errand& errand) const;
   void receive(const RankName& from, wire::Message& message, Buffer bulk);
   void receive(Errand& errand, const wire::Record& record, Buffer bulk);
   void receive(Errand& errand, const wire::CheckpointPart& part, Buffer bulk);
-  void download_if_due(const Shard& shard, Errand& errand, Channel& channel);
+  void download_if_due(const Shard& shard, Errand& errand);
   void back_off(Errand& errand);
   void end_download(Errand& errand);
   void discard(const std::shared_ptr<ShardStore::Draft>& draft);

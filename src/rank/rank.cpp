@@ -161,12 +161,23 @@ class RankNode : public Rank {
       if (ledger.holds(context_.name(), id) || context_.copy_order(id)) {
         if (shards_.contains(id)) continue;
         shards_.try_emplace(id, context_, id, std::make_shared<ShardStore>(context_.volume, id));
-      } else if (may_drop && shards_.contains(id)) {
+      } else if (may_drop && shards_.contains(id) && !serves_a_pin(shards_.at(id))) {
         context_.run(
             Lane::kBackground, [store = shards_.at(id).store()] { store->destroy(); }, nullptr);
         shards_.erase(id);
       }
     }
+  }
+
+  // A new holder starts from the newest checkpoint, so older epochs may be nowhere else. They do
+  // not keep a draining rank from retiring.
+  bool serves_a_pin(const Shard& shard) const {
+    const LedgerState& ledger = context_.decided();
+    return !ledger.retired(context_.name()) &&
+           std::ranges::any_of(context_.directive.pins, [&](Epoch pin) {
+             return pin < ledger.epoch() && pin <= shard.stored() &&
+                    shard.store()->recipe(ledger, pin);
+           });
   }
 
   void prepare() {
@@ -224,6 +235,7 @@ class RankNode : public Rank {
                         .problem = problem_};
     for (const auto& [id, shard] : shards_) {
       report.holdings.push_back(shard.holding());
+      report.holdings.back().downloaded = fetcher_.downloaded(shard);
       if (!context_.is_primary(id)) continue;
       report.record_bytes_per_run =
           std::max(report.record_bytes_per_run, shard.record_bytes_per_run());

@@ -15,6 +15,7 @@ constexpr uint32_t kStaggers = 16;
 constexpr uint64_t kLogFilesPerState = 4;
 // How far a log may grow, in states, between a checkpoint falling due and commits waiting for it.
 constexpr double kMostLogExcess = 0.5;
+constexpr Duration kLoadWorthLogging = 500ms;
 
 }  // namespace
 
@@ -42,12 +43,13 @@ void Shard::reconcile() {
   if (!context_.is_primary(id_) && !(order && order->load)) {
     previous_ = current_ = prepared_ = nullptr;
     reserves_.clear();
+    if (loading_) loading_->unwanted = true;
   } else if (!computing_ && (!current_ || current_->epoch < stored_)) {
-    load();
+    load(context_.is_primary(id_) || order->urgent);
   }
 }
 
-void Shard::load() {
+void Shard::load(bool urgent) {
   const LedgerState& ledger = context_.decided();
   std::optional<Recipe> recipe = store_->recipe(ledger, stored_);
   if (!recipe) return;
@@ -60,13 +62,15 @@ void Shard::load() {
   }
   previous_ = prepared_ = nullptr;
   computing_ = true;
+  loading_ = std::make_shared<Loading>();
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const StatePtr state = arithmetic.allocate(id_, stored_, ledger.at(stored_));
   const std::vector<SlabGroup> groups = arithmetic.groups(id_);
   reserves_.resize(stored_ == 0 ? 2 : 0);
   for (StatePtr& reserve : reserves_) reserve = arithmetic.allocate(id_, 0, {.runs = 1});
   const auto rebuild = [&arithmetic, id = id_, base, recipe = *recipe, state, groups,
-                        reserves = reserves_](size_t part) {
+                        reserves = reserves_, loading = loading_](size_t part) {
+    if (loading->unwanted) return;
     const SlabRebuilder rebuilder(arithmetic, id, base, recipe);
     for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
       const Buffer slab = rebuilder.rebuild(index);
@@ -75,18 +79,25 @@ void Shard::load() {
       for (const StatePtr& reserve : reserves) {
         std::fill_n(reserve->slabs[index].data(), reserve->slabs[index].size(), std::byte{});
       }
+      ++loading->slabs_rebuilt;
     }
   };
-  // Only a primary's load holds up commits.
-  context_.run_parts(context_.is_primary(id_) ? Lane::kCompute : Lane::kBackground, groups.size(),
-                     rebuild, lifetime_.guard([this, state](bool sound) {
-                       computing_ = false;
-                       if (sound) {
-                         current_ = state;
-                       } else {
-                         spdlog::warn("shard {} is damaged here, and will be repaired", id_);
-                       }
-                     }));
+  context_.run_parts(
+      urgent ? Lane::kCompute : Lane::kBackground, groups.size(), rebuild,
+      lifetime_.guard(
+          [this, state, began = context_.loop.now(), epochs = recipe->records.size()](bool sound) {
+            computing_ = false;
+            if (std::exchange(loading_, nullptr)->unwanted) return;
+            if (sound) {
+              current_ = state;
+              if (const Duration taken = context_.loop.now() - began; taken > kLoadWorthLogging) {
+                spdlog::info("loaded shard {} in {:.1f} s, replaying {} epochs", id_,
+                             seconds(taken), epochs);
+              }
+            } else {
+              spdlog::warn("shard {} is damaged here, and will be repaired", id_);
+            }
+          }));
 }
 
 bool Shard::can_prepare(const Commit& proposal) const {
@@ -226,7 +237,10 @@ void Shard::truncate() {
 }
 
 wire::Holding Shard::holding() const {
-  return {id_, stored_, current_ ? std::optional(current_->epoch) : std::nullopt};
+  return {.shard = id_,
+          .stored = stored_,
+          .loaded = current_ ? std::optional(current_->epoch) : std::nullopt,
+          .rebuilt = loading_ ? loading_->slabs_rebuilt.load() : 0};
 }
 
 Epoch Shard::checkpoint_epoch() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -55,10 +56,15 @@ class Shard {
 
  private:
   struct Codes;
+  // Shared with the threads that load the state.
+  struct Loading {
+    std::atomic<uint32_t> slabs_rebuilt = 0;
+    std::atomic<bool> unwanted = false;
+  };
 
   bool is_decided(const StatePtr& state) const;
   StatePtr published_state() const;
-  void load();
+  void load(bool urgent);
   void log(const StatePtr& after, const std::shared_ptr<Codes>& codes);
   uint64_t log_file_limit() const;
   double stagger() const;
@@ -77,6 +83,7 @@ class Shard {
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;
   bool computing_ = false;
+  std::shared_ptr<Loading> loading_;  // if that is what is being computed
   Lifetime lifetime_;
 };
 

@@ -7,6 +7,8 @@ namespace {
 
 // Small enough that a record which an acknowledgment waits for is not held up behind one.
 constexpr uint64_t kTransferBytes = 4 << 20;
+// A transfer's records are read by this many threads, since each read waits for the disk.
+constexpr size_t kMostReaders = 4;
 
 }  // namespace
 
@@ -49,13 +51,17 @@ void Supplier::send_from_log(VisitorId visitor, const Shard& shard, BundlePtr fi
     if ((bytes += next->bytes()) > kTransferBytes) break;
     records.push_back(std::move(next));
   }
-  const auto pieces = std::make_shared<std::vector<Buffer>>();
-  context_.run(
-      Lane::kCommitDisk,
-      [records, pieces] {
-        for (const BundlePtr& record : records) pieces->push_back(record->read_whole());
+  const auto pieces = std::make_shared<std::vector<Buffer>>(records.size());
+  const size_t readers = std::min(kMostReaders, records.size());
+  context_.run_parts(
+      Lane::kCommitDisk, readers,
+      [records, pieces, readers](size_t reader) {
+        for (size_t i = reader; i < records.size(); i += readers) {
+          (*pieces)[i] = records[i]->read_whole();
+        }
       },
       [this, visitor, pieces, reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
+        pieces->erase(std::ranges::find_if(*pieces, &Buffer::empty), pieces->end());  // damaged
         if (pieces->empty()) return visitors_.send(visitor, not_held(reply.shard));
         visitors_.send(visitor, reply, *pieces);
       });
@@ -71,11 +77,10 @@ void Supplier::receive(VisitorId visitor, const wire::GetCheckpoint& request) {
   }
   const auto part = std::make_shared<Buffer>();
   context_.run(
-      Lane::kBackground,
-      [file, part, offset = request.offset] {
+      request.urgent ? Lane::kCommitDisk : Lane::kBackground,
+      [file, part, offset = request.offset, verify = request.verify] {
         // Whoever fetches it checks it, but a damaged file would be fetched again and again.
-        if (offset == 0 && file->note_supplied() && !file->verify())
-          throw CorruptData("a damaged checkpoint");
+        if (verify && !file->verify()) throw CorruptData("a damaged checkpoint");
         *part = file->read_part(offset, std::min(kTransferBytes, file->bytes() - offset));
       },
       [this, visitor, request, part, bytes = file->bytes()](bool sound) {

@@ -40,8 +40,6 @@ class StoredBundle {
   Buffer read_part(uint64_t offset, size_t bytes) const;
   // Reads all of it, a part at a time, and returns whether it is sound.
   bool verify() const;
-  // Whether this has been called before.
-  bool note_supplied() const { return supplied_.exchange(true); }
   // For when a reader finds that sound-looking contents cannot be right.
   void condemn() const { damaged_ = true; }
 
@@ -55,7 +53,6 @@ class StoredBundle {
   BundleHeader header_;
   uint64_t study_id_;
   mutable std::atomic<bool> damaged_ = false;
-  mutable std::atomic<bool> supplied_ = false;
 };
 
 using BundlePtr = std::shared_ptr<const StoredBundle>;

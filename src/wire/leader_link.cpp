@@ -8,18 +8,19 @@ namespace {
 constexpr Duration kSilence = 2500ms;  // the leader speaks at least once a second
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestPause = 200ms;
-// Standbys go on naming a dead leader until its lease ends. Calling it again would cost another
-// silence, during which its successor might be elected.
-constexpr Duration kShunning = 4s;
+constexpr Duration kTick = 250ms;
+constexpr uint32_t kTicksBeforeScouting = 5;
 
 }  // namespace
 
-LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers)
+LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
+                       IfUnreachable if_unreachable)
     : loop_(loop),
       network_(network),
       contacts_(contacts),
       handlers_(std::move(handlers)),
-      watchdog_(loop, 500ms, [this] { watch(); }) {
+      if_unreachable_(if_unreachable),
+      watchdog_(loop, kTick, [this] { watch(); }) {
   loop_.after({}, lifetime_.guard([this] { dial(); }));
 }
 
@@ -28,20 +29,29 @@ void LeaderLink::send(const wire::Message& message) {
 }
 
 void LeaderLink::watch() {
-  if (!channel_ || loop_.now() - channel_->last_heard() <= kSilence) return;
-  if (!trouble_.empty()) {  // one silence from a leader that had spoken may be mere congestion
-    shunned_ = address_;
-    shunned_until_ = loop_.now() + kShunning;
-  }
-  hang_up("no answer");
+  if (channel_ && loop_.now() - channel_->last_heard() > kSilence) hang_up("no answer");
+  if (++ticks_without_leader_ < kTicksBeforeScouting) return;
+  if (!scout_) scout_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this));
+  const auto others = [this] {
+    std::vector<Address> known = contacts_.coordinators();
+    std::erase(known, address_);
+    return known;
+  };
+  scout_->ask(others, if_unreachable_ == IfUnreachable::kComplain);
+}
+
+void LeaderLink::hear_of(const Address& leader, bool first_hand) {
+  // A standby's word may be old, so it is no reason to leave a leader that has spoken.
+  if (!channel_ || leader == address_ || (trouble_.empty() && !first_hand)) return;
+  suggested_ = leader;
+  failures_ = 0;
+  hang_up("another leads");
 }
 
 void LeaderLink::dial() {
-  if (loop_.now() >= shunned_until_) shunned_.clear();
   address_ = std::exchange(suggested_, {});
-  if (address_.empty() || address_ == shunned_) {
-    std::vector<Address> known = contacts_.coordinators();
-    if (std::ranges::count(known, shunned_) < std::ssize(known)) std::erase(known, shunned_);
+  if (address_.empty()) {
+    const std::vector<Address> known = contacts_.coordinators();
     if (known.empty()) return hang_up("none is listed in the study's directory");
     address_ = known[turn_++ % known.size()];
   }
@@ -53,13 +63,14 @@ void LeaderLink::dial() {
 
 void LeaderLink::receive(wire::Message& message) {
   if (const auto* redirect = std::get_if<wire::Redirect>(&message)) {
-    suggested_ = named_leader_ = redirect->leader;
+    suggested_ = redirect->leader;
     return hang_up("it does not lead");
   }
   failures_ = 0;
   turn_ = 0;
   trouble_.clear();
-  unreachable_.clear();
+  ticks_without_leader_ = 0;
+  scout_.reset();
   if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
     if (std::exchange(learnt_, list->addresses) != list->addresses) contacts_.learn(learnt_);
     return;
@@ -69,7 +80,6 @@ void LeaderLink::receive(wire::Message& message) {
 }
 
 void LeaderLink::hang_up(const std::string& reason) {
-  if (address_ == named_leader_ && !trouble_.empty()) unreachable_ = address_;
   trouble_ = "coordinator " + address_ + ": " + reason;
   channel_.reset();
   const Duration pause = std::min(kLongestPause, kFirstPause * (1 << std::min(failures_++, 10u)));

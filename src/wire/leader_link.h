@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "wire/channel.h"
+#include "wire/scout.h"
 
 namespace quorra {
 
@@ -27,17 +27,21 @@ class LeaderLink {
     std::function<void(wire::Message& message)> on_message;
   };
 
-  LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers);
+  // What to do about a leader that the standbys name, but that stays unheard. A complaint asks them
+  // to take its place.
+  enum class IfUnreachable { kWait, kComplain };
+
+  LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
+             IfUnreachable if_unreachable = IfUnreachable::kWait);
 
   // Dropped if there is no channel at the moment.
   void send(const wire::Message& message);
   // Why the last channel ended; empty once a leader has spoken on the present one.
   const std::string& trouble() const { return trouble_; }
-  // The leader that a standby named, if calling it has failed and no leader has spoken since.
-  const Address& unreachable() const { return unreachable_; }
 
  private:
   void watch();
+  void hear_of(const Address& leader, bool first_hand);
   void dial();
   void receive(wire::Message& message);
   void hang_up(const std::string& reason);
@@ -46,13 +50,12 @@ class LeaderLink {
   Network& network_;
   Contacts& contacts_;
   Handlers handlers_;
+  const IfUnreachable if_unreachable_;
   std::optional<Channel> channel_;
   Address address_;
   Address suggested_;
-  Address shunned_;
-  Address named_leader_;
-  Address unreachable_;
-  Time shunned_until_;
+  uint32_t ticks_without_leader_ = 0;
+  std::optional<Scout> scout_;
   std::vector<Address> learnt_;
   uint64_t turn_ = 0;
   uint32_t failures_ = 0;

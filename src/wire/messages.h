@@ -20,6 +20,12 @@ struct Redirect {
   QUORRA_FIELDS(leader)
 };
 
+// Answered by any coordinator with a Redirect, in which the leader names itself.
+struct WhoLeads {
+  Address unreachable;  // from a solver: a leader that it has been unable to reach for some seconds
+  QUORRA_FIELDS(unreachable)
+};
+
 // Sent by the leader to solvers and ranks, about once a second. The leader comes first.
 struct Coordinators {
   std::vector<Address> addresses;
@@ -31,8 +37,7 @@ struct Coordinators {
 // Opens every link. Answered by Admitted, RetryLater or Outcome; a token's Outcome never changes.
 struct Attach {
   Admit attempt;
-  Address unreachable;  // a leader that this solver was sent to and could not reach, if any
-  QUORRA_FIELDS(attempt, unreachable)
+  QUORRA_FIELDS(attempt)
 };
 
 struct Route {
@@ -166,9 +171,10 @@ struct Proposal {
 struct Copy {
   ShardId shard = 0;
   RankName source;
-  bool load = false;  // in memory too, ready to be its primary
+  bool load = false;    // in memory too, ready to be its primary
+  bool urgent = false;  // commits are waiting for it
   bool operator==(const Copy&) const = default;
-  QUORRA_FIELDS(shard, source, load)
+  QUORRA_FIELDS(shard, source, load, urgent)
 };
 
 // All that the leader wants of one rank.
@@ -188,7 +194,9 @@ struct Holding {
   ShardId shard = 0;
   Epoch stored = 0;             // synced files rebuild the shard up to this decided epoch
   std::optional<Epoch> loaded;  // the decided epoch that is in memory
-  QUORRA_FIELDS(shard, stored, loaded)
+  uint64_t downloaded = 0;      // bytes so far, of a checkpoint that it lacks
+  uint32_t rebuilt = 0;         // slabs so far, of a state that it is loading
+  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt)
 };
 
 // Totals since the rank's process began, and present levels.
@@ -265,7 +273,9 @@ struct GetCheckpoint {
   ShardId shard = 0;
   Epoch epoch = 0;
   uint64_t offset = 0;
-  QUORRA_FIELDS(shard, epoch, offset)
+  bool urgent = false;  // as in Copy
+  bool verify = false;  // the last one that it fetched was damaged, so check the whole file first
+  QUORRA_FIELDS(shard, epoch, offset, urgent, verify)
 };
 
 // The bulk is the next part of a checkpoint file.
@@ -320,6 +330,6 @@ struct Answer {
 using Message = std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress,
                              Abandon, Outcome, GetRoutes, Offer, Grant, Values, Alive, Hello, Lead,
                              GetEntries, Entries, Directive, Report, Record, GetRecord,
-                             GetCheckpoint, CheckpointPart, NotHeld, Read, Answer, Probe>;
+                             GetCheckpoint, CheckpointPart, NotHeld, Read, Answer, Probe, WhoLeads>;
 
 }  // namespace quorra::wire

@@ -68,7 +68,8 @@ void Node::offload(Lane lane, Task work, Task done) {
   const Duration typical = work_time * (lane == Lane::kBackground ? background_slowdown : 1);
   // Bounded, so that a slow spell's last job does not outlast the spell by minutes.
   const auto wait = [this, typical] { return std::min<Duration>(world().around(typical), 50s); };
-  after(wait(), [this, wait, work = std::move(work), done = std::move(done)]() mutable {
+  const Duration delay = lane == Lane::kBackground ? background_delay : Duration{};
+  after(delay + wait(), [this, wait, work = std::move(work), done = std::move(done)]() mutable {
     std::exchange(work, nullptr)();
     after(wait(), std::move(done));
   });

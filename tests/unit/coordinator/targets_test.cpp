@@ -18,12 +18,18 @@ class TargetsTest : public testing::Test {
       add("rank-" + std::to_string(i), std::to_string(i % hosts));
     for (const Place& place : chooser().found()) ledger.apply({1, {place}});
   }
-  void lose(const RankName& name) {
+  // Returns the most copies that any one rank had to receive.
+  int lose(const RankName& name) {
     ranks.erase(name);
-    TargetChooser repairer = chooser();
-    for (ShardId shard = 0; shard < kShards; ++shard) {
-      ledger.apply({1, {Place{shard, repairer.repair(shard, {})}}});
+    std::map<RankName, int> received;
+    int most = 0;
+    for (const auto& [shard, holders] : chooser().repair({}, {name})) {
+      for (const RankName& rank : holders) {
+        if (!ledger.holds(rank, shard)) most = std::max(most, ++received[rank]);
+      }
+      ledger.apply({1, {Place{shard, holders}}});
     }
+    return most;
   }
   // Returns the number of moves.
   size_t balance() {
@@ -70,6 +76,12 @@ TEST_F(TargetsTest, ManyRanksShareTheWorkOfOneThatFails) {
   lose("rank-7");
   EXPECT_FALSE(ledger.loads().contains("rank-7"));
   EXPECT_EQ(most_primaries(), 17);
+}
+
+TEST_F(TargetsTest, CommitsDoNotWaitForAnEmptyRankToTakeEveryLostCopy) {
+  found(48, 48);
+  add("newcomer", "elsewhere");
+  EXPECT_LE(lose("rank-7"), 2);
 }
 
 TEST_F(TargetsTest, ARankThatComesBackGetsItsOwnShards) {

@@ -1,0 +1,73 @@
+#include "coordinator/copy_watch.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kDeadline = 30s;
+// Of a longer time between two steps, this process may have been paused for the rest.
+constexpr Duration kLongestStep = 1s;
+constexpr Epoch kNotBegun = UINT32_MAX;
+
+}  // namespace
+
+void CopyWatch::step(const Work& work) {
+  const Duration elapsed =
+      std::min(kLongestStep, reign_.now() - std::exchange(last_step_, reign_.now()));
+  std::map<RankName, Worker> before = std::exchange(workers_, {});
+  for (const auto& [name, copies] : work) {
+    const RankView& rank = roster_.at(name);
+    if (rank.up()) workers_[name] = follow(std::move(before[name]), rank, copies, elapsed);
+  }
+}
+
+CopyWatch::Furthest CopyWatch::measure(const RankView& rank, const wire::Copy& copy) const {
+  const wire::Holding* holding = rank.holding(copy.shard);
+  if (!holding) return {.stored_lag = kNotBegun, .loaded_lag = kNotBegun};
+  const Epoch epoch = reign_.decided().epoch();
+  const Epoch loaded_lag = holding->loaded ? epoch - *holding->loaded : kNotBegun;
+  return {holding->downloaded, holding->rebuilt, epoch - holding->stored,
+          copy.load ? loaded_lag : 0};
+}
+
+CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
+                                    const std::vector<wire::Copy>& copies, Duration elapsed) const {
+  Worker after;
+  bool unfinished = false;
+  bool advanced = false;
+  for (const wire::Copy& copy : copies) {
+    const Furthest now = measure(rank, copy);
+    Furthest best = before.copies.try_emplace(copy.shard, now).first->second;
+    unfinished |= now.stored_lag != 0 || now.loaded_lag != 0;
+    advanced |= now.downloaded > best.downloaded || now.rebuilt > best.rebuilt ||
+                now.stored_lag < best.stored_lag || now.loaded_lag < best.loaded_lag;
+    best = {std::max(best.downloaded, now.downloaded), std::max(best.rebuilt, now.rebuilt),
+            std::min(best.stored_lag, now.stored_lag), std::min(best.loaded_lag, now.loaded_lag),
+            best.doubts_source};
+    if (before.idle > kDeadline / 2 && now.stored_lag != 0 &&
+        !std::exchange(best.doubts_source, true)) {
+      best.downloaded = 0;  // from another source, it begins again
+    }
+    after.copies[copy.shard] = best;
+  }
+  if (unfinished && !advanced) after.idle = before.idle + elapsed;
+  return after;
+}
+
+bool CopyWatch::doubts_source(const RankName& rank, ShardId shard) const {
+  const auto worker = workers_.find(rank);
+  if (worker == workers_.end()) return false;
+  const auto copy = worker->second.copies.find(shard);
+  return copy != worker->second.copies.end() && copy->second.doubts_source;
+}
+
+std::vector<RankName> CopyWatch::stuck() const {
+  std::vector<RankName> names;
+  for (const auto& [name, worker] : workers_) {
+    if (worker.idle > kDeadline) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace quorra

@@ -1,0 +1,192 @@
+// Recovery is prompt, and never waits for ever on one rank.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+constexpr Duration kForEver = 100h;
+
+RankHealth health_of(SimulatedStudy& study, const RankMachine& rank) {
+  if (const CoordinatorMachine* leader = study.leader()) {
+    for (const RankHealth& health : leader->health().ranks) {
+      if (health.card.name == rank.name()) return health;
+    }
+  }
+  return {};
+}
+
+bool is_slow(SimulatedStudy& study, const RankMachine& rank) {
+  return health_of(study, rank).state == RankHealth::State::kSlow;
+}
+
+uint32_t shards_on(SimulatedStudy& study, const RankMachine& rank) {
+  const RankHealth health = health_of(study, rank);
+  return health.primaries + health.backups;
+}
+
+uint64_t placement_version(SimulatedStudy& study) {
+  uint64_t version = 0;
+  study.submit({}, [&](const LedgerState& ledger) { version = ledger.placement_version(); });
+  return version;
+}
+
+// Its shards have checkpoints and truncated logs, so a new holder must download one.
+struct Moving : testing::Test {
+  static constexpr RunId kRuns = 40;
+
+  Moving() {
+    study.complete_runs(0, kRuns);
+    study.world.run_for(5s);
+  }
+
+  // Until the rank is the primary of that many shards. It must never be called slow meanwhile.
+  void await_share(const RankMachine& rank, uint32_t primaries, Duration patience) {
+    study.await(
+        "a share for " + rank.name(),
+        [&] { return is_slow(study, rank) || health_of(study, rank).primaries >= primaries; },
+        patience);
+    EXPECT_FALSE(is_slow(study, rank));
+  }
+
+  SimulatedStudy study{{.ranks = 3, .runs = 200, .shards = 12, .checkpoint_log_ratio = 0.01}};
+};
+
+TEST_F(Moving, RankWhoseCopyingHangsHoldsUpNoOtherMove) {
+  study.add_rank().node().background_delay = kForEver;
+  study.world.run_for(1s);
+  await_share(study.add_rank(), 3, 60s);
+}
+
+TEST_F(Moving, SourceThatHangsIsExchangedForAnother) {
+  study.ranks[0].node().background_delay = kForEver;
+  await_share(study.add_rank(), 3, 25s);
+}
+
+TEST_F(Moving, MoveThatMakesProgressMayTakeAsLongAsItNeeds) {
+  RankMachine& newcomer = study.add_rank();
+  newcomer.node().background_delay = 14s;
+  const Time joined = study.world.now();
+  await_share(newcomer, 3, 200s);
+  EXPECT_GT(study.world.now() - joined, 25s);
+}
+
+TEST_F(Moving, PinnedEpochCanStillBeReadWhereItWas) {
+  const View pinned = study.try_view(5s, 60s).value();
+  const Snapshot before = study.try_read(pinned).value();
+  study.complete_runs(kRuns, kRuns + 40);
+  for (int added = 0; added < 9; ++added) study.add_rank();
+  study.world.run_for(30s);
+  EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
+  study.await_rest();
+}
+
+TEST_F(Moving, CommitsGoOnWhileASlowRanksBackupsLoad) {
+  for (RankMachine& rank : study.ranks) rank.node().background_delay = 20s;
+  study.ranks[2].node().work_time = 100ms;
+  RunId run = kRuns;
+  for (; !is_slow(study, study.ranks[2]); ++run) study.complete_runs(run, run + 1);
+  const Time shed = study.world.now();
+  study.complete_runs(run, run + 2);
+  EXPECT_LT(seconds(study.world.now() - shed), 10);
+}
+
+TEST_F(Moving, QuietRanksShardsAreCopiedBeforeItIsDownButMovedOnlyAfter) {
+  const uint64_t version = placement_version(study);
+  const size_t files = study.ranks[1].disk().list().size();
+  study.ranks[0].node().pause();
+  study.world.run_for(2300ms);
+  EXPECT_GT(study.ranks[1].disk().list().size(), files);
+
+  study.ranks[0].node().resume();
+  study.await_rest();
+  EXPECT_EQ(placement_version(study), version);
+}
+
+TEST_F(Moving, CopiesThatCommitsWaitForOvertakeBackgroundWork) {
+  for (RankMachine& rank : study.ranks) rank.node().background_delay = kForEver;
+  study.ranks[0].cut_power();
+  const Time failed = study.world.now();
+  study.complete_runs(kRuns, kRuns + 1);
+  EXPECT_LT(seconds(study.world.now() - failed), 5);
+}
+
+TEST(JoiningRank, IsNotCalledSlowForTheWorkOfTakingOnShards) {
+  SimulatedStudy study({.runs = 400, .shards = 36, .checkpoint_log_ratio = 1e6});
+  study.complete_runs(0, 2);
+  RankMachine& newcomer = study.add_rank();
+  study.await("its first shard", [&] { return shards_on(study, newcomer) > 0; });
+  newcomer.node().work_time = 10ms;
+  newcomer.node().background_delay = 25s;
+  const Time began = study.world.now();
+  for (RunId run = 2; study.world.now() - began < 15s; ++run) {
+    study.complete_runs(run, run + 1);
+    ASSERT_FALSE(is_slow(study, newcomer));
+  }
+}
+
+// As behind a choked link: no values reach it, and it is never away for long.
+TEST(ChokedRank, IsShedThoughItKeepsDroppingOutAndComingBack) {
+  SimulatedStudy study({.ranks = 4, .shards = 12});
+  study.complete_runs(0, 2);
+  RankMachine& choked = study.ranks[1];
+  const Address leader = study.leader()->node().address();
+  Solver& waiting = study.start_run(2, 1);
+  study.fabric.cut(waiting.node().address(), choked.node().address());
+  waiting.go_on();
+  for (int second = 0; second < 15 && !waiting.outcome(); ++second) {
+    study.fabric.cut(leader, choked.node().address());
+    study.fabric.reset_links(choked.node());
+    study.world.run_for(700ms);
+    study.fabric.heal(leader, choked.node().address());
+    study.world.run_for(300ms);
+  }
+  EXPECT_TRUE(waiting.counted());
+  EXPECT_EQ(shards_on(study, choked), 0);
+}
+
+TEST(SilentLeader, SuccessorIsFoundAsSoonAsItIsElected) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SimulatedStudy study({.seed = seed, .coordinators = 3});
+    Solver& running = study.start_run(0, 1);
+    study.world.run_for(1s + study.world.around(500ms));
+    study.leader()->node().cut_power();
+    running.go_on();
+    study.await("a successor", [&] { return study.leader() != nullptr; });
+    study.await(
+        "the acknowledgment", [&] { return running.counted(); }, 1s);
+  }
+}
+
+struct CutFromSolvers : testing::Test {
+  void cut() {
+    for (Solver* solver : running) study.fabric.cut(leader.address(), solver->node().address());
+  }
+
+  SimulatedStudy study{{.coordinators = 3}};
+  std::vector<Solver*> running{&study.start_run(0, 1), &study.start_run(1, 1)};
+  Node& leader = study.leader()->node();
+};
+
+TEST_F(CutFromSolvers, LeaderMakesWayWithinSeconds) {
+  study.world.run_for(2s);
+  cut();
+  const Time failed = study.world.now();
+  EXPECT_TRUE(study.finish(*running[0]).counted);
+  EXPECT_LT(seconds(study.world.now() - failed), 8);
+}
+
+TEST_F(CutFromSolvers, LeaderStaysThroughHiccups) {
+  const Term term = study.leader()->health().term;
+  for (int hiccup = 0; hiccup < 10; ++hiccup) {
+    study.world.run_for(2s + study.world.around(500ms));
+    cut();
+    study.world.run_for(3500ms);
+    study.fabric.heal();
+  }
+  EXPECT_EQ(study.leader()->health().term, term);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
