@@ -19,6 +19,9 @@ constexpr double kRecordMargin = 1.15;
 // These two double each time that they strike, until an epoch commits.
 constexpr Duration kStall = 4s;
 constexpr Duration kProposalTimeout = 60s;
+// Fewer late backups than this may have a primary in common by chance.
+constexpr size_t kFewestWitnesses = 4;
+constexpr Duration kLateRecord = 500ms;
 constexpr size_t kRatesRemembered = 16;
 
 Duration doubled(Duration duration, uint32_t times) {
@@ -164,16 +167,38 @@ void Epochs::note_stall() {
 }
 
 std::vector<RankName> Epochs::unprepared() const {
-  std::vector<RankName> names;
-  if (!proposal_) return names;
-  // A backup cannot prepare until its primaries have folded.
-  for (const auto stage : {&wire::Report::folded, &wire::Report::prepared}) {
+  if (!proposal_) return {};
+  const auto short_of = [this](ProposalId wire::Report::*stage) {
+    std::vector<RankName> names;
     for (const auto& [name, shards] : reign_.decided().loads()) {
       if (roster_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
     }
-    if (!names.empty()) break;
+    return names;
+  };
+  // A backup cannot prepare until its primaries have folded, and have sent their records.
+  if (std::vector<RankName> late = short_of(&wire::Report::folded); !late.empty()) return late;
+  const std::vector<RankName> late = short_of(&wire::Report::prepared);
+  const std::optional<RankName> supplier = common_supplier(late);
+  return supplier ? std::vector{*supplier} : late;
+}
+
+std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& late) const {
+  const LedgerState& ledger = reign_.decided();
+  if (late.size() < kFewestWitnesses || 2 * late.size() > ledger.loads().size() ||
+      reign_.now() - proposed_at_ < kLateRecord) {
+    return std::nullopt;
   }
-  return names;
+  std::map<RankName, std::set<RankName>> circles;  // each primary with its backups
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const std::vector<RankName>& holders = ledger.holders(shard);
+    circles[holders.front()].insert(holders.begin(), holders.end());
+  }
+  std::optional<RankName> found;
+  for (const auto& [primary, circle] : circles) {
+    if (2 * late.size() <= circle.size() || !std::ranges::includes(circle, late)) continue;
+    if (std::exchange(found, primary)) return std::nullopt;
+  }
+  return found;
 }
 
 std::vector<RankName> Epochs::starved() const {

@@ -33,6 +33,8 @@ class Epochs {
   std::map<Token, size_t> count_whole(const std::vector<RankName>& ranks) const;
   uint64_t most_record_bytes() const;
   size_t runs_in_a_record() const;
+  // The one primary, if there is one, of whose backups most are `late`, while no other rank is.
+  std::optional<RankName> common_supplier(const std::vector<RankName>& late) const;
   size_t batch_limit() const;
   bool worth_waiting(size_t ready);
   void note_stall();

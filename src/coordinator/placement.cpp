@@ -160,8 +160,8 @@ void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
   const auto is_current = [&](const RankName& rank) {
     return roster_.current(roster_.at(rank), shard);
   };
-  const bool in_suspense =
-      std::ranges::any_of(holders, [this](const RankName& rank) { return roster_.at(rank).quiet; });
+  const bool in_suspense = std::ranges::any_of(
+      holders, [this](const RankName& rank) { return roster_.at(rank).quiet && !shunned(rank); });
   if (std::ranges::count_if(holders, is_current) < reign_.config.replicas) short_.push_back(shard);
   const RankName* source = source_for(shard);
   if (!source && !in_suspense) lost_.push_back(shard);
@@ -187,10 +187,11 @@ void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
 }
 
 void Placement::step(bool proposal_open) {
-  // Reports from before the last epoch or placement would make every copy look old.
+  // Reports from before the last epoch or placement would make every copy look old. Only a rank
+  // that is being given up is not waited for.
   const auto& views = roster_.views();
   if (sequencer_.reshaping() || std::ranges::any_of(views, [this](const auto& view) {
-        return view.second.up() && !view.second.quiet &&
+        return view.second.up() && !holds_up_commits(view.second) &&
                reign_.decided().loads().contains(view.first) && !roster_.informed(view.second);
       })) {
     return;

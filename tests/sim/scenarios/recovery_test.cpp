@@ -146,6 +146,22 @@ TEST(ChokedRank, IsShedThoughItKeepsDroppingOutAndComingBack) {
   EXPECT_EQ(shards_on(study, choked), 0);
 }
 
+TEST(ChokedRank, TakesTheBlameForAllTheBackupsThatWaitForItsRecords) {
+  SimulatedStudy study({.ranks = 12, .runs = 20, .shards = 48});
+  study.complete_runs(0, 2);
+  RankMachine& choked = study.ranks[5];
+  for (RunId run = 2; run < 8 && !is_slow(study, choked); ++run) {
+    for (const RankMachine& peer : study.ranks) {
+      study.fabric.cut(choked.node().address(), peer.node().address());
+    }
+    Solver& solver = study.launch(run);
+    study.world.run_for(1900ms);
+    study.fabric.heal();
+    study.finish(solver);
+  }
+  for (const RankMachine& rank : study.ranks) EXPECT_EQ(is_slow(study, rank), &rank == &choked);
+}
+
 TEST(SilentLeader, SuccessorIsFoundAsSoonAsItIsElected) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SimulatedStudy study({.seed = seed, .coordinators = 3});
