@@ -88,7 +88,8 @@ std::string StatusReader::page() {
 json StatusReader::describe(const Duty& duty, const json* reported) const {
   const Presence presence = roster_.presence(duty.name);
   const std::optional<int> pid_here = local_pid(roster_, duty.name);
-  json node = reported ? *reported : json{{"state", "down"}, {"problem", ""}};
+  json node = reported ? *reported : json{{"state", "down"}};
+  node.emplace("problem", "");  // a leader reports those of ranks only
   const bool running = uses_this_directory(roster_, duty.site.host)
                            ? FileLock::holder(roster_.lock_file(duty.name)).has_value()
                        : reported ? node["state"] != "down"
