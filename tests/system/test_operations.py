@@ -42,6 +42,7 @@ def test_status_shows_every_node_and_says_why_it_is_not_serving(make_cluster):
     roles = sorted(node["role"] for node in status["nodes"])
     assert roles == ["coordinator", "coordinator", "etcd", "rank", "rank", "supervisor"]
     assert all(node[key] for node in status["nodes"] for key in ("pid", "address", "dir"))
+    assert all(node["problem"] == "" for node in status["nodes"])
     with open(f"/proc/{cluster.node('etcd-0')['pid']}/comm") as program:
         assert program.read() == "etcd\n"
 
@@ -54,12 +55,13 @@ def test_status_shows_every_node_and_says_why_it_is_not_serving(make_cluster):
 
 
 def test_a_node_comes_back_where_it_was_without_its_directory_or_its_supervisor(make_cluster):
-    cluster = make_cluster(busy_study({"ranks": 2})).up()
+    host = private_network() + "1"  # where no other test takes the port while it is free
+    cluster = make_cluster(busy_study({"ranks": 2})).up("--host", host)
     cluster.start_run()
     manifest = expect_progress(cluster, [])
     before = cluster.node("rank-1")
 
-    cluster.kill("supervisor-127.0.0.1")
+    cluster.kill(f"supervisor-{host}")
     with cluster.held_down("rank-1") as directory:
         shutil.rmtree(directory)
     expect_progress(cluster, manifest)
