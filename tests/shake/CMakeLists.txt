@@ -1,0 +1,1 @@
+add_library(shake MODULE shake.cpp)

@@ -1,0 +1,60 @@
+// Preloaded by scripts/shake. It stalls the `quorra` program at random, at the moments when its
+// processes meet each other, so that a race of microseconds becomes one of tenths of a second.
+#include <dlfcn.h>
+#include <spawn.h>
+#include <sys/random.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdio>
+#include <string_view>
+
+namespace {
+
+constexpr unsigned kLongestStallUs = 300'000;
+
+void stall(unsigned percent) {
+  if (std::string_view(program_invocation_short_name) != "quorra") return;
+  const int error = errno;
+  unsigned dice[2];
+  if (getrandom(dice, sizeof dice, 0) > 0 && dice[0] % 100 < percent) {
+    usleep(dice[1] % kLongestStallUs);
+  }
+  errno = error;
+}
+
+// Calls the C library's function, and may stall before and after it.
+template <class... Arguments>
+int shaken(const char* name, unsigned percent, Arguments... arguments) {
+  stall(percent);
+  const int result = reinterpret_cast<int (*)(Arguments...)>(dlsym(RTLD_NEXT, name))(arguments...);
+  stall(percent);
+  return result;
+}
+
+[[gnu::constructor]] void at_start() { stall(40); }
+[[gnu::destructor]] void at_end() { stall(20); }
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+int rename(const char* from, const char* to) noexcept { return shaken("rename", 8, from, to); }
+int fsync(int file) { return shaken("fsync", 2, file); }
+int fdatasync(int file) { return shaken("fdatasync", 1, file); }
+int kill(pid_t pid, int number) noexcept { return shaken("kill", 15, pid, number); }
+int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
+  return shaken("bind", 15, socket, address, size);
+}
+int connect(int socket, const sockaddr* address, socklen_t size) {
+  return shaken("connect", 2, socket, address, size);
+}
+int posix_spawnp(pid_t* pid, const char* program, const posix_spawn_file_actions_t* files,
+                 const posix_spawnattr_t* attributes, char* const words[], char* const settings[]) {
+  return shaken("posix_spawnp", 20, pid, program, files, attributes, words, settings);
+}
+}
+#pragma GCC visibility pop
