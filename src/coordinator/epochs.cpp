@@ -118,10 +118,14 @@ size_t Epochs::runs_in_a_record() const {
   return static_cast<size_t>(double(most_record_bytes()) / (kRecordMargin * double(per_run)));
 }
 
-// Half of the staging is left for the next batch to stream into meanwhile.
 size_t Epochs::batch_limit() const {
-  return std::max<uint64_t>(1, std::min<uint64_t>({roster_.staging_slots().value_or(1) / 2,
-                                                   runs_in_a_record(), 2 * kFullBatch}));
+  return std::clamp<size_t>(runs_in_a_record(), 1, 2 * kFullBatch);
+}
+
+// A batch takes all that is staged. But it never waits to fill more than half of the staging, so
+// that on a slow network the next one arrives meanwhile.
+size_t Epochs::awaited_batch() const {
+  return std::clamp<size_t>(roster_.staging_slots().value_or(1) / 2, 1, batch_limit());
 }
 
 bool Epochs::worth_waiting(size_t ready) {
@@ -129,7 +133,7 @@ bool Epochs::worth_waiting(size_t ready) {
   if (!ready_since_) ready_since_ = now;
   const bool quick = attempts_.seals_seen() - seal_counts_.front().second >= kQuickSealsPerSecond;
   // Solvers that wait are solvers that do not compute, so never many of them.
-  const size_t enough = std::min({kFullBatch, batch_limit(), attempts_.live() / 4});
+  const size_t enough = std::min({kFullBatch, awaited_batch(), attempts_.live() / 4});
   return quick && ready < enough && now - *ready_since_ < kLinger;
 }
 
@@ -163,7 +167,7 @@ void Epochs::note_stall() {
   if (reign_.now() - *stalled_since_ < doubled(kStall, stalls_)) return;
   stalled_since_.reset();
   ++stalls_;
-  attempts_.rotate_sealed(batch_limit());
+  attempts_.rotate_sealed(awaited_batch());
 }
 
 std::vector<RankName> Epochs::unprepared() const {

@@ -36,6 +36,7 @@ class Epochs {
   // The one primary, if there is one, of whose backups most are `late`, while no other rank is.
   std::optional<RankName> common_supplier(const std::vector<RankName>& late) const;
   size_t batch_limit() const;
+  size_t awaited_batch() const;
   bool worth_waiting(size_t ready);
   void note_stall();
   void give_up(const std::string& why);

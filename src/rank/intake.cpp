@@ -36,29 +36,35 @@ void Intake::follow_ledger() {
   std::ranges::sort(live_);
 }
 
-Staging::Demand Intake::demand() const {
-  const auto is_live = [this](Token token) { return std::ranges::binary_search(live_, token); };
+Staging::Demand Intake::demand(bool folded) const {
   Staging::Demand demand{.pinned = pinned_};
   // Pinned attempts that have a slot keep it: they cannot be sent again.
   std::ranges::stable_partition(demand.pinned,
                                 [&](Token token) { return staging_.tenancy(token); });
-  if (const Commit* proposal = context_.proposal()) demand.proposed = proposal->tokens;
+  if (const Commit* proposal = context_.proposal()) {
+    (folded ? demand.folded : demand.proposed) = proposal->tokens;
+  }
+  std::ranges::sort(demand.folded);
+  const auto is_wanted = [&](Token token) {
+    return std::ranges::binary_search(live_, token) &&
+           !std::ranges::binary_search(demand.folded, token);
+  };
   for (Token token : context_.directive.sealed) {
-    if (is_live(token)) demand.sealed.push_back(token);
+    if (is_wanted(token)) demand.sealed.push_back(token);
   }
   for (const auto& [visitor, sender] : senders_) {
-    if (is_live(sender.offer.token)) demand.streaming.push_back(sender.offer.token);
+    if (is_wanted(sender.offer.token)) demand.streaming.push_back(sender.offer.token);
   }
   return demand;
 }
 
-void Intake::reconcile() {
+void Intake::reconcile(bool folded) {
   std::vector<ShardId> primaries;
   for (ShardId shard = 0; shard < context_.decided().shards(); ++shard) {
     if (context_.is_primary(shard)) primaries.push_back(shard);
   }
   follow_ledger();
-  staging_.allot(std::move(primaries), demand());
+  staging_.allot(std::move(primaries), demand(folded));
 
   std::optional<wire::Message> routes;
   const uint64_t version = context_.decided().placement_version();

@@ -19,7 +19,8 @@ class Intake {
   void receive(VisitorId visitor, const wire::Offer& offer);
   void receive(VisitorId visitor, const wire::Values& values, const Buffer& bulk);
   void forget(VisitorId visitor);
-  void reconcile();
+  // `folded`: every primary shard has folded the present proposal.
+  void reconcile(bool folded);
   void heartbeat();
 
   const Staging& staging() const { return staging_; }
@@ -34,7 +35,7 @@ class Intake {
   };
 
   void follow_ledger();
-  Staging::Demand demand() const;
+  Staging::Demand demand(bool folded) const;
   void update_grant(VisitorId visitor, Sender& sender);
 
   RankContext& context_;

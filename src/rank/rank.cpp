@@ -142,7 +142,7 @@ class RankNode : public Rank {
     if (problem_.empty()) {
       take_up_and_drop_shards();
       for (auto& [id, shard] : shards_) shard.reconcile();
-      intake_.reconcile();
+      intake_.reconcile(has_folded());
       prepare();
       supplier_.reconcile();
       fetcher_.reconcile();
@@ -177,6 +177,14 @@ class RankNode : public Rank {
            std::ranges::any_of(context_.directive.pins, [&](Epoch pin) {
              return pin < ledger.epoch() && pin <= shard.stored() &&
                     shard.store()->recipe(ledger, pin);
+           });
+  }
+
+  bool has_folded() const {
+    const Commit* proposal = context_.proposal();
+    return proposal && std::ranges::all_of(shards_, [&](const auto& shard) {
+             return !context_.is_primary(shard.first) ||
+                    shard.second.in_memory(proposal->epoch, proposal->proposal);
            });
   }
 

@@ -28,6 +28,7 @@ void Staging::choose(const Demand& demand, size_t capacity) {
   take(demand.sealed, kOnlyTenants, capacity);
   take(demand.streaming, kOnlyTenants, capacity);
   take(demand.sealed, kAnyone, capacity);
+  take(demand.folded, kOnlyTenants, capacity);
   // Some room stays free, so that an attempt which seals without a slot need evict nobody.
   take(demand.streaming, kAnyone, capacity - capacity / 4);
 }

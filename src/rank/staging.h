@@ -21,6 +21,9 @@ class Staging {
     std::vector<Token> pinned;
     std::vector<Token> sealed;
     std::vector<Token> streaming;  // oldest first
+    // The proposal's, in place of `proposed`, once they have been folded. They are needed again
+    // only if it fails, so they make way for sealed attempts. They are not in the two lists above.
+    std::vector<Token> folded;
   };
 
   Staging(const Layout& layout, uint64_t budget) : layout_(layout), budget_(budget) {}

@@ -55,6 +55,21 @@ TEST(Overload, PinnedRunsTakeTurnsWithOthersAtASingleSlot) {
   EXPECT_THAT(std::vector(manifest.begin() + 1, manifest.begin() + 31), Each(Ge(20)));
 }
 
+TEST(Overload, RunsThatMadeWayOnceFoldedAreSentAgainIfTheirProposalFails) {
+  SimulatedStudy study({.runs = 30, .staged_runs = 4});
+  study.complete_runs(0, 1);
+  for (RunId run = 1; run < 30; ++run) study.start_run(run, 2, {.step_time = 0ms});
+  study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());
+  for (Solver& solver : study.solvers) solver.go_on();
+  study.world.run_for(1s);
+  ASSERT_EQ(std::ranges::count_if(study.solvers, &Solver::counted), 1);
+
+  study.ranks[0].start();
+  study.fabric.heal();
+  for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
+  EXPECT_THAT(study.query().manifest, SizeIs(30));
+}
+
 // Three ranks that each hold four copies, with room for records of about five runs' values.
 class ShortOfRecordMemory : public testing::Test {
  protected:

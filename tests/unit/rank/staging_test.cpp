@@ -38,6 +38,14 @@ TEST_F(StagingTest, TheFirstSealedAttemptsEvictTheYoungestButNeverTheProposal) {
   EXPECT_THAT(tenants(), ElementsAre(1, 3, 7, 8));
 }
 
+TEST_F(StagingTest, FoldedAttemptsMakeWayOnlyForSealedOnesAndNeverIfPinned) {
+  staging.allot({0, 1}, {.sealed = {1, 2, 3, 4}});
+  staging.allot({0, 1}, {.streaming = {5, 6}, .folded = {1, 2, 3, 4}});
+  EXPECT_THAT(tenants(), ElementsAre(1, 2, 3, 4));
+  staging.allot({0, 1}, {.pinned = {4}, .sealed = {5, 6, 7, 8}, .folded = {1, 2, 3, 4}});
+  EXPECT_THAT(tenants(), ElementsAre(4, 5, 6, 7));
+}
+
 TEST_F(StagingTest, TheBudgetHoldsWhenARankInheritsShards) {
   staging.allot({0, 1}, {.streaming = {1, 2, 3}});
   staging.allot({0, 1, 2, 3}, {.streaming = {1, 2, 3}});
