@@ -29,8 +29,8 @@ one what would break without it. [docs/protocol.md](../docs/protocol.md) is the 
 - **That the ledger is small.** A new leader read it from etcd in one request, and simulated studies
   are too short to object. On a real etcd, on a busy machine, a request for 200,000 entries of 90 bytes
   timed out after 4 s, so no leader could ever have followed. In pages of 1,000 they took 7.7 s, and
-  20,000 took 0.8 s. A takeover is thus still linear in the study's length; standbys that follow the
-  ledger would end that, and have not been built.
+  20,000 took 0.8 s. Standbys therefore now read each page once it is full, and only a coordinator that
+  has just started, or just been deposed, reads them all.
 
 ## What it costs
 

@@ -69,7 +69,13 @@ class CoordinatorNode : public Coordinator {
     spdlog::info("elected");
     std::optional<uint64_t> witness = witness_.read();
     if (published_ > 0) witness = std::max(witness.value_or(0), published_);
-    leader_.emplace(loop_, visitors_, store_, election_, config_, witness);
+    leader_.emplace(loop_, visitors_, store_, election_, config_, witness,
+                    std::move(*preview_).take());
+    preview_.emplace(store_, config_.layout.shards());
+  }
+
+  void read_ahead() {
+    if (!leader_) preview_->catch_up(election_.published());
   }
 
   void raise_witness() {
@@ -90,11 +96,13 @@ class CoordinatorNode : public Coordinator {
   Election election_;
   std::optional<std::string> mandate_;
   std::optional<Leader> leader_;
+  std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards()};
   uint64_t published_ = 0;
   uint64_t witnessed_ = 0;
   bool witnessing_ = false;
   Deferred follow_election_{loop_, [this] { follow_election(); }};
   Ticker witness_ticker_{loop_, 250ms, [this] { raise_witness(); }};
+  Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};
 };
 
 }  // namespace

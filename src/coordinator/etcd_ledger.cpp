@@ -10,11 +10,12 @@ namespace {
 const std::string kHead = "ledger/head";
 const std::string kEntries = "ledger/entries/";
 constexpr Duration kRetryPause = 50ms;
+constexpr uint64_t kPageEntries = 1000;
 
 // The key of the excerpt that follows `head`, and the prefix of the thousand keys around it.
 std::string key_after(const Head& head) { return fmt::format("{}{:020}", kEntries, head.index); }
 std::string page_after(const Head& head) {
-  return fmt::format("{}{:017}", kEntries, head.index / 1000);
+  return fmt::format("{}{:017}", kEntries, head.index / kPageEntries);
 }
 
 std::string value_of(const auto& value) { return std::string(text_of(encode(value))); }
@@ -25,7 +26,35 @@ std::optional<std::string> lookup(const std::map<std::string, std::string>& valu
   return found == values.end() ? std::nullopt : std::optional(found->second);
 }
 
+// Stops at whatever is damaged or does not attach. Returns whether it has got to the next page.
+bool merge_page(Ledger& ledger, const std::map<std::string, std::string>& values) {
+  const std::string page = page_after(ledger.head());
+  try {
+    for (const auto& [key, value] : values) {
+      if (key.starts_with(page) && !ledger.merge(decode<Excerpt>(bytes_of(value)))) break;
+    }
+  } catch (const CorruptData&) {
+    // What was read so far still counts, and rewrite() replaces the rest.
+  }
+  return page_after(ledger.head()) > page;
+}
+
+void clear(Ledger& ledger) { ledger = Ledger(ledger.decided().shards()); }
+
 }  // namespace
+
+void LedgerPreview::catch_up(uint64_t published) {
+  if (published / kPageEntries <= ledger_.head().index / kPageEntries ||
+      std::exchange(reading_, true))
+    return;
+  store_.transact({.read_prefixes = {page_after(ledger_.head())}},
+                  lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
+                    reading_ = false;
+                    if (!result) return;
+                    // A page that does not go on from the last means that etcd has been rewritten.
+                    merge_page(ledger_, result->values) ? catch_up(published) : clear(ledger_);
+                  }));
+}
 
 void EtcdLedger::insist(MetaStore::Transaction transaction,
                         std::function<void(bool, const Values&)> done) {
@@ -48,20 +77,21 @@ void EtcdLedger::confirm(Task done) {
   insist({}, [done](bool, const Values&) { done(); });
 }
 
-// A page at a time: etcd cannot list a long study's entries before the request times out.
 void EtcdLedger::load(Ledger& ledger, Task done) {
+  read_rest(ledger, [this, &ledger, done, previewed = ledger.head().index > 0] {
+    if (head_ || !previewed) return done();
+    clear(ledger);
+    read_rest(ledger, done);
+  });
+}
+
+// A page at a time: etcd cannot list a long study's entries before the request times out.
+void EtcdLedger::read_rest(Ledger& ledger, Task done) {
   const std::string page = page_after(ledger.head());
   insist({.read_prefixes = {kHead, page}}, [=, this, &ledger](bool, const Values& values) {
     head_value_ = lookup(values, kHead);
-    try {
-      for (const auto& [key, value] : values) {
-        if (key.starts_with(page) && !ledger.merge(decode<Excerpt>(bytes_of(value)))) break;
-      }
-      if (page_after(ledger.head()) != page) return load(ledger, done);
-      if (head_value_.value_or(value_of(Head{})) == value_of(ledger.head())) head_ = ledger.head();
-    } catch (const CorruptData&) {
-      // What was read so far still counts, and rewrite() replaces the rest.
-    }
+    if (merge_page(ledger, values)) return read_rest(ledger, done);
+    if (head_value_.value_or(value_of(Head{})) == value_of(ledger.head())) head_ = ledger.head();
     done();
   });
 }

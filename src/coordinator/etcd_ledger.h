@@ -20,7 +20,7 @@ class EtcdLedger {
              std::function<void(const std::string& why)> deposed)
       : loop_(loop), store_(store), mandate_(std::move(mandate)), deposed_(std::move(deposed)) {}
 
-  // Merges what etcd has into `ledger`, which must be empty.
+  // Makes `ledger` what etcd has. What is in it already saves reading, if etcd's head proves it.
   void load(Ledger& ledger, Task done);
   // Makes etcd's copy equal to `ledger`, which must not change meanwhile.
   void rewrite(const Ledger& ledger, Task done);
@@ -31,6 +31,7 @@ class EtcdLedger {
  private:
   using Values = std::map<std::string, std::string>;
 
+  void read_rest(Ledger& ledger, Task done);
   void insist(MetaStore::Transaction transaction, std::function<void(bool, const Values&)> done);
   // Moves the head key from its present value to `head`, along with the rest of the transaction.
   void advance(MetaStore::Transaction transaction, const Head& head, Task done);
@@ -42,6 +43,23 @@ class EtcdLedger {
   std::function<void(const std::string&)> deposed_;
   std::optional<std::string> head_value_;
   std::optional<Head> head_;  // nothing, if etcd's entries do not add up to its head key
+  Lifetime lifetime_;
+};
+
+// A standby's reading of the ledger, so that a takeover reads only the last page or two, however
+// long the study. Nothing vouches for what it has read: that is left to EtcdLedger::load().
+class LedgerPreview {
+ public:
+  LedgerPreview(MetaStore& store, uint32_t shards) : store_(store), ledger_(shards) {}
+
+  // Call now and then. It reads each page once, when that has been published whole.
+  void catch_up(uint64_t published);
+  Ledger take() && { return std::move(ledger_); }
+
+ private:
+  MetaStore& store_;
+  Ledger ledger_;
+  bool reading_ = false;
   Lifetime lifetime_;
 };
 

@@ -24,10 +24,11 @@ Duration step_delay(const Layout& layout) { return 1ms + layout.shards() * 5us; 
 }  // namespace
 
 Leader::Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
-               const CoordinatorConfig& config, std::optional<uint64_t> witness)
+               const CoordinatorConfig& config, std::optional<uint64_t> witness, Ledger preview)
     : election_(election),
       reign_{loop, visitors, config,
-             [this] { step_.request(rest_between_passes(reign_.decided().running().size())); }},
+             [this] { step_.request(rest_between_passes(reign_.decided().running().size())); },
+             std::move(preview)},
       etcd_(loop, store, *election.mandate(), [this](const std::string& why) { resign(why); }),
       takeover_(reign_, roster_, etcd_, witness),
       last_tick_(loop.now()),

@@ -18,7 +18,7 @@ class Leader {
  public:
   // The leader does nothing more once it has called election.resign().
   Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
-         const CoordinatorConfig& config, std::optional<uint64_t> witness);
+         const CoordinatorConfig& config, std::optional<uint64_t> witness, Ledger preview);
 
   void receive(VisitorId visitor, wire::Message& message);
   void forget(VisitorId visitor);

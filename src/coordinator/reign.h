@@ -14,7 +14,7 @@ struct Reign {
   const CoordinatorConfig& config;
   Task changed;
 
-  Ledger ledger{config.layout.shards()};
+  Ledger ledger;
   Term term = 0;  // 0 until etcd's ledger has been read
 
   Time now() const { return loop.now(); }

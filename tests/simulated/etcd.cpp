@@ -103,6 +103,7 @@ std::optional<MetaStore::Result> Etcd::transact(const MetaStore::Transaction& tr
     for (const auto& key : keys_under(prefix)) result.values[key] = values_[key].bytes;
   }
   if (result.values.size() > most_values_read) return std::nullopt;
+  values_read += result.values.size();
   return result;
 }
 

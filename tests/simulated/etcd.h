@@ -20,6 +20,7 @@ class Etcd {
   double unknown_chance = 0;
   // A request that would read more takes too long, and gets no answer.
   size_t most_values_read = SIZE_MAX;
+  size_t values_read = 0;
   // While unavailable it answers nothing. Afterwards every lease starts afresh.
   void set_available(bool available);
   size_t changes() const { return history_.size(); }

@@ -1,6 +1,8 @@
 // The study goes on while machines fail, join and leave.
 #include <gmock/gmock.h>
 
+#include "coordinator/election.h"
+#include "coordinator/etcd_ledger.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -149,6 +151,43 @@ TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
   study.leader()->node().kill();
   study.complete_runs(1, 2);
   EXPECT_THAT(study.query().manifest, SizeIs(2));
+}
+
+TEST(Leadership, StandbyHasReadMostOfALongLedgerBeforeItTakesOver) {
+  SimulatedStudy study({});
+  for (int entry = 0; entry < 2100; ++entry) study.submit({Pardon{}});
+  study.world.run_for(10s);
+
+  study.etcd.values_read = 0;
+  study.leader()->node().kill();
+  study.complete_runs(0, 1);
+  EXPECT_LT(study.etcd.values_read, 1000);
+}
+
+TEST(Leadership, WhatAStandbyHasReadIsCheckedAgainstEtcd) {
+  World world(1);
+  Fabric fabric(world);
+  Node node(fabric, "coordinator");
+  Etcd etcd(world);
+  const auto store = etcd.client(node);
+  store->transact({.puts = {{keys::kLeader, "me"}}}, [](const auto&) {});
+  world.run_for(1s);
+  const auto ledger_of = [](Term term, int entries) {
+    Ledger ledger(1);
+    while (entries-- > 0) ledger.append({term});
+    return ledger;
+  };
+  const auto load = [&](EtcdLedger& copy, Ledger ledger) {
+    copy.load(ledger, [] {});
+    world.run_for(1s);
+    return ledger.head();
+  };
+  const Ledger truth = ledger_of(2, 1500);
+  EtcdLedger writer(node, *store, "me", nullptr), reader(node, *store, "me", nullptr);
+  load(writer, Ledger(1));
+  writer.rewrite(truth, [] {});
+  world.run_for(1s);
+  EXPECT_EQ(load(reader, ledger_of(1, 2000)), truth.head());
 }
 
 TEST(Elasticity, DrainedRankRetiresFromAnIdleStudyThoughTheLeaderDies) {
