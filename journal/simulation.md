@@ -55,9 +55,13 @@ We removed 22 rules from the code, one at a time, and ran 600 or 2,400 seeds and
 | Caught by | Rules |
 |---|---|
 | Seeds (12) | four syncs, dropping the cache in recovery, section checksums, keeping a copy until the move is published, waiting for backups, outcomes only from the published ledger, the read proof, its echoes, vouching |
-| Scenarios only (4) | promises, the witness, resigning by the clock, the old voters' quorum |
-| The models only (4) | enlisting, asking earlier voters, asking etcd before a read, checkpointing only the published |
-| Nothing (2) | forgiving silence during an outage; rechecking copies just before publishing |
+| Scenarios only (6) | promises, the witness, resigning by the clock, the old voters' quorum; and, with scenarios written because nothing caught them, forgiving silence during an outage and rechecking copies just before publishing |
+| The models only (3) | enlisting, asking earlier voters, checkpointing only the published |
+| Nothing (1) | asking etcd before a read, which [later rules](quorums-of-few.md) made redundant |
+
+Those later rules were removed in the same way, and scenarios catch each: a quorum of at least
+`replicas`, doubt about unvouched marks and about unvouched promises, vouched echoes, the roll call,
+votes only from a process's own `Enlist` on, and arbiters.
 
 ## Where the test was wrong
 

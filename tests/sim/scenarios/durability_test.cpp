@@ -16,6 +16,30 @@ void lose_disk(SimulatedStudy& study, size_t rank, const SimulatedDisk::Image& l
   study.ranks[rank].swap_disk(left);
 }
 
+// Returns as the rank tells the leader that it has synced a proposal.
+void await_preparation(SimulatedStudy& study, const RankMachine& rank) {
+  bool prepared = false;
+  const auto checker = study.fabric.on_send;
+  study.fabric.on_send = [&](const Node& from, const Address& to, ByteView head, auto& bulk) {
+    checker(from, to, head, bulk);
+    if (&from != &rank.node()) return;
+    const auto message = decode<wire::Message>(head);
+    const auto* report = std::get_if<wire::Report>(&message);
+    prepared = prepared || (report && report->prepared != 0);
+  };
+  study.await("a proposal to be prepared", [&] { return prepared; });
+  study.fabric.on_send = checker;
+}
+
+void sever(SimulatedStudy& study, const Node& a, const Node& b) {
+  study.fabric.cut(a.address(), b.address());
+  study.fabric.cut(b.address(), a.address());
+}
+
+CoordinatorMachine& standby(SimulatedStudy& study) {
+  return study.coordinators[study.leader() == &study.coordinators[0]];
+}
+
 TEST(Durability, PowerLossAtTheAcknowledgmentLosesNothing) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     SimulatedStudy study({.seed = seed});
@@ -61,6 +85,29 @@ TEST(Durability, SpareThatHoldsNothingLetsOneOfTwoHoldersBeReplaced) {
     if (study.ranks[index].name() == primary) lose_disk(study, index);
   }
   study.complete_runs(2, 4);
+}
+
+// Rank 1 syncs the epoch, loses its disk before the commit reaches it, and cannot copy it again.
+TEST(Durability, AcknowledgmentWaitsForACopyLostAfterItWasPrepared) {
+  SimulatedStudy study({.ranks = 2});
+  study.complete_runs(0, 2);
+  study.world.run_for(1s);
+  const Address leader = study.leader()->node().address();
+  const Address forgetful = study.ranks[1].node().address();
+  Solver& waiting = study.launch(2);
+  await_preparation(study, study.ranks[1]);
+  study.fabric.cut(leader, forgetful);
+  study.world.run_for(500ms);
+
+  lose_disk(study, 1);
+  study.fabric.heal();
+  study.fabric.cut(study.ranks[0].node().address(), forgetful);
+  study.ranks[1].start();
+  study.world.run_for(30s);
+  EXPECT_FALSE(waiting.outcome());
+
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(waiting).counted);
 }
 
 TEST(Durability, OldDiskCatchesUpAndThenCarriesTheStudyAlone) {
@@ -168,6 +215,85 @@ TEST(Amnesia, RankOnAnOldDiskCannotVoteADeposedLeaderBackIn) {
   study.fabric.heal();
   study.start_all();
   EXPECT_THAT(study.query().manifest, SizeIs(4));
+}
+
+// A leader falls asleep in its takeover, with rank 1's promise. Rank 1 forgets that, and helps a
+// leader whose term is lower, in about half of the seeds. The sleeper then hears from rank 2, which
+// has missed the newest runs.
+TEST(Amnesia, TakeoverDoesNotCountAPromiseThatWasSinceForgotten) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStudy study({.seed = seed, .ranks = 3, .witnessed = false});
+    study.complete_runs(0, 2);
+    study.world.run_for(1s);
+    const SimulatedDisk::Image old = study.ranks[1].disk().image();
+    CoordinatorMachine& other = *study.leader();
+    CoordinatorMachine& sleeper = standby(study);
+    sever(study, sleeper.node(), study.ranks[0].node());
+    sever(study, sleeper.node(), study.ranks[2].node());
+    other.node().kill();
+    study.await("rank 1's promise", [&] {
+      const Health health = sleeper.health();
+      return health.ranks.size() == 3 && health.ranks[1].state != RankHealth::State::kDown;
+    });
+    sleeper.node().suspend();
+    const size_t changes_before = study.etcd.changes();
+
+    sever(study, sleeper.node(), study.ranks[1].node());
+    lose_disk(study, 1, old);
+    study.ranks[1].start();
+    other.start();
+    study.complete_runs(2, 3);
+    study.world.run_for(1s);
+    study.fabric.isolate(study.ranks[2].node().address());
+    study.complete_runs(3, 4);
+
+    other.node().kill();
+    study.fabric.rejoin(study.ranks[2].node().address());
+    study.fabric.heal(sleeper.node().address(), study.ranks[2].node().address());
+    study.fabric.heal(study.ranks[2].node().address(), sleeper.node().address());
+    study.world.run_for(5s);
+    study.etcd.forget_since(changes_before);
+    sleeper.node().resume();
+    study.world.run_for(5s);
+
+    study.fabric.heal();
+    sleeper.start();
+    EXPECT_THAT(study.query().manifest, SizeIs(4));
+  }
+}
+
+// Only one disk is ever lost at a time, but a deposed leader wakes twice, and each time it gets a
+// mark from the rank that has just forgotten its successor.
+TEST(Amnesia, DeposedLeaderCannotAddUpTheVotesOfDisksLostInTurn) {
+  SimulatedStudy study({.ranks = 2, .witnessed = false});
+  study.complete_runs(0, 2);
+  study.world.run_for(1s);
+  const SimulatedDisk::Image old[] = {study.ranks[0].disk().image(), study.ranks[1].disk().image()};
+  CoordinatorMachine& deposed = *study.leader();
+  CoordinatorMachine& successor = standby(study);
+  const uint64_t published = deposed.health().published;
+
+  for (const size_t forgetful : {0, 1}) {
+    const size_t changes_before = study.etcd.changes();
+    deposed.node().suspend();
+    for (RankMachine& rank : study.ranks) sever(study, deposed.node(), rank.node());
+    successor.start();
+    study.complete_runs(2 + forgetful, 3 + forgetful);
+    study.await_rest();
+
+    successor.node().kill();
+    study.etcd.forget_since(changes_before);
+    lose_disk(study, forgetful, old[forgetful]);
+    study.ranks[forgetful].start_elsewhere();
+    deposed.node().resume();
+    study.world.run_for(4s);
+    EXPECT_EQ(deposed.health().published, published);
+  }
+
+  study.fabric.heal();
+  study.complete_runs(4, 5);
+  EXPECT_THAT(study.query().manifest, SizeIs(5));
 }
 
 TEST(Refusal, NamesTheShardsAndDirectoriesOfTooManyLostCopies) {

@@ -142,6 +142,17 @@ TEST(Leadership, LongOutageOfEtcdCostsNoRunningSolver) {
   EXPECT_TRUE(study.finish(running).counted);
 }
 
+TEST(Leadership, SolverCutOffWhileTheStudyIsOutOfOrderIsNotFenced) {
+  SimulatedStudy study({.ranks = 2});
+  Solver& running = study.start_run(0, 1);
+  study.fabric.isolate(study.ranks[1].node().address());
+  study.fabric.isolate(running.node().address());
+  study.world.run_for(10 * study.shape.silence_timeout);
+
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(running).counted);
+}
+
 TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
   SimulatedStudy study({});
   study.etcd.most_values_read = 1100;
