@@ -30,6 +30,10 @@ and another restarts before the first one's shards are rebuilt. Reads need fewer
   or shunned. Our first arbiters were appointed from the ranks that were up and held nothing, and seed 116439
   (1 of 21,000) then waited for ever: the third rank answered, but was shunned over an earlier one-way cut. Now
   a shunned rank may vote, and holders are arbiters too, so that none loses its vote with its shards.
+- **That another voter can do no harm.** It can enlarge the quorum. Arbiters at first kept their seats, and a spare
+  took a dead holder's at once. Scenarios (`Arbiters.*`) then hung: when a slow rank that had given up its only copies
+  died; when a holder died beside a rank with a hung disk; and when one host took a holder and an arbiter with it.
+  Now spares only make up the number, and are chosen by their marks and hosts.
 - **That doubting marks would finish it.** Spin found a takeover that counted a promise from a process that had
   since lost its disk, and been vouched by the old leader, before the second rank promised.
 - **That the new leader could notice this later,** and resign on meeting a newer ledger. Spin passed that with one

@@ -1,36 +1,75 @@
 #include "coordinator/arbiters.h"
 
+#include <algorithm>
+
 namespace quorra {
+namespace {
+
+constexpr Duration kTimeToMark = 5s;
+
+}  // namespace
 
 void Arbiters::step() {
   if (!sequencer_.is_decided(appointment_)) return;
+  if (reign_.now() - checked_at_ >= kTimeToMark) find_laggards();
   const std::set<RankName> chosen = choose();
   if (chosen == reign_.decided().arbiters()) return;
   appointment_ = sequencer_.submit(Appoint{{chosen.begin(), chosen.end()}});
 }
 
-// A rank that is shunned for its speed or its links to other ranks can still vote.
-bool Arbiters::can_vote(const RankName& name) const {
-  const RankView& rank = roster_.at(name);
-  return !reign_.decided().members().at(name).draining && rank.report.problem.empty() &&
-         (!rank.down() || roster_.follows(rank));
+void Arbiters::find_laggards() {
+  laggards_.clear();
+  for (const auto& [name, rank] : roster_.views()) {
+    if (roster_.marked(rank) < index_when_checked_) laggards_.insert(name);
+  }
+  checked_at_ = reign_.now();
+  index_when_checked_ = reign_.ledger.head().index;
 }
 
-std::set<RankName> Arbiters::choose() const {
+// A rank that is shunned for its speed or its links to other ranks can still vote.
+bool Arbiters::may_sit(const RankName& name) const {
+  const RankView& rank = roster_.at(name);
   const LedgerState& ledger = reign_.decided();
+  if (ledger.members().at(name).draining || !rank.report.problem.empty()) return false;
+  return ledger.arbiters().contains(name) ? !rank.down() || roster_.follows(rank)
+                                          : roster_.follows(rank) && rank.report.vouched;
+}
+
+// A host that fails should take as few voters with it as may be.
+std::set<RankName> Arbiters::choose_spares(size_t seats) const {
+  const LedgerState& ledger = reign_.decided();
+  const auto host = [&](const RankName& name) { return ledger.members().at(name).card.host; };
+  std::map<std::string, size_t> voters_on;
+  std::vector<RankName> spares;
+  for (const auto& [name, member] : ledger.members()) {
+    if (ledger.loads().contains(name)) {
+      ++voters_on[member.card.host];
+    } else if (may_sit(name)) {
+      spares.push_back(name);
+    }
+  }
+  std::set<RankName> chosen;
+  while (chosen.size() < seats && !spares.empty()) {
+    const auto best = std::ranges::min_element(spares, {}, [&](const RankName& name) {
+      return std::tuple(laggards_.contains(name), voters_on[host(name)],
+                        !ledger.arbiters().contains(name));
+    });
+    ++voters_on[host(*best)];
+    chosen.insert(*best);
+    spares.erase(best);
+  }
+  return chosen;
+}
+
+// Even a holder that is down leaves no seat for a spare, which would only enlarge the quorum.
+std::set<RankName> Arbiters::choose() const {
+  const auto& holders = reign_.decided().loads();
   const size_t seats = 2 * reign_.config.replicas - 1;
   std::set<RankName> chosen;
-  for (const RankName& name : ledger.arbiters()) {
-    if (can_vote(name)) chosen.insert(name);
+  if (holders.size() < seats) chosen = choose_spares(seats - holders.size());
+  for (const auto& [name, shards] : holders) {
+    if (chosen.size() < seats && may_sit(name)) chosen.insert(name);
   }
-  const auto offer_seat = [&](const RankName& name) {
-    const RankView& rank = roster_.at(name);
-    if (chosen.size() < seats && can_vote(name) && roster_.follows(rank) && rank.report.vouched) {
-      chosen.insert(name);
-    }
-  };
-  for (const auto& [name, shards] : ledger.loads()) offer_seat(name);
-  for (const auto& [name, member] : ledger.members()) offer_seat(name);
   return chosen;
 }
 

@@ -14,13 +14,18 @@ class Arbiters {
   void step();
 
  private:
-  bool can_vote(const RankName& name) const;
+  void find_laggards();
+  bool may_sit(const RankName& name) const;
+  std::set<RankName> choose_spares(size_t seats) const;
   std::set<RankName> choose() const;
 
   const Reign& reign_;
   const Roster& roster_;
   Sequencer& sequencer_;
   Sequencer::Ticket appointment_ = 0;
+  std::set<RankName> laggards_;  // at the last check, had not marked what the one before it saw
+  Time checked_at_;
+  uint64_t index_when_checked_ = 0;
 };
 
 }  // namespace quorra

@@ -180,10 +180,12 @@ void Leader::send_heartbeats() {
 
 void Leader::yield_if_isolated() {
   if (reign_.term == 0) last_in_company_ = reign_.now();  // a part of the ledger names old voters
-  const auto& voters = reign_.decided().loads();
-  const size_t heard = std::ranges::count_if(
-      voters, [this](const auto& voter) { return roster_.at(voter.first).visitor != 0; });
-  if (2 * heard >= voters.size() || election_.coordinators().size() < 2) {
+  const auto hears_half = [this](const Electorate& electorate) {
+    const auto heard = [this](const RankName& voter) { return roster_.at(voter).visitor != 0; };
+    return 2 * std::ranges::count_if(electorate.voters, heard) >= std::ssize(electorate.voters);
+  };
+  if (std::ranges::all_of(reign_.ledger.electorates(), hears_half) ||
+      election_.coordinators().size() < 2) {
     last_in_company_ = reign_.now();
   } else if (reign_.now() - last_in_company_ > kIsolation) {
     resign("most ranks cannot be heard from here", kAbstention);

@@ -6,9 +6,10 @@
 
 namespace quorra::simulated {
 
-RankMachine::RankMachine(Cluster& cluster, RankName name)
+RankMachine::RankMachine(Cluster& cluster, size_t index)
     : cluster_(cluster),
-      name_(std::move(name)),
+      name_(fmt::format("rank-{}", index)),
+      host_(fmt::format("host-rank-{}", index - index % cluster.shape.ranks_per_host)),
       disk_(cluster.world),
       node_(&cluster.add_node(name_)) {}
 
@@ -19,7 +20,7 @@ void RankMachine::start() {
     if (before_recovery) std::exchange(before_recovery, nullptr)();
     try {
       return start_rank(*node_, *node_, disk_, cluster_.contacts,
-                        {.card = {name_, node_->address(), "host-" + name_, dir()},
+                        {.card = {name_, node_->address(), host_, dir()},
                          .study_id = kStudyId,
                          .layout = cluster_.layout,
                          .staging_bytes = cluster_.shape.staging_bytes(),
@@ -110,7 +111,7 @@ Node& Cluster::add_node(const std::string& name) {
 }
 
 RankMachine& Cluster::add_rank() {
-  ranks.emplace_back(*this, fmt::format("rank-{}", ranks.size())).start();
+  ranks.emplace_back(*this, ranks.size()).start();
   return ranks.back();
 }
 

@@ -15,7 +15,7 @@ class Cluster;
 
 class RankMachine {
  public:
-  RankMachine(Cluster& cluster, RankName name);
+  RankMachine(Cluster& cluster, size_t index);
 
   // In place of any process that is running. A rank that stops of its own accord, other than by
   // retiring, is started again a second later. One that is killed is not.
@@ -45,6 +45,7 @@ class RankMachine {
 
   Cluster& cluster_;
   RankName name_;
+  std::string host_;
   SimulatedDisk disk_;
   Node* node_;
   bool retired_ = false;

@@ -11,6 +11,7 @@ constexpr uint64_t kStudyId = 0x5717d1;
 struct Shape {
   uint64_t seed = 1;
   uint32_t ranks = 3;
+  uint32_t ranks_per_host = 1;
   uint32_t replicas = 2;
   uint32_t coordinators = 2;
   uint32_t runs = 12;

@@ -1,0 +1,128 @@
+// Ranks without shards help a small study to vote, and never get in its way.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::SizeIs;
+
+LedgerState ledger_of(SimulatedStudy& study) {
+  LedgerState shown(study.layout.shards());
+  study.submit({}, [&](const LedgerState& ledger) { shown = ledger; });
+  return shown;
+}
+
+RankMachine& rank_named(SimulatedStudy& study, const RankName& name) {
+  return *std::ranges::find(study.ranks, name, &RankMachine::name);
+}
+
+RankMachine& primary(SimulatedStudy& study) {
+  return rank_named(study, ledger_of(study).holders(0).front());
+}
+
+RankMachine& arbiter_without_shards(SimulatedStudy& study) {
+  const LedgerState ledger = ledger_of(study);
+  for (const RankName& name : ledger.arbiters()) {
+    if (!ledger.loads().contains(name)) return rank_named(study, name);
+  }
+  throw Violation("progress", "no spare is an arbiter");
+}
+
+// It still talks, but its disk does not answer for as long as any test waits.
+void hang_disk(RankMachine& rank) { rank.node().work_time = 24h; }
+
+TEST(Arbiters, SlowRankThatGaveUpTheOnlyCopiesIsNotNeeded) {
+  SimulatedStudy study({.ranks = 2, .replicas = 1, .runs = 40});
+  study.complete_runs(0, 2);
+  RankMachine& slow = study.ranks[0];
+  slow.node().work_time = 300ms;
+  study.complete_runs(2, 30);
+  ASSERT_FALSE(ledger_of(study).loads().contains(slow.name()));
+
+  slow.kill();
+  study.complete_runs(30, 32);
+}
+
+TEST(Arbiters, HolderWithAHungDiskLosesItsVoteToAnother) {
+  SimulatedStudy study({.ranks = 4, .shards = 8});
+  study.complete_runs(0, 2);
+  hang_disk(study.ranks[0]);
+  study.complete_runs(2, 4);
+  study.world.run_for(30s);
+  ASSERT_THAT(ledger_of(study).loads(), SizeIs(3));
+
+  primary(study).kill();
+  study.complete_runs(4, 6);
+}
+
+TEST(Arbiters, SpareWithAHungDiskLosesItsVoteToAnother) {
+  SimulatedStudy study({.ranks = 4, .shards = 1});
+  study.complete_runs(0, 2);
+  hang_disk(arbiter_without_shards(study));
+  study.complete_runs(2, 4);
+  study.world.run_for(30s);
+
+  primary(study).kill();
+  study.complete_runs(4, 6);
+}
+
+TEST(Arbiters, SmallMeshSurvivesAnyOneHostOfThree) {
+  for (size_t host = 0; host < 3; ++host) {
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+      SimulatedStudy study({.seed = seed, .ranks = 6, .ranks_per_host = 2, .shards = 1});
+      study.complete_runs(0, 2);
+      study.ranks[2 * host].cut_power();
+      study.world.run_for(study.world.around(500ms));
+      study.ranks[2 * host + 1].cut_power();
+      study.complete_runs(2, 4);
+    }
+  }
+}
+
+TEST(Arbiters, ShunnedRankKeepsItsVoteIfNobodyElseCanHaveIt) {
+  SimulatedStudy study({.ranks = 3});
+  study.complete_runs(0, 2);
+  study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());
+  study.complete_runs(2, 4);
+  ASSERT_THAT(ledger_of(study).loads(), SizeIs(2));
+
+  study.ranks[2].kill();
+  study.fabric.heal();
+  study.complete_runs(4, 6);
+}
+
+TEST(Arbiters, OneThatDiedOrRetiredIsNotNeededForAColdStart) {
+  for (const bool drained : {false, true}) {
+    SimulatedStudy study({.ranks = 3, .shards = 1});
+    study.complete_runs(0, 2);
+    RankMachine& leaving = arbiter_without_shards(study);
+    if (drained) {
+      study.submit({Drain{leaving.name()}});
+      study.await("it to retire", [&] { return leaving.retired(); });
+    } else {
+      leaving.kill();
+      study.world.run_for(5s);
+    }
+
+    study.cut_all_power();
+    study.etcd.forget_everything();
+    study.start_all();
+    leaving.destroy();
+    study.complete_runs(2, 3);
+  }
+}
+
+TEST(Arbiters, LeaderThatHearsOneVoterOfThreeMakesWay) {
+  SimulatedStudy study({.ranks = 4, .shards = 1});
+  study.complete_runs(0, 2);
+  const Address leader = study.leader()->node().address();
+  for (const RankMachine* rank : {&primary(study), &arbiter_without_shards(study)}) {
+    study.fabric.cut(rank->node().address(), leader);
+  }
+  study.complete_runs(2, 4);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
