@@ -33,7 +33,8 @@ and another restarts before the first one's shards are rebuilt. Reads need fewer
 - **That another voter can do no harm.** It can enlarge the quorum. Arbiters at first kept their seats, and a spare
   took a dead holder's at once. Scenarios (`Arbiters.*`) then hung: when a slow rank that had given up its only copies
   died; when a holder died beside a rank with a hung disk; and when one host took a holder and an arbiter with it.
-  Now spares only make up the number, and are chosen by their marks and hosts.
+  Now spares only make up the number, and are chosen by their marks and hosts. Seed 3055 then waited for a spare
+  that was appointed 2.4 s after it had last spoken, and lost its power. A new arbiter must now have just been heard.
 - **That doubting marks would finish it.** Spin found a takeover that counted a promise from a process that had
   since lost its disk, and been vouched by the old leader, before the second rank promised.
 - **That the new leader could notice this later,** and resign on meeting a newer ledger. Spin passed that with one

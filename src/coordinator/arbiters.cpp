@@ -6,6 +6,8 @@ namespace quorra {
 namespace {
 
 constexpr Duration kTimeToMark = 5s;
+// A machine that has lost its power seems to be up for seconds. It must not become a voter.
+constexpr Duration kJustHeard = 100ms;
 
 }  // namespace
 
@@ -31,8 +33,9 @@ bool Arbiters::may_sit(const RankName& name) const {
   const RankView& rank = roster_.at(name);
   const LedgerState& ledger = reign_.decided();
   if (ledger.members().at(name).draining || !rank.report.problem.empty()) return false;
-  return ledger.arbiters().contains(name) ? !rank.down() || roster_.follows(rank)
-                                          : roster_.follows(rank) && rank.report.vouched;
+  if (ledger.arbiters().contains(name)) return !rank.down() || roster_.follows(rank);
+  return roster_.follows(rank) && rank.report.vouched &&
+         reign_.now() - rank.last_heard < kJustHeard;
 }
 
 // A host that fails should take as few voters with it as may be.

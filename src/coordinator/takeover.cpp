@@ -169,10 +169,11 @@ std::string Takeover::doubt_about(const Electorate& electorate, Answers answers)
     if (std::ranges::any_of(silent_or_blank, holds)) shards.push_back(shard);
   }
   return fmt::format(
-      "{}, with shards {}. Too many ranks are missing or empty to be sure of what was "
+      "{}{}. Too many ranks are missing or empty to be sure of what was "
       "acknowledged. Start them with their directories; {} at most may come back empty, or be "
       "started on another machine with `quorra server --replace RANK`",
-      describe_ranks(reign_.decided(), silent_or_blank), describe_shards(shards), replicas - 1);
+      describe_ranks(reign_.decided(), silent_or_blank),
+      shards.empty() ? "" : ", with shards " + describe_shards(shards), replicas - 1);
 }
 
 }  // namespace quorra

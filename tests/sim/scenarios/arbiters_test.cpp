@@ -114,6 +114,24 @@ TEST(Arbiters, OneThatDiedOrRetiredIsNotNeededForAColdStart) {
   }
 }
 
+TEST(Arbiters, SpareThatHasFallenSilentIsNotAppointed) {
+  SimulatedStudy study({.ranks = 4, .shards = 1});
+  study.complete_runs(0, 2);
+  const std::set<RankName> arbiters = ledger_of(study).arbiters();
+  RankMachine& leaving = arbiter_without_shards(study);
+  RankMachine& spare = *std::ranges::find_if(
+      study.ranks, [&](const RankMachine& rank) { return !arbiters.contains(rank.name()); });
+  leaving.kill();
+  spare.cut_power();
+  study.world.run_for(2s);
+
+  study.cut_all_power();
+  study.start_all();
+  leaving.destroy();
+  spare.destroy();
+  study.complete_runs(2, 3);
+}
+
 TEST(Arbiters, LeaderThatHearsOneVoterOfThreeMakesWay) {
   SimulatedStudy study({.ranks = 4, .shards = 1});
   study.complete_runs(0, 2);
