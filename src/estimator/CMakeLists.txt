@@ -1,6 +1,9 @@
 quorra_module(estimator quorra_base fmt::fmt PkgConfig::highway)
 
+# The kernel's scalar loops are scalar on purpose: see look_up() in kernel/pack-inl.h.
+set(kernel_options -fno-tree-vectorize)
 # Unrolled, inlined and then instrumented, the kernel takes many minutes to optimise.
 if(QUORRA_SANITIZE)
-  set_source_files_properties(vector_sketch.cpp PROPERTIES COMPILE_OPTIONS -O0)
+  list(APPEND kernel_options -O0)
 endif()
+set_source_files_properties(vector_sketch.cpp PROPERTIES COMPILE_OPTIONS "${kernel_options}")

@@ -11,6 +11,38 @@ namespace {
 
 constexpr uint64_t kLowNibbles = 0x0f0f'0f0f'0f0f'0f0f;
 
+// Two words at a time, which every 64-bit processor can do.
+using Pair [[gnu::vector_size(16)]] = uint64_t;
+
+// A word holds four bits, from `shift` up, of each code of a row.
+void rows_to_words(std::span<const CodeRow> rows, int shift, uint64_t* words) {
+  const auto pack = [shift](const CodeRow& first, const CodeRow& second) {
+    const auto a = std::bit_cast<Pair>(first) >> shift & kLowNibbles;
+    const auto b = std::bit_cast<Pair>(second) >> shift & kLowNibbles;
+    return Pair{a[0], b[0]} | Pair{a[1], b[1]} << 4;
+  };
+  for (size_t i = 0; i + 1 < rows.size(); i += 2) {
+    const Pair pair = pack(rows[i], rows[i + 1]);
+    std::memcpy(words + i, &pair, sizeof pair);
+  }
+  if (rows.size() % 2 == 1) words[rows.size() - 1] = pack(rows.back(), rows.back())[0];
+}
+
+Pair spread(uint64_t word) {
+  const Pair both = {word, word};
+  return Pair{both[0], (both >> 4)[0]} & kLowNibbles;
+}
+
+uint8_t largest_code(std::span<const CodeRow> rows) {
+  using Codes [[gnu::vector_size(16)]] = uint8_t;
+  Codes largest = {};
+  for (const CodeRow& row : rows) {
+    const auto codes = std::bit_cast<Codes>(row);
+    largest = codes > largest ? codes : largest;
+  }
+  return std::ranges::max(std::bit_cast<CodeRow>(largest));
+}
+
 // Comes before the escaped values of one row. With no lanes, it only bridges a long distance.
 struct EscapeHeader {
   uint16_t rows_since_last;
@@ -66,6 +98,7 @@ void CodeWriter<Real>::add_escapes(uint32_t run, uint32_t lanes, const std::byte
   }
   const EscapeHeader header{uint16_t(distance), uint16_t(lanes)};
   put(&header, sizeof header);
+  if (lanes == UINT16_MAX) put(values, kTileCells * sizeof(Real)), lanes = 0;
   for (; lanes != 0; lanes &= lanes - 1) {
     put(values + std::countr_zero(lanes) * sizeof(Real), sizeof(Real));
   }
@@ -76,11 +109,7 @@ template <class Real>
 void CodeWriter<Real>::add_rows(const CodeRow* rows) {
   const std::span coded(rows + shape_.warm_runs, rows + shape_.runs);
   for (size_t plane = 0; plane < nibble_planes(shape_); ++plane) {
-    uint64_t* next = nibbles_.data() + plane * coded_rows(shape_) + nibble_words_;
-    for (const CodeRow& row : coded) {
-      const auto [first, second] = std::bit_cast<std::array<uint64_t, 2>>(row);
-      *next++ = (first >> 4 * plane & kLowNibbles) | (second >> 4 * plane & kLowNibbles) << 4;
-    }
+    rows_to_words(coded, 4 * plane, nibbles_.data() + plane * coded_rows(shape_) + nibble_words_);
   }
   nibble_words_ += coded.size();
   first_row_ += shape_.runs;
@@ -114,18 +143,19 @@ void CodeReader<Real>::find_next_escape() {
 template <class Real>
 void CodeReader<Real>::next_tile(CodeRow* rows, uint16_t* escaped_lanes,
                                  std::array<Real, kTileCells>* values) {
-  for (uint32_t run = shape_.warm_runs; run < shape_.runs; ++run, ++nibble_words_) {
-    const uint64_t low = nibbles_[nibble_words_];
-    const uint64_t high =
-        nibble_planes(shape_) == 2 ? nibbles_[coded_rows(shape_) + nibble_words_] : 0;
-    for (const int half : {0, 1}) {
-      const uint64_t codes = (low >> 4 * half & kLowNibbles) | (high >> 4 * half & kLowNibbles)
-                                                                   << 4;
-      std::memcpy(&rows[run][8 * half], &codes, sizeof codes);
+  const std::span coded(rows + shape_.warm_runs, rows + shape_.runs);
+  const uint64_t* const low = nibbles_.data() + nibble_words_;
+  if (nibble_planes(shape_) == 1) {
+    for (size_t i = 0; i < coded.size(); ++i) coded[i] = std::bit_cast<CodeRow>(spread(low[i]));
+  } else {
+    const uint64_t* const high = low + coded_rows(shape_);
+    for (size_t i = 0; i < coded.size(); ++i) {
+      coded[i] = std::bit_cast<CodeRow>(spread(low[i]) | spread(high[i]) << 4);
     }
-    if (shape_.distinct_codes != 16 && std::ranges::max(rows[run]) >= shape_.distinct_codes) {
-      throw CorruptData("a code names no gap");
-    }
+  }
+  nibble_words_ += coded.size();
+  if (shape_.distinct_codes != 16 && largest_code(coded) >= shape_.distinct_codes) {
+    throw CorruptData("a code names no gap");
   }
   std::fill_n(escaped_lanes, shape_.runs, 0);
   for (; escape_lanes_ != 0 && escape_row_ < first_row_ + shape_.runs; find_next_escape()) {

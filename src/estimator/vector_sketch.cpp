@@ -81,7 +81,10 @@ class VectorSketch final : public Sketch<Real> {
     Batch<Real> batch{rules_, words_, advance.runs_before, advance.runs,
                       advance.code_shape(rules_).warm_runs};
     batch.rows.resize(advance.runs);
-    batch.escaped.resize(advance.runs);
+    batch.escaped.resize(advance.runs + batch.kSpareRuns);
+    for (uint32_t phase = 0; phase < kPhases; ++phase) {
+      batch.first_moves[phase] = rules_.next_move(advance.runs_before, phase);
+    }
     batch.moments.reserve(advance.runs);
     for (uint32_t run = batch.warm_runs; run < advance.runs; ++run) {
       batch.moments.push_back(rules_.moment(advance.runs_before + run + 1));
@@ -93,8 +96,7 @@ class VectorSketch final : public Sketch<Real> {
   void fold_tile(const Advance& advance, size_t cell, FromValues<Real> source, Batch<Real>& batch,
                  CodeWriter<Real>& writer) const {
     update_tile(advance, cell, source, batch);
-    for (uint32_t run = 0; run < advance.runs; ++run) {
-      if (batch.escaped[run] == 0) continue;
+    for (uint32_t run = 0; (run = batch.next_escape(run, advance.runs)) < advance.runs; ++run) {
       writer.add_escapes(run, std::exchange(batch.escaped[run], 0),
                          source.values[run] + source.offset);
     }

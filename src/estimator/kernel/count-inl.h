@@ -41,7 +41,7 @@ HWY_INLINE Pack<Key> count_below(const Pack<Key>* keys, Pack<Key> x) {
   return search_on<kCount>(keys, x, pick(right, Pack<Key>(kCount / 2 + 1), 0), right);
 }
 
-// Four bits for each gap, so that a few registers can count the next few runs.
+// Four bits for each marker, so that a few registers can count the next few runs.
 template <class Key, int kMarkers>
 class Tally {
  public:
@@ -52,28 +52,44 @@ class Tally {
     for (Pack<Key>& nibbles : nibbles_) nibbles = 0;
   }
 
+  // Counts a value for the markers above its gap.
   HWY_INLINE void add(Pack<Key> code) {
-    const Pack<Key> one = hn::Shl(Pack<Key>(1).v, ((code & (kPerWord - 1)) << 2).v);
 #pragma GCC unroll 4
-    for (int i = 0; i < kWords; ++i) {
-      const Flags<Key> here = (code & ~(kPerWord - 1)) == i * kPerWord;
-      nibbles_[i] = kWords == 1 ? nibbles_[i] + one : pick(here, nibbles_[i] + one, nibbles_[i]);
-    }
+    for (int i = 0; i < kWords; ++i) nibbles_[i] = nibbles_[i] + ones_from(code, i);
   }
 
-  // Adds to each marker's word the values in its own gap and in all below.
   HWY_INLINE void add_to(Pack<Key>* words) const {
-    Pack<Key> sum = 0;
 #pragma GCC unroll 31
     for (int i = 0; i < kMarkers; ++i) {
-      sum = sum + (nibbles_[i / kPerWord] >> 4 * (i % kPerWord) & 15);
-      words[i] = words[i] + sum;
+      words[i] = words[i] + (nibbles_[i / kPerWord] >> 4 * (i % kPerWord) & 15);
     }
   }
 
  private:
   static constexpr int kPerWord = 2 * sizeof(Key);
   static constexpr int kWords = (kMarkers + 1) / kPerWord;
+  static constexpr Key kOnes = ~std::make_unsigned_t<Key>{0} / 15;
+
+  // ones_from(), by word and code.
+  static constexpr auto kTable = [] {
+    std::array<std::array<Key, kMarkers + 1>, kWords> table{};
+    for (int code = 0; code <= kMarkers; ++code) {
+      for (int i = code; i <= kMarkers; ++i)
+        table[i / kPerWord][code] |= Key{1} << 4 * (i % kPerWord);
+    }
+    return table;
+  }();
+
+  static HWY_INLINE Pack<Key> ones_from(Pack<Key> code, int word) {
+    if constexpr (kLanes<Key> == kMarkers + 1) {
+      return hn::TableLookupLanes(Pack<Key>::load(&kTable[word]).v,
+                                  hn::IndicesFromVec(kTag<Key>, code.v));
+    }
+    Pack<Key> ones = Pack<Key>(kOnes) << ((code & (kPerWord - 1)) << 2);
+    if (word > 0) ones = pick(code > word * kPerWord - 1, ones, kOnes);
+    return word + 1 < kWords ? pick(code > (word + 1) * kPerWord - 1, Pack<Key>(0), ones) : ones;
+  }
+
   Pack<Key> nibbles_[kWords];
 };
 

@@ -6,7 +6,7 @@
 #define QUORRA_KERNEL_LINEUP
 #endif
 
-#include "estimator/kernel/strip-inl.h"
+#include "estimator/kernel/prices-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::HWY_NAMESPACE {
@@ -24,17 +24,31 @@ class Lineup {
   HWY_INLINE Lineup(const Words<Real>& words, const Moment& now, Strip<Real, kMarkers>& strip)
       : words_(words), now_(now), strip_(strip) {}
 
-  // The values `x` have been counted. `watcher` is the watching marker below each, or 0.
-  HWY_NOINLINE void escape(Bools escaped, Keys x, Keys watcher) {
+  // The watching marker, or -1.
+  static HWY_INLINE Keys watcher(Strip<Real, kMarkers>& strip) {
+    Keys found = -1;
+#pragma GCC unroll 31
+    for (int i = 1; i <= kMarkers; ++i) {
+      const Keys stage = Words<Real>::stage(strip.word(i));
+      found = pick(stage == Words<Real>::bits_of(Stage::kWatching), Keys(i), found);
+    }
+    return found;
+  }
+
+  // The values `x` have been counted, in the gaps `code`. Keeps `watched` equal to watcher().
+  HWY_INLINE void escape(Bools escaped, Keys x, Keys code, Keys& watched) {
     const Keys min = strip_.min(), max = strip_.max();
     const Bools below = escaped & (x < min), above = escaped & (x > max);
     const Bools inside = escaped & ~(below | above);
-    const Bools witnessed = inside & (watcher > 0), tied = inside & ~witnessed;
-    if (witnessed.any()) witness(witnessed, x, watcher);
+    const Bools witnessed = inside & (code == watched), tied = inside & ~witnessed;
+    const Marker<Real> lowest = marker(1), highest = marker(kMarkers);
+    if (witnessed.any()) {
+      witness(x, pick(witnessed, watched, 0));
+      watched = pick(witnessed, Keys(-1), watched);
+    }
     strip_.min() = pick(below, x, min);
     strip_.max() = pick(above, x, max);
 
-    const Marker<Real> lowest = marker(1), highest = marker(kMarkers);
     const Bools keep_min = below & ((lowest.rank > now_.heavy_bottom) | (lowest.key == min));
     const Bools keep_max =
         above & ((Reals(now_.runs) - highest.rank > now_.heavy_top) | (highest.key >= max - 1));
@@ -46,130 +60,47 @@ class Lineup {
     const Keys fence =
         words_.child(a, b, pick(at_bottom, Reals(2), now_.runs - 2), Stage::kWitnessed);
     const Keys exact = pick(at_bottom, Keys(1), now_.runs - 1);
-    const Keys key = pick(at_bottom, minus(min, ~tied), minus(max, tied));
-    const Unpacked<Real, kMarkers> list(words_, strip_, now_.runs);
-    const Priced priced(*this, list);
-    replace(priced, keep_min | keep_max | tied, pick(at_bottom, Keys(1), kTop), key,
-            pick(tied, fence, exact), Bools::all(false));
+    add_outer(keep_min | keep_max | tied, pick(at_bottom, Keys(1), kTop),
+              pick(at_bottom, minus(min, ~tied), minus(max, tied)), pick(tied, fence, exact));
+    watched = watcher(strip_);
   }
 
   HWY_NOINLINE void move() {
-    Unpacked<Real, kMarkers> list(words_, strip_, now_.runs);
-    list.learn(words_, strip_, now_.runs);
-    const Priced priced(*this, list);
-    const Keys gap = priced.costliest_gap();
-    const Bools moving = gap > 0;
+    const Words<Real> words = words_;
+    Unpacked<Real, kMarkers> list(words, strip_, now_.runs);
+    list.learn(words, strip_, now_.runs);
+    const Prices<Real, kMarkers> prices(now_, list);
+    const Bools moving = prices.costliest_gap() > 0;
     if (!moving.any()) return;
 
+    const Keys gap = max(prices.costliest_gap(), 1);
     const Window<Real> window = list.window(gap);
     const Marker<Real>&a = window.a, &b = window.b;
-    const Post left = post(a), right = post(b);
-    const Bools in_void = priced.spans(left, right, 1);
+    const auto site = prices.site(gap, window);
+    const Bools in_void = prices.spans(site.a, site.b, 1);
     const Curve<Real> curve(window);
-    const Reals stepped_rank = best_rank(left, right);
-    const Keys key =
-        pick(in_void, clamp(to_key(left.half_value + right.half_value), a.key + 1, b.key - 1),
-             min(curve.key_at(stepped_rank), b.key - 1));
+    const Reals stepped_rank = prices.best_rank(site.a, site.b);
+    const Keys middle = clamp(to_key(site.a.half_value + site.b.half_value), a.key + 1, b.key - 1);
+    const Keys key = pick(in_void, middle, min(curve.key_at(stepped_rank), b.key - 1));
     const Reals rank = pick(in_void, (a.rank + b.rank) * 0.5, stepped_rank);
-    const Bools by_witness = doubtful(window, curve.sparseness()) & ~priced.spans(left, right, 2);
-    replace(priced, moving, gap, key, words_.child(a, b, rank, Stage::kStepped), by_witness);
+    const Keys word = words.child(a, b, rank, Stage::kStepped);
+    const Bools by_witness =
+        doubtful(window, curve.sparseness()) & ~prices.spans(site.a, site.b, 2);
+    const Keys victim = prices.least_useful(prices.victim_away_from(gap), site,
+                                            words.unpack(key, word, now_.runs), by_witness);
+    const Keys watching = words_around(gap)[0] | words.bits_of(Stage::kWatching);
+    replace(pick(moving, victim, gap), gap, pick(by_witness, a.key, key),
+            pick(by_witness, watching, word), by_witness);
   }
 
  private:
-  // A marker, with what the costs of the gaps beside it need.
-  struct Post {
-    Marker<Real> marker;
-    Reals demand, half_value;
-  };
-
-  static HWY_INLINE Post pick_post(Bools where, const Post& yes, const Post& no) {
-    return {pick(where, yes.marker, no.marker), pick(where, yes.demand, no.demand),
-            pick(where, yes.half_value, no.half_value)};
-  }
-
-  struct Priced {
-    Post posts[kTop + 1];
-    Reals value_range;
-    Keys key_range;
-    Real runs, per_run;
-
-    HWY_INLINE Priced(const Lineup& lineup, const Unpacked<Real, kMarkers>& list)
-        : runs(lineup.now_.runs), per_run(lineup.now_.per_run) {
-      for (int i = 1; i < kTop; ++i) posts[i] = lineup.post(list.markers[i]);
-      for (const int i : {0, kTop}) {
-        posts[i] = {list.markers[i], lineup.now_.demand(i == 0 ? 0 : runs),
-                    to_value<Real>(list.markers[i].key) * 0.5};
-      }
-      value_range = posts[kTop].half_value - posts[0].half_value;
-      key_range = (posts[kTop].marker.key >> 1) - (posts[0].marker.key >> 1);
-    }
-
-    HWY_INLINE Bools spans(const Post& a, const Post& b, int halvings) const {
-      return (b.half_value - a.half_value > value_range * (1.0 / (1 << halvings))) &
-             ((b.marker.key >> 1) - (a.marker.key >> 1) > key_range >> halvings);
-    }
-
-    HWY_INLINE Reals cost(const Post& from, const Post& to) const {
-      const Marker<Real>&a = from.marker, &b = to.marker;
-      const Reals mass = b.rank - a.rank, width = b.high - a.low, share = width * per_run;
-      const Reals harm =
-          mass + (width - mass) * tuning::kSlackCost + share * share * tuning::kWidthCost * width;
-      Reals cost = (to.demand - from.demand) * harm;
-      cost = pick((a.rank == 0) | (b.rank == runs), cost * tuning::kOuterGapCost, cost);
-      cost = pick(spans(from, to, 1), cost + Real(tuning::kVoidCost) * runs, cost);
-      return pick(is_open(a, b), cost, 0);
-    }
-
-    HWY_INLINE Keys costliest_gap() const {
-      Keys gap = 0;
-      Reals most = 0;
-      for (int j = 1; j <= kTop; ++j) {
-        const Post &a = posts[j - 1], &b = posts[j];
-        const Reals gap_cost = cost(a, b);
-        const Bools best =
-            ((b.marker.rank - a.marker.rank >= 2) | spans(a, b, 1)) & (gap_cost > most);
-        most = pick(best, gap_cost, most);
-        gap = pick(best, Keys(j), gap);
-      }
-      return gap;
-    }
-
-    // Among the markers as they would be numbered with `newcomer` inserted at `gap`.
-    HWY_INLINE Keys least_useful(Keys gap, const Post& newcomer, Keys watch) const {
-      const Keys min = posts[0].marker.key + 1, max = posts[kTop].marker.key;
-      Keys victim = 0;
-      Reals least = std::numeric_limits<Real>::max();
-      Post a = posts[0], x = pick_post(gap == 1, newcomer, posts[1]);
-      Reals left = cost(a, x);
-      for (int i = 1; i <= kTop; ++i) {
-        const Post b = pick_post(gap == i + 1, newcomer,
-                                 pick_post(gap > i, posts[std::min(i + 1, kTop)], posts[i]));
-        const Reals right = cost(x, b);
-        const Keys key = x.marker.key;
-        const Bools copy = (key == a.marker.key) | (key == max);
-        const Bools stays = (key == min) | (key == max - 1) | (abs(watch - i) == 1);
-        const Reals loss =
-            pick(copy, Reals(std::numeric_limits<Real>::lowest()), cost(a, b) - left - right);
-        const Bools best = (copy | ~stays) & (loss < least);
-        least = pick(best, loss, least);
-        victim = pick(best, Keys(i), victim);
-        a = x, x = b, left = right;
-      }
-      return victim;
-    }
-  };
-
   HWY_INLINE Marker<Real> marker(int i) const {
     return words_.unpack(strip_.key(i), strip_.word(i), now_.runs);
   }
 
-  HWY_INLINE Reals demand(Reals rank) const {
-    const Keys bin = convert<Key>(rank * now_.demand_scale + 0.5);
-    return hn::GatherIndex(kTag<Real>, now_.demand_table, bin.v);
-  }
-
-  HWY_INLINE Post post(const Marker<Real>& marker) const {
-    return {marker, demand(marker.rank), to_value<Real>(marker.key) * 0.5};
+  HWY_INLINE std::array<Keys, 2> words_around(Keys gap) const {
+    return around<2, kMarkers, Key>(gap,
+                                    [&](int i) HWY_ATTR { return strip_.any_word(i, now_.runs); });
   }
 
   static HWY_INLINE Reals way_through(Keys from, Keys x, Keys to) {
@@ -182,40 +113,23 @@ class Lineup {
     return clamp(Reals(0.5), min(by_value, by_key), max(by_value, by_key));
   }
 
-  HWY_INLINE void witness(Bools where, Keys x, Keys watcher) {
-    Keys a_key = 0, a_word = 0, b_key = strip_.max(), b_word = now_.runs;
-#pragma GCC unroll 31
-    for (int i = 1; i <= kMarkers; ++i) {
-      a_key = pick(watcher == i, strip_.key(i), a_key);
-      a_word = pick(watcher == i, strip_.word(i), a_word);
-      if (i == kMarkers) break;
-      b_key = pick(watcher == i, strip_.key(i + 1), b_key);
-      b_word = pick(watcher == i, strip_.word(i + 1), b_word);
-    }
-    const Marker<Real> a = words_.unpack(a_key, a_word, now_.runs);
-    const Marker<Real> b = words_.unpack(b_key, b_word, now_.runs);
-    const Bools tie = x == b_key;
+  // Marker `index` moves onto x, unless it is 0.
+  HWY_INLINE void witness(Keys x, Keys index) {
+    const auto keys =
+        around<2, kMarkers, Key>(index + 1, [&](int i) HWY_ATTR { return strip_.any_key(i); });
+    const auto words = words_around(index + 1);
+    const Marker<Real> a = words_.unpack(keys[0], words[0], now_.runs);
+    const Marker<Real> b = words_.unpack(keys[1], words[1], now_.runs);
+    const Bools tie = x == b.key;
     const Reals share = pick(tie, Reals(tuning::kTieShare), way_through(a.key, x, b.key));
     const Reals rank = a.rank + (b.rank - a.rank) * share;
     const Keys word = words_.child(a, b, rank, Stage::kWitnessed);
-    const Keys index = pick(where, watcher, 0);
+#pragma GCC unroll 31
     for (int i = 1; i <= kMarkers; ++i) {
-      strip_.key(i) = pick(index == i, minus(x, tie), strip_.key(i));
-      strip_.word(i) = pick(index == i, word, strip_.word(i));
+      const Bools here = index == i;
+      strip_.key(i) = pick(here, minus(x, tie), strip_.key(i));
+      strip_.word(i) = pick(here, word, strip_.word(i));
     }
-  }
-
-  HWY_INLINE Reals best_rank(const Post& a, const Post& b) const {
-    const Reals from = a.marker.rank, to = b.marker.rank;
-    Reals best = 0, least = std::numeric_limits<Real>::max();
-    for (int eighths = 1; eighths < 8; ++eighths) {
-      const Reals rank = from + (to - from) * (Real(eighths) / 8);
-      const Reals middle = demand(rank);
-      const Reals total = (middle - a.demand) * (rank - from) + (b.demand - middle) * (to - rank);
-      best = pick(total < least, rank, best);
-      least = min(total, least);
-    }
-    return best;
   }
 
   HWY_INLINE Bools doubtful(const Window<Real>& gap, Reals sparseness) const {
@@ -227,36 +141,46 @@ class Lineup {
            (slack * tuning::kSlackDoubt - sparseness > tuning::kDenseGap);
   }
 
-  // Inserts a marker at `gap` and drops the least useful one.
-  HWY_INLINE void replace(const Priced& priced, Bools where, Keys gap, Keys key, Keys word,
-                          Bools by_witness) {
-    const Post newcomer = post(words_.unpack(key, word, now_.runs));
-    const Keys victim = priced.least_useful(gap, newcomer, pick(by_witness, gap, -2));
-    const Bools changed = where & (victim != gap);
+  // Puts a marker in the first gap or the last, in place of the least useful.
+  HWY_NOINLINE void add_outer(Bools where, Keys gap, Keys key, Keys word) {
+    const Unpacked<Real, kMarkers> list(words_, strip_, now_.runs);
+    const Prices<Real, kMarkers> prices(now_, list);
+    const Keys victim =
+        prices.least_useful(prices.victim_away_from(gap), prices.site(gap, list.window(gap)),
+                            words_.unpack(key, word, now_.runs), Bools::all(false));
+    replace(pick(where, victim, gap), gap, key, word, Bools::all(false));
+  }
+
+  // Inserts a marker at `gap`, and then drops `victim`, which may be the same one.
+  HWY_INLINE void replace(Keys victim, Keys gap, Keys key, Keys word, Bools watching) {
+    const Bools changed = victim != gap;
     if (!changed.any()) return;
 
-    // One pass numbers the markers with the newcomer among them, and then closes the victim's
-    // place.
-    Keys old_key = strip_.min() - 1, old_word = 0, last_key = 0, last_word = 0;
-    for (int i = 1; i <= kTop; ++i) {
-      const Keys own_key = strip_.key(std::min(i, kMarkers)),
-                 own_word = strip_.word(std::min(i, kMarkers));
-      const Bools watching = by_witness & (gap == i);
-      const Keys next_key = pick(gap > i, own_key, pick((gap == i) & ~by_witness, key, old_key));
-      const Keys next_word =
-          pick(watching, old_word | words_.bits_of(Stage::kWatching),
-               words_.settled((abs(gap - i) == 1) | (abs(victim - i) == 1),
-                              pick(gap == i, word, pick(gap > i, own_word, old_word))));
-      if (i > 1) {
-        strip_.key(i - 1) = pick(changed, pick(victim < i, next_key, last_key), old_key);
-        strip_.word(i - 1) = pick(changed, pick(victim < i, next_word, last_word), old_word);
+    // Bit i - 1 is for the marker that ends up as number i. Those with new neighbours settle.
+    const Keys newcomer = Keys(1) << minus(gap - 1, victim < gap), hole = Keys(1) << victim - 1;
+    Keys settling = newcomer << 1 | newcomer >> 1 | hole | hole >> 1;
+    settling = pick(changed, pick(watching, settling & (-newcomer - 1), settling), 0);
+
+    Keys old_key = strip_.key(1), old_word = strip_.word(1);
+    Bools early = gap > 1;
+    Keys own_key = pick(early, old_key, key), own_word = pick(early, old_word, word);
+#pragma GCC unroll 31
+    for (int i = 1; i <= kMarkers; ++i) {
+      // Markers i and i + 1, as they are with the newcomer inserted.
+      Keys next_key = pick(early, key, old_key), next_word = pick(early, word, old_word);
+      if (i < kMarkers) {
+        old_key = strip_.key(i + 1), old_word = strip_.word(i + 1), early = gap > i + 1;
+        next_key = pick(early, old_key, next_key), next_word = pick(early, old_word, next_word);
       }
-      old_key = own_key, old_word = own_word, last_key = next_key, last_word = next_word;
+      strip_.key(i) = pick(victim > i, own_key, next_key);
+      strip_.word(i) =
+          Words<Real>::settled(settling.has(1 << (i - 1)), pick(victim > i, own_word, next_word));
+      own_key = next_key, own_word = next_word;
     }
   }
 
-  const Words<Real> words_;
-  const Moment now_;
+  const Words<Real>& words_;
+  const Moment& now_;
   Strip<Real, kMarkers>& strip_;
 };
 

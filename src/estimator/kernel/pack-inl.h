@@ -9,6 +9,9 @@
 
 #include <hwy/highway.h>
 
+#include <array>
+#include <cstring>
+
 #include "estimator/estimator.h"
 #include "estimator/keys.h"
 
@@ -66,8 +69,11 @@ struct Pack {
   HWY_INLINE Pack operator/(Pack other) const { return hn::Div(v, other.v); }
   HWY_INLINE Pack operator&(Pack other) const { return hn::And(v, other.v); }
   HWY_INLINE Pack operator|(Pack other) const { return hn::Or(v, other.v); }
+  HWY_INLINE Pack operator^(Pack other) const { return hn::Xor(v, other.v); }
   HWY_INLINE Pack operator<<(int bits) const { return hn::ShiftLeftSame(v, bits); }
   HWY_INLINE Pack operator>>(int bits) const { return hn::ShiftRightSame(v, bits); }
+  HWY_INLINE Pack operator<<(Pack bits) const { return hn::Shl(v, bits.v); }
+  HWY_INLINE Pack operator~() const { return hn::Not(v); }
   HWY_INLINE Pack operator-() const { return hn::Neg(v); }
 
   HWY_INLINE Bools operator<(Pack other) const { return bools(hn::Lt(v, other.v)); }
@@ -75,7 +81,8 @@ struct Pack {
   HWY_INLINE Bools operator<=(Pack other) const { return ~(other < *this); }
   HWY_INLINE Bools operator>=(Pack other) const { return ~(*this < other); }
   HWY_INLINE Bools operator==(Pack other) const { return bools(hn::Eq(v, other.v)); }
-  HWY_INLINE Bools operator!=(Pack other) const { return ~(*this == other); }
+  HWY_INLINE Bools operator!=(Pack other) const { return bools(hn::Ne(v, other.v)); }
+  HWY_INLINE Bools has(Pack bit) const { return bools(hn::TestBit(v, bit.v)); }
 
  private:
   static HWY_INLINE Bools bools(auto mask) { return {hn::RebindMask(kTag<KeyOf<T>>, mask)}; }
@@ -122,6 +129,23 @@ HWY_INLINE Pack<Key> minus(Pack<Key> value, Flags<Key> where) {
   return value + hn::VecFromMask(kTag<Key>, where.mask);
 }
 
+// For each series, kWidth entries in a row, from its own `first`, which is below the power of two
+// kPlaces. The entries slide down by each bit of `first` in turn, which takes few instructions.
+template <int kWidth, int kPlaces, class T>
+HWY_INLINE std::array<Pack<T>, kWidth> slice(Pack<KeyOf<T>> first,
+                                             std::array<Pack<T>, kPlaces + kWidth - 1> entries) {
+  if constexpr (kPlaces == 1) {
+    return entries;
+  } else {
+    constexpr int kHalf = kPlaces / 2;
+    std::array<Pack<T>, kHalf + kWidth - 1> slid;
+    const auto upper = first.has(kHalf);
+#pragma GCC unroll 32
+    for (size_t i = 0; i < slid.size(); ++i) slid[i] = pick(upper, entries[i + kHalf], entries[i]);
+    return slice<kWidth, kHalf, T>(first, slid);
+  }
+}
+
 // As static_cast and std::bit_cast, between a float and the integer of its size.
 template <class To, class From>
 HWY_INLINE Pack<To> convert(Pack<From> value) {
@@ -132,10 +156,45 @@ HWY_INLINE Pack<To> reinterpret(Pack<From> value) {
   return hn::BitCast(kTag<To>, value.v);
 }
 
+// convert() for a count. Highway's own also saturates, which takes five instructions on x86.
+template <class Real>
+HWY_INLINE Pack<KeyOf<Real>> truncate(Pack<Real> small) {
+  constexpr Real kFirstWhole = KeyOf<Real>{1} << (std::numeric_limits<Real>::digits - 1);
+  return reinterpret<KeyOf<Real>>(Pack<Real>(hn::Floor(small.v)) + kFirstWhole) -
+         std::bit_cast<KeyOf<Real>>(kFirstWhole);
+}
+
+// All ones where the sign bit is set. Comparisons are the scarcest instructions on AVX-512, so the
+// hottest code tests signs instead.
+template <class T>
+HWY_INLINE Pack<KeyOf<T>> sign_of(Pack<T> value) {
+  return hn::BroadcastSignBit(reinterpret<KeyOf<T>>(value).v);
+}
+
+// `value` where `bits` are all ones, and 0 where they are zeros.
+template <class T>
+HWY_INLINE Pack<T> only(Pack<KeyOf<T>> bits, Pack<T> value) {
+  return reinterpret<T>(bits) & value;
+}
+
+// out[i] = table[index[i]]. Plain loads, a batch at a time, are faster than gather instructions.
+template <size_t kCount, class Real>
+HWY_INLINE void look_up(const Real* table, const Pack<KeyOf<Real>> (&index)[kCount],
+                        Pack<Real>* out) {
+  for (size_t i = 0; i < kCount; ++i) {
+#pragma GCC unroll 16
+    for (size_t byte = 0; byte < sizeof(Pack<Real>); byte += sizeof(Real)) {
+      KeyOf<Real> place;
+      std::memcpy(&place, reinterpret_cast<const std::byte*>(&index[i]) + byte, sizeof place);
+      std::memcpy(reinterpret_cast<std::byte*>(&out[i]) + byte, &table[place], sizeof(Real));
+    }
+  }
+}
+
 template <class Real>
 HWY_INLINE Pack<KeyOf<Real>> to_key(Pack<Real> value) {
-  const auto bits = reinterpret<KeyOf<Real>>(value);
-  return pick(bits < 0, Pack<KeyOf<Real>>(std::numeric_limits<KeyOf<Real>>::min()) - bits, bits);
+  const auto size = reinterpret<KeyOf<Real>>(value) & std::numeric_limits<KeyOf<Real>>::max();
+  return (size ^ sign_of(value)) - sign_of(value);
 }
 
 template <class Real>

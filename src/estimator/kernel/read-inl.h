@@ -6,7 +6,7 @@
 #define QUORRA_KERNEL_READ
 #endif
 
-#include "estimator/kernel/strip-inl.h"
+#include "estimator/kernel/unpacked-inl.h"
 #include "estimator/sketch.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -138,7 +138,8 @@ class StripReader {
     const Keys threshold = probe.threshold;
     Keys index = 0;
     for (const Marker<Real>& marker : list.markers) index = plus(index, marker.key < threshold);
-    const Window<Real> gap = list.window(index);
+    Window<Real> gap = list.window(clamp(index, 1, kTop));
+    gap.a = pick(index > kTop, gap.b, gap.a), gap.b = pick(index == 0, gap.a, gap.b);
     const Bools inside = (gap.a.key < threshold) & (threshold < gap.b.key);
     return shares(pick(inside, Curve<Real>(gap).rank_at(threshold), gap.b.rank),
                   pick(gap.b.key > probe.surely_not_above, gap.a.low, gap.b.low), gap.b.high,
