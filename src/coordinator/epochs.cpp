@@ -170,6 +170,13 @@ void Epochs::note_stall() {
   attempts_.rotate_sealed(awaited_batch());
 }
 
+bool Epochs::ranks_are_waiting() const {
+  if (!proposal_) return reign_.published().epoch() != reign_.decided().epoch();
+  return std::ranges::all_of(reign_.decided().loads(), [this](const auto& holder) {
+    return roster_.at(holder.first).report.prepared == proposal_->commit.proposal;
+  });
+}
+
 std::vector<RankName> Epochs::unprepared() const {
   if (!proposal_) return {};
   const auto short_of = [this](ProposalId wire::Report::*stage) {

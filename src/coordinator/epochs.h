@@ -19,6 +19,8 @@ class Epochs {
   void propose_if_ready();
 
   const std::optional<wire::Proposal>& proposal() const { return proposal_; }
+  // Every rank has prepared an epoch, and has nothing to fold until it is published.
+  bool ranks_are_waiting() const;
   // The ranks that the proposal is waiting for, of their own doing.
   std::vector<RankName> unprepared() const;
   // While there is nothing to propose: the ranks that lack attempts which most others have.

@@ -26,9 +26,7 @@ Duration step_delay(const Layout& layout) { return 1ms + layout.shards() * 5us; 
 Leader::Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
                const CoordinatorConfig& config, std::optional<uint64_t> witness, Ledger preview)
     : election_(election),
-      reign_{loop, visitors, config,
-             [this] { step_.request(rest_between_passes(reign_.decided().running().size())); },
-             std::move(preview)},
+      reign_{loop, visitors, config, [this] { request_step(); }, std::move(preview)},
       etcd_(loop, store, *election.mandate(), [this](const std::string& why) { resign(why); }),
       takeover_(reign_, roster_, etcd_, witness),
       last_tick_(loop.now()),
@@ -36,6 +34,12 @@ Leader::Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& elect
       step_(
           loop, [this] { step(); }, step_delay(config.layout)),
       ticker_(loop, kTick, [this] { tick(); }) {}
+
+void Leader::request_step() {
+  step_.request(epochs_.ranks_are_waiting()
+                    ? Duration{}
+                    : rest_between_passes(reign_.decided().running().size()));
+}
 
 void Leader::resign(const std::string& why, Duration pause) {
   if (std::exchange(resigned_, true)) return;

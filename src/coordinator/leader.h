@@ -32,6 +32,7 @@ class Leader {
   bool founded() const { return !reign_.decided().loads().empty(); }
   void resign(const std::string& why, Duration pause = {});
   void tick();
+  void request_step();
   void step();
   void govern();
   void enlist_newcomers();

@@ -86,12 +86,15 @@ class Deferred {
   Deferred(Loop& loop, Task task, Duration delay = {})
       : loop_(loop), task_(std::move(task)), delay_(delay) {}
 
-  // The call also waits until `rest` after the last one.
+  // The call also waits until `rest` after the last one, unless another request wants it sooner.
   void request(Duration rest = {}) {
-    if (std::exchange(requested_, true)) return;
-    const Duration rested = last_call_ ? loop_.now() - *last_call_ : rest;
-    loop_.after(std::max(delay_, rest - rested), lifetime_.guard([this] {
-      requested_ = false;
+    const Time now = loop_.now();
+    const Time due = std::max(now + delay_, last_call_ ? *last_call_ + rest : now);
+    if (due_ && *due_ <= due) return;
+    due_ = due;
+    loop_.after(due - now, lifetime_.guard([this, request = ++requests_] {
+      if (request != requests_) return;
+      due_.reset();
       last_call_ = loop_.now();
       task_();
     }));
@@ -101,13 +104,15 @@ class Deferred {
   Loop& loop_;
   Task task_;
   Duration delay_;
-  bool requested_ = false;
+  std::optional<Time> due_;
+  uint64_t requests_ = 0;
   std::optional<Time> last_call_;
   Lifetime lifetime_;
 };
 
 // The rest after a pass that looks at every running attempt. Events and the cost of a pass both
 // grow with their number, so without it the passes would soon fill a core (journal/throughput.md).
+// The few events that an idle cluster waits for, between two folds, skip it (journal/overload.md).
 inline Duration rest_between_passes(size_t running) {
   return std::min<Duration>(running * 50us, 20ms);
 }

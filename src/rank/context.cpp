@@ -32,14 +32,17 @@ void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)>
   };
   const std::shared_ptr<Job> job(
       new Job{std::move(work), std::move(done), parts, std::vector<std::string>(parts)});
-  const auto finish = [this, job] {
+  ++jobs_running[lane];
+  const auto finish = [this, job, lane] {
     if (--job->unfinished > 0) return;
+    --jobs_running[lane];
     job->work = nullptr;  // frees what it holds before more is asked for
     for (const std::string& error : job->disk_errors) {
       if (!error.empty()) return fail(error);
     }
     if (job->done) std::exchange(job->done, nullptr)(job->sound);
-    changed();
+    const bool awaited = lane == Lane::kCompute || lane == Lane::kCommitDisk;
+    awaited&& jobs_running[lane] + jobs_running[Lane::kCompute] == 0 ? hurry() : changed();
   };
   for (size_t part = 0; part < parts; ++part) {
     const auto attempt = [job, part] {

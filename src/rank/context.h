@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "ledger/ledger.h"
@@ -19,12 +20,14 @@ struct RankContext {
   const RankConfig config;
   Volume volume;
   Task changed;
+  Task hurry;  // like `changed`, for news that a commit waits for
   std::function<void(const std::string& problem)> fail;
 
   const ShardArithmetic arithmetic{config.layout};
   Ledger ledger{config.layout.shards()};
   wire::Directive directive;
   wire::RankStats stats;
+  std::map<Lane, size_t> jobs_running;
 
   const RankName& name() const { return config.card.name; }
   const LedgerState& decided() const { return ledger.decided(); }

@@ -22,6 +22,10 @@ constexpr Duration kFarewell = 2s;
 // A new leader knows no pins, so the last one's stand until readers have had time to renew them.
 constexpr Duration kPinGrace = 30s;
 
+ProposalId proposal_id(const wire::Directive& directive) {
+  return directive.proposal ? directive.proposal->commit.proposal : 0;
+}
+
 class RankNode : public Rank {
  public:
   RankNode(Loop& loop, Network& network, Disk& disk, Contacts& contacts, const RankConfig& config)
@@ -32,6 +36,7 @@ class RankNode : public Rank {
                  [this] {
                    reconcile_.request(rest_between_passes(context_.decided().running().size()));
                  },
+                 [this] { reconcile_.request(); },
                  [this](const std::string& problem) { fail(problem); }},
         incarnation_(loop.random()),
         marks_(context_),
@@ -95,6 +100,7 @@ class RankNode : public Rank {
     }
     context_.ledger.publish_through(directive.published.index);
     carry_over_pins(last, directive);
+    if (proposal_id(directive) != proposal_id(last)) context_.hurry();
     context_.directive = std::move(directive);
   }
 
