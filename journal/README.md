@@ -47,4 +47,5 @@ two, and then whichever part you mean to change.
 - [Models and simulation](simulation.md): what they found, and where they were themselves wrong.
 - [The audit](audit.md): checking each promise from outside, on real processes under faults.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
+- [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.

@@ -79,7 +79,7 @@ With that, and with the first runs started more slowly ([pacing.md](pacing.md)),
 a blocked share of 0.0052 and an acknowledgment p99 of 2.3 s. More of the blocked time is in `send`, at
 0.87 s a run, than in the median wait for the acknowledgment. A wave of 300 took 46 s to clear, and its
 ranks grew to 15.6 GB, which is 4.5 GB beyond two states and the staging. We suspect the early epochs'
-records, which are as large as their batches' values and have no budget, but have not confirmed it.
+records, which are as large as their batches' values and have no budget, and [have since bounded them](overload.md).
 
 ## Overload
 
@@ -91,6 +91,8 @@ meanwhile: 28 runs instead of about 100. An epoch's fixed costs, a pass over the
 syncs, are shared by fewer runs, and a value cost 17 ns instead of 13.5. Larger batches would mend that on
 loopback. But at Lockgate's size a run takes longer to arrive than to fold, and by our arithmetic losing the
 overlap there costs about as much as it would gain here, so the half stays.
+
+Both of those conclusions were wrong: see [overload.md](overload.md).
 
 Our first comparison was unfair: it took the peak from later runs than the overload, and early runs cost
 more. Both now start after 1,000 runs.
