@@ -47,8 +47,8 @@ def sent(history: History, answer: Event) -> Array:
     return np.array([np.frombuffer(row, "i4") for row in rows], float)
 
 
-def refold(history: History, change: Callable[[Array], Array], cells: Sequence[int]) -> None:
-    """The last map, had `cells` been fed other values."""
+def refold(history: History, change: Callable[[Array], Array], cells: Sequence[int]) -> bool:
+    """The last map, had `cells` been fed other values. Returns whether that changes any bit."""
     answer = next(a for a in reversed(history["answer"]) if a.get("field") == "depth")
     maps = np.frombuffer(base64.b64decode(answer["values"]), "f4").reshape(5, 4, 100).copy()
     maps[:, :, cells] = reference_readings(
@@ -59,7 +59,13 @@ def refold(history: History, change: Callable[[Array], Array], cells: Sequence[i
         planned_runs=STUDY["runs"]["count"],
         seed=STUDY["seed"],
     ).transpose(1, 0, 2)
-    answer["values"] = base64.b64encode(maps.tobytes()).decode()
+    before, answer["values"] = answer["values"], base64.b64encode(maps.tobytes()).decode()
+    return answer["values"] != before
+
+
+def refold_one_cell(history: History, change: Callable[[Array], Array]) -> None:
+    """The first where it shows: while runs are few, one more leaves half the cells as they were."""
+    assert any(refold(history, change, [cell]) for cell in range(37, 100))
 
 
 def edit_map(history: History, edit: Callable[[Array], None]) -> None:
@@ -125,11 +131,11 @@ def pin_slips(h: History) -> None:
 
 
 def run_is_folded_twice_in_one_cell(h: History) -> None:
-    refold(h, lambda values: np.vstack([values, values[-1]]), [37])
+    refold_one_cell(h, lambda values: np.vstack([values, values[-1]]))
 
 
 def dead_attempt_leaves_a_step_in_one_cell(h: History) -> None:
-    refold(h, lambda values: np.vstack([values[:-1], np.full(100, POISON)]), [37])
+    refold_one_cell(h, lambda values: np.vstack([values[:-1], np.full(100, POISON)]))
 
 
 def half_the_cells_are_an_epoch_behind(h: History) -> None:
