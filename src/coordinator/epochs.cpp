@@ -217,6 +217,7 @@ std::vector<RankName> Epochs::starved() const {
   if (!stalled_since_) return names;
   const std::vector<RankName> ranks = primaries();
   std::map<Token, size_t> whole = count_whole(ranks);
+  const size_t up = roster_.count_up();
   for (const RankName& name : ranks) {
     const std::vector<Token>& held = roster_.at(name).report.whole;
     const std::set<Token> has(held.begin(), held.end());
@@ -224,10 +225,11 @@ std::vector<RankName> Epochs::starved() const {
     size_t late = 0;
     bool complaint = false;
     for (Token token : attempts_.sealed()) {
-      if (2 * whole[token] <= ranks.size() || has.contains(token) || !attempts_.in_touch(token))
-        continue;
-      ++late;
-      complaint = complaint || attempts_.complaining(token);
+      if (has.contains(token) || !attempts_.in_touch(token)) continue;
+      late += 2 * whole[token] > ranks.size();
+      // A small mesh has too few primaries to compare, so ranks that have none count as well.
+      complaint =
+          complaint || (attempts_.complaining(token) && 2 * (ranks.size() - whole[token]) < up);
     }
     if (late >= 3 || complaint) names.push_back(name);
   }

@@ -23,6 +23,10 @@ RankView* Roster::behind(VisitorId visitor) {
   return found == names_.end() ? nullptr : &views_.at(found->second);
 }
 
+size_t Roster::count_up() const {
+  return std::ranges::count_if(views_, [](const auto& view) { return view.second.up(); });
+}
+
 void Roster::receive(VisitorId visitor, const wire::Hello& hello) {
   if (behind(visitor)) return;
   const auto [found, is_new] = views_.try_emplace(hello.rank.card.name);

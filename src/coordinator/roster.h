@@ -63,6 +63,7 @@ class Roster {
   // Members of the decided ledger have a view after refresh().
   const RankView& at(const RankName& name) const { return views_.at(name); }
   RankView* behind(VisitorId visitor);
+  size_t count_up() const;
 
   // Its last report came after its promise to this leader.
   bool promised(const RankView& rank) const;

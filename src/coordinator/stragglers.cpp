@@ -51,8 +51,8 @@ T median(std::vector<T> values) {
 
 void Stragglers::step(Waits waits) {
   auto& [runs_wait, busy, starved, stuck, arriving] = waits;
-  const size_t voters = reign_.decided().loads().size();
-  const bool crowded = busy.size() > std::max<size_t>(1, voters / 4);
+  const size_t holders = reign_.decided().loads().size();
+  const bool crowded = busy.size() > std::max<size_t>(1, holders / 4);
   // After a pause of this process, nobody can be blamed for the time that has passed.
   if (const Duration elapsed = reign_.now() - std::exchange(last_step_, reign_.now());
       elapsed < 1s) {
@@ -65,11 +65,11 @@ void Stragglers::step(Waits waits) {
   for (const RankName& name : stuck) shed(name, "makes no progress in copying or loading");
   measure_intake();
   const bool all_up = std::ranges::all_of(
-      reign_.decided().loads(), [this](const auto& voter) { return roster_.at(voter.first).up(); });
+      reign_.decided().loads(), [this](const auto& load) { return roster_.at(load.first).up(); });
   // When the network is full, everyone waits for the slowest rank, however small its deficit.
   std::erase_if(starved, [this](const RankName& rank) { return !trickles(rank); });
   laggards_.clear();
-  if (all_up && !starved.empty() && 2 * starved.size() < voters) {
+  if (all_up && !starved.empty() && 2 * starved.size() < roster_.count_up()) {
     laggards_ = std::move(starved);  // perhaps a whole host's ranks, cut off from the solvers
   } else if (all_up && !crowded) {
     laggards_ = std::move(busy);

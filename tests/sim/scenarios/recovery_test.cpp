@@ -126,6 +126,23 @@ TEST(JoiningRank, IsNotCalledSlowForTheWorkOfTakingOnShards) {
   }
 }
 
+TEST(FewShards, PrimaryThatSolversCannotReachIsReplaced) {
+  for (uint32_t shards : {1, 2}) {
+    SimulatedStudy study({.ranks = 3, .shards = shards});
+    study.complete_runs(0, 2);
+    Address primary;
+    study.submit({}, [&](const LedgerState& ledger) {
+      primary = ledger.members().at(ledger.holders(0).front()).card.address;
+    });
+    Solver& waiting = study.start_run(2, 1);
+    study.fabric.cut(waiting.node().address(), primary);
+    study.fabric.cut(primary, waiting.node().address());
+    waiting.go_on();
+    study.await(
+        "the acknowledgment", [&] { return waiting.counted(); }, 12s);
+  }
+}
+
 // As behind a choked link: no values reach it, and it is never away for long.
 TEST(ChokedRank, IsShedThoughItKeepsDroppingOutAndComingBack) {
   SimulatedStudy study({.ranks = 4, .shards = 12});
