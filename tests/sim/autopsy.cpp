@@ -4,6 +4,21 @@
 #include "store/shard_store.h"
 
 namespace quorra::simulated {
+namespace {
+
+bool is_newer(const Head& a, const Head& b) {
+  return std::pair(a.term, a.index) > std::pair(b.term, b.index);
+}
+
+Ledger ledger_in_etcd(const Cluster& cluster) {
+  Ledger ledger(cluster.layout.shards());
+  for (const std::string& excerpt : cluster.etcd.peek_under("ledger/entries/")) {
+    ledger.merge(decode<Excerpt>(bytes_of(excerpt)));
+  }
+  return ledger;
+}
+
+}  // namespace
 
 Autopsy::Autopsy(const Cluster& cluster)
     : replicas_(cluster.shape.replicas), ledger_(cluster.layout.shards()) {
@@ -18,8 +33,13 @@ Autopsy::Autopsy(const Cluster& cluster)
     for (const Electorate& electorate : marks.electorates()) {
       voters_known_to_[rank.name()].insert(electorate.voters.begin(), electorate.voters.end());
     }
-    const auto age = [](const Head& head) { return std::pair(head.term, head.index); };
-    if (age(marks.head()) > age(ledger_.head())) ledger_ = std::move(marks);
+    if (is_newer(marks.head(), ledger_.head())) ledger_ = std::move(marks);
+  }
+  // The next leader would adopt entries that no rank has yet, and ask for their voters.
+  if (const Ledger decided = ledger_in_etcd(cluster); is_newer(decided.head(), ledger_.head())) {
+    for (const Electorate& electorate : decided.electorates()) {
+      voters_in_etcd_.insert(electorate.voters.begin(), electorate.voters.end());
+    }
   }
   for (auto& [name, copy] : copies) {
     Volume volume{copy, kStudyId, cluster.layout.slabs()};
@@ -48,7 +68,7 @@ bool Autopsy::fully_replicated() const {
 bool Autopsy::marks_sound(const RankName& rank) const { return heads_.at(rank) == ledger_.head(); }
 
 bool Autopsy::votes(const RankName& rank) const {
-  return ledger_.head().index == 0 ||
+  return ledger_.head().index == 0 || voters_in_etcd_.contains(rank) ||
          std::ranges::any_of(ledger_.decided().loads(), [&](const auto& voter) {
            return voter.first == rank || !voters_known_to_.contains(voter.first) ||
                   voters_known_to_.at(voter.first).contains(rank);

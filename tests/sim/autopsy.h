@@ -26,6 +26,7 @@ class Autopsy {
   Ledger ledger_;
   std::map<RankName, Head> heads_;
   std::map<RankName, std::set<RankName>> voters_known_to_;
+  std::set<RankName> voters_in_etcd_;  // only if its ledger is newer than every rank's
   std::map<std::pair<RankName, ShardId>, Epoch> stored_;
 };
 

@@ -107,6 +107,12 @@ std::optional<MetaStore::Result> Etcd::transact(const MetaStore::Transaction& tr
   return result;
 }
 
+std::vector<std::string> Etcd::peek_under(const std::string& prefix) const {
+  std::vector<std::string> values;
+  for (const auto& key : keys_under(prefix)) values.push_back(values_.at(key).bytes);
+  return values;
+}
+
 MetaStore::Lease Etcd::grant(Duration lifetime) {
   const auto lease = static_cast<MetaStore::Lease>(world_.random() >> 1 | 1);
   leases_[lease] = {lifetime, world_.now() + lifetime};

@@ -23,6 +23,8 @@ class Etcd {
   size_t values_read = 0;
   // While unavailable it answers nothing. Afterwards every lease starts afresh.
   void set_available(bool available);
+  // For a checker: it takes no time, and works while etcd is unavailable.
+  std::vector<std::string> peek_under(const std::string& prefix) const;
   size_t changes() const { return history_.size(); }
   // Undoes the last `changes` transactions or expiries, like a quorum that lacks them.
   void forget(size_t changes);
