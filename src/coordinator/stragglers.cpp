@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace quorra {
 namespace {
@@ -52,7 +53,7 @@ T median(std::vector<T> values) {
 void Stragglers::step(Waits waits) {
   auto& [runs_wait, busy, starved, stuck, arriving] = waits;
   const size_t holders = reign_.decided().loads().size();
-  const bool crowded = busy.size() > std::max<size_t>(1, holders / 4);
+  const bool crowded = busy.size() > std::max<size_t>(1, holders / 4) && !on_one_small_host(busy);
   // After a pause of this process, nobody can be blamed for the time that has passed.
   if (const Duration elapsed = reign_.now() - std::exchange(last_step_, reign_.now());
       elapsed < 1s) {
@@ -80,6 +81,17 @@ void Stragglers::step(Waits waits) {
     judge_probes();
     probe();
   }
+}
+
+// A host's ranks share its link and often its disk, so they tend to be late together.
+bool Stragglers::on_one_small_host(const std::vector<RankName>& ranks) const {
+  const std::string& host = roster_.at(ranks.front()).hello.card.host;
+  const auto is_there = [&](const RankName& rank) {
+    return roster_.at(rank).hello.card.host == host;
+  };
+  const auto& loads = reign_.decided().loads();
+  return std::ranges::all_of(ranks, is_there) &&
+         2 * std::ranges::count_if(std::views::keys(loads), is_there) < std::ssize(loads);
 }
 
 void Stragglers::measure_intake() {

@@ -48,6 +48,7 @@ class Stragglers {
     double best_intake = 0;  // the same at its recent best
   };
 
+  bool on_one_small_host(const std::vector<RankName>& ranks) const;
   void measure_intake();
   bool trickles(const RankName& rank) const;
   // How long the evidence against a rank must last.

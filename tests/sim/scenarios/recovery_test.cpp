@@ -179,6 +179,18 @@ TEST(ChokedRank, TakesTheBlameForAllTheBackupsThatWaitForItsRecords) {
   for (const RankMachine& rank : study.ranks) EXPECT_EQ(is_slow(study, rank), &rank == &choked);
 }
 
+TEST(SlowHost, LosesTheShardsOfAllItsRanks) {
+  SimulatedStudy study({.ranks = 6, .ranks_per_host = 2, .runs = 40, .shards = 24});
+  study.complete_runs(0, 2);
+  study.ranks[2].node().work_time = study.ranks[3].node().work_time = 300ms;
+  const Time slowed = study.world.now();
+  for (RunId run = 2; run < 40 && study.world.now() - slowed < 10s; ++run) {
+    study.complete_runs(run, run + 1);
+  }
+  EXPECT_TRUE(is_slow(study, study.ranks[2]));
+  EXPECT_TRUE(is_slow(study, study.ranks[3]));
+}
+
 TEST(SilentLeader, SuccessorIsFoundAsSoonAsItIsElected) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SimulatedStudy study({.seed = seed, .coordinators = 3});
