@@ -75,8 +75,9 @@ class InPlace : public Design {
       uint32_t runs = files.runs;
       std::copy_n(files.checkpoint.data(), at(part, part.state, runs).size(), part.state.data());
       for (const Record& record : files.log) {
-        share_.estimator->replay(part.slab, runs, at(part, part.state, runs), record.runs,
-                                 record.codes, at(part, part.state, runs + record.runs));
+        share_.estimator->replay(part.slab, runs, at(part, part.state, runs),
+                                 {{{record.runs, record.codes}}},
+                                 at(part, part.state, runs + record.runs));
         runs += record.runs;
       }
     });
@@ -120,8 +121,8 @@ class OnArrival : public Beside {
       for (Part& each : parts_) fold(each, runs, next(each));
     }
     return timed([&] {
-      share_.estimator->replay(part.slab, done_, at(part, part.state, done_), runs, part.codes,
-                               at(part, next(part), done_ + runs));
+      share_.estimator->replay(part.slab, done_, at(part, part.state, done_),
+                               {{{runs, part.codes}}}, at(part, next(part), done_ + runs));
     });
   }
 

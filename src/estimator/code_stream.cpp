@@ -16,16 +16,19 @@ using Pair [[gnu::vector_size(16)]] = uint64_t;
 
 // A word holds four bits, from `shift` up, of each code of a row.
 void rows_to_words(std::span<const CodeRow> rows, int shift, uint64_t* words) {
-  const auto pack = [shift](const CodeRow& first, const CodeRow& second) {
-    const auto a = std::bit_cast<Pair>(first) >> shift & kLowNibbles;
-    const auto b = std::bit_cast<Pair>(second) >> shift & kLowNibbles;
-    return Pair{a[0], b[0]} | Pair{a[1], b[1]} << 4;
-  };
-  for (size_t i = 0; i + 1 < rows.size(); i += 2) {
-    const Pair pair = pack(rows[i], rows[i + 1]);
+  // The last rows were stored a moment ago, perhaps in halves, and one load of two stores is slow.
+  constexpr size_t kFreshRows = 4;
+  size_t i = 0;
+  for (; i + kFreshRows < rows.size(); i += 2) {
+    const auto a = std::bit_cast<Pair>(rows[i]) >> shift & kLowNibbles;
+    const auto b = std::bit_cast<Pair>(rows[i + 1]) >> shift & kLowNibbles;
+    const Pair pair = Pair{a[0], b[0]} | Pair{a[1], b[1]} << 4;
     std::memcpy(words + i, &pair, sizeof pair);
   }
-  if (rows.size() % 2 == 1) words[rows.size() - 1] = pack(rows.back(), rows.back())[0];
+  for (; i < rows.size(); ++i) {
+    const auto [first, second] = std::bit_cast<std::array<uint64_t, 2>>(rows[i]);
+    words[i] = (first >> shift & kLowNibbles) | (second >> shift & kLowNibbles) << 4;
+  }
 }
 
 Pair spread(uint64_t word) {
@@ -59,6 +62,14 @@ T& thread_scratch() {
 size_t nibble_planes(const CodeShape& shape) { return shape.distinct_codes > 16 ? 2 : 1; }
 size_t coded_rows(const CodeShape& shape) {
   return size_t{shape.tiles} * (shape.runs - shape.warm_runs);
+}
+
+void blame(size_t batch, auto read) {
+  try {
+    read();
+  } catch (const CorruptData& error) {
+    throw CorruptBatch(batch, error.what());
+  }
 }
 
 template <class T>
@@ -122,56 +133,85 @@ void CodeWriter<Real>::finish(Bytes& out) {
 }
 
 template <class Real>
-CodeReader<Real>::CodeReader(const CodeShape& shape, ByteView bytes)
-    : shape_(shape), nibbles_(thread_scratch<std::vector<uint64_t>>()) {
-  const size_t words = nibble_planes(shape) * coded_rows(shape);
-  nibbles_.resize(std::max(nibbles_.size(), words));
-  escapes_ = unpack_nibbles(bytes, std::span(nibbles_).first(words));
-  find_next_escape();
-}
-
-template <class Real>
-void CodeReader<Real>::find_next_escape() {
-  for (escape_lanes_ = 0; escape_lanes_ == 0 && !escapes_.empty();) {
-    const auto header = take<EscapeHeader>(escapes_);
-    escape_row_ += header.rows_since_last;
-    escape_lanes_ = header.lanes;
-    if (escapes_.empty()) throw CorruptData("the escapes end with a header");
+CodeReader<Real>::CodeReader(const CodeShape& shape, std::span<const CodedBatch> batches) {
+  auto& scratch = thread_scratch<std::vector<uint64_t>>();
+  scratch.resize(std::max(scratch.size(), nibble_planes(shape) * coded_rows(shape)));
+  uint64_t* nibbles = scratch.data();
+  for (uint32_t first_run = 0; const CodedBatch& batch : batches) {
+    const uint32_t warm_runs =
+        std::min(batch.runs, shape.warm_runs - std::min(shape.warm_runs, first_run));
+    const CodeShape own{shape.tiles, batch.runs, warm_runs, shape.distinct_codes};
+    const size_t words = nibble_planes(own) * coded_rows(own);
+    blame(parts_.size(), [&] {
+      parts_.push_back({own, first_run, nibbles, unpack_nibbles(batch.codes, {nibbles, words})});
+      parts_.back().find_next_escape();
+    });
+    nibbles += words, first_run += batch.runs;
   }
 }
 
 template <class Real>
-void CodeReader<Real>::next_tile(CodeRow* rows, uint16_t* escaped_lanes,
-                                 std::array<Real, kTileCells>* values) {
-  const std::span coded(rows + shape_.warm_runs, rows + shape_.runs);
-  const uint64_t* const low = nibbles_.data() + nibble_words_;
-  if (nibble_planes(shape_) == 1) {
-    for (size_t i = 0; i < coded.size(); ++i) coded[i] = std::bit_cast<CodeRow>(spread(low[i]));
-  } else {
-    const uint64_t* const high = low + coded_rows(shape_);
-    for (size_t i = 0; i < coded.size(); ++i) {
-      coded[i] = std::bit_cast<CodeRow>(spread(low[i]) | spread(high[i]) << 4);
-    }
+bool CodeReader<Real>::next_tile(CodeRow* rows, uint16_t* escaped_lanes, TileValues* values) {
+  bool escaped = false;
+  for (Part& part : parts_) {
+    blame(&part - parts_.data(), [&] {
+      const uint32_t run = part.first_run;
+      part.read_rows(tile_, rows + run);
+      escaped |= part.read_escapes(tile_, escaped_lanes + run, values + run);
+    });
   }
-  nibble_words_ += coded.size();
-  if (shape_.distinct_codes != 16 && largest_code(coded) >= shape_.distinct_codes) {
-    throw CorruptData("a code names no gap");
-  }
-  std::fill_n(escaped_lanes, shape_.runs, 0);
-  for (; escape_lanes_ != 0 && escape_row_ < first_row_ + shape_.runs; find_next_escape()) {
-    const size_t run = escape_row_ - first_row_;
-    escaped_lanes[run] = escape_lanes_;
-    for (uint32_t lanes = escape_lanes_; lanes != 0; lanes &= lanes - 1) {
-      const Real value = values[run][std::countr_zero(lanes)] = take<Real>(escapes_);
-      if (!std::isfinite(value)) throw CorruptData("an escape is not finite");
-    }
-  }
-  first_row_ += shape_.runs;
+  ++tile_;
+  return escaped;
 }
 
 template <class Real>
 void CodeReader<Real>::finish() const {
-  if (escape_lanes_ != 0) throw CorruptData("an escape lies beyond the last tile");
+  for (size_t i = 0; i < parts_.size(); ++i) {
+    if (parts_[i].escape_lanes != 0) throw CorruptBatch(i, "an escape lies beyond the last tile");
+  }
+}
+
+template <class Real>
+void CodeReader<Real>::Part::find_next_escape() {
+  for (escape_lanes = 0; escape_lanes == 0 && !escapes.empty();) {
+    const auto header = take<EscapeHeader>(escapes);
+    escape_row += header.rows_since_last;
+    escape_lanes = header.lanes;
+    if (escapes.empty()) throw CorruptData("the escapes end with a header");
+  }
+}
+
+template <class Real>
+inline void CodeReader<Real>::Part::read_rows(uint64_t tile, CodeRow* rows) const {
+  const std::span coded(rows + shape.warm_runs, rows + shape.runs);
+  const uint64_t* const low = nibbles + tile * coded.size();
+  if (nibble_planes(shape) == 1) {
+    for (size_t i = 0; i < coded.size(); ++i) coded[i] = std::bit_cast<CodeRow>(spread(low[i]));
+  } else {
+    const uint64_t* const high = low + coded_rows(shape);
+    for (size_t i = 0; i < coded.size(); ++i) {
+      coded[i] = std::bit_cast<CodeRow>(spread(low[i]) | spread(high[i]) << 4);
+    }
+  }
+  if (shape.distinct_codes != 16 && largest_code(coded) >= shape.distinct_codes) {
+    throw CorruptData("a code names no gap");
+  }
+}
+
+template <class Real>
+inline bool CodeReader<Real>::Part::read_escapes(uint64_t tile, uint16_t* escaped_lanes,
+                                                 TileValues* values) {
+  const uint64_t first_row = tile * shape.runs;
+  bool any = false;
+  for (; escape_lanes != 0 && escape_row < first_row + shape.runs; find_next_escape()) {
+    const size_t run = escape_row - first_row;
+    escaped_lanes[run] = escape_lanes, any = true;
+    for (uint32_t lanes = escape_lanes; lanes != 0; lanes &= lanes - 1) {
+      const Real value = values[run][std::countr_zero(lanes)] = take<Real>(escapes);
+      if (!std::isfinite(value)) throw CorruptData("an escape is not finite");
+    }
+  }
+  return any;
 }
 
 template class CodeWriter<float>;

@@ -43,27 +43,38 @@ class CodeWriter {
   size_t escape_bytes_ = 0;
 };
 
-// Throws CorruptData on bytes that no CodeWriter of this shape can have written.
+// Reads consecutive batches as if they were one, of the given shape. Throws CorruptBatch on bytes
+// that no CodeWriter can have written. Like a writer, it reuses its thread's memory.
 template <class Real>
 class CodeReader {
  public:
-  CodeReader(const CodeShape& shape, ByteView bytes);
+  using TileValues = std::array<Real, kTileCells>;
 
-  // Fills one entry for each run. Of `values`, only the escaped cells are written.
-  void next_tile(CodeRow* rows, uint16_t* escaped_lanes, std::array<Real, kTileCells>* values);
+  CodeReader(const CodeShape& shape, std::span<const CodedBatch> batches);
+
+  // Fills one row for each run, and says whether any value escaped. Of `escaped_lanes` and
+  // `values`, only the entries for escapes are written.
+  bool next_tile(CodeRow* rows, uint16_t* escaped_lanes, TileValues* values);
 
   void finish() const;
 
  private:
-  void find_next_escape();
+  // One batch, and how far it has been read.
+  struct Part {
+    CodeShape shape;
+    uint32_t first_run;
+    const uint64_t* nibbles;
+    ByteView escapes;
+    uint64_t escape_row = 0;
+    uint16_t escape_lanes = 0;  // 0 after the last
 
-  CodeShape shape_;
-  uint64_t first_row_ = 0;
-  uint64_t escape_row_ = 0;
-  uint16_t escape_lanes_ = 0;  // 0 after the last
-  std::vector<uint64_t>& nibbles_;
-  size_t nibble_words_ = 0;
-  ByteView escapes_;
+    void find_next_escape();
+    void read_rows(uint64_t tile, CodeRow* rows) const;
+    bool read_escapes(uint64_t tile, uint16_t* escaped_lanes, TileValues* values);
+  };
+
+  std::vector<Part> parts_;
+  uint64_t tile_ = 0;
 };
 
 }  // namespace quorra

@@ -15,9 +15,11 @@ template <class Real>
 struct CompactRules {
   static constexpr int kTieBits = 18;
   static constexpr int kExcessBits = 12;
+  static constexpr int kMostExcess = (1 << (kExcessBits - 1)) - 1;
+  static constexpr uint32_t kMostCodes = 256;
 
   explicit CompactRules(const EstimatorSpec& spec) : percentiles(spec.percentiles) {
-    QUORRA_CHECK(codes() <= 256);
+    QUORRA_CHECK(codes() <= kMostCodes);
   }
 
   uint32_t words() const {
@@ -28,6 +30,14 @@ struct CompactRules {
   uint32_t warm_up() const { return 0; }
   uint32_t codes() const { return percentiles.size() + 3; }
   uint32_t max_runs() const { return (1 << kTieBits) - 1; }
+
+  static int excess_bit(size_t i) { return 2 * kTieBits + i * kExcessBits; }
+  static bool steps_at(uint32_t runs, uint32_t phase) {
+    return ((runs + phase) & (std::bit_floor(runs / 16 + 1) - 1)) == 0;
+  }
+  int target(size_t i, uint32_t runs) const {
+    return runs == 0 ? 0 : target_rank(percentiles[i], runs);
+  }
 
   std::vector<double> percentiles;
 };
@@ -49,7 +59,7 @@ class CompactSeries {
         ties_at_min_(field(0, Model::kTieBits)),
         ties_at_max_(field(Model::kTieBits, Model::kTieBits)) {
     for (size_t i = 0; i < iterates_.size(); ++i) {
-      const int bits = field(excess_bit(i), Model::kExcessBits);
+      const int bits = field(Model::excess_bit(i), Model::kExcessBits);
       excess_[i] = bits > kMostExcess ? bits - (1 << Model::kExcessBits) : bits;
     }
   }
@@ -59,7 +69,7 @@ class CompactSeries {
     set_field(0, Model::kTieBits, ties_at_min_);
     set_field(Model::kTieBits, Model::kTieBits, ties_at_max_);
     for (size_t i = 0; i < iterates_.size(); ++i)
-      set_field(excess_bit(i), Model::kExcessBits, excess_[i]);
+      set_field(Model::excess_bit(i), Model::kExcessBits, excess_[i]);
   }
 
   void prepare(uint32_t) {}
@@ -80,13 +90,13 @@ class CompactSeries {
         seen.escapes ? seen.key >= max_ : seen.code == int(rules_.codes()) - 1 || min_ == max_;
     for (size_t i = 0; i < iterates_.size(); ++i) {
       const bool counted = seen.escapes ? seen.key <= iterates_[i] : seen.code <= int(i) + 1;
-      const int due = target(i, runs) - target(i, runs - 1);
+      const int due = rules_.target(i, runs) - rules_.target(i, runs - 1);
       excess_[i] = std::clamp(excess_[i] + counted - due, -kMostExcess, kMostExcess);
     }
     if (at_min) ties_at_min_ = seen.escapes ? 1 : ties_at_min_ + 1;
     if (at_max) ties_at_max_ = seen.escapes ? 1 : ties_at_max_ + 1;
     if (seen.escapes) min_ = std::min(min_, seen.key), max_ = std::max(max_, seen.key);
-    if (((runs + phase_) & (std::bit_floor(runs / 16 + 1) - 1)) == 0) step(runs);
+    if (Model::steps_at(runs, phase_)) step(runs);
   }
 
   Reading<Real> read(const Probe<Real>& probe, uint32_t runs) const {
@@ -95,7 +105,7 @@ class CompactSeries {
   }
 
  private:
-  static constexpr int kMostExcess = (1 << (Model::kExcessBits - 1)) - 1;
+  static constexpr int kMostExcess = Model::kMostExcess;
 
   int field(int first_bit, int bits) const {
     uint32_t word = 0;
@@ -109,11 +119,6 @@ class CompactSeries {
     for (int i = first_bit / 8; change != 0; ++i, change >>= 8) fields_[i] ^= std::byte(change);
   }
 
-  static int excess_bit(size_t i) { return 2 * Model::kTieBits + i * Model::kExcessBits; }
-  int target(size_t i, uint32_t runs) const {
-    return runs == 0 ? 0 : target_rank(rules_.percentiles[i], runs);
-  }
-
   // Only the markers at the extremes have known counts.
   std::vector<Marker<Real>> markers(uint32_t runs) const {
     const Real bottom = ties_at_min_, top = Real(runs) - ties_at_max_;
@@ -122,7 +127,8 @@ class CompactSeries {
     list.reserve(iterates_.size() + 4);
     for (size_t i = 0; i < iterates_.size(); ++i) {
       if (iterates_[i] <= list.back().key || iterates_[i] >= max_ - 1) continue;
-      const Real rank = std::clamp<Real>(target(i, runs) + excess_[i], list.back().rank, top);
+      const Real rank =
+          std::clamp<Real>(rules_.target(i, runs) + excess_[i], list.back().rank, top);
       list.push_back({iterates_[i], bottom, rank, top});
     }
     if (max_ - 1 > min_) list.push_back({max_ - 1, top, top, top});
@@ -133,7 +139,7 @@ class CompactSeries {
   void step(uint32_t runs) {
     const std::vector<Marker<Real>> list = markers(runs);
     for (size_t i = 0; i < iterates_.size(); ++i) {
-      iterates_[i] = MarkerList<Real>(list).key_at(target(i, runs));
+      iterates_[i] = MarkerList<Real>(list).key_at(rules_.target(i, runs));
       excess_[i] = 0;
     }
   }
@@ -145,7 +151,7 @@ class CompactSeries {
   std::span<std::byte> fields_;
   uint32_t phase_;
   int ties_at_min_, ties_at_max_;
-  std::array<int, 256> excess_;
+  std::array<int, Model::kMostCodes> excess_;
 };
 
 }  // namespace quorra

@@ -45,8 +45,7 @@ class SlabEstimator final : public Estimator {
  public:
   SlabEstimator(const EstimatorSpec& spec, Precision precision)
       : spec_(spec),
-        sketch_(spec.kind == EstimatorKind::kCompact ? make_scalar_sketch<Real>(spec)
-                                                     : make_vector_sketch<Real>(spec)),
+        sketch_(make_vector_sketch<Real>(spec)),
         tile_bytes_(sketch_->bytes_per_series() * kTileCells),
         kept_(spec, precision, sketch_->bytes_per_series()) {}
 
@@ -72,14 +71,21 @@ class SlabEstimator final : public Estimator {
     if (!after.empty()) sketch_->fold(advance, values.data(), codes);
   }
 
-  void replay(const Slab& slab, uint32_t runs_before, ByteView before, uint32_t runs,
-              ByteView codes, MutableBytes after) const override {
+  void replay(const Slab& slab, uint32_t runs_before, ByteView before,
+              std::span<const CodedBatch> batches, MutableBytes after) const override {
     const size_t kept = kept_.in(slab).size();
+    uint32_t runs = 0;
+    for (const CodedBatch& batch : batches) runs += batch.runs;
     const Advance advance = begin(slab, runs_before, before, runs, after, kept);
-    const MutableBytes fresh = carry_kept(advance, after, kept);
-    if (codes.size() < fresh.size()) throw CorruptData("the kept values are cut short");
-    std::copy_n(codes.begin(), fresh.size(), fresh.begin());
-    if (!after.empty()) sketch_->replay(advance, codes.subspan(fresh.size()));
+    auto fresh = carry_kept(advance, after, kept).begin();
+    std::vector<CodedBatch> rest;
+    for (const auto& [batch_runs, codes] : batches) {
+      const size_t bytes = kept * batch_runs * sizeof(Real);
+      if (codes.size() < bytes) throw CorruptBatch(rest.size(), "the kept values are cut short");
+      fresh = std::copy_n(codes.begin(), bytes, fresh);
+      rest.push_back({batch_runs, codes.subspan(bytes)});
+    }
+    if (!after.empty()) sketch_->replay(advance, rest);
   }
 
   void answer(const Slab& slab, uint32_t runs, ByteView state, const Question& question,

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/codec.h"
+#include "base/errors.h"
 
 namespace quorra {
 
@@ -89,6 +90,17 @@ struct KeptSeries {
 
 using Question = std::variant<MapQuestion, AccuracyQuestion, KeptQuestion>;
 
+// What one fold() wrote.
+struct CodedBatch {
+  uint32_t runs = 0;
+  ByteView codes;
+};
+
+struct CorruptBatch : CorruptData {
+  CorruptBatch(size_t which, const char* fault) : CorruptData(fault), index(which) {}
+  size_t index;  // among those given to replay()
+};
+
 // One field's estimator. Immutable, so any number of threads may share it.
 //
 // A slab's state after n runs is state_bytes(slab, n) bytes, aligned to 64. Every byte of it is a
@@ -109,9 +121,10 @@ class Estimator {
                     std::span<const std::byte* const> values, MutableBytes after,
                     Bytes& codes) const = 0;
 
-  // Throws CorruptData if fold() cannot have written `codes` for `runs` runs.
-  virtual void replay(const Slab& slab, uint32_t runs_before, ByteView before, uint32_t runs,
-                      ByteView codes, MutableBytes after) const = 0;
+  // Takes the state through all of `batches` in one pass, which costs little more than one of them
+  // if they are small. Throws CorruptBatch if fold() cannot have written one.
+  virtual void replay(const Slab& slab, uint32_t runs_before, ByteView before,
+                      std::span<const CodedBatch> batches, MutableBytes after) const = 0;
 
   // Appends the answer to `out`. Throws UserError if the question makes no sense.
   virtual void answer(const Slab& slab, uint32_t runs, ByteView state, const Question& question,

@@ -42,12 +42,13 @@ class ScalarSketch final : public Sketch<Real> {
     writer.finish(codes);
   }
 
-  void replay(const Advance& advance, ByteView codes) const override {
-    CodeReader<Real> reader(advance.code_shape(model_), codes);
+  void replay(const Advance& advance, std::span<const CodedBatch> batches) const override {
+    CodeReader<Real> reader(advance.code_shape(model_), batches);
     std::vector<CodeRow> rows(advance.runs);
     std::vector<uint16_t> escaped(advance.runs);
     std::vector<std::array<Real, kTileCells>> values(advance.runs);
     for (size_t first = 0; first < advance.slab.cells; first += kTileCells) {
+      std::ranges::fill(escaped, 0);
       reader.next_tile(rows.data(), escaped.data(), values.data());
       update_tile(advance, first, [&](const Series&, size_t lane, uint32_t run) {
         const bool escapes = escaped[run] >> lane & 1;

@@ -42,7 +42,7 @@ class Sketch {
   virtual size_t bytes_per_series() const = 0;
 
   virtual void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const = 0;
-  virtual void replay(const Advance& advance, ByteView codes) const = 0;
+  virtual void replay(const Advance& advance, std::span<const CodedBatch> batches) const = 0;
 
   // Fills one reading for each probe. `runs` is at least 1.
   virtual void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
@@ -53,7 +53,7 @@ class Sketch {
 template <class Real>
 std::unique_ptr<const Sketch<Real>> make_scalar_sketch(const EstimatorSpec& spec);
 
-// The bracketed kinds only: the same bits, from the processor's widest vectors.
+// The same bits, from the processor's widest vectors.
 template <class Real>
 std::unique_ptr<const Sketch<Real>> make_vector_sketch(const EstimatorSpec& spec);
 

@@ -1,9 +1,8 @@
-// The bracketed estimator in vector code. Highway compiles this file once for each instruction set,
+// The estimators in vector code. Highway compiles this file once for each instruction set,
 // and picks the best at run time. Every one gives the bits of the scalar code.
 #include <cstring>
 #include <utility>
 
-#include "estimator/lineup.h"
 #include "estimator/sketch.h"
 
 // Processors older than AVX2 use the one-lane build. Vectors of unknown size cannot go in arrays.
@@ -14,32 +13,31 @@
 #include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
-#include "estimator/kernel/read-inl.h"
-#include "estimator/kernel/update-inl.h"
+#include "estimator/kernel/bracketed-inl.h"
+#include "estimator/kernel/compact-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::HWY_NAMESPACE {
 namespace {
 
-template <class Real, int kMarkers>
+// Takes a kernel over the tiles of a slab, and its codes to and from the log.
+template <class Real, class Kernel>
 class VectorSketch final : public Sketch<Real> {
-  using State = Strip<Real, kMarkers>;
   using TileValues = std::array<Real, kTileCells>;
-  static constexpr size_t kSeriesBytes = State::kWords * sizeof(Real);
 
  public:
-  explicit VectorSketch(const EstimatorSpec& spec)
-      : rules_(spec), words_{WordCodec<Real>(rules_.layout())} {}
+  explicit VectorSketch(const EstimatorSpec& spec) : kernel_(spec) {}
 
-  uint32_t max_runs() const override { return rules_.max_runs(); }
-  size_t bytes_per_series() const override { return kSeriesBytes; }
+  uint32_t max_runs() const override { return kernel_.model.max_runs(); }
+  size_t bytes_per_series() const override { return kernel_.model.words() * sizeof(Real); }
 
   void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const override {
-    CodeWriter<Real> writer(advance.code_shape(rules_));
-    Batch<Real> batch = batch_of(advance);
+    CodeWriter<Real> writer(advance.code_shape(kernel_.model));
+    const typename Kernel::Plan plan(kernel_.model, advance);
+    TileLog log(advance.runs);
     const size_t whole = advance.slab.cells / kTileCells * kTileCells;
     for (size_t cell = 0; cell < whole; cell += kTileCells) {
-      fold_tile(advance, cell, {values, cell * sizeof(Real)}, batch, writer);
+      fold_tile(advance, plan, cell, {values, cell * sizeof(Real)}, log, writer);
     }
     if (whole < advance.slab.cells) {
       std::vector<TileValues> padded(advance.runs);
@@ -49,105 +47,53 @@ class VectorSketch final : public Sketch<Real> {
                     (advance.slab.cells - whole) * sizeof(Real));
         starts[run] = reinterpret_cast<const std::byte*>(&padded[run]);
       }
-      fold_tile(advance, whole, {starts.data(), 0}, batch, writer);
+      fold_tile(advance, plan, whole, {starts.data(), 0}, log, writer);
     }
     hwy::FlushStream();
     writer.finish(codes);
   }
 
-  void replay(const Advance& advance, ByteView codes) const override {
-    CodeReader<Real> reader(advance.code_shape(rules_), codes);
-    Batch<Real> batch = batch_of(advance);
+  void replay(const Advance& advance, std::span<const CodedBatch> batches) const override {
+    CodeReader<Real> reader(advance.code_shape(kernel_.model), batches);
+    const typename Kernel::Plan plan(kernel_.model, advance);
+    TileLog log(advance.runs);
     std::vector<TileValues> escapes(advance.runs);
     for (size_t cell = 0; cell < advance.slab.cells; cell += kTileCells) {
-      reader.next_tile(batch.rows.data(), batch.escaped.data(), escapes.data());
-      update_tile(advance, cell, FromCodes<Real>{escapes.data()}, batch);
+      log.any_escaped = reader.next_tile(log.rows.data(), log.escaped.data(), escapes.data());
+      Kernel::update_tile(advance, plan, cell, FromCodes<Real>{escapes.data()}, log);
+      log.clear_escapes();
     }
     reader.finish();
   }
 
   void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
             TileReading<Real>* readings) const override {
-    prefetch_tile(tile + kTileCells * kSeriesBytes);
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
-      State strip;
-      strip.load(tile + lane * sizeof(Real));
-      StripReader<Real, kMarkers>::read(words_, strip, runs, probes, readings, lane);
-    }
+    kernel_.read(tile, runs, probes, readings);
   }
 
  private:
-  Batch<Real> batch_of(const Advance& advance) const {
-    Batch<Real> batch{rules_, words_, advance.runs_before, advance.runs,
-                      advance.code_shape(rules_).warm_runs};
-    batch.rows.resize(advance.runs);
-    batch.escaped.resize(advance.runs + batch.kSpareRuns);
-    for (uint32_t phase = 0; phase < kPhases; ++phase) {
-      batch.first_moves[phase] = rules_.next_move(advance.runs_before, phase);
+  static void fold_tile(const Advance& advance, const Kernel::Plan& plan, size_t cell,
+                        FromValues<Real> source, TileLog& log, CodeWriter<Real>& writer) {
+    Kernel::update_tile(advance, plan, cell, source, log);
+    for (size_t run = 0; (run = log.next_escape(run, advance.runs)) < advance.runs; ++run) {
+      writer.add_escapes(run, log.escaped[run], source.values[run] + source.offset);
     }
-    batch.moments.reserve(advance.runs);
-    for (uint32_t run = batch.warm_runs; run < advance.runs; ++run) {
-      batch.moments.push_back(rules_.moment(advance.runs_before + run + 1));
-    }
-    return batch;
+    log.clear_escapes();
+    writer.add_rows(log.rows.data());
   }
 
-  // Leaves the batch's escapes cleared.
-  void fold_tile(const Advance& advance, size_t cell, FromValues<Real> source, Batch<Real>& batch,
-                 CodeWriter<Real>& writer) const {
-    update_tile(advance, cell, source, batch);
-    for (uint32_t run = 0; (run = batch.next_escape(run, advance.runs)) < advance.runs; ++run) {
-      writer.add_escapes(run, std::exchange(batch.escaped[run], 0),
-                         source.values[run] + source.offset);
-    }
-    writer.add_rows(batch.rows.data());
-  }
-
-  static HWY_INLINE void prefetch_tile(const std::byte* tile) {
-#pragma GCC unroll 32
-    for (size_t line = 0; line < kTileCells * kSeriesBytes; line += 64)
-      __builtin_prefetch(tile + line);
-  }
-
-  template <class Source>
-  void update_tile(const Advance& advance, size_t cell, Source source, Batch<Real>& batch) const {
-    constexpr size_t kStrips = kTileCells / kLanes<Real>;
-    const uint32_t phase = phase_of(advance.slab.first_cell + cell, advance.slab.step);
-    if (advance.before) prefetch_tile(advance.before + (cell + kTileCells) * kSeriesBytes);
-    State strips[kStrips];
-    for (size_t lane = 0; State & strip : strips) {
-      if (advance.before) {
-        strip.load(advance.before + cell * kSeriesBytes + lane * sizeof(Real));
-      } else {
-        for (auto& word : strip.state) word = 0;
-      }
-      StripUpdate<Real, kMarkers, Source>(batch, source, lane, strip).run(phase);
-      lane += kLanes<Real>;
-    }
-    // A folded state will not be read again before it has left the cache, so it bypasses it. A
-    // replayed one is read at once, to replay the next record.
-    auto* out = reinterpret_cast<KeyOf<Real>*>(advance.after + cell * kSeriesBytes);
-    for (int word = 0; word < State::kWords; ++word) {
-      for (const State& strip : strips) {
-        if constexpr (std::is_same_v<Source, FromCodes<Real>>) {
-          hn::Store(strip.state[word].v, kTag<KeyOf<Real>>, out);
-        } else {
-          hn::Stream(strip.state[word].v, kTag<KeyOf<Real>>, out);
-        }
-        out += kLanes<Real>;
-      }
-    }
-  }
-
-  Rules<Real> rules_;
-  Words<Real> words_;
+  Kernel kernel_;
 };
 
 template <class Real>
 std::unique_ptr<const Sketch<Real>> make(const EstimatorSpec& spec) {
-  if (spec.kind == EstimatorKind::kBracketedWide)
-    return std::make_unique<VectorSketch<Real, 31>>(spec);
-  return std::make_unique<VectorSketch<Real, 15>>(spec);
+  if (spec.kind == EstimatorKind::kCompact) {
+    return std::make_unique<VectorSketch<Real, CompactKernel<Real>>>(spec);
+  }
+  if (spec.kind == EstimatorKind::kBracketedWide) {
+    return std::make_unique<VectorSketch<Real, BracketedKernel<Real, 31>>>(spec);
+  }
+  return std::make_unique<VectorSketch<Real, BracketedKernel<Real, 15>>>(spec);
 }
 
 [[maybe_unused]] auto make_float32(const EstimatorSpec& spec) { return make<float>(spec); }

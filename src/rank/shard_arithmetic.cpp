@@ -6,6 +6,8 @@ namespace quorra {
 namespace {
 
 constexpr uint64_t kSeriesPerGroup = 64 << 10;
+// Records are replayed together until they hold this many runs: about half a state of codes.
+constexpr uint32_t kRunsPerReplay = 128;
 
 }  // namespace
 
@@ -86,15 +88,22 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
       throw CorruptData("a checkpoint has the wrong size");
     }
   }
-  for (size_t i = 0; i < recipe_.records.size(); ++i) {
-    const StoredBundle& record = *recipe_.records[i];
-    const uint32_t runs_after = record.label().runs;
-    const Buffer codes = record.read(record_extents_[i][index]);
+  for (size_t next = 0; next < recipe_.records.size();) {
+    const size_t first = next;
+    std::vector<Buffer> codes;
+    std::vector<CodedBatch> batches;
+    uint32_t runs_after = runs;
+    for (; next < recipe_.records.size() && runs_after - runs < kRunsPerReplay; ++next) {
+      const StoredBundle& record = *recipe_.records[next];
+      codes.push_back(record.read(record_extents_[next][index]));
+      batches.push_back({record.label().runs - runs_after, codes.back().view()});
+      runs_after = record.label().runs;
+    }
     Buffer after = Buffer::allocate(estimator.state_bytes(slab, runs_after));
     try {
-      estimator.replay(slab, runs, state.view(), runs_after - runs, codes.view(), after.writable());
-    } catch (const CorruptData&) {
-      record.condemn();
+      estimator.replay(slab, runs, state.view(), batches, after.writable());
+    } catch (const CorruptBatch& error) {
+      recipe_.records[first + error.index]->condemn();
       throw;
     }
     state = std::move(after);

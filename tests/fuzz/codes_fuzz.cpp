@@ -61,8 +61,8 @@ void fuzz(ByteView input) {
   const Case& batch = cases()[decoder.next<uint8_t>() % cases().size()];
   Case next{batch.estimator, batch.runs_before + batch.runs, 1};
   next.before = Buffer::allocate(batch.estimator->state_bytes(kSlab, next.runs_before));
-  batch.estimator->replay(kSlab, batch.runs_before, batch.before.view(), batch.runs, decoder.rest(),
-                          next.before.writable());
+  batch.estimator->replay(kSlab, batch.runs_before, batch.before.view(),
+                          {{{batch.runs, decoder.rest()}}}, next.before.writable());
   fold_noise(next);
 }
 

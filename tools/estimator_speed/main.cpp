@@ -20,9 +20,9 @@ struct Options {
   uint32_t kind = 0;
   bool float64 = false;
   uint32_t runs = 4000;
-  uint32_t batch = 32;
-  uint32_t slab_cells = 4096;
-  uint32_t slabs = 64;
+  uint32_t batch = 120;  // as in scripts/bench throughput
+  uint32_t slab_cells = 3920;
+  uint32_t slabs = 32;
   uint64_t mesh_cells = 250'000;
   uint32_t steps = 20;
 };
@@ -71,7 +71,7 @@ class Trial {
       });
       replay += cpu_seconds([&] {
         for (Part& part : parts_) {
-          estimator_->replay(part.slab, done_, state(part, 0, done_), runs, part.codes,
+          estimator_->replay(part.slab, done_, state(part, 0, done_), {{{runs, part.codes}}},
                              state(part, 2, done_ + runs));
         }
       });

@@ -22,6 +22,14 @@ HWY_INLINE Pack<Key> pivot(const Pack<Key>* keys, Flags<Key> right, Turns... lat
   }
 }
 
+// Appends a bit to a number that is found from the top down. Either way takes one or two
+// instructions.
+template <int kBit, class Key>
+HWY_INLINE Pack<Key> with_bit(Pack<Key> found, Flags<Key> set) {
+  if constexpr (HWY_TARGET <= HWY_AVX3) return pick(set, found | kBit, found);
+  return plus(found + found, set);
+}
+
 template <int kCount, class Key, class... Turns>
 HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> found,
                                Turns... turns) {
@@ -30,7 +38,7 @@ HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> fou
     return found;
   } else {
     const Flags<Key> right = pivot<kCount>(keys, turns...) < x;
-    return search_on<kCount>(keys, x, pick(right, found | kStride, found), turns..., right);
+    return search_on<kCount>(keys, x, with_bit<kStride>(found, right), turns..., right);
   }
 }
 
@@ -38,7 +46,7 @@ HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> fou
 template <int kCount, class Key>
 HWY_INLINE Pack<Key> count_below(const Pack<Key>* keys, Pack<Key> x) {
   const Flags<Key> right = keys[kCount / 2] < x;
-  return search_on<kCount>(keys, x, pick(right, Pack<Key>(kCount / 2 + 1), 0), right);
+  return search_on<kCount>(keys, x, with_bit<kCount / 2 + 1>(Pack<Key>(0), right), right);
 }
 
 // Four bits for each marker, so that a few registers can count the next few runs.
@@ -84,6 +92,10 @@ class Tally {
     if constexpr (kLanes<Key> == kMarkers + 1) {
       return hn::TableLookupLanes(Pack<Key>::load(&kTable[word]).v,
                                   hn::IndicesFromVec(kTag<Key>, code.v));
+    }
+    if constexpr (HWY_TARGET == HWY_AVX2) {  // where a shift by the whole width or more gives 0
+      const Pack<Key> bits = word == 0 ? code << 2 : max((code << 2) - 4 * kPerWord * word, 0);
+      return Pack<Key>(kOnes) << bits;
     }
     Pack<Key> ones = Pack<Key>(kOnes) << ((code & (kPerWord - 1)) << 2);
     if (word > 0) ones = pick(code > word * kPerWord - 1, ones, kOnes);

@@ -94,7 +94,15 @@ using Like = std::type_identity_t<Pack<T>>;
 // where ? yes : no
 template <class T>
 HWY_INLINE Pack<T> pick(Flags<KeyOf<T>> where, Pack<T> yes, Like<T> no) {
-  return hn::IfThenElse(hn::RebindMask(kTag<T>, where.mask), yes.v, no.v);
+  if constexpr (HWY_TARGET == HWY_AVX2 && std::is_integral_v<T>) {
+    // GCC puts a needless comparison before each blend of integers, but not of floats.
+    constexpr hn::RebindToFloat<std::remove_const_t<decltype(kTag<T>)>> floats;
+    const auto picked = hn::IfThenElse(hn::RebindMask(floats, where.mask),
+                                       hn::BitCast(floats, yes.v), hn::BitCast(floats, no.v));
+    return hn::BitCast(kTag<T>, picked);
+  } else {
+    return hn::IfThenElse(hn::RebindMask(kTag<T>, where.mask), yes.v, no.v);
+  }
 }
 template <class T>
 HWY_INLINE Pack<T> min(Pack<T> a, Like<T> b) {
@@ -193,8 +201,14 @@ HWY_INLINE void look_up(const Real* table, const Pack<KeyOf<Real>> (&index)[kCou
 
 template <class Real>
 HWY_INLINE Pack<KeyOf<Real>> to_key(Pack<Real> value) {
-  const auto size = reinterpret<KeyOf<Real>>(value) & std::numeric_limits<KeyOf<Real>>::max();
-  return (size ^ sign_of(value)) - sign_of(value);
+  const auto negated =
+      Pack<KeyOf<Real>>(std::numeric_limits<KeyOf<Real>>::min()) - reinterpret<KeyOf<Real>>(value);
+#if HWY_TARGET == HWY_AVX2
+  return reinterpret<KeyOf<Real>>(
+      Pack<Real>(hn::IfNegativeThenElse(value.v, reinterpret<Real>(negated).v, value.v)));
+#else
+  return pick(reinterpret<KeyOf<Real>>(value) < 0, negated, reinterpret<KeyOf<Real>>(value));
+#endif
 }
 
 template <class Real>

@@ -6,9 +6,9 @@
 #define QUORRA_KERNEL_UPDATE
 #endif
 
-#include "estimator/code_stream.h"
 #include "estimator/kernel/count-inl.h"
 #include "estimator/kernel/lineup-inl.h"
+#include "estimator/kernel/observations-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::HWY_NAMESPACE {
@@ -16,54 +16,29 @@ namespace quorra::HWY_NAMESPACE {
 // What all tiles of one batch share.
 template <class Real>
 struct Batch {
+  Batch(const Rules<Real>& all_rules, const Advance& advance)
+      : rules(all_rules),
+        words{WordCodec<Real>(rules.layout())},
+        runs_before(advance.runs_before),
+        runs(advance.runs),
+        warm_runs(advance.code_shape(rules).warm_runs) {
+    moments.reserve(runs);
+    for (uint32_t run = warm_runs; run < runs; ++run) {
+      moments.push_back(rules.moment(runs_before + run + 1));
+    }
+    for (uint32_t phase = 0; phase < kPhases; ++phase) {
+      for (uint32_t at = runs_before; at <= runs_before + runs;) {
+        moves[phase].push_back((at = rules.next_move(at, phase)) - runs_before);
+      }
+    }
+  }
+
   const Rules<Real>& rules;
   Words<Real> words;
   uint32_t runs_before, runs, warm_runs;
   std::vector<typename Rules<Real>::Moment> moments;  // by run, after the warm-up
-  std::array<uint32_t, kPhases> first_moves;          // by phase: Rules::next_move()
-  // One tile's codes and escapes, by run.
-  std::vector<CodeRow> rows;
-  std::vector<uint16_t> escaped;  // a bit for each cell, and then kSpareRuns of zeros
-
-  static constexpr size_t kSpareRuns = 32;
-
-  // The first run from `run` on in which any of `cells` escaped, or else at least `end`.
-  HWY_INLINE uint32_t next_escape(uint32_t run, uint32_t end, uint16_t cells = UINT16_MAX) const {
-    const hn::CappedTag<uint16_t, kSpareRuns> tag;
-    for (; run < end; run += hn::Lanes(tag)) {
-      const auto some = hn::And(hn::LoadU(tag, &escaped[run]), hn::Set(tag, cells));
-      const intptr_t first = hn::FindFirstTrue(tag, hn::Ne(some, hn::Zero(tag)));
-      if (first >= 0) return run + first;
-    }
-    return end;
-  }
-};
-
-// Observations that come from values, and leave their codes in the batch.
-template <class Real>
-struct FromValues {
-  static constexpr bool kHasCodes = false;
-  // Each run is a stream of its own, and a batch has more than the processor can follow.
-  static constexpr size_t kPrefetchBytes = 128;
-  const std::byte* const* values;
-  size_t offset;  // of the tile
-
-  HWY_INLINE Pack<KeyOf<Real>> keys(size_t run, size_t lane) const {
-    const std::byte* first = values[run] + offset + lane * sizeof(Real);
-    __builtin_prefetch(first + kPrefetchBytes);
-    return to_key(Pack<Real>::load(first));
-  }
-};
-
-// Observations whose codes are in the batch already.
-template <class Real>
-struct FromCodes {
-  static constexpr bool kHasCodes = true;
-  const std::array<Real, kTileCells>* escapes;
-
-  HWY_INLINE Pack<KeyOf<Real>> keys(size_t run, size_t lane) const {
-    return to_key(Pack<Real>::load(&escapes[run][lane]));
-  }
+  // By phase, how many of the runs come before each move. The last is beyond the batch.
+  std::array<std::vector<uint32_t>, kPhases> moves;
 };
 
 template <class Real, int kMarkers, class Source>
@@ -74,20 +49,17 @@ class StripUpdate {
   using Bools = Keys::Bools;
 
   // `lane` is the strip's first cell in its tile.
-  HWY_INLINE StripUpdate(Batch<Real>& batch, Source source, size_t lane,
+  HWY_INLINE StripUpdate(const Batch<Real>& batch, TileLog& log, Source source, size_t lane,
                          Strip<Real, kMarkers>& strip)
-      : batch_(batch), source_(source), lane_(lane), strip_(strip) {}
+      : batch_(batch), log_(log), source_(source), lane_(lane), strip_(strip) {}
 
   HWY_INLINE void run(uint32_t phase) {
-    const uint32_t before = batch_.runs_before;
     uint32_t run = 0;
     for (; run < batch_.warm_runs; ++run) keep_sorted(run);
-    if (run < batch_.runs && before + run == strip_.kWords) end_warm_up();
-    for (uint32_t move = batch_.first_moves[phase]; run < batch_.runs;) {
-      count(run, std::min(move - before, batch_.runs));
-      if ((run = move - before) > batch_.runs) break;
-      lineup(run - 1).move();
-      move = batch_.rules.next_move(move, phase);
+    if (run < batch_.runs && batch_.runs_before + run == strip_.kWords) end_warm_up();
+    for (const uint32_t* move = batch_.moves[phase].data(); run < batch_.runs; run = *move++) {
+      count(run, std::min(*move, batch_.runs));
+      if (*move <= batch_.runs) lineup(*move - 1).move();
     }
   }
 
@@ -96,16 +68,12 @@ class StripUpdate {
     return {batch_.words, batch_.moments[run - batch_.warm_runs], strip_};
   }
 
-  HWY_INLINE Bools logged_escapes(uint32_t run) const {
-    return Bools::from_bits(batch_.escaped[run] >> lane_);
-  }
-
   HWY_INLINE void keep_sorted(uint32_t run) {
     Keys x = source_.keys(run, lane_);
     if constexpr (Source::kHasCodes) {
-      x = pick(logged_escapes(run), x, 0);
+      x = pick(log_.escapes<Key>(run, lane_), x, 0);
     } else {
-      batch_.escaped[run] |= (x != 0).bits() << lane_;
+      log_.add_escapes(run, lane_, x != 0);
     }
     const uint32_t kept = batch_.runs_before + run;
     // Each place takes the middle one of x, its own value and the one below.
@@ -142,7 +110,8 @@ class StripUpdate {
     while (run < end) {
       const Bools escaped = Source::kHasCodes ? count_codes(run, end) : classify(run, end, watched);
       if (!escaped.any()) return;
-      const Keys code = load_bytes<Key>(&batch_.rows[run - 1][lane_]);
+      if constexpr (!Source::kHasCodes) log_.add_escapes(run - 1, lane_, escaped);
+      const Keys code = load_bytes<Key>(&log_.rows[run - 1][lane_]);
       lineup(run - 1).escape(escaped, source_.keys(run - 1, lane_), code, watched);
     }
   }
@@ -151,7 +120,7 @@ class StripUpdate {
   HWY_INLINE Bools classify(size_t& run, size_t end, Keys watched) {
     const Source source = source_;
     const size_t lane = lane_;
-    uint8_t* const codes = &batch_.rows[0][lane];
+    uint8_t* const codes = &log_.rows[0][lane];
     Keys keys[kMarkers];
 #pragma GCC unroll 31
     for (int i = 0; i < kMarkers; ++i) keys[i] = strip_.key(i + 1).v;
@@ -172,23 +141,23 @@ class StripUpdate {
       } while (++run < full && HWY_LIKELY(!escaped.any()));
       tally.add_to(&strip_.word(1));
     } while (run < end && !escaped.any());
-    batch_.escaped[run - 1] |= escaped.bits() << lane;
     return escaped;
   }
 
   HWY_INLINE Bools count_codes(size_t& run, size_t end) {
-    const CodeRow* const rows = batch_.rows.data();
-    end = std::min<size_t>(end, batch_.next_escape(run, end, ((1 << kLanes<Key>)-1) << lane_) + 1);
+    const CodeRow* const rows = log_.rows.data();
+    end = std::min<size_t>(end, log_.next_escape(run, end, ((1 << kLanes<Key>)-1) << lane_) + 1);
     do {
       Tally<Key, kMarkers> tally;
       const size_t full = std::min(end, run + tally.kCapacity);
       for (; run < full; ++run) tally.add(load_bytes<Key>(&rows[run][lane_]));
       tally.add_to(&strip_.word(1));
     } while (run < end);
-    return logged_escapes(run - 1);
+    return log_.escapes<Key>(run - 1, lane_);
   }
 
-  Batch<Real>& batch_;
+  const Batch<Real>& batch_;
+  TileLog& log_;
   Source source_;
   size_t lane_;
   Strip<Real, kMarkers>& strip_;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <list>
 
 #include <numeric>
 
@@ -238,6 +239,30 @@ TEST(Codes, EscapesFarApartInALargeBatchReplay) {
   slab.fold_all(all, 140);
 }
 
+TEST(Codes, ManyBatchesReplayTogetherAndTheDamagedOneIsNamed) {
+  const auto all = awkward_runs<float>(200, 70, 5);
+  for (const EstimatorKind kind : kKinds) {
+    const EstimatorSpec spec{.kind = kind, .gauges = {3, 69}};
+    FoldedSlab<float> ahead(spec, {.cells = 70}), behind(spec, {.cells = 70});
+    ahead.fold(all, 20), behind.fold(all, 20);
+    std::list<Bytes> log;
+    std::vector<CodedBatch> batches;
+    for (const uint32_t runs : {1, 5, 9, 1, 40, 2, 3, 1, 70, 1}) {
+      ahead.fold(all, runs);
+      batches.push_back({runs, log.emplace_back(ahead.last_codes())});
+    }
+    EXPECT_TRUE(std::ranges::equal(behind.replay(batches).view(), ahead.state()));
+
+    batches[4].codes = batches[4].codes.first(batches[4].codes.size() - 1);
+    try {
+      behind.replay(batches);
+      ADD_FAILURE() << "a short batch was accepted";
+    } catch (const CorruptBatch& error) {
+      EXPECT_EQ(error.index, 4);
+    }
+  }
+}
+
 TEST(Codes, DamagedCodesAreRefusedOrGiveSomeStateButNeverCrash) {
   const auto all = awkward_runs<float>(90, 70, 5);
   std::mt19937_64 random(6);
@@ -245,12 +270,12 @@ TEST(Codes, DamagedCodesAreRefusedOrGiveSomeStateButNeverCrash) {
     FoldedSlab<float> ahead({.kind = kind}, {.cells = 70}), behind({.kind = kind}, {.cells = 70});
     ahead.fold(all, 30), behind.fold(all, 30), ahead.fold(all, 60);
     const Bytes& codes = ahead.last_codes();
-    EXPECT_THROW(behind.replay(ByteView(codes).first(codes.size() - 1), 60), CorruptData);
+    EXPECT_THROW(behind.replay({{60, ByteView(codes).first(codes.size() - 1)}}), CorruptData);
     for (int trial = 0; trial < 300; ++trial) {
       Bytes damaged = codes;
       for (int i = 0; i < 3; ++i) damaged[random() % damaged.size()] = std::byte(random());
       try {
-        behind.replay(damaged, 60);
+        behind.replay({{60, damaged}});
       } catch (const CorruptData&) {
       }
     }

@@ -33,7 +33,7 @@ class FoldedSlab {
     const Buffer folded = dirty_state(values.size(), 0xAA);
     codes_.clear();
     estimator_->fold(slab_, runs_, state_.view(), values, folded.writable(), codes_);
-    const Buffer replayed = replay(codes_, values.size());
+    const Buffer replayed = replay({{uint32_t(values.size()), codes_}});
     EXPECT_TRUE(std::ranges::equal(folded.view(), replayed.view())) << "after run " << runs_;
     state_ = folded;
     runs_ += values.size();
@@ -44,9 +44,11 @@ class FoldedSlab {
     while (runs_ < all.size()) fold(all, batch);
   }
 
-  Buffer replay(ByteView codes, uint32_t runs) const {
+  Buffer replay(const std::vector<CodedBatch>& batches) const {
+    uint32_t runs = 0;
+    for (const CodedBatch& batch : batches) runs += batch.runs;
     const Buffer replayed = dirty_state(runs, 0x55);
-    estimator_->replay(slab_, runs_, state_.view(), runs, codes, replayed.writable());
+    estimator_->replay(slab_, runs_, state_.view(), batches, replayed.writable());
     return replayed;
   }
 

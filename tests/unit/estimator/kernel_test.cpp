@@ -30,7 +30,7 @@ std::vector<Bytes> history(const Sketch<Real>& sketch, const Runs<Real>& all) {
     const Buffer replayed = Buffer::allocate(folded.size());
     Bytes codes;
     sketch.fold({kSlab, done, runs, state.data(), folded.data()}, values.data(), codes);
-    sketch.replay({kSlab, done, runs, state.data(), replayed.data()}, codes);
+    sketch.replay({kSlab, done, runs, state.data(), replayed.data()}, {{{runs, codes}}});
     state = folded;
 
     std::vector<Probe<Real>> probes;
@@ -77,6 +77,15 @@ TEST(Kernels, GiveTheScalarBitsWithWideStatesAndCounts) {
   expect_scalar_bits_from_every_target<float>({.kind = wide, .planned_runs = 100'000});
   expect_scalar_bits_from_every_target<double>(
       {.kind = wide, .percentiles = {0.1, 33, 90}, .planned_runs = 400'000});
+}
+
+TEST(Kernels, GiveTheScalarBitsInTheCompactForm) {
+  const EstimatorKind compact = EstimatorKind::kCompact;
+  expect_scalar_bits_from_every_target<float>({.kind = compact, .planned_runs = 4000});
+  expect_scalar_bits_from_every_target<double>({.kind = compact, .percentiles = {50}});
+  // More codes than a nibble holds, and bit fields that straddle words in many ways.
+  const std::vector<double> many = {0.1, 1, 2, 5, 10, 20, 30, 49, 50, 51, 70, 80, 90, 95, 99, 99.9};
+  expect_scalar_bits_from_every_target<float>({.kind = compact, .percentiles = many});
 }
 
 }  // namespace

@@ -1,0 +1,83 @@
+// One tile's way through a batch: its codes and escapes, and where its values come from.
+#if defined(QUORRA_KERNEL_OBSERVATIONS) == defined(HWY_TARGET_TOGGLE)
+#ifdef QUORRA_KERNEL_OBSERVATIONS
+#undef QUORRA_KERNEL_OBSERVATIONS
+#else
+#define QUORRA_KERNEL_OBSERVATIONS
+#endif
+
+#include "estimator/kernel/pack-inl.h"
+#include "estimator/sketch.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::HWY_NAMESPACE {
+
+// One tile's codes and escapes, by run.
+class TileLog {
+ public:
+  explicit TileLog(uint32_t runs) : rows(runs), escaped(runs + kRunsAtOnce) {}
+
+  template <class Key>
+  HWY_INLINE void add_escapes(size_t run, size_t lane, Flags<Key> where) {
+    escaped[run] |= where.bits() << lane;
+    any_escaped = true;
+  }
+
+  template <class Key>
+  HWY_INLINE Flags<Key> escapes(size_t run, size_t lane) const {
+    return Flags<Key>::from_bits(escaped[run] >> lane);
+  }
+
+  // The first run from `run` on in which any of `cells` escaped, or else at least `end`.
+  HWY_INLINE size_t next_escape(size_t run, size_t end, uint16_t cells = UINT16_MAX) const {
+    const hn::CappedTag<uint16_t, kRunsAtOnce> tag;
+    for (; any_escaped && run < end; run += hn::Lanes(tag)) {
+      const auto some = hn::And(hn::LoadU(tag, &escaped[run]), hn::Set(tag, cells));
+      const intptr_t first = hn::FindFirstTrue(tag, hn::Ne(some, hn::Zero(tag)));
+      if (first >= 0) return run + first;
+    }
+    return end;
+  }
+
+  void clear_escapes() {
+    if (std::exchange(any_escaped, false)) std::ranges::fill(escaped, 0);
+  }
+
+  std::vector<CodeRow> rows;
+  std::vector<uint16_t> escaped;  // a bit for each cell
+  bool any_escaped = false;
+
+ private:
+  static constexpr size_t kRunsAtOnce = 32;
+};
+
+// Observations that come from values, and leave their codes in the log.
+template <class Real>
+struct FromValues {
+  static constexpr bool kHasCodes = false;
+  // Each run is a stream of its own, and a batch has more than the processor can follow.
+  static constexpr size_t kPrefetchBytes = 2 * kTileCells * sizeof(Real);
+  const std::byte* const* values;
+  size_t offset;  // of the tile
+
+  HWY_INLINE Pack<KeyOf<Real>> keys(size_t run, size_t lane) const {
+    const std::byte* first = values[run] + offset + lane * sizeof(Real);
+    __builtin_prefetch(first + kPrefetchBytes);
+    return to_key(Pack<Real>::load(first));
+  }
+};
+
+// Observations whose codes are in the log already. Only the escapes have keys.
+template <class Real>
+struct FromCodes {
+  static constexpr bool kHasCodes = true;
+  const std::array<Real, kTileCells>* escapes;
+
+  HWY_INLINE Pack<KeyOf<Real>> keys(size_t run, size_t lane) const {
+    return to_key(Pack<Real>::load(&escapes[run][lane]));
+  }
+};
+
+}  // namespace quorra::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+#endif
