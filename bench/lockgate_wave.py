@@ -10,9 +10,8 @@ from lockgate_slice import LOCKGATE_SLICE, Slice
 def measure(workload: Slice) -> Figures:
     with Study(workload) as study:
         viewers = Viewers(study, workload.viewers)
-        # A period this long has only one multiple within reach.
         finish_at = time.time() + 1.25 * workload.seconds
-        attempts = study.play(seconds=workload.seconds, wave_period=finish_at)
+        attempts = study.play(seconds=workload.seconds, finish_at=finish_at)
         finishes = [attempt["finish"]["began"] for attempt in attempts.counted]
         return {
             "wave_s": attempts.ended - min(finishes),

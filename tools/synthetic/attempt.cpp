@@ -98,8 +98,7 @@ class Attempt {
   double time_to_send(uint32_t step) const {
     const uint32_t steps = scenario_.ensemble.steps;
     const double time = wall_clock() + scenario_.seconds_of(log_.run) / steps;
-    const double period = scenario_.wave_period;
-    return period > 0 && step + 1 == steps ? std::ceil(time / period) * period : time;
+    return step + 1 == steps ? std::max(time, scenario_.finish_at) : time;
   }
 
   void compute(uint32_t field, uint32_t step) {

@@ -39,8 +39,7 @@ void Scenario::add_options(CLI::App& app) {
 
   app.add_option("--seconds", seconds, "How long the median run computes");
   app.add_option("--tail-index", tail_index, "Give run times a Pareto tail of this index");
-  app.add_option("--wave-period", wave_period,
-                 "Make runs finish together, this many seconds apart");
+  app.add_option("--finish-at", finish_at, "Hold the last step until this many seconds after 1970");
 
   add_choice(app, "--fault", fault, {"none", "die", "hang", "freeze"},
              "How an attempt fails, after sending poisoned values");
