@@ -13,6 +13,7 @@ two, and then whichever part you mean to change.
 
 - [The commit protocol](commit-protocol.md): which steps proved unnecessary, and what the rest cost.
 - [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
+- [Failover](failover.md): where its seconds went, and why one rank received every lost copy.
 - [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
 - [Links](links.md): what receiving a byte costs, and whom to let in.
 - [The disk path](disk-path.md): why logs and checkpoints go round the page cache.

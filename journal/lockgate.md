@@ -26,7 +26,7 @@ cannot say how much each gave. The same study then shed no rank in its first 182
 **The price.** A rank that is really slow is found later. In the full study, one whose link was cut to
 100 Mbit/s was shed after 48 s; on twelve machines, before the change, it had taken 20 s. Its heartbeats
 queued behind data in the throttled link, so it also kept dropping out and coming back, and no blame is
-counted while any rank is away. That is still so.
+counted while any rank is away. [That has been mended](failover.md#a-link-is-choked), and was not the main cause.
 
 ## Moving shards one at a time undid ten proposals
 
@@ -34,14 +34,14 @@ In the full study one machine became slow by itself. Each of its shards moved as
 each move undid the open proposal, and nothing was acknowledged for 23 s more. They now move together.
 That was changed after the study, and has been run only in the simulation and on one machine.
 
+## Failover took 17 to 25 s
+
+A rank that joined was also called slow for 12 s. [failover.md](failover.md) has the causes of both.
+
 ## Seen, and left alone
 
-- **A rank that joins can be called slow** while it loads its first shards. It was cleared 12 s later.
 - **The worst guaranteed bound grows with the mesh.** Over 960 million series it was 25%, where 20,000
   cells of each family stay under 10%. The worst error that was measured was 2.8%.
-- **Failover is slower at this size than the 10 s that small studies meet.** The new primary must replay
-  its log, a new backup must copy 0.5 GB a shard, and the solvers must send the waiting runs again.
-  Keeping backups loaded would save the first, for twice the memory and folding.
 - **Supervisors gossip with every other one.** On 100 machines that took 1.6% to 2.7% of a core on each,
   and it grows with their number.
 - **Moves are one shard at a time from many ranks,** so after several faults a rank's shards are no longer

@@ -79,8 +79,10 @@ corrected after failing seeds.
   Now only one whose process lived through the harm does.
 - A slow rank's job could be delayed by up to 200 s, so the fault went on after faults had ended (1 seed
   in 10,000). Each of a job's two delays is now at most 50 s, which is still longer than any storm.
-  That seed, 2006628, also showed a limit that is **not mended**: a move waited 127 s for its new
-  primary to load, and was never given up. Commits went on, but no stray copy was deleted meanwhile.
+  That seed, 2006628, also showed that a move could wait 127 s for its new primary to load, and was
+  never given up. Moves [now have a deadline](failover.md#a-move-hangs).
+- It forgave a destroyed rank that no rank's ledger named as a voter, though an entry that only etcd had did.
+  With one replica the study then stopped, as it may, and that was taken for a hang. It now reads etcd's too.
 - Its contacts dropped coordinators that the leader had not listed yet. Real supervisors list them all.
 - It met the two-voter limit above, as the model had. That was the system's fault, and for a while we
   wrongly had the seeds avoid it. They no longer do.
