@@ -31,7 +31,7 @@ struct Scenario {
 
   double seconds = 0;      // of computing, in the median run
   double tail_index = 0;   // of a Pareto factor on each run's time, which is at most 10; 0: none
-  double finish_at = 0;  // last steps wait for a multiple of this on the wall clock; 0: none
+  double finish_at = 0;  // last steps wait until this time on the wall clock
 
   // An attempt that is going to fail sends poison throughout, so that any trace of it would show.
   Fault fault = Fault::kNone;
