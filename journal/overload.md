@@ -63,7 +63,16 @@ that if a proposal fails under a backlog, its solvers send again. Pinned runs ke
 
 Part of the gap was of our own making. To save CPU, a rank and the leader rest up to 20 ms between passes when
 many runs are attached ([throughput.md](throughput.md)), and about eight such passes lie between one fold and the
-next. Those now skip the rest.
+next. Those now skip the rest. Switching as before, five times each:
+
+| | Runs a second, in each spell | Batch | Busy |
+|---|---|---|---|
+| Ample staging, no rests | 77, 136, 154, 135, 164 | 119 | 0.77 |
+| With the rests | 127, 79, 136, 85, 95 | 59 | 0.62 |
+| **Without** | 110, 122, 136, 118, 119 | 59 | 0.80 |
+| Without, and waiting for 85% of the staging | 122, 119, 136, 135, 129 | 59 | 0.83 |
+
+The last two had the same batches, so their difference shows the noise.
 
 ## Pinned runs
 
@@ -87,3 +96,5 @@ One run on a busy machine had been seen to stall, and left no logs. We have not 
 - A small `overload` on 8 cores, shared with 32 busy loops, lost no run and had a slowest acknowledgment of 8.7 s.
   But its progress line then stood still for 30 s, while the benchmark checked its answers, and looked just like
   a stall. It now says what it is doing. That may be all that was seen; we cannot tell.
+- `lockgate-wave` did hang on a busy machine, with 191 runs attached and none sealed. The fault was the synthetic
+  solver's: a run that missed the wave slept until the next multiple of its time since 1970. `overload` has no waves.
