@@ -7,16 +7,21 @@
 
 namespace quorra {
 
+// The values of a sender's block of cells in one slab, in the field's precision.
+struct SlabValues {
+  SlabIndex slab;
+  Buffer values;
+};
+
 // One sender's block of each slab of a run, by sequence number, kept for sending and resending.
 class Retention {
  public:
   // `layout` must outlive this object.
   Retention(const Layout& layout, ShardRange block) : layout_(layout), block_(block) {}
 
-  // `values` are those of the block's cells, in the field's precision.
-  void add(SlabIndex slab, Buffer values) {
-    bytes_ += values.size();
-    kept_.push_back({slab, std::move(values)});
+  void add(SlabValues slab) {
+    bytes_ += slab.values.size();
+    kept_.push_back(std::move(slab));
   }
 
   // Returns the bytes freed.
@@ -44,14 +49,9 @@ class Retention {
   }
 
  private:
-  struct Kept {
-    SlabIndex slab;
-    Buffer values;
-  };
-
   const Layout& layout_;
   const ShardRange block_;
-  std::deque<Kept> kept_;
+  std::deque<SlabValues> kept_;
   uint32_t first_ = 0;
   uint64_t bytes_ = 0;
 };

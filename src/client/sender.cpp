@@ -27,8 +27,8 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const Layout& l
   follow(routes);
 }
 
-void Sender::add(SlabIndex slab, Buffer values) {
-  retention_.add(slab, std::move(values));
+void Sender::add(std::vector<SlabValues> slabs) {
+  for (SlabValues& slab : slabs) retention_.add(std::move(slab));
   for (auto& [primary, feed] : feeds_) feed.pump();
 }
 

@@ -26,9 +26,8 @@ class Sender {
   Sender(Loop& loop, Network& network, Contacts& contacts, const Layout& layout,
          const wire::Routes& routes, Options options);
 
-  // `values` are those of the block's cells, in the field's precision. Every sender of a run is
-  // given the slabs in the same order.
-  void add(SlabIndex slab, Buffer values);
+  // Every sender of a run is given the slabs in the same order. Those of one call share writes.
+  void add(std::vector<SlabValues> slabs);
   // Takes the leader's word on where the primaries are.
   void follow(const wire::Routes& routes);
 

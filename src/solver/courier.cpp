@@ -4,6 +4,7 @@
 #include "directory/contacts.h"
 #include "os/os_network.h"
 #include "solver/failure.h"
+#include "solver/outbox.h"
 
 namespace quorra {
 
@@ -13,6 +14,12 @@ struct Courier::Links {
         layout(directory.layout()),
         credentials(directory.credentials()),
         contacts(directory.path()) {}
+
+  void take(std::vector<SlabValues> taken) {
+    slabs += static_cast<uint32_t>(taken.size());
+    if (sender) sender->add(std::move(taken));
+    if (attempt) attempt->advance(slabs);
+  }
 
   OsLoop& loop;
   const Layout layout;
@@ -25,6 +32,7 @@ struct Courier::Links {
   std::optional<Sender> sender;
   std::optional<Errand<wire::Outcome>> surrender;
   uint32_t slabs = 0;
+  Outbox outbox{loop, std::bind_front(&Links::take, this)};
 };
 
 Courier::Courier(const StudyDirectory& directory)
@@ -77,12 +85,7 @@ void Courier::start_sending(const wire::Routes& routes, Sender::Options options)
   });
 }
 
-void Courier::add(SlabIndex slab, Buffer values) {
-  post([this, slab, values = std::move(values)]() mutable {
-    if (links_->sender) links_->sender->add(slab, std::move(values));
-    if (links_->attempt) links_->attempt->advance(++links_->slabs);
-  });
-}
+void Courier::add(SlabValues slab, bool urgent) { links_->outbox.put(std::move(slab), urgent); }
 
 void Courier::abandon(const wire::Abandon& abandon) {
   post([this, abandon] {

@@ -28,9 +28,9 @@ class Courier {
   void attach(const Admit& attempt);
   void seal();
 
-  // For senders. See Sender.
+  // For senders. See Sender and Outbox.
   void start_sending(const wire::Routes& routes, Sender::Options options);
-  void add(SlabIndex slab, Buffer values);
+  void add(SlabValues slab, bool urgent);
 
   // For any rank. The answer is the outcome.
   void abandon(const wire::Abandon& abandon);
@@ -47,7 +47,7 @@ class Courier {
   void conclude(const wire::Outcome& outcome);
 
   const std::shared_ptr<Background> background_;
-  std::unique_ptr<Links> links_;  // the background thread's
+  std::unique_ptr<Links> links_;  // the background thread's, all but its outbox
   std::mutex mutex_;
   std::condition_variable changed_;
   News news_;

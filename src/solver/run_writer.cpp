@@ -100,7 +100,9 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
     is_float() ? shuffle_->complete(values_in<float>(block))
                : shuffle_->complete(values_in<double>(block));
     schedule_->note_sent(slab);
-    if (sends()) courier_->add(slab, std::move(block));
+    // A pinned attempt has room for more only when this has been sent.
+    const bool urgent = terms_.attempt.pinned || schedule_->complete();
+    if (sends()) courier_->add({slab, std::move(block)}, urgent);
   });
 }
 

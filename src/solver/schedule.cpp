@@ -29,6 +29,8 @@ SlabIndex Schedule::check_next(std::string_view field, int64_t step) const {
   throw UserError(fact + ". Send each step of each field once, in order from 0");
 }
 
+bool Schedule::complete() const { return std::ranges::min(next_step_) == layout_.steps; }
+
 void Schedule::check_complete() const {
   for (size_t field = 0; field < next_step_.size(); ++field) {
     if (next_step_[field] == layout_.steps) continue;

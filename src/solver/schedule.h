@@ -15,6 +15,7 @@ class Schedule {
   // Throws UserError unless this is the next step of a field of the study.
   SlabIndex check_next(std::string_view field, int64_t step) const;
   void note_sent(SlabIndex slab) { ++next_step_[layout_.field_of(slab)]; }
+  bool complete() const;
   // Throws UserError unless every slab has been sent.
   void check_complete() const;
 

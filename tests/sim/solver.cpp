@@ -64,8 +64,8 @@ void Solver::send_step() {
   for (uint32_t field = 0; field < layout.fields.size(); ++field) {
     const SlabIndex slab = layout.slab_index(field, steps_sent_);
     for (uint32_t part = 0; part < options_.senders; ++part) {
-      senders_[part].add(slab,
-                         values_of(layout, token_, slab, layout.block(part, options_.senders)));
+      senders_[part].add(
+          {{slab, values_of(layout, token_, slab, layout.block(part, options_.senders))}});
     }
   }
   link_->advance(++steps_sent_ * static_cast<uint32_t>(layout.fields.size()));

@@ -31,7 +31,7 @@ struct Sending : testing::Test {
       for (int shard = 2; shard < 6; ++shard) {
         std::memset(values.data() + (shard - 2) * kShardBytes, 10 * slab + shard, kShardBytes);
       }
-      sender->add(slab, values);
+      sender->add({{slab, values}});
     }
   }
 
