@@ -1,5 +1,6 @@
 """How throughput grows with ranks and cores, and how the cost of a value changes with size."""
 
+from contextlib import ExitStack
 from dataclasses import dataclass, replace
 
 from harness import Figures, Study, Workload, note, percentile, run_benchmark
@@ -10,7 +11,7 @@ class Scaling(Workload):
     """`cells` is one rank's share, and `ranks` the most."""
 
     many_ranks: int = 480
-    parts: str = "ranks,cores,size,many"
+    parts: str = "ranks,apart,cores,size,many"
 
 
 def trial(workload: Workload) -> Figures:
@@ -58,6 +59,23 @@ def over_ranks(base: Scaling) -> Figures:
     }
 
 
+def with_ranks_apart(base: Scaling) -> Figures:
+    """What the machine allows: as many ranks at once, each a study that waits for no other."""
+    with ExitStack() as stack:
+        studies = [stack.enter_context(Study(replace(base, ranks=1))) for _ in range(base.ranks)]
+        before = sum(study.meter.cpu_s_by_role()["rank"] for study in studies)
+        hosts = [study.start_runs() for study in studies]
+        records = [study.wait_for(each) for study, each in zip(studies, hosts)]
+        cpu_s = sum(study.meter.cpu_s_by_role()["rank"] for study in studies) - before
+        for study in studies:
+            study.check()
+    wall_s = sum(attempts.ended - attempts.began for attempts in records) / base.ranks
+    values = base.ranks * base.runs * base.values_per_run
+    return {
+        "apart": {"values_per_s": values / wall_s, "cores_per_rank": cpu_s / wall_s / base.ranks}
+    }
+
+
 def over_cores(base: Scaling) -> Figures:
     trials = {n: trial(replace(base, ranks=1, threads=n, cells=n * base.cells)) for n in (1, 4)}
     return {"core_efficiency": efficiency(trials), "by_cores": trials}
@@ -80,7 +98,13 @@ def with_many_ranks(base: Scaling) -> Figures:
 
 
 def measure(workload: Scaling) -> Figures:
-    parts = {"ranks": over_ranks, "cores": over_cores, "size": over_size, "many": with_many_ranks}
+    parts = {
+        "ranks": over_ranks,
+        "apart": with_ranks_apart,
+        "cores": over_cores,
+        "size": over_size,
+        "many": with_many_ranks,
+    }
     figures: Figures = {}
     for name in workload.parts.split(","):
         figures |= parts[name](workload)
