@@ -20,6 +20,7 @@ class Moves {
     if (count >= kShortestSpan) return spans_.push_back({from, to, count});
     if (sources_.empty()) sources_.assign(places_, kNoSource);
     for (uint32_t i = 0; i < count; ++i) sources_[to + i] = from + i;
+    scattered_ += count;
   }
 
   // Call once, after the last add().
@@ -32,6 +33,9 @@ class Moves {
       row = end;
     }
   }
+
+  // How many elements move one by one.
+  size_t scattered() const { return scattered_; }
 
   // False if one of the values does not fit in a To. Call it under a DefaultArithmetic.
   template <class From, class To>
@@ -47,7 +51,7 @@ class Moves {
     return true;
   }
 
-  // The same for values that have been through apply() already.
+  // The same for values that have been converted already.
   template <class T>
   void copy(const T* in, T* out) const {
     for (const Span& span : spans_) std::copy_n(in + span.from, span.count, out + span.to);
@@ -74,6 +78,7 @@ class Moves {
   }
 
   size_t places_;
+  size_t scattered_ = 0;
   std::vector<Span> spans_;
   std::vector<uint32_t> sources_;  // for each place; empty if there are only spans
   std::vector<Row> rows_;

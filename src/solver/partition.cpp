@@ -21,6 +21,20 @@ std::string claimants(uint32_t offset, std::span<const std::span<const Piece>> p
                               : fmt::format("ranks {} and {} both claim", ranks[0], ranks[1]);
 }
 
+// If the pieces hold as many cells as there are, and miss none, they hold none twice.
+bool covers_once(uint64_t cells, std::span<const std::span<const Piece>> pieces_by_rank) {
+  std::string claimed(cells, false);
+  uint64_t claims = 0;
+  for (const std::span<const Piece> pieces : pieces_by_rank) {
+    for (const Piece& piece : pieces) {
+      claimed[piece.offset] = true;  // spares a lone cell the call
+      std::fill_n(&claimed[piece.offset] + 1, piece.count - 1, char{true});
+      claims += piece.count;
+    }
+  }
+  return claims == cells && claimed.find(char{false}) == std::string::npos;
+}
+
 }  // namespace
 
 Blocks::Blocks(const Layout& layout, int ranks) : blocks_(ranks), rank_for_(layout.shards()) {
@@ -65,6 +79,7 @@ std::vector<Stretch> cut_into_stretches(const Layout& layout, const Blocks& bloc
 
 void check_cover(const Layout& layout, ShardRange block,
                  std::span<const std::span<const Piece>> pieces_by_rank) {
+  if (covers_once(layout.cells_in(block), pieces_by_rank)) return;
   enum : uint8_t { kUnclaimed, kClaimed, kDoubled };
   std::vector<uint8_t> claims(layout.cells_in(block), kUnclaimed);
   for (const std::span<const Piece> pieces : pieces_by_rank) {
@@ -74,8 +89,6 @@ void check_cover(const Layout& layout, ShardRange block,
       }
     }
   }
-  if (std::ranges::count(claims, kClaimed) == std::ssize(claims)) return;
-
   const uint64_t first = layout.first_cell(block.first);
   const auto how_many = [&](uint8_t kind) {
     return fmt::format("{} of the cells {} to {}", std::ranges::count(claims, kind), first,

@@ -29,6 +29,7 @@ Shuffle::Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
     : group_(group),
       layout_(layout),
       blocks_(blocks),
+      value_count_(cell_ids.size()),
       out_extents_(group.size()),
       in_extents_(group.size()) {
   const int self = group.rank();
@@ -52,6 +53,9 @@ Shuffle::Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
     pieces_by_rank[self] = own;
     check_cover(layout, blocks.of(self), pieces_by_rank);
     plan_incoming(pieces_by_rank);
+    if (own_.scattered() + outgoing_.scattered() > value_count_ / 2) {
+      converted_ = Buffer::allocate(value_count_ * layout.widest_value_bytes());
+    }
   }));
 }
 

@@ -33,6 +33,11 @@ class Shuffle {
   std::optional<BadValue> pack(const From* values, To* block) {
     const DefaultArithmetic arithmetic;
     To* const own = in_place_ ? block : values_in<To>(in_) + in_extents_[group_.rank()].offset;
+    if (convert_in_order<To>(values)) {
+      own_.copy(values_in<To>(converted_), own);
+      outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
+      return std::nullopt;
+    }
     if (own_.apply(values, own) && outgoing_.apply(values, values_in<To>(out_)))
       return std::nullopt;
     return find_bad<To>(values);
@@ -48,6 +53,16 @@ class Shuffle {
 
  private:
   using Extents = std::vector<quorra_extent>;
+
+  // Scattered values are best read in order, and then gathered from a copy that is in the cache.
+  // That reads ghost cells too, so it is given up once any value does not fit.
+  template <class To, class From>
+  bool convert_in_order(const From* values) {
+    if (converted_.empty()) return false;
+    if (convert(values, values_in<To>(converted_), value_count_)) return true;
+    converted_ = {};
+    return false;
+  }
 
   template <class To, class From>
   BadValue find_bad(const From* values) const {
@@ -68,12 +83,14 @@ class Shuffle {
   Group& group_;
   const Layout& layout_;
   const Blocks& blocks_;
+  const size_t value_count_;
   std::vector<Stretch> stretches_;
   Moves own_;                         // from the solver's values to the block, or to in_
   Moves outgoing_;                    // from the solver's values to out_
   Moves incoming_;                    // from in_ to the block
   Extents out_extents_, in_extents_;  // in values, not bytes
   Buffer out_, in_;
+  Buffer converted_;  // this rank's values, if most are scattered
   bool exchanges_ = false;
   bool in_place_ = true;  // in_extents_ are in the block, and in_ is not needed
 };

@@ -36,9 +36,9 @@ Partition random_partition(std::mt19937& random, uint64_t cells, int ranks, uint
 
 template <class From, class To>
 void expect_block_in_order(Shuffle& shuffle, const std::vector<int64_t>& ids, uint64_t first_cell,
-                           uint64_t cells) {
+                           uint64_t cells, From ghost) {
   std::vector<From> values;
-  for (const int64_t id : ids) values.push_back(id < 0 ? NAN : id);
+  for (const int64_t id : ids) values.push_back(id < 0 ? ghost : id);
   std::vector<To> block(cells), expected(cells);
   std::iota(expected.begin(), expected.end(), first_cell);
   EXPECT_FALSE(shuffle.pack(values.data(), block.data()));
@@ -55,8 +55,10 @@ void expect_shuffled(const Layout& layout, const Partition& partition, bool may_
     const std::vector<int64_t>& ids = partition[group.rank()];
     Shuffle shuffle(group, layout, blocks, ids);
     const uint64_t first = layout.first_cell(block.first);
-    expect_block_in_order<double, float>(shuffle, ids, first, layout.cells_in(block));
-    expect_block_in_order<float, double>(shuffle, ids, first, layout.cells_in(block));
+    for (const float ghost : {-1.f, NAN, -1.f}) {
+      expect_block_in_order<double, float>(shuffle, ids, first, layout.cells_in(block), ghost);
+      expect_block_in_order<float, double>(shuffle, ids, first, layout.cells_in(block), ghost);
+    }
   });
 }
 
