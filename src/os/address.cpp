@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -51,6 +52,11 @@ Endpoint Endpoint::remote_end_of(int socket) {
   return endpoint;
 }
 
+bool Endpoint::is_loopback() const {
+  if (any.sa_family == AF_INET) return ntohl(v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  return IN6_IS_ADDR_LOOPBACK(&v6.sin6_addr);
+}
+
 std::vector<Endpoint> resolve(const Address& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   const std::string port = std::to_string(address.port);
@@ -66,7 +72,14 @@ std::vector<Endpoint> resolve(const Address& address) {
 }
 
 Descriptor open_socket(const Endpoint& endpoint) {
-  return Descriptor(socket(endpoint.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  Descriptor opened(socket(endpoint.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // Loopback has no congestion, but BBR would still pace it, with a timer for each packet. Anyone
+  // may choose Reno. Once a socket has connected, its pacing can no longer be turned off.
+  constexpr std::string_view kUnpaced = "reno";
+  if (opened && endpoint.is_loopback()) {
+    setsockopt(opened.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+  }
+  return opened;
 }
 
 Descriptor bind_socket(Address& address) {

@@ -101,6 +101,7 @@ struct OsNetwork::Parts {
   LinkKey key;
   std::string address;
   std::optional<Listener> listener;
+  bool lends = false;
 };
 
 OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials)
@@ -123,8 +124,10 @@ OsNetwork::~OsNetwork() = default;
 const std::string& OsNetwork::address() const { return parts_->address; }
 
 std::unique_ptr<Link> OsNetwork::connect(const std::string& address) {
-  return std::make_unique<TcpLink>(parts_->loop, parts_->key, address);
+  return std::make_unique<TcpLink>(parts_->loop, parts_->key, address, parts_->lends);
 }
+
+void OsNetwork::lend_bulk() { parts_->lends = true; }
 
 void OsNetwork::listen(Acceptor accept) {
   QUORRA_CHECK(parts_->listener.has_value());

@@ -32,6 +32,11 @@ class OsNetwork final : public Network {
   std::unique_ptr<Link> connect(const std::string& address) override;
   void listen(Acceptor accept) override;
 
+  // Links that are dialled from now on may send bulk without copying it, on LendingStream's terms.
+  void lend_bulk();
+  // Smaller pieces are always copied.
+  static constexpr size_t kLentFrom = 64 << 10;
+
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;

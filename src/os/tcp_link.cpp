@@ -48,12 +48,13 @@ TcpLink::TcpLink(OsLoop& loop, const LinkKey& key)
   }));
 }
 
-TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const std::string& address)
+TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const std::string& address, bool lends)
     : TcpLink(loop, key) {
-  dialing_ = Socket::dial(loop, address, [this, address](auto socket, const auto& problem) {
+  dialing_ = Socket::dial(loop, address, [this, address, lends](auto socket, const auto& problem) {
     dialing_.reset();
     if (!socket) return close("cannot connect to " + address + ": " + problem);
     socket_ = std::move(socket);
+    if (lends) lender_.emplace(*socket_);
     task (&TcpLink::greet)();
   });
 }
@@ -103,11 +104,17 @@ void TcpLink::close(const std::string& reason) {
   stage_ = Stage::kClosed;
   dialing_.reset();
   tls_.reset();
+  lender_.reset();
   socket_.reset();
   incoming_ = {};
   outgoing_ = {};
   if (vetted_) return std::exchange(vetted_, nullptr)(false);
   if (const auto handlers = handlers_; handlers && handlers->on_closed) handlers->on_closed(reason);
+}
+
+Stream& TcpLink::stream() {
+  if (tls_) return *tls_;
+  return lender_ ? static_cast<Stream&>(*lender_) : *socket_;
 }
 
 void TcpLink::greet() {

@@ -5,6 +5,7 @@
 #include "env/network.h"
 #include "os/frames.h"
 #include "os/handshake.h"
+#include "os/lending_stream.h"
 #include "os/socket.h"
 #include "os/tls.h"
 
@@ -13,8 +14,8 @@ namespace quorra {
 // A Link's life: connect, handshake, perhaps TLS's handshake, and then frames.
 class TcpLink final : public Link {
  public:
-  // Dials.
-  TcpLink(OsLoop& loop, const LinkKey& key, const std::string& address);
+  // Dials. If it `lends`, and has no TLS, it writes through a LendingStream.
+  TcpLink(OsLoop& loop, const LinkKey& key, const std::string& address, bool lends);
   // Answers. `vetted` is told, once, whether the peer proved itself; it may destroy the link.
   TcpLink(OsLoop& loop, const LinkKey& key, Descriptor socket, std::function<void(bool)> vetted);
 
@@ -31,7 +32,7 @@ class TcpLink final : public Link {
   // A task that takes `step` if the link is still there, and closes the link if that fails.
   Task task(Step step);
   void close(const std::string& reason);
-  Stream& stream() { return tls_ ? static_cast<Stream&>(*tls_) : *socket_; }
+  Stream& stream();
 
   void greet();
   void say_handshake();
@@ -52,6 +53,7 @@ class TcpLink final : public Link {
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<TlsStream> tls_;
+  std::optional<LendingStream> lender_;
   std::shared_ptr<const Handlers> handlers_;  // shared with any call to them that is under way
   FrameReader incoming_;
   FrameQueue outgoing_;

@@ -80,6 +80,7 @@ void Courier::start_sending(const wire::Routes& routes, Sender::Options options)
     publish([&](News& news) { news.dropped_bytes += bytes; });
   };
   post([this, routes, options] {
+    if (!options.keep_bytes) links_->network.value().lend_bulk();
     links_->sender.emplace(links_->loop, links_->network.value(), links_->contacts, links_->layout,
                            links_->later_routes.value_or(routes), options);
   });

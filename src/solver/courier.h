@@ -28,7 +28,8 @@ class Courier {
   void attach(const Admit& attempt);
   void seal();
 
-  // For senders. See Sender and Outbox.
+  // For senders. See Sender and Outbox. Unless the attempt is pinned, the kernel may read the
+  // values even after this object has gone: they must come from a SlabStore that outlives it.
   void start_sending(const wire::Routes& routes, Sender::Options options);
   void add(SlabValues slab, bool urgent);
 

@@ -182,6 +182,7 @@ RunWriter::Result RunWriter::finish() {
       });
     });
     epoch_ = static_cast<Epoch>(group_.agree(failure, epoch).highest_call);
+    if (epoch_ != 0) store_->allow_reuse();
     end({QUORRA_BAD_INPUT, "it sent a step after finish. Attach anew for another run"});
   });
 }
