@@ -108,6 +108,9 @@ def measure(workload: Scaling) -> Figures:
     figures: Figures = {}
     for name in workload.parts.split(","):
         figures |= parts[name](workload)
+    if "by_ranks" in figures and "apart" in figures:
+        together = figures["by_ranks"][max(figures["by_ranks"])]
+        figures["share_of_apart"] = together["values_per_s"] / figures["apart"]["values_per_s"]
     return figures
 
 
