@@ -16,12 +16,16 @@ bool fits(double value) {
   return std::is_same_v<To, float> ? fits_float32(value) : std::isfinite(value);
 }
 
+// Results that nothing will read soon are best written past the cache, which spares fetching the
+// memory that they replace.
+enum class Stores { kCached, kStreamed };
+
 // Returns false, having written anything, unless every value fits. Into a float, the result is that
 // of narrow(). Call it under a DefaultArithmetic.
-bool convert(const double* in, float* out, size_t count);
-bool convert(const float* in, float* out, size_t count);
-bool convert(const double* in, double* out, size_t count);
-bool convert(const float* in, double* out, size_t count);
+bool convert(const double* in, float* out, size_t count, Stores stores = Stores::kCached);
+bool convert(const float* in, float* out, size_t count, Stores stores = Stores::kCached);
+bool convert(const double* in, double* out, size_t count, Stores stores = Stores::kCached);
+bool convert(const float* in, double* out, size_t count, Stores stores = Stores::kCached);
 
 // While it lives, this thread rounds to nearest, keeps subnormals and traps nothing. Many solvers
 // trap on NaN or flush to zero, and should get an error message and the same bits all the same.

@@ -39,9 +39,9 @@ class Moves {
 
   // False if one of the values does not fit in a To. Call it under a DefaultArithmetic.
   template <class From, class To>
-  bool apply(const From* in, To* out) const {
+  bool apply(const From* in, To* out, Stores stores = Stores::kCached) const {
     for (const Span& span : spans_) {
-      if (!convert(in + span.from, out + span.to, span.count)) return false;
+      if (!convert(in + span.from, out + span.to, span.count, stores)) return false;
     }
     std::array<From, kLongestRow> gathered;
     for (const Row& row : rows_) {

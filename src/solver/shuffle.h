@@ -38,8 +38,10 @@ class Shuffle {
       outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
       return std::nullopt;
     }
-    if (own_.apply(values, own) && outgoing_.apply(values, values_in<To>(out_)))
+    if (own_.apply(values, own, in_place_ ? Stores::kStreamed : Stores::kCached) &&
+        outgoing_.apply(values, values_in<To>(out_))) {
       return std::nullopt;
+    }
     return find_bad<To>(values);
   }
 

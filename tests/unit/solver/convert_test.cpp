@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include <cstring>
+#include <utility>
 #include <vector>
 
 namespace quorra {
@@ -49,6 +50,34 @@ TEST(Convert, RejectsWhatTheFieldCannotHold) {
   }
   expect_converted<double, float>(-3.5e38, false);
   expect_converted<double, double>(Limits::max(), true);
+}
+
+template <class From, class To>
+void expect_streamed_like_cached(size_t offset) {
+  std::vector<From> in(10'000);
+  for (size_t i = 0; i < in.size(); ++i) in[i] = i % 700 == 0 ? -1e-40 : 0.1 * i;
+  std::vector<To> cached(offset + in.size() + 1), streamed(cached.size());
+  ASSERT_TRUE(convert(in.data(), &cached[offset], in.size()));
+  ASSERT_TRUE(convert(in.data(), &streamed[offset], in.size(), Stores::kStreamed));
+  EXPECT_EQ(streamed, cached);
+  for (const size_t place : {size_t{0}, in.size() / 2, in.size() - 1}) {
+    const From sound = std::exchange(in[place], NAN);
+    EXPECT_FALSE(convert(in.data(), &streamed[offset], in.size(), Stores::kStreamed));
+    in[place] = sound;
+  }
+}
+
+TEST(Convert, StreamsTheSameValuesToAnyAddress) {
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (size_t offset = 0; offset < 32; ++offset) {
+      expect_streamed_like_cached<double, float>(offset);
+      expect_streamed_like_cached<double, double>(offset);
+      expect_streamed_like_cached<float, float>(offset);
+      expect_streamed_like_cached<float, double>(offset);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(Convert, IgnoresAndPreservesTheSolversArithmetic) {
