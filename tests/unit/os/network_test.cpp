@@ -4,9 +4,11 @@
 
 #include <list>
 #include <random>
+#include <thread>
 
 #include "base/codec.h"
 #include "os/os_network.h"
+#include "os/signals_blocked.h"
 #include "os/tcp_link.h"
 #include "unit/os/harness.h"
 
@@ -58,6 +60,14 @@ class RealNetwork : public testing::TestWithParam<bool> {
     return dialed.emplace_back(OsNetwork(loop, as).connect(address));
   }
   End& dial() { return dial(credentials, server->address()); }
+
+  End& dial_to_lend() {
+    OsNetwork network(loop, credentials);
+    network.lend_bulk();
+    return dialed.emplace_back(network.connect(server->address()));
+  }
+
+  void expect_frames_of_any_shape_in_order(End& end);
 
   std::string refusal(const Credentials& as, const std::string& address) {
     const End& end = dial(as, address);
@@ -144,14 +154,13 @@ class RealNetwork : public testing::TestWithParam<bool> {
 INSTANTIATE_TEST_SUITE_P(, RealNetwork, testing::Bool(),
                          [](auto info) { return info.param ? "Tls" : "Plain"; });
 
-TEST_P(RealNetwork, CarriesFramesOfAnyShapeInOrder) {
+void RealNetwork::expect_frames_of_any_shape_in_order(End& end) {
   const Buffer noise = Buffer::allocate(8 << 20);
   fill_random(noise.writable());
   std::mt19937 random(1);
   const auto some = [&](int bits) {
     return noise.slice(random() % 999, random() % (1 << random() % bits));
   };
-  End& end = dial();
   std::vector<std::string> sent;
   for (int i = 0; i < 600; ++i) {
     const ByteView head = some(18).view();
@@ -171,6 +180,35 @@ TEST_P(RealNetwork, CarriesFramesOfAnyShapeInOrder) {
   }
   EXPECT_EQ(end.link->queued_bytes(), 0);
   EXPECT_GT(end.drained, 0);
+}
+
+TEST_P(RealNetwork, CarriesFramesOfAnyShapeInOrder) { expect_frames_of_any_shape_in_order(dial()); }
+
+TEST_P(RealNetwork, CarriesLentFramesOfAnyShapeInOrder) {
+  const SignalsBlocked blocked;
+  expect_frames_of_any_shape_in_order(dial_to_lend());
+}
+
+TEST_P(RealNetwork, WhatOneLinkCouldNotLendNeverReachesAnother) {
+  std::jthread([this] {  // whose SIGPIPE, if any, ends with it
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    const Buffer noise = Buffer::allocate(32 << 20);
+    fill_random(noise.writable());
+    const End& broken = dial_to_lend();
+    ASSERT_TRUE(run_until(loop, [&] { return !accepted.empty(); }));
+    broken.link->send(Bytes(1), {noise});
+    accepted.clear();
+    ASSERT_TRUE(run_until(loop, [&] { return !broken.closed.empty(); }));
+
+    for (int i = 0; i < 2; ++i) dial_to_lend().link->send(Bytes(1), {noise});
+    const auto has_frame = [](const End& end) { return !end.frames.empty(); };
+    ASSERT_TRUE(run_until(loop, [&] { return std::ranges::count_if(accepted, has_frame) == 2; }));
+    for (const End& end : accepted) {
+      EXPECT_TRUE(text_of(end.frames.front().bulk.view()) == text_of(noise.view()));
+    }
+  });
 }
 
 TEST_P(RealNetwork, CarriesTheWholeLedgerOfTheLongestStudy) {
