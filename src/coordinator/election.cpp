@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/etcd_value.h"
+
 namespace quorra {
 namespace {
 
@@ -23,15 +25,6 @@ struct Bid {
   uint64_t spell = 0;
   QUORRA_FIELDS(card, spell)
 };
-
-template <class T>
-std::optional<T> parse(const std::string& value) {
-  try {
-    return decode<T>(bytes_of(value));
-  } catch (const CorruptData&) {
-    return std::nullopt;
-  }
-}
 
 }  // namespace
 
@@ -124,10 +117,10 @@ void Election::observe(const MetaStore::Result& result) {
   for (const auto& [key, value] : result.values) {
     if (key == keys::kLeader) {
       holder = value;
-      if (const auto bid = parse<Bid>(value)) leader_ = bid->card;
+      if (const auto bid = from_etcd<Bid>(value)) leader_ = bid->card;
     } else if (key == keys::kPublished) {
-      published_ = std::max(published_, parse<uint64_t>(value).value_or(0));
-    } else if (const auto card = parse<NodeCard>(value); key.starts_with(keys::kCoordinators)) {
+      published_ = std::max(published_, from_etcd<uint64_t>(value).value_or(0));
+    } else if (const auto card = from_etcd<NodeCard>(value); key.starts_with(keys::kCoordinators)) {
       if (card) coordinators_.push_back(*card);
     }
   }
@@ -138,13 +131,13 @@ void Election::observe(const MetaStore::Result& result) {
   MetaStore::Transaction next;
   const std::string my_key = keys::kCoordinators + card_.name;
   if (std::exchange(registered_, lease_) != lease_ || !result.values.contains(my_key)) {
-    next.puts.push_back({my_key, std::string(text_of(encode(card_))), lease_});
+    next.puts.push_back({my_key, to_etcd(card_), lease_});
   }
   // There is no need to wait for the lease of an earlier spell or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
   if (!mandate_ && (vacant || leader_is_cut_off()) && lease_is_fresh() &&
       loop_.now() >= abstain_until_) {
-    if (bid_.empty()) bid_ = text_of(encode(Bid{card_, loop_.random()}));
+    if (bid_.empty()) bid_ = to_etcd(Bid{card_, loop_.random()});
     next.expect.push_back({keys::kLeader, holder});
     next.puts.push_back({keys::kLeader, bid_, lease_});
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/election.h"
+#include "coordinator/etcd_value.h"
 
 namespace quorra {
 namespace {
@@ -18,23 +19,20 @@ std::string page_after(const Head& head) {
   return fmt::format("{}{:017}", kEntries, head.index / kPageEntries);
 }
 
-std::string value_of(const auto& value) { return std::string(text_of(encode(value))); }
-
 std::optional<std::string> lookup(const std::map<std::string, std::string>& values,
                                   const std::string& key) {
   const auto found = values.find(key);
   return found == values.end() ? std::nullopt : std::optional(found->second);
 }
 
-// Stops at whatever is damaged or does not attach. Returns whether it has got to the next page.
+// Stops at whatever is damaged or does not attach, which rewrite() then replaces.
+// Returns whether it has got to the next page.
 bool merge_page(Ledger& ledger, const std::map<std::string, std::string>& values) {
   const std::string page = page_after(ledger.head());
-  try {
-    for (const auto& [key, value] : values) {
-      if (key.starts_with(page) && !ledger.merge(decode<Excerpt>(bytes_of(value)))) break;
-    }
-  } catch (const CorruptData&) {
-    // What was read so far still counts, and rewrite() replaces the rest.
+  for (const auto& [key, value] : values) {
+    if (!key.starts_with(page)) continue;
+    const std::optional<Excerpt> excerpt = from_etcd<Excerpt>(value);
+    if (!excerpt || !ledger.merge(*excerpt)) break;
   }
   return page_after(ledger.head()) > page;
 }
@@ -91,13 +89,13 @@ void EtcdLedger::read_rest(Ledger& ledger, Task done) {
   insist({.read_prefixes = {kHead, page}}, [=, this, &ledger](bool, const Values& values) {
     head_value_ = lookup(values, kHead);
     if (merge_page(ledger, values)) return read_rest(ledger, done);
-    if (head_value_.value_or(value_of(Head{})) == value_of(ledger.head())) head_ = ledger.head();
+    if (head_value_.value_or(to_etcd(Head{})) == to_etcd(ledger.head())) head_ = ledger.head();
     done();
   });
 }
 
 void EtcdLedger::advance(MetaStore::Transaction transaction, const Head& head, Task done) {
-  const std::string value = value_of(head);
+  const std::string value = to_etcd(head);
   transaction.expect.push_back({kHead, head_value_});
   transaction.puts.push_back({kHead, value});
   transaction.read_prefixes.push_back(kHead);
@@ -113,8 +111,8 @@ void EtcdLedger::advance(MetaStore::Transaction transaction, const Head& head, T
 void EtcdLedger::write(const Excerpt& excerpt, Task done) {
   Head head = excerpt.after;
   for (const Entry& entry : excerpt.entries) head = Ledger::next_head(head, entry);
-  advance({.puts = {{key_after(excerpt.after), value_of(excerpt)},
-                    {keys::kPublished, value_of(excerpt.entries.back().published)}}},
+  advance({.puts = {{key_after(excerpt.after), to_etcd(excerpt)},
+                    {keys::kPublished, to_etcd(excerpt.entries.back().published)}}},
           head, std::move(done));
 }
 

@@ -1,5 +1,6 @@
 #include "sim/autopsy.h"
 
+#include "coordinator/etcd_value.h"
 #include "store/mark_file.h"
 #include "store/shard_store.h"
 
@@ -13,7 +14,7 @@ bool is_newer(const Head& a, const Head& b) {
 Ledger ledger_in_etcd(const Cluster& cluster) {
   Ledger ledger(cluster.layout.shards());
   for (const std::string& excerpt : cluster.etcd.peek_under("ledger/entries/")) {
-    ledger.merge(decode<Excerpt>(bytes_of(excerpt)));
+    if (const auto sound = from_etcd<Excerpt>(excerpt)) ledger.merge(*sound);
   }
   return ledger;
 }

@@ -113,6 +113,12 @@ std::vector<std::string> Etcd::peek_under(const std::string& prefix) const {
   return values;
 }
 
+void Etcd::flip_bit(const std::string& prefix) {
+  const std::vector<std::string> keys = keys_under(prefix);
+  std::string& bytes = values_.at(world_.pick(keys)).bytes;
+  bytes[world_.below(bytes.size())] ^= static_cast<char>(1 << world_.below(8));
+}
+
 MetaStore::Lease Etcd::grant(Duration lifetime) {
   const auto lease = static_cast<MetaStore::Lease>(world_.random() >> 1 | 1);
   leases_[lease] = {lifetime, world_.now() + lifetime};

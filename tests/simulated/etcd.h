@@ -30,6 +30,8 @@ class Etcd {
   void forget(size_t changes);
   // Goes back to when changes() was this.
   void forget_since(size_t then) { forget(changes() - std::min(then, changes())); }
+  // In one of the values whose keys begin so. etcd notices nothing.
+  void flip_bit(const std::string& prefix);
   // Like a new cluster.
   void forget_everything();
 

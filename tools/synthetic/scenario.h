@@ -29,9 +29,9 @@ struct Scenario {
   std::vector<std::string> fields;  // empty: all of the study's
   Partition partition = Partition::kBlock;
 
-  double seconds = 0;      // of computing, in the median run
-  double tail_index = 0;   // of a Pareto factor on each run's time, which is at most 10; 0: none
-  double finish_at = 0;  // last steps wait until this time on the wall clock
+  double seconds = 0;     // of computing, in the median run
+  double tail_index = 0;  // of a Pareto factor on each run's time, which is at most 10; 0: none
+  double finish_at = 0;   // last steps wait until this time on the wall clock
 
   // An attempt that is going to fail sends poison throughout, so that any trace of it would show.
   Fault fault = Fault::kNone;

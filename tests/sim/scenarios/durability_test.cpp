@@ -134,6 +134,26 @@ TEST(Durability, FlippedBitInEveryFileIsRepairedUnasked) {
   }
 }
 
+TEST(Durability, FlippedBitInEtcdIsNeverBelieved) {
+  const char* prefixes[] = {"ledger/entries/", "ledger/", "cluster/published"};
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SimulatedStudy study({.seed = seed});
+    study.complete_runs(0, 3);
+    study.cut_all_power();
+    study.etcd.forget_everything();  // so that the next leader writes many entries in one value
+    study.start_all();
+    study.query();
+
+    study.cut_all_power();
+    study.etcd.flip_bit(prefixes[seed % 3]);
+    study.start_all();
+    study.complete_runs(3, 4);
+    study.cut_all_power();
+    study.start_all();
+    EXPECT_THAT(study.query().manifest, SizeIs(4)) << "seed " << seed;
+  }
+}
+
 TEST(Durability, FullOrFailingDiskTakesItsRankOut) {
   SimulatedStudy study({.ranks = 5});
   study.complete_runs(0, 2);
