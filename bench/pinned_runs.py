@@ -26,7 +26,10 @@ def start_both_kinds(study: Study, workload: PinnedRuns) -> tuple[Hosts, Hosts]:
         **timing,
     )
     study.environment["QUORRA_MEMORY_MB"] = str(workload.memory_mib)
-    pinned = study.start_runs(range(workload.pinned_runs), workload.pinned_concurrency, **timing)
+    # Like the launcher, it does not give a run up for losses that are the fault of the servers.
+    pinned = study.start_runs(
+        range(workload.pinned_runs), workload.pinned_concurrency, max_attempts=100, **timing
+    )
     return pinned, ordinary
 
 
