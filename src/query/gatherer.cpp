@@ -13,7 +13,8 @@ using Status = wire::Answer::Status;
 // Wide enough for any usual job at once: a rank holds on to the state that a Read names, whereas it
 // must replay its log for one that arrives two epochs later. The answers' bytes are budgeted apart.
 constexpr size_t kMostReads = 4096;
-constexpr size_t kMostFormerHolders = 4;
+// Ranks that are drained one by one may hand a shard on many times during one pin.
+constexpr size_t kMostFormerHolders = 64;
 // A rank without shards may have lost them to a hung disk, so its heartbeats are not enough.
 constexpr Duration kHung = 20s;
 

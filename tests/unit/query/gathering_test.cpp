@@ -156,6 +156,17 @@ TEST_F(Gathering, EpochFromBeforeAMoveIsReadFromThoseThatHeldItThen) {
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
 }
 
+TEST_F(Gathering, FirstHoldersAreRememberedThroughManyMoves) {
+  for (uint64_t version = 2; version < 20; ++version) {
+    const Address retired = "retired-" + std::to_string(version);
+    gatherer.learn(std::make_shared<Placement>(Placement{version, {{retired, "c"}, {"c"}}}));
+  }
+  gatherer.learn(std::make_shared<Placement>(Placement{20, {{"c"}, {"c"}}}));
+  c.status = Status::kGone;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+}
+
 TEST_F(Gathering, FormerHolderWithAHungDiskIsNotAwaitedForEver) {
   move_every_shard_to_c();
   gatherer.learn(placement);
