@@ -18,7 +18,8 @@ namespace quorra {
 namespace {
 
 constexpr size_t kPooledFrom = 64 << 10;
-constexpr std::align_val_t kCacheLine{64};
+constexpr size_t kCacheLine = 64;
+constexpr size_t kBlock = 4 << 10;
 
 // Rounds up, so that buffers of similar sizes can stand in for each other.
 size_t size_class(size_t size) {
@@ -44,11 +45,13 @@ Buffer Buffer::allocate(size_t size) {
   buffer.size_ = size;
   if (size >= kPooledFrom) {
     const size_t taken = size_class(size);
-    buffer.data_.reset(pool().take(taken),
-                       [taken](std::byte* memory) { pool().give_back({memory, taken}); });
+    buffer.data_.reset(pool().take(taken), [taken](std::byte* memory) {
+      pool().give_back({memory, taken});
+    });
   } else if (size > 0) {
-    buffer.data_.reset(static_cast<std::byte*>(operator new(size, kCacheLine)),
-                       [](std::byte* memory) { operator delete(memory, kCacheLine); });
+    const std::align_val_t alignment{size % kBlock == 0 ? kBlock : kCacheLine};
+    buffer.data_.reset(static_cast<std::byte*>(operator new(size, alignment)),
+                       [alignment](std::byte* memory) { operator delete(memory, alignment); });
   }
   return buffer;
 }

@@ -26,7 +26,7 @@ uint64_t checksum(ByteView bytes, uint64_t seed = 0);
 class Buffer {
  public:
   Buffer() = default;
-  // Uninitialised, and aligned to 64 bytes (to a page, from 64 KiB up).
+  // Uninitialised, and aligned to 64 bytes (to 4 KiB, if it is a multiple of that or has 64 KiB).
   static Buffer allocate(size_t size);
   static Buffer copy_of(ByteView bytes);
 

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <climits>
 #include <mutex>
+#include <ranges>
 
 #include "base/errors.h"
 
@@ -23,32 +26,60 @@ MutableBytes transfer_room() {
   return room.writable();
 }
 
+bool is_aligned(const std::byte* memory) {
+  return reinterpret_cast<uintptr_t>(memory) % kDiskBlock == 0;
+}
+
 // Copies pieces out as one stream.
 class Gatherer {
  public:
-  explicit Gatherer(std::span<const ByteView> pieces) : pieces_(pieces) {
-    for (ByteView piece : pieces) left_ += piece.size();
+  explicit Gatherer(std::span<const ByteView> pieces) {
+    for (ByteView piece : pieces | std::views::reverse) {
+      left_ += piece.size();
+      if (!pieces_.empty() && piece.data() + piece.size() == pieces_.back().data()) {
+        pieces_.back() = {piece.data(), piece.size() + pieces_.back().size()};
+      } else if (!piece.empty()) {
+        pieces_.push_back(piece);
+      }
+    }
   }
 
   size_t left() const { return left_; }
+
+  // The next bytes, as far as they lie in whole aligned blocks already. They are not taken.
+  std::vector<iovec> blocks_in_place() const {
+    std::vector<iovec> parts;
+    for (ByteView piece : pieces_ | std::views::reverse | std::views::take(IOV_MAX)) {
+      const size_t blocks = piece.size() / kDiskBlock * kDiskBlock;
+      if (blocks == 0 || !is_aligned(piece.data())) break;
+      parts.push_back({const_cast<std::byte*>(piece.data()), blocks});
+      if (blocks < piece.size()) break;
+    }
+    return parts;
+  }
+
+  void skip(size_t count) {
+    left_ -= count;
+    for (; count > 0 && count >= pieces_.back().size(); pieces_.pop_back()) {
+      count -= pieces_.back().size();
+    }
+    if (count > 0) pieces_.back() = pieces_.back().subspan(count);
+  }
+
   // The next bytes, up to `most` and to what fits in transfer_room(), where they are put.
   ByteView take(size_t most) {
     const MutableBytes out = transfer_room().first(std::min({most, left_, transfer_room().size()}));
     for (size_t filled = 0; filled < out.size();) {
-      const ByteView rest = pieces_.front().subspan(used_);
-      const size_t count = std::min(rest.size(), out.size() - filled);
-      std::copy_n(rest.data(), count, out.data() + filled);
+      const size_t count = std::min(pieces_.back().size(), out.size() - filled);
+      std::copy_n(pieces_.back().data(), count, out.data() + filled);
       filled += count;
-      used_ = count < rest.size() ? used_ + count : 0;
-      if (used_ == 0) pieces_ = pieces_.subspan(1);
+      skip(count);
     }
-    left_ -= out.size();
     return out;
   }
 
  private:
-  std::span<const ByteView> pieces_;
-  size_t used_ = 0;  // of the first piece
+  std::vector<ByteView> pieces_;  // the last first, and joined where they adjoin
   size_t left_ = 0;
 };
 
@@ -87,6 +118,7 @@ class OsFile final : public File {
     if (Descriptor direct = source.left() >= kDirectWriteFrom ? open_direct() : Descriptor()) {
       write_cached(source.take(-end % kDiskBlock), end);
       while (source.left() >= kDiskBlock) {
+        if (write_in_place(direct, source, end)) continue;
         const ByteView blocks = source.take(source.left() / kDiskBlock * kDiskBlock);
         const size_t count =
             std::max<ssize_t>(pwrite(direct.get(), blocks.data(), blocks.size(), end), 0);
@@ -114,8 +146,7 @@ class OsFile final : public File {
 
   // Like pread().
   static ssize_t read_direct(const Descriptor& direct, uint64_t offset, MutableBytes out) {
-    if ((offset | reinterpret_cast<uintptr_t>(out.data())) % kDiskBlock == 0 &&
-        out.size() >= kDiskBlock) {
+    if (offset % kDiskBlock == 0 && is_aligned(out.data()) && out.size() >= kDiskBlock) {
       return pread(direct.get(), out.data(), out.size() & -kDiskBlock, offset);
     }
     const MutableBytes room = transfer_room();
@@ -126,6 +157,17 @@ class OsFile final : public File {
     if (count <= static_cast<ssize_t>(skipped)) return std::min<ssize_t>(count, 0);
     return std::copy_n(&room[skipped], std::min(count - skipped, out.size()), out.data()) -
            out.data();
+  }
+
+  // False if nothing could be written without a copy.
+  static bool write_in_place(const Descriptor& direct, Gatherer& source, uint64_t& end) {
+    const std::vector<iovec> parts = source.blocks_in_place();
+    const ssize_t count =
+        parts.empty() ? 0 : pwritev(direct.get(), parts.data(), parts.size(), end);
+    if (count <= 0) return false;
+    source.skip(count);
+    end += count;
+    return true;
   }
 
   void write_cached(ByteView bytes, uint64_t& end) {

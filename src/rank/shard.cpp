@@ -21,11 +21,11 @@ constexpr Duration kLoadWorthLogging = 500ms;
 
 // A record in the making.
 struct Shard::Codes {
-  Codes(size_t slabs, size_t groups) : table(slabs), pieces(groups + 1) {}
+  Codes(size_t slabs, size_t groups) : table(slabs), pieces(groups) {}
 
   std::vector<Section> table;
-  std::vector<Buffer> pieces;       // the preface, then each group's codes
-  std::atomic<uint64_t> bytes = 0;  // of all the codes, kept or not
+  std::vector<std::vector<Buffer>> pieces;  // by group
+  std::atomic<uint64_t> bytes = 0;          // of all the codes, kept or not
 };
 
 bool Shard::is_decided(const StatePtr& state) const {
@@ -124,8 +124,9 @@ void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs,
 
   auto fold = [&arithmetic, id = id_, before = current_, after, runs = std::move(runs), groups,
                codes, room](size_t part) {
-    Buffer piece = arithmetic.fold(id, groups[part], *before, runs, *after, codes->table);
-    if ((codes->bytes += piece.size()) <= room) codes->pieces[part + 1] = std::move(piece);
+    auto pieces = arithmetic.fold(id, groups[part], *before, runs, *after, codes->table);
+    for (const Buffer& piece : pieces) codes->bytes += piece.size();
+    if (codes->bytes <= room) codes->pieces[part] = std::move(pieces);
   };
   const auto finish = [this, &layout, after, codes, count, room](bool sound) {
     QUORRA_CHECK(sound);
@@ -142,13 +143,14 @@ void Shard::log(const StatePtr& after, const std::shared_ptr<Codes>& codes) {
   prepared_ = after;
   const uint64_t study_id = context_.config.study_id;
   const BundleLabel label{BundleKind::kRecord, id_, after->epoch, after->proposal, after->runs};
-  codes->pieces[0] = bundle_preface(study_id, label, codes->table);
-  fresh_record_ = {after->proposal, codes->pieces};
-  const BundleHeader header = parse_header(study_id, codes->pieces[0].view());
+  std::vector<Buffer> pieces{bundle_preface(study_id, label, codes->table)};
+  for (const auto& group : codes->pieces) pieces.insert(pieces.end(), group.begin(), group.end());
+  fresh_record_ = {after->proposal, pieces};
+  const BundleHeader header = parse_header(study_id, pieces[0].view());
   context_.run(
       Lane::kCommitDisk,
-      [store = store_, header, codes, limit = log_file_limit()] {
-        store->append({&header, 1}, codes->pieces, limit);
+      [store = store_, header, pieces, limit = log_file_limit()] {
+        store->append({&header, 1}, pieces, limit);
       },
       nullptr);
 }

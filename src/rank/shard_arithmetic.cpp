@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/section_writer.h"
+
 namespace quorra {
 namespace {
 
@@ -48,21 +50,20 @@ std::shared_ptr<ShardState> ShardArithmetic::allocate(ShardId shard, Epoch epoch
   return state;
 }
 
-Buffer ShardArithmetic::fold(ShardId shard, SlabGroup group, const ShardState& before,
-                             std::span<const RunValues> runs, const ShardState& after,
-                             std::span<Section> table) const {
-  thread_local Bytes codes;  // keeps its pages from one fold to the next
-  codes.clear();
+std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group, const ShardState& before,
+                                          std::span<const RunValues> runs, const ShardState& after,
+                                          std::span<Section> table) const {
+  thread_local Bytes scratch;  // keeps its pages from one fold to the next
+  SectionWriter codes(table.subspan(group.first, group.end - group.first), scratch);
   std::vector<const std::byte*> values(runs.size());
   for (SlabIndex index = group.first; index < group.end; ++index) {
     std::ranges::transform(runs, values.begin(),
                            [&](const RunValues& run) { return run[index].data(); });
-    const size_t start = codes.size();
     estimator(index).fold(layout_.slab(shard, index), before.runs, before.slabs[index].view(),
-                          values, after.slabs[index].writable(), codes);
-    table[index] = Section::of(ByteView(codes).subspan(start));
+                          values, after.slabs[index].writable(), codes.out());
+    codes.end_section();
   }
-  return Buffer::copy_of(codes);
+  return codes.finish();
 }
 
 SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base,

@@ -40,10 +40,10 @@ class ShardArithmetic {
   // A state whose slabs have yet to be filled.
   std::shared_ptr<ShardState> allocate(ShardId shard, Epoch epoch, EpochRecord record) const;
 
-  // Fills the group's slabs of `after` and its rows of `table`, and returns its codes.
-  Buffer fold(ShardId shard, SlabGroup group, const ShardState& before,
-              std::span<const RunValues> runs, const ShardState& after,
-              std::span<Section> table) const;
+  // Fills the group's slabs of `after` and its rows of `table`, and returns its codes in pieces.
+  std::vector<Buffer> fold(ShardId shard, SlabGroup group, const ShardState& before,
+                           std::span<const RunValues> runs, const ShardState& after,
+                           std::span<Section> table) const;
 
  private:
   Layout layout_;

@@ -1,10 +1,26 @@
 #include "store/bundle.h"
 
+#include "env/disk.h"
+
 namespace quorra {
 namespace {
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 constexpr uint64_t kLargestPayload = uint64_t{1} << 48;  // keeps offsets from overflowing
+
+Bytes encode_table(const std::vector<Section>& table, uint64_t payload_bytes) {
+  Bytes encoded = encode(table);
+  if (payload_bytes < kPaddedFrom) return encoded;
+  for (const Section& section : table) Encoder(encoded).put(section.padding);
+  encoded.resize(encoded.size() + -(BundleHeader::kBytes + encoded.size()) % kDiskBlock);
+  return encoded;
+}
+
+uint64_t payload_bytes_of(const std::vector<Section>& table) {
+  uint64_t bytes = 0;
+  for (const Section& section : table) bytes += section.padded_bytes();
+  return bytes;
+}
 
 }  // namespace
 
@@ -19,10 +35,11 @@ void Section::verify(ByteView contents) const {
 
 Buffer bundle_preface(uint64_t study_id, const BundleLabel& label,
                       const std::vector<Section>& table) {
-  const Bytes encoded_table = encode(table);
-  BundleHeader header{label, static_cast<uint32_t>(table.size()),
-                      static_cast<uint32_t>(encoded_table.size()), 0, checksum(encoded_table)};
-  for (const Section& section : table) header.payload_bytes += section.bytes;
+  const uint64_t payload_bytes = payload_bytes_of(table);
+  const Bytes encoded_table = encode_table(table, payload_bytes);
+  const BundleHeader header{label, static_cast<uint32_t>(table.size()),
+                            static_cast<uint32_t>(encoded_table.size()), payload_bytes,
+                            checksum(encoded_table)};
   Bytes preface = encode(header);
   Encoder(preface).put(checksum(preface, study_id));
   QUORRA_CHECK(preface.size() == BundleHeader::kBytes);
@@ -43,10 +60,12 @@ BundleHeader parse_header(uint64_t study_id, ByteView bytes) {
 
 std::vector<Section> parse_table(const BundleHeader& header, ByteView bytes) {
   if (checksum(bytes) != header.table_checksum) throw CorruptData("a table fails its checksum");
-  auto table = decode<std::vector<Section>>(bytes);
-  uint64_t payload_bytes = 0;
-  for (const Section& section : table) payload_bytes += section.bytes;
-  if (table.size() != header.sections || payload_bytes != header.payload_bytes) {
+  Decoder decoder(bytes);
+  auto table = decoder.next<std::vector<Section>>();
+  if (!decoder.rest().empty()) {
+    for (Section& section : table) section.padding = decoder.next<uint16_t>();
+  }
+  if (table.size() != header.sections || payload_bytes_of(table) != header.payload_bytes) {
     throw CorruptData("a table disagrees with its header");
   }
   return table;
@@ -59,7 +78,7 @@ BundleHeader verify_bundle(uint64_t study_id, ByteView bytes) {
   for (const Section& section :
        parse_table(header, bytes.subspan(BundleHeader::kBytes, header.table_bytes))) {
     section.verify(bytes.subspan(offset, section.bytes));
-    offset += section.bytes;
+    offset += section.padded_bytes();
   }
   return header;
 }

@@ -24,10 +24,16 @@ struct BundleLabel {
   QUORRA_FIELDS(kind, shard, epoch, proposal, runs)
 };
 
+// From this size on, a bundle's parts are padded to whole disk blocks.
+constexpr size_t kPaddedFrom = 128 << 10;
+
 struct Section {
   uint32_t bytes = 0;
   uint64_t checksum = 0;
   QUORRA_FIELDS(bytes, checksum)
+  uint16_t padding = 0;  // zeros after it
+
+  uint64_t padded_bytes() const { return uint64_t{bytes} + padding; }
 
   static Section of(ByteView contents);
   // Throws CorruptData unless `contents` are this section's.

@@ -36,7 +36,7 @@ std::vector<StoredBundle::Extent> StoredBundle::extents() const {
     uint64_t offset = header_.payload_offset();
     for (Section section : parse_table(header_, preface.view().subspan(BundleHeader::kBytes))) {
       extents.push_back({section, offset});
-      offset += section.bytes;
+      offset += section.padded_bytes();
     }
     return extents;
   });

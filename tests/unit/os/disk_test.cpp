@@ -52,6 +52,27 @@ TEST_F(RealDisk, KeepsAppendsOfAnyShape) {
   EXPECT_TRUE(contents(*disk->open("log")) == text_of(source));
 }
 
+TEST_F(RealDisk, KeepsAppendsThatAreMostlyAlignedBlocks) {
+  const Buffer source = Buffer::allocate(4 << 20);
+  fill_random(source.writable());
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 30; ++trial) {
+    const auto file = disk->create("log");
+    std::string expected;
+    for (int turn = 0; turn < 3; ++turn) {
+      std::vector<ByteView> pieces(trial == 0 ? 1500 : 1 + random() % 4);
+      for (ByteView& piece : pieces) {
+        const auto ragged = [&] { return trial > 0 && random() % 8 == 0 ? random() % 999 : 0; };
+        const size_t offset = random() % 500 * kDiskBlock + ragged();
+        piece = source.view().subspan(offset, random() % (trial ? 80 : 4) * kDiskBlock + ragged());
+        expected += text_of(piece);
+      }
+      file->append(pieces);
+    }
+    ASSERT_TRUE(contents(*file) == expected) << trial;
+  }
+}
+
 TEST_F(RealDisk, ReadersSeeEveryFinishedAppendWhileOthersGoOn) {
   Bytes source(16 << 20);
   fill_random(source);
