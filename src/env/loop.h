@@ -114,7 +114,7 @@ class Deferred {
 // grow with their number, so without it the passes would soon fill a core (journal/throughput.md).
 // The few events that an idle cluster waits for, between two folds, skip it (journal/overload.md).
 inline Duration rest_between_passes(size_t running) {
-  return std::min<Duration>(running * 50us, 20ms);
+  return std::min<Duration>(running * 100us, 40ms);
 }
 
 }  // namespace quorra

@@ -58,7 +58,7 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group, const 
   std::vector<const std::byte*> values(runs.size());
   for (SlabIndex index = group.first; index < group.end; ++index) {
     std::ranges::transform(runs, values.begin(),
-                           [&](const RunValues& run) { return run[index].data(); });
+                           [&](const RunValues& run) { return run.of(index); });
     estimator(index).fold(layout_.slab(shard, index), before.runs, before.slabs[index].view(),
                           values, after.slabs[index].writable(), codes.out());
     codes.end_section();

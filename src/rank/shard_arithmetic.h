@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "rank/staged_run.h"
 #include "store/shard_store.h"
 #include "study/layout.h"
 
@@ -17,9 +18,6 @@ struct ShardState {
   std::vector<Buffer> slabs;
 };
 using StatePtr = std::shared_ptr<const ShardState>;
-
-// One run's values for one shard, by slab.
-using RunValues = std::vector<Buffer>;
 
 // Consecutive slabs that make a good job for one core.
 struct SlabGroup {

@@ -14,8 +14,10 @@ void Staging::choose(const Demand& demand, size_t capacity) {
       auto slot = slots_.find(token);
       if (slot == slots_.end()) {
         if (who == kOnlyTenants) continue;
-        slot =
-            slots_.emplace(token, Slot{++tenancies_, std::vector<Part>(primaries_.size())}).first;
+        slot = slots_
+                   .emplace(token,
+                            Slot{++tenancies_, std::make_shared<StagedRun>(layout_, primaries_)})
+                   .first;
       }
       chosen += !std::exchange(slot->second.chosen, true);
     }
@@ -47,22 +49,10 @@ void Staging::allot(std::vector<ShardId> primaries, const Demand& demand) {
 }
 
 void Staging::change_primaries(std::vector<ShardId> primaries) {
-  const std::vector<ShardId> former = std::exchange(primaries_, std::move(primaries));
+  primaries_ = std::move(primaries);
   slot_bytes_ = 0;
   for (ShardId shard : primaries_) slot_bytes_ += layout_.run_bytes({shard, shard + 1});
-  for (auto& [token, slot] : slots_) {
-    std::vector<Part> parts = std::exchange(slot.parts, std::vector<Part>(primaries_.size()));
-    slot.whole_parts = 0;
-    for (size_t i = 0; i < former.size(); ++i) {
-      if (!std::ranges::binary_search(primaries_, former[i])) continue;
-      slot.whole_parts += parts[i].held == layout_.slabs();
-      slot.parts[position(former[i])] = std::move(parts[i]);
-    }
-  }
-}
-
-size_t Staging::position(ShardId shard) const {
-  return std::ranges::lower_bound(primaries_, shard) - primaries_.begin();
+  for (auto& [token, slot] : slots_) slot.run = std::make_shared<StagedRun>(*slot.run, primaries_);
 }
 
 bool Staging::receive(Token token, const wire::Values& values, const Buffer& bulk) {
@@ -73,20 +63,9 @@ bool Staging::receive(Token token, const wire::Values& values, const Buffer& bul
     throw CorruptData("values that do not fit the study");
   }
   const auto found = slots_.find(token);
-  if (found == slots_.end() || whole(token)) return false;
-  Slot& slot = found->second;
-  const size_t width = layout_.value_bytes_of(values.slab);
-  for (size_t i = position(range.first), end = position(range.end); i < end; ++i) {
-    const ShardId shard = primaries_[i];
-    Part& part = slot.parts[i];
-    if (part.held != values.sequence) continue;
-    part.slabs.resize(layout_.slabs());
-    if (!part.slabs[values.slab].empty()) throw CorruptData("a slab was sent twice");
-    part.slabs[values.slab] = bulk.slice(layout_.cells_in({range.first, shard}) * width,
-                                         layout_.cells_in({shard, shard + 1}) * width);
-    slot.whole_parts += ++part.held == layout_.slabs();
-  }
-  return whole(token);
+  if (found == slots_.end() || found->second.run->whole()) return false;
+  found->second.run->receive(values, bulk);
+  return found->second.run->whole();
 }
 
 uint64_t Staging::tenancy(Token token) const {
@@ -97,8 +76,9 @@ uint64_t Staging::tenancy(Token token) const {
 std::vector<wire::Wanted> Staging::wanted(Token token, ShardRange range) const {
   std::vector<wire::Wanted> wanted;
   if (const auto found = slots_.find(token); found != slots_.end()) {
-    for (size_t i = position(range.first), end = position(range.end); i < end; ++i) {
-      wanted.push_back({primaries_[i], found->second.parts[i].held});
+    const StagedRun& run = *found->second.run;
+    for (size_t i = run.part_of(range.first), end = run.part_of(range.end); i < end; ++i) {
+      wanted.push_back({primaries_[i], run.held(i)});
     }
   }
   return wanted;
@@ -106,13 +86,13 @@ std::vector<wire::Wanted> Staging::wanted(Token token, ShardRange range) const {
 
 bool Staging::whole(Token token) const {
   const auto found = slots_.find(token);
-  return found != slots_.end() && found->second.whole_parts == primaries_.size();
+  return found != slots_.end() && found->second.run->whole();
 }
 
-const RunValues& Staging::values(Token token, ShardId shard) const {
-  const Part& part = slots_.at(token).parts.at(position(shard));
-  QUORRA_CHECK(part.held == layout_.slabs());
-  return part.slabs;
+RunValues Staging::values(Token token, ShardId shard) const {
+  const std::shared_ptr<StagedRun>& run = slots_.at(token).run;
+  QUORRA_CHECK(run->whole() && std::ranges::binary_search(primaries_, shard));
+  return {run, run->part_of(shard)};
 }
 
 }  // namespace quorra

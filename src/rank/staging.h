@@ -4,7 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "rank/shard_arithmetic.h"
+#include "rank/staged_run.h"
 #include "wire/messages.h"
 
 namespace quorra {
@@ -40,28 +40,21 @@ class Staging {
   std::vector<wire::Wanted> wanted(Token token, ShardRange range) const;
   bool whole(Token token) const;
   // The attempt must be whole.
-  const RunValues& values(Token token, ShardId shard) const;
+  RunValues values(Token token, ShardId shard) const;
 
   uint64_t staged_bytes() const { return slots_.size() * slot_bytes_; }
   uint64_t evictions() const { return evictions_; }
 
  private:
-  struct Part {
-    RunValues slabs;
-    uint32_t held = 0;
-  };
   struct Slot {
     uint64_t tenancy = 0;
-    std::vector<Part> parts;  // one for each of primaries_
-    size_t whole_parts = 0;
-    bool chosen = false;  // only during allot()
+    std::shared_ptr<StagedRun> run;  // for primaries_
+    bool chosen = false;             // only during allot()
   };
 
   // Marks the slots that stay, and makes the new ones.
   void choose(const Demand& demand, size_t capacity);
   void change_primaries(std::vector<ShardId> primaries);
-  // How many of primaries_ come before the shard.
-  size_t position(ShardId shard) const;
 
   const Layout& layout_;
   uint64_t budget_;

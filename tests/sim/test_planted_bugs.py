@@ -40,13 +40,13 @@ BUGS = {
     "keeping a dead attempt's steps": Bug(
         "rank/staging.cpp",
         "if (std::exchange(slot->second.chosen, false)) {",
-        """static std::map<Staging*, Slot> spare;
+        """static std::unordered_map<Staging*, Slot> spare;
            if (tenancies_ == 1) spare.erase(this);
            Slot& now = slot->second;
-           const bool begun = !now.parts.empty() && now.parts[0].held > 0;
-           if (!now.chosen && begun && !now.whole_parts) spare[this] = now;
-           if (now.chosen && !begun && spare[this].parts.size() == now.parts.size()) {
-             now.parts = std::exchange(spare[this].parts, {});
+           const bool begun = !primaries_.empty() && now.run->held(0) > 0;
+           if (!now.chosen && begun && !now.run->whole()) spare[this] = now;
+           if (now.chosen && !begun && spare[this].run) {
+             now.run = std::make_shared<StagedRun>(*std::exchange(spare[this].run, {}), primaries_);
            }
            if (std::exchange(slot->second.chosen, false)) {""",
         "bit for bit",

@@ -32,6 +32,22 @@ TEST_F(StagingTest, RunningAttemptsLeaveRoomForOneThatSeals) {
   EXPECT_THAT(tenants(), ElementsAre(1, 2, 3, 5));
 }
 
+TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEviction) {
+  staging.allot({1, 2}, {.sealed = {1}});
+  for (uint32_t slab = 0; slab < 2; ++slab) {
+    const Buffer bulk = Buffer::allocate(4 * layout.cells);
+    for (size_t i = 0; i < bulk.size(); ++i) bulk.data()[i] = std::byte(10 * slab + i / 64);
+    staging.receive(1, {{0, 4}, slab, slab}, bulk);
+  }
+  staging.allot({0, 2}, {.sealed = {1}});
+  EXPECT_FALSE(staging.whole(1));
+  staging.allot({2}, {.sealed = {1}});
+  const RunValues values = staging.values(1, 2);
+  staging.allot({2}, {});
+  EXPECT_EQ(values.of(0)[0], std::byte{2});
+  EXPECT_EQ(values.of(1)[63], std::byte{12});
+}
+
 TEST_F(StagingTest, TheFirstSealedAttemptsEvictTheYoungestButNeverTheProposal) {
   staging.allot({0, 1}, {.streaming = {1, 2, 3}});
   staging.allot({0, 1}, {.proposed = {3}, .sealed = {7, 8, 9, 3}, .streaming = {1, 2, 3}});
