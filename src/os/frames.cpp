@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "base/errors.h"
-#include "env/network.h"
+#include "os/os_network.h"
 
 namespace quorra {
 namespace {
@@ -58,9 +58,14 @@ void FrameQueue::push(Bytes head, std::vector<Buffer> bulk) {
   for (const Buffer& piece : bulk) bulk_size += piece.size();
   QUORRA_CHECK(std::max(head.size(), bulk_size) <= kMaxFramePartBytes);
   const uint32_t sizes[] = {static_cast<uint32_t>(head.size()), static_cast<uint32_t>(bulk_size)};
-  const Buffer& front = pieces_.emplace_back(Buffer::allocate(sizeof sizes + head.size()));
+  const Buffer front = Buffer::allocate(sizeof sizes + head.size());
   std::memcpy(front.data(), sizes, sizeof sizes);
   std::copy_n(head.data(), head.size(), front.data() + sizeof sizes);
+  // In pieces too small to be lent, because its memory is reused as soon as it has been written.
+  constexpr size_t kPiece = OsNetwork::kLentFrom - 1;
+  for (size_t offset = 0; offset < front.size(); offset += kPiece) {
+    pieces_.push_back(front.slice(offset, std::min(kPiece, front.size() - offset)));
+  }
   bytes_ += front.size() + bulk_size;
   for (Buffer& piece : bulk) {
     if (!piece.empty()) pieces_.push_back(std::move(piece));
