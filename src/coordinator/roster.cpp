@@ -107,7 +107,9 @@ void Roster::note_the_quiet() {
   const Duration limit = std::max(3 * kHeartbeat, reign_.config.rank_timeout / 3);
   size_t quiet = 0;
   for (auto& [name, rank] : views_) {
-    quiet += rank.quiet = rank.up() && reign_.now() - rank.last_heard > limit;
+    // It stays quiet while it is absent on its way down, or the work done meanwhile would be lost.
+    const bool awaited = rank.up() || (rank.quiet && !rank.down());
+    quiet += rank.quiet = awaited && reign_.now() - rank.last_heard > limit;
   }
   if (3 * quiet <= views_.size()) return;
   for (auto& [name, rank] : views_) rank.quiet = false;  // more likely, this process hears badly

@@ -24,7 +24,7 @@ struct RankView {
   Time give_up_at;        // when absent becomes down
   Time suspected_until;   // treated as down until then, although it answers
   std::string suspicion;  // why
-  bool quiet = false;     // up, but it has missed heartbeats, and may soon be down
+  bool quiet = false;     // not down, but it has missed heartbeats, and may soon be
   bool slow = false;
   bool blocking = false;  // slow, and nothing has been committed since that was found
   bool enlisted = false;

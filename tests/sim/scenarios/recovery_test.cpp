@@ -104,6 +104,23 @@ TEST_F(Moving, QuietRanksShardsAreCopiedBeforeItIsDownButMovedOnlyAfter) {
   EXPECT_EQ(placement_version(study), version);
 }
 
+TEST_F(Moving, WhatWasLoadedForAQuietRankIsKeptUntilItIsDown) {
+  Node& victim = study.ranks[0].node();
+  victim.pause();
+  study.world.run_for(2s);
+  int orders_withdrawn = 0;
+  study.fabric.on_send = [&, next = study.fabric.on_send](const Node& from, const std::string& to,
+                                                          ByteView head, const Buffer& bulk) {
+    const auto message = decode<wire::Message>(head);
+    const auto* directive = std::get_if<wire::Directive>(&message);
+    orders_withdrawn += directive && to != victim.address() && directive->copies.empty();
+    next(from, to, head, bulk);
+  };
+  victim.kill();
+  study.world.run_for(900ms);
+  EXPECT_EQ(orders_withdrawn, 0);
+}
+
 TEST_F(Moving, CopiesThatCommitsWaitForOvertakeBackgroundWork) {
   for (RankMachine& rank : study.ranks) rank.node().background_delay = kForEver;
   study.ranks[0].cut_power();
