@@ -49,6 +49,13 @@ three times oversubscribed, which explains the second row. Replaying many record
 would cut that, and has not been built. A lower `checkpoint_log_ratio` shortens both replay and copying,
 for more writing.
 
+**On four real machines** the early loads were thrown away at the very moment that the rank went down. A real
+clock moves between two readings, so the rank passed through "absent" for one step, which the simulation's
+never did; a closed link does the same for a second. It now stays quiet until it is down. That failure cost
+43 s, most of it for copies: three survivors had to share 32, and one of them took in only 100 MB/s. With few
+ranks of this size the target is out of reach, and the time is about the size of its files over the rate at which
+its peers can write them.
+
 ## A link is choked
 
 We had blamed the 56 s on the rank's dropping out, during which no blame was counted. But the log shows its
@@ -104,4 +111,4 @@ itself that the host's ranks get no values.
 
 A new holder starts from the newest checkpoint. Sending it older ones too would lengthen the very copies that
 commits wait for. Instead the old holder keeps its files while a pin needs them, and the reader remembers who
-held each shard. That does not outlast a drain or a change of leader.
+held each shard (at first only the last four, which a series of drains overran). That does not outlast a drain or a change of leader.
