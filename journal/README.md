@@ -47,6 +47,7 @@ two, and then whichever part you mean to change.
 - [Synthetic solvers](synthetic-solvers.md): values that a checker can recompute.
 - [Models and simulation](simulation.md): what they found, and where they were themselves wrong.
 - [The audit](audit.md): checking each promise from outside, on real processes under faults.
+- [Tests that failed now and then](flaky-tests.md): why load hides races, and stalls show them.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.

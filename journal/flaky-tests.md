@@ -1,0 +1,51 @@
+# Tests that failed now and then
+
+**The problem.** One run of the suite failed, where many had passed: `quorra server --foreground` was
+sent SIGTERM, and its nodes ran on. A suite that fails one time in twenty teaches people to run it
+again, and each such failure may be a bug that a user will meet.
+
+## The first cause, and its kin
+
+The command caught signals only once its supervisor had put its address in the roster, which a node
+did up to 100 ms after it had started. The host could be healthy before that. A test that sends the
+signal just as the supervisor is spawned failed at once, and did so for `up` and `run` too, for another
+reason: a node counts as running while it holds its lock, so a stop overlooked a supervisor that had
+been spawned and had not yet taken it. Reading the code showed the same gap at the other end, since a
+node dropped its lock just before it exited. Now a `Restarter` waits for its newborns whenever it is
+destroyed, a lock is left for the kernel to release, and a node is in the roster before its loop runs.
+
+## How to find the others
+
+| Method | Runs | Failures |
+|---|---|---|
+| The system tests in a loop, at load averages of 37 to 94 on 32 cores | 11 of about 130 tests | none |
+| The system tests and the audit on 2 cores | 1, of 15 minutes | none |
+| ThreadSanitizer, on system tests and the audit's faults | 113 tests | none |
+| **Random stalls at chosen system calls** | 3 | 6, from two bugs |
+
+We expected load to be enough. It is not: the scheduler is fair, and slows all processes alike, while
+these races need one process to be late by a tenth of a second. `scripts/shake` preloads a library that
+does just that. Stopping processes with SIGSTOP was the other way that we thought of, but the tests use
+that signal themselves.
+
+One of the two bugs was a study with one rank that could not resume on four, which was being mended
+already. The other aborted `quorra run` as it resumed. A leader listed a coordinator of the last start,
+which was not running yet; such a node had no `problem` in the status, and reading it failed an
+assertion. After these were mended, eight shaken runs in a row passed.
+
+## Two tests were wrong
+
+- **A rank comes back on its old port**, unless that has been taken; and another test's node could take
+  it, in the two seconds that it was free. This is the one explanation that we found, and we did not
+  catch it in the act. The test now runs at a loopback address of its own.
+- **The checker must notice a run folded twice in one cell.** It failed on one of 76 records. With 27 to
+  29 runs, that fault left every bit as it was in 37 to 53 cells of 100; with 36 or more, in none. The
+  checker was right that there was nothing to see. The test now alters a cell where the fault shows.
+
+## What fuzzing found
+
+We added six targets for parsers that had none. That makes 15, and three minutes of each found two things.
+A damaged `ending.json` ended `quorra run` with a JSON library's message. And a request with an empty
+chunked body, arriving in pieces, aborted the coordinator on a wrong assertion in Beast 1.74. That
+target was an old one: the three seconds that the suite gives it had never got so far. We turned
+Beast's assertions off in that one file, and AddressSanitizer finds nothing behind them.
