@@ -72,6 +72,8 @@ The first three alone are nearly the whole allowance, so the bar needs a cheaper
 quieter machine. With a fifth of the cells the ranks still took 61 s, so about 30 s is spent for each frame,
 link and file, whatever its size. Creating and removing log files is 4 s of that. Longer files would raise the disk's peak.
 
+[data-path.md](data-path.md) follows all but the estimator from here.
+
 ## Other workloads
 
 `--family spillway`, after change 5: 124 million values a CPU-second, `disk_written_share` 0.063 and

@@ -18,7 +18,7 @@ void unmap(const std::vector<MutableBytes>& blocks) {
   for (MutableBytes block : blocks) munmap(block.data(), block.size());
 }
 
-// Huge pages for small buffers too were slower on a virtual machine (journal/throughput.md).
+// Huge pages for small buffers too were slower on a virtual machine (journal/data-path.md).
 std::byte* map_pages(size_t size) {
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return nullptr;
