@@ -57,7 +57,10 @@ class StripUpdate {
     uint32_t run = 0;
     for (; run < batch_.warm_runs; ++run) keep_sorted(run);
     if (run < batch_.runs && batch_.runs_before + run == strip_.kWords) end_warm_up();
-    for (const uint32_t* move = batch_.moves[phase].data(); run < batch_.runs; run = *move++) {
+    const uint32_t* move = batch_.moves[phase].data();
+    if (!(strip_.min() < strip_.max()).any()) run = count_constant(run);
+    while (*move <= run && run < batch_.runs) ++move;
+    for (; run < batch_.runs; run = *move++) {
       count(run, std::min(*move, batch_.runs));
       if (*move <= batch_.runs) lineup(*move - 1).move();
     }
@@ -67,6 +70,9 @@ class StripUpdate {
   HWY_INLINE Lineup<Real, kMarkers> lineup(uint32_t run) const {
     return {batch_.words, batch_.moments[run - batch_.warm_runs], strip_};
   }
+
+  // The strip's cells of its tile, a bit for each.
+  HWY_INLINE uint16_t cells() const { return ((1 << kLanes<Key>)-1) << lane_; }
 
   HWY_INLINE void keep_sorted(uint32_t run) {
     Keys x = source_.keys(run, lane_);
@@ -104,6 +110,22 @@ class StripUpdate {
     }
   }
 
+  // Much of a mesh is dry. While a series has had only one value, its codes are 0 and nothing
+  // moves. Returns the first run that is not so.
+  HWY_INLINE uint32_t count_constant(const uint32_t first) {
+    const Keys value = strip_.min();
+    uint32_t run = first;
+    if constexpr (Source::kHasCodes) {
+      run = std::min<size_t>(batch_.runs, log_.next_escape(run, batch_.runs, cells()));
+    } else {
+      for (; run < batch_.runs && !(source_.keys(run, lane_) != value).any(); ++run) {
+        std::fill_n(&log_.rows[run][lane_], kLanes<Key>, 0);
+      }
+    }
+    for (int i = 1; i <= kMarkers; ++i) strip_.word(i) = strip_.word(i) + (run - first);
+    return run;
+  }
+
   // Takes the strip through runs between which no move comes.
   HWY_NOINLINE void count(size_t run, size_t end) {
     Keys watched = Lineup<Real, kMarkers>::watcher(strip_);
@@ -128,17 +150,20 @@ class StripUpdate {
     const Keys floor = plus(strip_.min(), strip_.key(1) > strip_.min());
     const Keys shift = Keys(std::numeric_limits<Key>::min()) - floor;
     const Keys ceiling = minus(strip_.max(), strip_.key(kMarkers) < strip_.max() - 1) + shift;
-    Bools escaped;
+    Bools escaped = Bools::all(false);
     do {
       Tally<Key, kMarkers> tally;
       const size_t full = std::min(end, run + tally.kCapacity);
-      do {
+#pragma GCC unroll 3
+      while (run < full) {
         const Keys x = source.keys(run, lane);
         const Keys code = count_below<kMarkers>(keys, x);
         store_bytes(code, codes + run * sizeof(CodeRow));
         escaped = (x + shift > ceiling) | (code == watched);
         tally.add(code);
-      } while (++run < full && HWY_LIKELY(!escaped.any()));
+        ++run;
+        if (HWY_UNLIKELY(escaped.any())) break;
+      }
       tally.add_to(&strip_.word(1));
     } while (run < end && !escaped.any());
     return escaped;
@@ -146,10 +171,11 @@ class StripUpdate {
 
   HWY_INLINE Bools count_codes(size_t& run, size_t end) {
     const CodeRow* const rows = log_.rows.data();
-    end = std::min<size_t>(end, log_.next_escape(run, end, ((1 << kLanes<Key>)-1) << lane_) + 1);
+    end = std::min<size_t>(end, log_.next_escape(run, end, cells()) + 1);
     do {
       Tally<Key, kMarkers> tally;
       const size_t full = std::min(end, run + tally.kCapacity);
+#pragma GCC unroll 4
       for (; run < full; ++run) tally.add(load_bytes<Key>(&rows[run][lane_]));
       tally.add_to(&strip_.word(1));
     } while (run < end);
