@@ -35,9 +35,10 @@ class VectorSketch final : public Sketch<Real> {
     CodeWriter<Real> writer(advance.code_shape(kernel_.model));
     const typename Kernel::Plan plan(kernel_.model, advance);
     TileLog log(advance.runs);
+    const Lookahead<Real> ahead(values, advance.runs);
     const size_t whole = advance.slab.cells / kTileCells * kTileCells;
     for (size_t cell = 0; cell < whole; cell += kTileCells) {
-      fold_tile(advance, plan, cell, {values, cell * sizeof(Real)}, log, writer);
+      fold_tile(advance, plan, cell, {values, cell * sizeof(Real), ahead.share(cell)}, log, writer);
     }
     if (whole < advance.slab.cells) {
       std::vector<TileValues> padded(advance.runs);
@@ -47,7 +48,7 @@ class VectorSketch final : public Sketch<Real> {
                     (advance.slab.cells - whole) * sizeof(Real));
         starts[run] = reinterpret_cast<const std::byte*>(&padded[run]);
       }
-      fold_tile(advance, plan, whole, {starts.data(), 0}, log, writer);
+      fold_tile(advance, plan, whole, {starts.data(), 0, ahead.share(0)}, log, writer);
     }
     hwy::FlushStream();
     writer.finish(codes);

@@ -51,18 +51,50 @@ class TileLog {
   static constexpr size_t kRunsAtOnce = 32;
 };
 
+// Each run's values are a stream of their own, and a batch has more streams than the processor can
+// follow. So while a group of tiles is folded, the next group's values are fetched: one line with
+// each row, but all the lines of one run together, which memory serves faster.
+template <class Real>
+class Lookahead {
+ public:
+  Lookahead(const std::byte* const* values, size_t runs) : runs_(runs), lines_(kGroup * runs) {
+    for (size_t i = 0; i < lines_.size(); ++i) {
+      lines_[i] = values[i / kGroup] + (kGroup + 1 + i % kGroup) * kRowBytes;
+    }
+  }
+
+  // What to fetch during the tile at `cell`: for each run, lines[run] + offset.
+  struct Share {
+    const std::byte* const* lines;
+    size_t offset;
+  };
+  Share share(size_t cell) const {
+    const size_t tile = cell / kTileCells;
+    return {lines_.data() + tile % kGroup * runs_, tile / kGroup * kGroup * kRowBytes};
+  }
+
+  static constexpr size_t kRowBytes = kTileCells * sizeof(Real);
+
+ private:
+  static constexpr size_t kGroup = 8;
+  size_t runs_;
+  std::vector<const std::byte*> lines_;
+};
+
 // Observations that come from values, and leave their codes in the log.
 template <class Real>
 struct FromValues {
   static constexpr bool kHasCodes = false;
-  // Each run is a stream of its own, and a batch has more than the processor can follow.
-  static constexpr size_t kPrefetchBytes = 2 * kTileCells * sizeof(Real);
   const std::byte* const* values;
   size_t offset;  // of the tile
+  Lookahead<Real>::Share ahead;
 
   HWY_INLINE Pack<KeyOf<Real>> keys(size_t run, size_t lane) const {
-    const std::byte* first = values[run] + offset + lane * sizeof(Real);
-    __builtin_prefetch(first + kPrefetchBytes);
+    constexpr int kIntoSecondCache = 2;
+    const std::byte* first = values[run] + (offset + lane * sizeof(Real));
+    __builtin_prefetch(ahead.lines[run] + (ahead.offset + lane * sizeof(Real)), 0,
+                       kIntoSecondCache);
+    __builtin_prefetch(first + Lookahead<Real>::kRowBytes);
     return to_key(Pack<Real>::load(first));
   }
 };
