@@ -4,10 +4,23 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "env/disk.h"
+#include "env/network.h"
 #include "os/os_network.h"
 
 namespace quorra {
 namespace {
+
+// A fold reads the same place in a hundred frames at once. Large buffers start on a page, where
+// they would all compete for a few sets of the cache, so each frame starts a line further in.
+// Whole blocks stay aligned, since those can go to the disk without a copy.
+Buffer room_for_bulk(size_t size) {
+  constexpr size_t kStaggeredFrom = 64 << 10, kCacheLine = 64;
+  if (size < kStaggeredFrom || size % kDiskBlock == 0) return Buffer::allocate(size);
+  thread_local size_t offset = 0;
+  offset = (offset + kCacheLine) % kDiskBlock;
+  return Buffer::allocate(kDiskBlock + size).slice(offset, size);
+}
 
 ByteView take(ByteView& input, size_t most) {
   const ByteView taken = input.first(std::min(most, input.size()));
@@ -47,7 +60,7 @@ void FrameReader::begin_frame() {
     throw CorruptData("the peer sent an oversized frame");
   }
   try {
-    frame_.bulk = Buffer::allocate(sizes_[1]);
+    frame_.bulk = room_for_bulk(sizes_[1]);
   } catch (const std::bad_alloc&) {
     throw CorruptData("the peer sent a frame for which there is no memory");
   }
