@@ -1,45 +1,89 @@
 # The estimator's speed
 
-`build/bin/quorra-estimator-speed` times one thread over a whole study: 4,000 runs of new normal
-values in batches of 32, with more state than the cache holds. All figures are from a 2.6 GHz
-AVX-512 machine that was up to five times oversubscribed, where the same binary varied from 3.5 to
-5.9 ns a value. Read them as ratios. The goal of 1 ns was not reached.
+`build/bin/quorra-estimator-speed` times one thread over a whole study. Its defaults are what a rank
+sees in `scripts/bench throughput`: 4,000 runs in batches of 120, on slabs of 3,920 cells. **The goal of
+1.2 ns a value was not reached.** Every change below leaves the bits as they were.
+
+Two machines appear here. On a busy Zen 5 (3 GHz, AVX-512) one binary varied by half, with whatever
+shared its core. So the figures are from versions that ran *at the same time, pinned to the same core*,
+which agree to about 2%; they fold a near-normal pool of values that is larger than the cache. Compare
+within a row only. An idle Zen 3 (AVX2) ran the whole benchmark under `perf`.
+
+## Where it stands
+
+TABLE
 
 ## The bottleneck, as it moved
 
-1. **Scalar code**: 280 ns a value in the first whole studies, most of it the warm-up and the demand
-   function.
-2. **Designing for vectors** came before writing them. The warm-up stays sorted by a chain of
-   minimum and maximum, and ends by taking every other value, where the prototype dropped markers
-   one at a time. A new extreme rearranges markers only if its gap is heavy. A move prices one gap's
-   splits, not all, and comes half as often. Demand is a table for each half-doubling of the run
-   count. A marker's counts are one word, so counting is one addition. Moves are staggered over 16
-   phases; the end of the warm-up is now too cheap to need it.
-3. **Highway kernels**, one series in each lane: 5.1 ns with AVX-512, 7.5 with AVX2. They matched
-   the scalar bits on the first run.
-4. **The inner loop** made 15 comparisons and 30 masked additions, and spilled registers. A binary
-   search with 4 comparisons, counting into 4-bit fields of two registers, cut its share of the
-   profile from 25% to 19%, and replay's from 11.5% to 9%.
-5. **What is left** of a fold, by profile: waiting for memory 30%, the inner loop 30%, moves 25%,
-   escapes 9%, codes 5%. A move takes about 1.8 µs a tile, in gathers and long chains of dependent
-   operations.
+1. **Scalar code**: 280 ns a value, most of it the warm-up and the demand function.
+2. **Designing for vectors** came before writing them. The warm-up stays sorted by minimum and maximum,
+   and ends by taking every other value. A new extreme rearranges markers only if its gap is heavy. Demand
+   is a table for each half-doubling of the run count. A marker's counts are one word.
+3. **Highway kernels**, one series in each lane: 5.1 ns with AVX-512 and 7.5 with AVX2, in batches of 32.
+4. **The inner loop** made 15 comparisons and 30 masked additions. A binary search, counting into 4-bit
+   fields, brought the fold to 3.5 and 5.3.
+5. **Moves** were then 40% of a fold in batches of 120: 41 for each tile, of 1.5 µs. Neighbours are never
+   both young, so learning now takes the markers in pairs. Each gap is priced once, and only the three
+   markers round the newcomer again. A series' own window is selected by halving, in 27 blends for a
+   field where there were 68. Plain loads replaced the gathers, which took about 44 cycles each, and
+   signs replaced comparisons: a Zen 5 makes 1.2 masks a cycle, but 4 sums. A move now takes 1.1 µs.
+6. **Bookkeeping** was a third of a replay. Codes are spread 16 at a time, escapes are found 32 runs at
+   a time, and replay counts up to the next one without looking. With 5: fold 2.67 to 2.05, replay 2.15 to 1.41.
+7. **AVX2 had its own waste.** GCC 12 puts a comparison before every blend of integers, on the search's
+   critical path. Blending them as floats, with cheaper codes and tallies: 3.36 to 3.11.
+8. **Waiting for values** was a third of the inner loop in the real server on the Zen 3, and next to
+   nothing in the kernel alone. See below.
+9. **What is left** is moves (40%), the inner loop (35 to 45%), escapes, the warm-up and codes. Moves have
+   no hot spot: about 7,000 instructions with AVX2, evenly slow. The inner loop alone, from the first-level
+   cache, takes 15 cycles a row with AVX-512, which is 0.3 ns a value.
 
-In the end, one after another: fold 3.5 ns and replay 2.9; with AVX2, 5.3 and 4.3; in float64, 6.9
-and 5.1; `bracketed-wide`, 7.9 and 7.6. `compact` is scalar: 81 and 68, down from 155 and 140 once
-its bit fields were unpacked for a whole batch.
+## Waiting for values
 
-With one run in each batch, the pass over the state dominates, at about 40 ns a value in the first
-400 runs. A map of five percentiles costs 90 to 170 ns a cell.
+A batch is 120 streams. In the server each is a received frame, which started on a page, so a tile's 120
+lines fell in one set of the first-level cache. In the kernel alone, aligning the streams to 4 KiB took the
+fold from 2.10 to 2.42, and to 16 KiB, 2.56. Frames are now staggered by a line each, unless they are whole
+disk blocks. The better prefetch helps the aligned ones too: 2.58 to 2.32.
 
-| Memory variant, three alternating runs each, 1,200 runs | Batches of 32, ns | Batches of 1 (64 runs), ns |
-|---|---|---|
-| Values prefetched 4 tiles ahead into L2 | 6.3, 6.7, 6.2 | 40, 47, 44 |
-| In bursts of 8 lines for each run | 5.8, 6.4, 5.8 | 31, 45, 53 |
-| **2 tiles ahead into L1** (kept: as good, and simpler) | 5.5, 6.2, 6.3 | 35, 39, 37 |
-| As the first, with ordinary stores for the new state | 6.1, 6.5, 7.1 | 41, 51, 48 |
+| Prefetch, with aligned frames; the whole server on the Zen 3, one run each | Inner loop, CPU-s |
+|---|---|
+| Each run's line 2 tiles ahead, into L1 (two runs) | 48.2, 44.8 |
+| 3 tiles ahead, into L2 | 48.1 |
+| The next 8 tiles' lines, run by run, into L2 | 44.5 |
+| The same for 16 tiles | 48.8 |
+| **8 tiles into L2, and the next line into L1** | 38.9 |
 
-A wrong guess: counting operations predicted 1 ns. The code is bound by latency, not throughput, so
-the next things to try are interleaving two tiles, and holding the demand table in registers.
+STAGGER
+
+## Work that is avoided
+
+- **Dry cells.** While a strip's series have had only one value, nothing is searched and nothing moves.
+  On zeros, with AVX2: fold 2.11 to 0.62, replay 1.27 to 0.28.
+- **Small records.** A batch of one run costs a pass over the state, 4 KiB in and out for 16 values, and no
+  arithmetic matters: about 20 ns a value before and after, when the state comes from memory. A fold cannot
+  escape that, but a replay can: it now takes the records of about 128 runs through each tile together.
+
+## What failed
+
+- **Interleaving.** We had blamed latency. Two AVX2 vectors in every operation, a whole tile at once, spilled
+  more than it overlapped: 3.53 against 3.10, or 3.32 with the best compiler options. In the inner loop alone,
+  two rows at once gained 10% and four lost it again.
+- **Other searches.** Three comparisons and then three, floats in place of keys, and signs in place of masks
+  were all within 1 cycle of the 15.
+- **Compiler options** for scheduling, tuning and splitting structures: within 2%. Pricing in two loops, with
+  fewer live values: 2% worse.
+
+## Moving less often
+
+Moves are the one large cost that the rules could shrink. `scripts/bench accuracy`, on all 256 dam-break series:
+
+| A move for each growth of | Mean error | Worst cell | Mean bound | Worst bound | Adversarial mean | Wide mean |
+|---|---|---|---|---|---|---|
+| **1/8**, 41 moves | 0.196 | 3 | 3.78 | 8.72 | 20.7 | 0.118 |
+| 1/6 | 0.194 | 2.5 | 3.80 | 8.08 | 21.4 | 0.122 |
+| 1/5 | 0.196 | 2.78 | 3.81 | 8.3 | 21.1 | 0.122 |
+SEEDS
+That is much closer than we expected, and 1/5 would drop a third of the moves. But the mean bound, the
+adversarial order and the wide form all lose a little, and no accuracy figure is for sale, so 1/8 stays.
 
 ## Codes
 
