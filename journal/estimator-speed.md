@@ -11,7 +11,21 @@ within a row only. An idle Zen 3 (AVX2) ran the whole benchmark under `perf`.
 
 ## Where it stands
 
-TABLE
+| ns a value, on the busy Zen 5 | Fold, after step 4 | Fold, now | Replay, after step 4 | Replay, now |
+|---|---|---|---|---|
+| `bracketed`, AVX-512 | 2.71 | 2.13 | 2.12 | 1.51 |
+| `bracketed`, AVX2 | 4.26 | 3.27 | 3.28 | 2.24 |
+| float64, AVX-512 | 4.92 | 4.02 | 3.52 | 2.53 |
+| float64, AVX2 | 7.08 | 5.01 | 5.37 | 3.58 |
+| `bracketed-wide`, AVX-512 | 6.57 | 5.37 | 6.07 | 3.91 |
+| `bracketed-wide`, AVX2 | 9.89 | 7.64 | 8.66 | 5.64 |
+| `compact`, scalar and now AVX-512 | 88 | 4.13 | 73 | 3.15 |
+| The first 120 runs, AVX-512 | 17.2 | 13.3 | 14.5 | 12.0 |
+| Batches of 1, the first 200 runs, AVX-512 | 23.4 | 23.6 | 27.7 | 31.8 |
+| The same with AVX2 | 37.0 | 29.6 | 36.8 | 36.4 |
+
+The last two rows replay each record alone, which recovery no longer does. In moments when the core was not
+shared, the first row's fold was 1.3 to 1.4. Maps from `compact` are still read by scalar code.
 
 ## The bottleneck, as it moved
 
@@ -52,23 +66,22 @@ disk blocks. The better prefetch helps the aligned ones too: 2.58 to 2.32.
 | The same for 16 tiles | 48.8 |
 | **8 tiles into L2, and the next line into L1** | 38.9 |
 
-STAGGER
-
 ## Work that is avoided
 
 - **Dry cells.** While a strip's series have had only one value, nothing is searched and nothing moves.
   On zeros, with AVX2: fold 2.11 to 0.62, replay 1.27 to 0.28.
-- **Small records.** A batch of one run costs a pass over the state, 4 KiB in and out for 16 values, and no
-  arithmetic matters: about 20 ns a value before and after, when the state comes from memory. A fold cannot
+- **Small records.** A batch of one run costs a pass over the state, 2 KiB in and 2 out for 16 values, and
+  arithmetic hardly matters: about 20 ns a value when the state comes from memory. A fold cannot
   escape that, but a replay can: it now takes the records of about 128 runs through each tile together.
+  For 1,024 one-run records of one slab, that is 1.5 ns a value in place of 7.7.
 
 ## What failed
 
 - **Interleaving.** We had blamed latency. Two AVX2 vectors in every operation, a whole tile at once, spilled
   more than it overlapped: 3.53 against 3.10, or 3.32 with the best compiler options. In the inner loop alone,
-  two rows at once gained 10% and four lost it again.
+  two rows at once gained 10% and four gained no more.
 - **Other searches.** Three comparisons and then three, floats in place of keys, and signs in place of masks
-  were all within 1 cycle of the 15.
+  all took 14.3 to 15.5 cycles.
 - **Compiler options** for scheduling, tuning and splitting structures: within 2%. Pricing in two loops, with
   fewer live values: 2% worse.
 
@@ -81,9 +94,10 @@ Moves are the one large cost that the rules could shrink. `scripts/bench accurac
 | **1/8**, 41 moves | 0.196 | 3 | 3.78 | 8.72 | 20.7 | 0.118 |
 | 1/6 | 0.194 | 2.5 | 3.80 | 8.08 | 21.4 | 0.122 |
 | 1/5 | 0.196 | 2.78 | 3.81 | 8.3 | 21.1 | 0.122 |
-SEEDS
-That is much closer than we expected, and 1/5 would drop a third of the moves. But the mean bound, the
-adversarial order and the wide form all lose a little, and no accuracy figure is for sale, so 1/8 stays.
+| 1/5, seeds 1 and 2 | **0.212, 0.205** | 2.48, 1.88 | 3.81, 3.82 | 8.33, 8.43 | 21.1 | 0.120, 0.126 |
+
+The first three rows are seed 0, where 1/5 looked free, and it would drop a third of the moves. On the other
+seeds it misses the bar of 0.2. 1/6 saw only seed 0, and loses a little on three figures there. So 1/8 stays.
 
 ## Codes
 

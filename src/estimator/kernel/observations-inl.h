@@ -94,7 +94,8 @@ struct FromValues {
     const std::byte* first = values[run] + (offset + lane * sizeof(Real));
     __builtin_prefetch(ahead.lines[run] + (ahead.offset + lane * sizeof(Real)), 0,
                        kIntoSecondCache);
-    __builtin_prefetch(first + Lookahead<Real>::kRowBytes);
+    // The last byte of the next tile's values, which need not start on a line.
+    __builtin_prefetch(first + Lookahead<Real>::kRowBytes + sizeof(Pack<Real>) - 1);
     return to_key(Pack<Real>::load(first));
   }
 };
