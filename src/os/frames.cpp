@@ -5,7 +5,6 @@
 
 #include "base/errors.h"
 #include "env/disk.h"
-#include "env/network.h"
 #include "os/os_network.h"
 
 namespace quorra {
