@@ -1,4 +1,4 @@
-"""A paced study on 6 ranks under mixed faults, held against every promise by tests/audit."""
+"""A paced study under mixed faults, held against every promise by tests/audit."""
 
 import argparse
 import json
@@ -16,20 +16,22 @@ from audit.check import report
 from audit.checker.history import History
 from audit.rig.fault import Fault
 from audit.rig.faults import FAULTS
-from audit.rig.rig import Rig, why_not_isolated
+from audit.rig.layouts import LAYOUTS
+from audit.rig.rig import why_not_isolated
 from harness import note, percentile
 from support.cluster import BUILD
 
 LEAST_FAULTS = 30
 
 
-def mixed_faults(seed: int, seconds: float, left_out: list[str]) -> Iterator[Fault]:
+def mixed_faults(seed: int, seconds: float, names: list[str]) -> Iterator[Fault]:
     """Every kind in a random order, again and again, until the time is up."""
     obstacle = why_not_isolated()
     if obstacle:
         note(f"Leaving out partitions, full disks and power cuts: {obstacle}")
-    kinds = [fault for fault in FAULTS.values() if not (obstacle and fault.needs_root)]
-    kinds = [fault for fault in kinds if fault.name not in left_out]
+    kinds = [
+        fault for fault in map(FAULTS.__getitem__, names) if not (obstacle and fault.needs_root)
+    ]
     chance, deadline = random.Random(seed), time.monotonic() + seconds
     order = [fault for _ in range(100) for fault in chance.sample(kinds, len(kinds))]
     for count, fault in enumerate(order):
@@ -62,6 +64,7 @@ def parse_options() -> argparse.Namespace:
         "--only", nargs="+", choices=FAULTS, metavar="FAULT", help="these, in order"
     )
     parser.add_argument("--without", nargs="+", choices=FAULTS, metavar="FAULT", default=[])
+    parser.add_argument("--layout", choices=LAYOUTS, default="six", help="of ranks on hosts")
     parser.add_argument("--rate", type=float, default=8, help="runs started each second")
     parser.add_argument("--cells", type=int, default=8009)
     parser.add_argument("--replicas", type=int, default=2)
@@ -78,10 +81,12 @@ def main() -> None:
     staging = {"staging_memory": f"{options.staging_mb} MB"} if options.staging_mb else {}
     study = {"cells": options.cells, "server": {"replicas": options.replicas, **staging}}
     chosen = [FAULTS[name] for name in options.only or ()]
+    layout = LAYOUTS[options.layout]
+    names = [name for name in layout.faults if name not in options.without]
     began = time.monotonic()
-    rig = Rig(home, options.seed, study, options.rate)
+    rig = layout.rig(home, options.seed, study, options.rate)
     with rig.playing():
-        for fault in chosen or mixed_faults(options.seed, options.seconds, options.without):
+        for fault in chosen or mixed_faults(options.seed, options.seconds, names):
             note(f"{time.monotonic() - began:4.0f} s: {fault.name}")
             fault.play(rig)
     history = rig.history()

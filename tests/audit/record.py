@@ -49,6 +49,13 @@ def load(api: Api, log: Log, options: argparse.Namespace) -> None:
         watcher.join()
 
 
+def pin(api: Api, log: Log, options: argparse.Namespace) -> None:
+    """Holds one snapshot until SIGTERM comes."""
+    enough = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: enough.set())
+    spawn(Viewer(api, log).hold_snapshot, enough).join()
+
+
 def finish(api: Api, log: Log, options: argparse.Namespace) -> None:
     Launcher(api, log, run_seconds=0).settle()
     Viewer(api, log).read_everything()
@@ -66,8 +73,9 @@ def finish(api: Api, log: Log, options: argparse.Namespace) -> None:
 
 
 def main() -> None:
+    parts = {"load": load, "pin": pin, "finish": finish}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("part", choices=("load", "finish"))
+    parser.add_argument("part", choices=parts)
     parser.add_argument("--dir", type=Path, required=True, help="the study's directory")
     parser.add_argument("--records", type=Path, required=True, help="a folder for the record")
     parser.add_argument("--seconds", type=float, default=60, help="how long to start runs")
@@ -78,7 +86,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, help="of the solvers' plans")
     options = parser.parse_args()
     log = Log(options.records / f"{socket.gethostname()}-{os.getpid()}.jsonl")
-    {"load": load, "finish": finish}[options.part](Api(options.dir.resolve(), log), log, options)
+    parts[options.part](Api(options.dir.resolve(), log), log, options)
 
 
 if __name__ == "__main__":

@@ -198,6 +198,22 @@ def refusal_names_nothing(h: History) -> Event:
     return outage(h, h.final["at"], "waiting")
 
 
+def stall(h: History, began: float, explanation: str) -> Event:
+    return outage(h, began, explanation) | {"kind": "stall", "words": ["rank-1", "--replace"]}
+
+
+def study_goes_on_without_voters(h: History) -> Event:
+    return stall(h, 0, "give --replace rank-1")
+
+
+def stall_names_no_remedy(h: History) -> Event:
+    return stall(h, h.final["at"], "waiting for rank-1")
+
+
+def pin_is_let_go(h: History) -> Event:
+    return {"kind": "pin-lost", "at": 0, "epoch": 1, "term_before": 1, "term_after": 1}
+
+
 DOCTORS: dict[str, list[Callable[[History], object]]] = {
     "acknowledged_runs_stay": [last_acknowledged_run_is_lost, run_moves_to_another_epoch],
     "counted_once": [run_is_listed_twice, two_solvers_are_acknowledged],
@@ -221,6 +237,8 @@ DOCTORS: dict[str, list[Callable[[History], object]]] = {
     "no_run_lost_to_servers": [honest_solver_is_refused],
     "study_goes_on": [run_is_left_waiting, solver_hangs, study_never_answers_again],
     "refuses_without_copies": [study_goes_on_without_copies, refusal_names_nothing],
+    "waits_without_voters": [study_goes_on_without_voters, stall_names_no_remedy],
+    "pins_outlast_moves": [pin_is_let_go],
 }
 
 

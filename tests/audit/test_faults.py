@@ -14,17 +14,20 @@ from audit.checker.promises import violations
 from audit.recorder.events import read_folder
 from audit.recorder.launcher import solver_command
 from audit.rig.faults import FAULTS
-from audit.rig.rig import STUDY, Rig, why_not_isolated
+from audit.rig.layouts import LAYOUTS
+from audit.rig.rig import STUDY, why_not_isolated
 from support.cluster import Cluster, merged, wait_until
 
 SEED = int(os.environ.get("QUORRA_AUDIT_SEED", 1))
 pytestmark = pytest.mark.timeout(900)
 
 
-def audit(home: Path, faults: list[str], changes: Mapping[str, Any] = {}) -> None:
+def audit(
+    home: Path, faults: list[str], changes: Mapping[str, Any] = {}, layout: str = "six"
+) -> None:
     if any(FAULTS[name].needs_root for name in faults) and why_not_isolated():
         pytest.skip(why_not_isolated())
-    rig = Rig(home, SEED, changes, rate=4)
+    rig = LAYOUTS[layout].rig(home, SEED, changes, rate=4)
     with rig.playing():
         for name in faults:
             FAULTS[name].play(rig)
@@ -47,16 +50,28 @@ SCENARIOS = {
     "membership": """rank_joins_and_one_is_drained as_many_disks_lost_as_allowed
         oldest_host_replaced oldest_host_replaced oldest_host_replaced
         host_destroyed_and_replaced""",
+    "pins": "shards_move_under_a_pin",
+}
+SMALL_CLUSTERS = {
+    "two": "one_of_two_gone_for_good new_rank_cannot_stand_in one_of_two_gone_with_etcd",
+    "three": "majority_goes_back_in_time one_of_three_gone_as_another_restarts",
+    "spare": "majority_goes_back_in_time all_but_a_quorum_down",
+    "five": "majority_goes_back_in_time all_but_a_quorum_down",
 }
 
 
 def test_no_fault_is_left_out() -> None:
-    assert set(" ".join(SCENARIOS.values()).split()) == set(FAULTS)
+    assert set(" ".join([*SCENARIOS.values(), *SMALL_CLUSTERS.values()]).split()) == set(FAULTS)
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_every_promise_is_kept_under_faults(tmp_path: Path, scenario: str) -> None:
     audit(tmp_path, SCENARIOS[scenario].split())
+
+
+@pytest.mark.parametrize("layout", SMALL_CLUSTERS)
+def test_too_few_voters_wait_and_go_on_after_the_remedy(tmp_path: Path, layout: str) -> None:
+    audit(tmp_path, SMALL_CLUSTERS[layout].split(), layout=layout)
 
 
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:

@@ -95,6 +95,10 @@ class History:
         """The outcomes of honest attempts that were not acknowledged."""
         return [e for e in self["outcome"] if e["plan"] == "honest" and e["status"] != "counted"]
 
+    def first_map_asked_after(self, moment: float) -> Optional[float]:
+        maps = (a for a in self["answer"] if "values" in a and a["pinned"] is None)
+        return next((answer["at"] for answer in maps if answer["asked"] > moment), None)
+
     def first_acknowledgment_begun_after(self, moment: float) -> Optional[float]:
         """One that was already on its way would say nothing of the servers after `moment`."""
         later = {event["process"] for event in self["finishing"] if event["at"] > moment}

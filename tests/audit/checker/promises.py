@@ -138,6 +138,22 @@ def refuses_without_copies(history: History) -> Iterator[str]:
             yield f"the refusal does not name shards and directories: {text!r}"
 
 
+def waits_without_voters(history: History) -> Iterator[str]:
+    """With too few voters nothing is acknowledged, and the status names the rank and the remedy."""
+    for stall in history["stall"]:
+        if (history.first_acknowledgment_begun_after(stall["began"]) or stall["at"]) < stall["at"]:
+            yield f"a run was acknowledged with too few voters, after {stall['began']:.3f}"
+        if not all(word in stall["explanation"] for word in stall["words"]):
+            yield f"the status does not have all of {stall['words']}: {stall['explanation']!r}"
+
+
+def pins_outlast_moves(history: History) -> Iterator[str]:
+    """While its leader and the ranks that held it stay, a snapshot can be read."""
+    for pin in history["pin-lost"]:
+        if pin["term_before"] == pin["term_after"]:
+            yield f"epoch {pin['epoch']} was let go at {pin['at']:.3f}, under the same leader"
+
+
 PROMISES: tuple[Callable[[History], Iterator[str]], ...] = (
     acknowledged_runs_stay,
     counted_once,
@@ -151,6 +167,8 @@ PROMISES: tuple[Callable[[History], Iterator[str]], ...] = (
     no_run_lost_to_servers,
     study_goes_on,
     refuses_without_copies,
+    waits_without_voters,
+    pins_outlast_moves,
 )
 
 

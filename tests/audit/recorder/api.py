@@ -18,8 +18,11 @@ EXPECTED_ERRORS = (410, 503)
 
 
 class NoAnswer(Exception):
-    def __init__(self, status: int = 0) -> None:
-        self.status = status
+    pass
+
+
+class Expired(NoAnswer):
+    """A 410, which asking again cannot help."""
 
 
 class Api:
@@ -60,14 +63,17 @@ class Api:
         if status and status not in EXPECTED_ERRORS:
             error = answer.decode(errors="replace")
             self._log.write("http-error", url=url, route=route, status=status, error=error)
-        raise NoAnswer(status)
+        raise Expired() if status == 410 else NoAnswer()
 
     def insist(self, route: str, body: Any = None, timeout: float = 3) -> bytes:
         deadline = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:
-            with contextlib.suppress(NoAnswer):
+            try:
                 return self.ask(route, body, timeout=timeout)
-            time.sleep(0.1)
+            except Expired:
+                raise
+            except NoAnswer:
+                time.sleep(0.1)
         self._log.write("hang", what=f"no answer to {route} for {PATIENCE_S:.0f} s")
         raise NoAnswer()
 

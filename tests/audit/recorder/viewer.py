@@ -8,7 +8,7 @@ import threading
 import time
 from typing import Any, Optional
 
-from audit.recorder.api import Api, NoAnswer, unframe
+from audit.recorder.api import Api, Expired, NoAnswer, unframe
 from audit.recorder.events import Log
 from audit.recorder.values import digest
 
@@ -48,37 +48,61 @@ class Viewer:
                 self._record(snapshot, asked=asked, pinned=None)
                 self._reread(snapshot["epoch"], stop)
 
-    def read_everything(self) -> None:
+    def hold_snapshot(self, stop: threading.Event) -> None:
+        """Pins an epoch that is promised to last, and reads it until `stop`; then all of it."""
+        term = self._term()
+        epoch = self._api.json("snapshot")["epoch"]
+        self._log.write("pinned", epoch=epoch)
+        try:
+            while not stop.wait(0.3):
+                self._glance_unless_busy(epoch)
+            self.read_everything(epoch)
+        except Expired:
+            self._log.write("pin-lost", epoch=epoch, term_before=term, term_after=self._term())
+
+    def read_everything(self, epoch: Optional[int] = None) -> None:
         for field in self._api.study["fields"]:
             for step in range(self._api.study["steps"]):
                 cells = (0, self._cells, finest_stride(self._cells))
                 asked = time.time()
-                answer = self._api.insist(self._route(field, step, cells), timeout=60)
-                self._record_maps(answer, field, step, cells, asked=asked, pinned=None)
+                answer = self._api.insist(self._route(field, step, cells, epoch), timeout=60)
+                self._record_maps(answer, field, step, cells, asked=asked, pinned=epoch)
+
+    def _term(self) -> int:
+        while not (status := self._api.json("status"))["serving"]:
+            time.sleep(0.1)
+        return status["term"]
 
     def _reread(self, epoch: int, stop: threading.Event) -> None:
         for _ in range(random.randint(2, 30)):
             if stop.wait(1):
                 return
             try:
-                self._glance("", epoch)
-            except NoAnswer as failure:
-                if failure.status == 410:
-                    self._log.write("expired", epoch=epoch)
-                    return
+                self._glance_unless_busy(epoch)
+            except Expired:
+                self._log.write("expired", epoch=epoch)
+                return
+
+    def _glance_unless_busy(self, epoch: int) -> None:
+        try:
+            self._glance("", epoch)
+        except Expired:
+            raise
+        except NoAnswer:
+            pass
 
     def _glance(self, url: str, epoch: Optional[int] = None) -> None:
         field = random.choice(list(self._api.study["fields"]))
         step = random.randrange(self._api.study["steps"])
         cells = some_cells(self._cells)
-        route = self._route(field, step, cells) + ("" if epoch is None else f"&epoch={epoch}")
         asked = time.time()
-        answer = self._api.ask(route, url=url)
+        answer = self._api.ask(self._route(field, step, cells, epoch), url=url)
         self._record_maps(answer, field, step, cells, asked=asked, pinned=epoch, url=url)
 
     @staticmethod
-    def _route(field: str, step: int, cells: tuple[int, ...]) -> str:
-        return f"maps/{field}?planes={PLANES}&steps={step}&cells={':'.join(map(str, cells))}"
+    def _route(field: str, step: int, cells: tuple[int, ...], epoch: Optional[int]) -> str:
+        route = f"maps/{field}?planes={PLANES}&steps={step}&cells={':'.join(map(str, cells))}"
+        return route if epoch is None else f"{route}&epoch={epoch}"
 
     def _record_maps(
         self, answer: bytes, field: str, step: int, cells: tuple[int, ...], **members: Any

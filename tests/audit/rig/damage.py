@@ -16,6 +16,11 @@ def wipe(directory: Path) -> None:
         shutil.rmtree(directory)
 
 
+def empty(directory: Path) -> None:
+    for path in files_in(directory):
+        path.unlink()
+
+
 def restore(directory: Path, copy: Path) -> None:
     wipe(directory)
     shutil.move(copy, directory)

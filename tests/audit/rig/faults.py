@@ -1,11 +1,14 @@
 """Every fault, by name."""
 
-from audit.rig import host_faults, node_faults
+from types import ModuleType
+
+from audit.rig import host_faults, node_faults, quorum_faults
 from audit.rig.fault import Fault
 
-FAULTS = {
-    name: member
-    for module in (node_faults, host_faults)
-    for name, member in vars(module).items()
-    if isinstance(member, Fault)
-}
+
+def faults_in(module: ModuleType) -> dict[str, Fault]:
+    return {name: member for name, member in vars(module).items() if isinstance(member, Fault)}
+
+
+QUORUM_FAULTS = faults_in(quorum_faults)  # each needs a certain layout
+FAULTS = faults_in(node_faults) | faults_in(host_faults) | QUORUM_FAULTS

@@ -63,6 +63,12 @@ class Host(Cluster):
         self.signal_all(signal.SIGSTOP)
         wait_until(lambda: not self.signal_all(signal.SIGKILL), "every node to die")
 
+    def vanish(self) -> None:
+        """For good; and, where hosts have networks, without closing a connection."""
+        if self._namespace:
+            self._namespace.shell("ip link set wire down")
+        self.crash()
+
     def boot(self) -> None:
         self.quorra("server", *self.site, "--ranks", 0, "--no-wait")
 

@@ -11,7 +11,7 @@ from audit.rig import damage
 from audit.rig.exports import exporting
 from audit.rig.fault import VIEWER_TIMEOUT_S, fault
 from audit.rig.host import Host
-from audit.rig.rig import RANKS_PER_HOST, Rig
+from audit.rig.rig import Rig
 from audit.rig.strikes import (
     cut,
     harmless_strikes,
@@ -145,13 +145,36 @@ def rank_joins_and_one_is_drained(rig: Rig) -> Iterator[None]:
     old = rig.any("rank", host)
     host.quorra("server", *host.site, "--ranks", 1)
     yield
-    rig.await_status(lambda status: shares(status, host) > RANKS_PER_HOST, "a share for a new rank")
+    before = rig.ranks_per_host
+    rig.await_status(lambda status: shares(status, host) > before, "a share for a new rank")
     host.quorra("drain", old.name)
     shutil.rmtree(old.dir, ignore_errors=True)
 
 
 def shares(status: dict[str, Any], host: Host) -> int:
     return sum(bool(n.get("primaries")) for n in status["nodes"] if n["host"] == host.address)
+
+
+@fault("change")
+def shards_move_under_a_pin(rig: Rig) -> Iterator[None]:
+    """The ranks double, and the new ones leave again. All that held the epoch stay well."""
+    old = rig.nodes("rank")
+    with rig.pinned():
+        rig.await_acknowledgment()
+        for host in rig.hosts:
+            host.quorra("server", *host.site, "--ranks", rig.ranks_per_host)
+        yield
+        rig.await_status(evenly_shared, "the new ranks to have their shares")
+        rig.await_health()
+        for rank in set(rig.nodes("rank")) - set(old):
+            rank.host.quorra("drain", rank.name)
+        rig.await_health()
+
+
+def evenly_shared(status: dict[str, Any]) -> bool:
+    ranks = [n for n in status["nodes"] if n["role"] == "rank" and n["state"] != "retired"]
+    copies = [rank.get("primaries", 0) + rank.get("backups", 0) for rank in ranks]
+    return 2 * min(copies) >= max(copies) > 0
 
 
 @fault("change")

@@ -17,7 +17,6 @@ from audit.rig.host import Host, Target
 from audit.rig.network import Network, why_no_namespaces
 from support.cluster import PATIENCE_S, Argument, merged, wait_until
 
-RANKS_PER_HOST = 2
 STUDY: dict[str, Any] = {
     "name": "audit",
     "seed": 11,
@@ -36,13 +35,16 @@ def why_not_isolated() -> str:
 
 
 class Rig:
-    """Three hosts, each with two ranks, a coordinator and an etcd member, and one for clients.
+    """Hosts that each have ranks, a coordinator and an etcd member to offer, and one for clients.
 
     They share no files. `playing` records a wait that runs out, or a failed command, as a hang.
     """
 
-    def __init__(self, home: Path, seed: int, changes: Mapping[str, Any] = {}, rate: float = 5):
+    def __init__(
+        self, home: Path, seed: int, changes: Mapping[str, Any], rate: float, ranks_per_host: int
+    ) -> None:
         self.home, self.random, self._rate = home, random.Random(seed), rate
+        self.ranks_per_host = ranks_per_host
         self.records = home / "records"
         self.log = Log(self.records / "faults.jsonl")
         self._study = merged(STUDY, changes)
@@ -50,7 +52,6 @@ class Rig:
         self._network = None if why_not_isolated() else Network()
         self._recorder: Optional[subprocess.Popen[bytes]] = None
         self._read_to: dict[Path, int] = {}
-        self._recent: list[Event] = []
         self._host_count = 0
         self.hosts: list[Host] = []
 
@@ -69,9 +70,9 @@ class Rig:
 
     # ---- Hosts and nodes ----
 
-    def add_host(self) -> Host:
+    def add_host(self, *options: Argument) -> Host:
         host = self._new_host()
-        self._join(host, "--ranks", RANKS_PER_HOST)
+        self._join(host, *(options or ("--ranks", self.ranks_per_host)))
         self.hosts.append(host)
         return host
 
@@ -90,27 +91,42 @@ class Rig:
         found = wait_until(lambda: self.nodes("coordinator" if state else role, host, state), role)
         return self.random.choice(found)
 
+    def spares(self) -> list[str]:
+        """The ranks that hold no shard."""
+        nodes = self.clients.wait_for(lambda status: True, "a leader")["nodes"]
+        ranks = (node for node in nodes if node["role"] == "rank" and node["state"] != "retired")
+        return [rank["name"] for rank in ranks if not (rank["primaries"] or rank["backups"])]
+
     # ---- The load ----
 
     def start_load(self) -> None:
         seed = self.random.getrandbits(32)
-        self._record("load", "--seconds", 3600, "--rate", self._rate, "--seed", seed)
+        options = ("--seconds", 3600, "--rate", self._rate, "--seed", seed)
+        self._recorder = self._record("load", *options)
 
     def kill_load(self) -> None:
         if self._recorder and self._recorder.poll() is None:
             os.killpg(self._recorder.pid, signal.SIGKILL)
             self._recorder.wait()
 
-    def await_acknowledgment(self, timeout: float = PATIENCE_S) -> None:
+    def await_acknowledgment(self) -> None:
         """Of a run that calls finish from now on."""
+        self._await(History.first_acknowledgment_begun_after, "an acknowledgment")
+
+    def await_map(self) -> None:
+        """The newest, and asked for from now on."""
+        self._await(History.first_map_asked_after, "a map")
+
+    @contextlib.contextmanager
+    def pinned(self) -> Iterator[None]:
+        """A viewer keeps the present epoch, rereads it meanwhile, and reads all of it at the end."""
         began = time.time()
-        self._recent.clear()
-
-        def acknowledged() -> Optional[float]:
-            self._recent += self._news()
-            return History(self._recent).first_acknowledgment_begun_after(began)
-
-        wait_until(acknowledged, "an acknowledgment", timeout)
+        with self._record("pin") as viewer:
+            try:
+                self._await(lambda history, _: history["pinned"], "a pin", began)
+                yield
+            finally:
+                viewer.terminate()
 
     def await_health(self) -> None:
         """Until every copy is made again, so that the next fault is within what is promised."""
@@ -129,6 +145,16 @@ class Rig:
         well = all(node["state"] in ("up", "leader", "standby") for node in nodes)
         return status["serving"] and status["fully_replicated"] and well
 
+    def _await(self, find: Callable[[History, float], Any], what: str, since: float = 0) -> None:
+        since = since or time.time()
+        recent: list[Event] = []
+
+        def found() -> Any:
+            recent.extend(event for event in self._news() if event["at"] > since)
+            return find(History(recent), since)
+
+        wait_until(found, what)
+
     def _news(self) -> list[Event]:
         events = []
         for file in self.records.glob("*.jsonl"):
@@ -141,10 +167,9 @@ class Rig:
     def _record(self, *arguments: object) -> "subprocess.Popen[bytes]":
         where = ("--dir", self.clients.dir, "--records", self.records)
         command = [sys.executable, "-S", "-m", "audit.record", *map(str, arguments + where)]
-        self._recorder = subprocess.Popen(
+        return subprocess.Popen(
             self.clients.prefix + command, env=self.clients.environment, process_group=0
         )
-        return self._recorder
 
     # ---- Beginning and end ----
 
@@ -166,8 +191,8 @@ class Rig:
             self._cleanup.callback(self._network.close)
         self.clients = self._new_host()
         self.hosts.append(self._new_host())
-        self.hosts[0].up(*self.hosts[0].site, "--ranks", RANKS_PER_HOST, "--no-wait")
-        while len(self.hosts) * RANKS_PER_HOST < self._study["server"]["ranks"]:
+        self.hosts[0].up(*self.hosts[0].site, "--ranks", self.ranks_per_host, "--no-wait")
+        while len(self.hosts) * self.ranks_per_host < self._study["server"]["ranks"]:
             self.add_host()
         self._join(self.clients, "--ranks", 0, "--coordinators", 0, "--etcd", 0)
         self.await_status(self._healthy, "the study to start")
@@ -185,5 +210,7 @@ class Rig:
     def _finish(self) -> None:
         assert self._recorder and self._recorder.poll() is None
         self._recorder.terminate()
-        if self._recorder.wait(PATIENCE_S) or self._record("finish").wait():
+        if not self._recorder.wait(PATIENCE_S):
+            self._recorder = self._record("finish")
+        if self._recorder.wait():
             raise TimeoutError("the recorder gave up")
