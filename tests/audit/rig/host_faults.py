@@ -22,6 +22,7 @@ from audit.rig.strikes import (
     together,
     without_power,
 )
+from support.cluster import wait_until
 
 
 # ---- Disks and power ----
@@ -229,7 +230,10 @@ def storm_while_shards_move(rig: Rig) -> Iterator[None]:
     host = rig.random.choice(rig.hosts)
     old = rig.any("rank", host)
     strikes = harmless_strikes(rig)
+    none_to_spare = len(rig.nodes("rank")) == rig.clients.study["server"]["replicas"]
     host.quorra("server", *host.site, "--ranks", 1, "--no-wait")
+    if none_to_spare:  # the drain is rightly refused until the new rank is known
+        wait_until(lambda: len(rig.nodes("rank", host)) > rig.ranks_per_host, "the new rank")
     with ThreadPoolExecutor(1) as pool:
         drained = pool.submit(rig.clients.quorra, "drain", old.name)
         storm(rig, strikes)

@@ -119,7 +119,7 @@ class Rig:
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
-        """A viewer keeps the present epoch, rereads it meanwhile, and reads all of it at the end."""
+        """A viewer keeps the present epoch, rereads it, and reads all of it at the end."""
         began = time.time()
         with self._record("pin") as viewer:
             try:
