@@ -18,7 +18,7 @@ def wipe(directory: Path) -> None:
 
 def empty(directory: Path) -> None:
     for path in files_in(directory):
-        path.unlink()
+        path.unlink(missing_ok=True)
 
 
 def restore(directory: Path, copy: Path) -> None:

@@ -113,9 +113,13 @@ class Rig:
         """Of a run that calls finish from now on."""
         self._await(History.first_acknowledgment_begun_after, "an acknowledgment")
 
-    def await_map(self) -> None:
-        """The newest, and asked for from now on."""
-        self._await(History.first_map_asked_after, "a map")
+    def await_map(self, term: int) -> None:
+        """The newest, asked for from now on. It is owed only while the leader of `term` lasts."""
+
+        def shown(history: History, since: float) -> Any:
+            return history.first_map_asked_after(since) or self.clients.status()["term"] != term
+
+        self._await(shown, "a map")
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
