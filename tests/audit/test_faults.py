@@ -50,10 +50,10 @@ SCENARIOS = {
     "membership": """rank_joins_and_one_is_drained as_many_disks_lost_as_allowed
         oldest_host_replaced oldest_host_replaced oldest_host_replaced
         host_destroyed_and_replaced""",
-    "pins": "shards_move_under_a_pin",
 }
 SMALL_CLUSTERS = {
-    "two": "one_of_two_gone_for_good new_rank_cannot_stand_in one_of_two_gone_with_etcd",
+    "two": """shards_move_under_a_pin one_of_two_gone_for_good new_rank_cannot_stand_in
+        one_of_two_gone_with_etcd""",
     "three": "majority_goes_back_in_time one_of_three_gone_as_another_restarts",
     "spare": "majority_goes_back_in_time all_but_a_quorum_down",
     "five": "majority_goes_back_in_time all_but_a_quorum_down",
@@ -70,7 +70,7 @@ def test_every_promise_is_kept_under_faults(tmp_path: Path, scenario: str) -> No
 
 
 @pytest.mark.parametrize("layout", SMALL_CLUSTERS)
-def test_too_few_voters_wait_and_go_on_after_the_remedy(tmp_path: Path, layout: str) -> None:
+def test_small_clusters_keep_every_promise(tmp_path: Path, layout: str) -> None:
     audit(tmp_path, SMALL_CLUSTERS[layout].split(), layout=layout)
 
 

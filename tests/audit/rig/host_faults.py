@@ -5,12 +5,13 @@ import itertools
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, Iterator
 
 from audit.rig import damage
 from audit.rig.exports import exporting
 from audit.rig.fault import VIEWER_TIMEOUT_S, fault
-from audit.rig.host import Host
+from audit.rig.host import Host, Target
 from audit.rig.rig import Rig
 from audit.rig.strikes import (
     cut,
@@ -158,24 +159,39 @@ def shares(status: dict[str, Any], host: Host) -> int:
 
 @fault("change")
 def shards_move_under_a_pin(rig: Rig) -> Iterator[None]:
-    """The ranks double, and the new ones leave again. All that held the epoch stay well."""
+    """So many ranks join that some shard leaves all its holders, which stay well. Then they go."""
     old = rig.nodes("rank")
+    more = rig.ranks_per_host * rig.clients.study["server"]["replicas"]
+
+    def a_shard_has_left(status: dict[str, Any]) -> bool:
+        names = [rank.name for rank in old]
+        kept = sum(n["primaries"] + n["backups"] for n in status["nodes"] if n["name"] in names)
+        return kept < sum(node.get("primaries", 0) for node in status["nodes"])
+
     with rig.pinned():
         rig.await_acknowledgment()
+        await_checkpoints(rig, old)  # new holders start from these, and so lack the pinned epoch
         for host in rig.hosts:
-            host.quorra("server", *host.site, "--ranks", rig.ranks_per_host)
+            host.quorra("server", *host.site, "--ranks", more)
         yield
-        rig.await_status(evenly_shared, "the new ranks to have their shares")
+        rig.clients.wait_for(a_shard_has_left, "a shard to leave all its holders")
         rig.await_health()
+        time.sleep(VIEWER_TIMEOUT_S)
         for rank in set(rig.nodes("rank")) - set(old):
             rank.host.quorra("drain", rank.name)
         rig.await_health()
 
 
-def evenly_shared(status: dict[str, Any]) -> bool:
-    ranks = [n for n in status["nodes"] if n["role"] == "rank" and n["state"] != "retired"]
-    copies = [rank.get("primaries", 0) + rank.get("backups", 0) for rank in ranks]
-    return 2 * min(copies) >= max(copies) > 0
+def await_checkpoints(rig: Rig, ranks: list[Target]) -> None:
+    """A new one of every shard. docs/formats.md has the files' names."""
+
+    def files() -> set[Path]:
+        return {file for rank in ranks for file in rank.dir.glob("shard-*.checkpoint")}
+
+    nodes = rig.clients.wait_for(lambda status: True, "a leader")["nodes"]
+    shards, before = sum(node.get("primaries", 0) for node in nodes), files()
+    while len({file.name.split("-")[1] for file in files() - before}) < shards:
+        rig.await_acknowledgment()
 
 
 @fault("change")
@@ -232,8 +248,8 @@ def storm_while_shards_move(rig: Rig) -> Iterator[None]:
     strikes = harmless_strikes(rig)
     none_to_spare = len(rig.nodes("rank")) == rig.clients.study["server"]["replicas"]
     host.quorra("server", *host.site, "--ranks", 1, "--no-wait")
-    if none_to_spare:  # the drain is rightly refused until the new rank is known
-        wait_until(lambda: len(rig.nodes("rank", host)) > rig.ranks_per_host, "the new rank")
+    if none_to_spare:  # the drain is rightly refused until the new rank is up
+        wait_until(lambda: len(rig.nodes("rank", host, "up")) > rig.ranks_per_host, "the new rank")
     with ThreadPoolExecutor(1) as pool:
         drained = pool.submit(rig.clients.quorra, "drain", old.name)
         storm(rig, strikes)

@@ -86,7 +86,7 @@ def new_rank_cannot_stand_in(rig: Rig) -> Iterator[None]:
     rank = rank_away_from_etcd(rig)
     home = others(rig, rank.host)[0]
     survivor = rig.any("rank", home)
-    with rank.down(), stalled(rig, rank.name):
+    with rank.down(), stalled(rig, rank.name, "--replace"):
         home.quorra("server", *home.site, "--ranks", 1, "--no-wait")
         time.sleep(VIEWER_TIMEOUT_S)
     yield
