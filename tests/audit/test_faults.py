@@ -53,7 +53,7 @@ SCENARIOS = {
 }
 SMALL_CLUSTERS = {
     "two": """shards_move_under_a_pin one_of_two_gone_for_good new_rank_cannot_stand_in
-        one_of_two_gone_with_etcd""",
+        one_of_two_gone_with_etcd etcd_garbles_the_ledger""",
     "three": "majority_goes_back_in_time one_of_three_gone_as_another_restarts",
     "spare": "majority_goes_back_in_time all_but_a_quorum_down",
     "five": "majority_goes_back_in_time all_but_a_quorum_down",

@@ -35,6 +35,13 @@ def tear(directory: Path, chance: random.Random) -> None:
                 file.write(chance.choice((b"", bytes(512), chance.randbytes(100))))
 
 
+def misspell(file: Path, word: bytes) -> None:
+    """Flips one bit of `word`, wherever it stands."""
+    contents = file.read_bytes()
+    assert word in contents
+    file.write_bytes(contents.replace(word, bytes([word[0] ^ 1]) + word[1:]))
+
+
 def flip_bits(directory: Path, chance: random.Random) -> None:
     """One bit in each of most files, in place. The node may be running."""
     for path in files_in(directory):

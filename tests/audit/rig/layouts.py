@@ -31,7 +31,8 @@ OF_SHARES = ("rank_joins_and_one_is_drained", "shards_move_under_a_pin", "too_ma
 # Two ranks go on without nobody, so these are over before an acknowledgment is awaited.
 OF_TWO = """rank_killed rank_killed_while_recovering rank_wiped rank_restored rank_torn
     rank_bits_flipped leader_killed leader_down leader_deposed_and_woken supervisor_killed
-    etcd_wiped etcd_restored etcd_bits_flipped rank_restored_as_leader_and_etcd_forget
+    etcd_wiped etcd_restored etcd_bits_flipped etcd_garbles_the_ledger
+    rank_restored_as_leader_and_etcd_forget
     everything_killed everything_loses_power study_stopped_and_started every_host_cut_off
     storm_of_crashes_and_cuts storm_with_one_forgetful_rank storm_while_shards_move
     rank_joins_and_one_is_drained shards_move_under_a_pin

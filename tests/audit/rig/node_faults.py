@@ -165,6 +165,18 @@ def etcd_bits_flipped(rig: Rig) -> Iterator[None]:
 
 
 @fault("several")
+def etcd_garbles_the_ledger(rig: Rig) -> Iterator[None]:
+    """etcd has no checksums on its values, so it serves these. No coordinator remembers better."""
+    member = rig.any("etcd")
+    with member.down():  # so that a sole member gets the ledger again, many entries to a value
+        damage.wipe(member.dir)
+    rig.await_health()
+    with all_down([member, *rig.nodes("coordinator")]):
+        damage.misspell(next(member.dir.rglob("db")), b"audit:")  # the owners of the claims
+    yield
+
+
+@fault("several")
 def etcd_amnesia(rig: Rig) -> Iterator[None]:
     """The member that knows is cut off. One that lagged and one that forgot are a majority."""
     knowing, forgetting, lagging = rig.random.sample(rig.nodes("etcd"), 3)
