@@ -133,6 +133,57 @@ The run did not reach 13 of the 43 kinds: `disk_full`, `etcd_amnesia`, `etcd_res
 `rank_bits_flipped`, `rank_bits_flipped_while_running`, `rank_restored_as_leader_and_etcd_forget`,
 `storm_of_crashes_and_cuts` and `supervisor_killed`.
 
+## The fourth audit: small clusters
+
+The quorum rules had changed ([quorums-of-few.md](quorums-of-few.md)), and so had recovery, moves and pins.
+Nearly all of the audit ran on six ranks, where those rules have slack. So it gained four layouts, eight
+faults and two checks; [guarantees.md](../docs/guarantees.md#the-faults) lists them.
+
+**Can the new story fail?** `majority_goes_back_in_time` was run with a spare, on the commit before the new
+rules. Acknowledged runs were lost, and the checker found 85 violations, of 12 promises. With the new rules
+the study waited and named the rank, in every layout. The story empties the witnesses too, lest they hide a
+wrong quorum.
+
+### What it found
+
+| | Layout | What happened | State |
+|---|---|---|---|
+| 4 | `spare` | Solvers could not reach the only primary. Nothing was acknowledged in 120 s, and the status named no problem. | Mended. Ten more strikes then left no gap over 5.8 s. |
+| 5 | `two` | A bit flipped in a sole etcd member's file. 20 s and four faults later a new leader waited "for the ledger" from a rank for ever, and closed the link each time that it came. etcd had served a garbled value, which still decoded. It must be in the middle of a value of many entries, as a takeover writes them, and the leader must have started since. `etcd_garbles_the_ledger` does that at will. | STATE5 |
+| 6 | `six` | A pinned epoch gave 410 as shards moved *back* to ranks that had held it, in 2 of 4 strikes. | STATE6 |
+| 7 | `two` | With one machine gone, maps are still served, but most take over 3 s for as long as it is missing, against 0.01 s before. | Open |
+
+None gave a wrong answer, or lost a run.
+
+### The runs
+
+All had fresh seeds, on a 32-core machine with a load average of 30 to 450 from other work, so the times are
+upper bounds. Each was run once, and none is left out but trials of single faults.
+
+| Options | Seed | Faults | Runs | Answers | Violations | `failover_p99_s` | `host_failover_p99_s` |
+|---|---|---|---|---|---|---|---|
+| none | 1378673315 | 99 | 1,882 | 2,643 | 0 | 3.99 | 10.58 |
+| `--replicas 3` | 1019937115 | 51 | 824 | 1,963 | 0 | 4.26 | 8.95 |
+| `--cells 60000 --staging-mb 2` | 3383969948 | 48 | 1,021 | 1,510 | 0 | 4.81 | 8.97 |
+| `three` | 1927295299 | 62 | 824 | 1,862 | 0 | 9.75 | 8.69 |
+| `five` | 1870854855 | 55 | 774 | 1,900 | 0 | 4.96 | 10.34 |
+| `spare` | 1669013836 | 18 | 162 | 898 | finding 4 | 3.73 | 120 |
+| `spare`, without cuts from the clients | 2323930522 | 64 | 786 | 1,787 | 0 | 3.71 | 11.11 |
+| `two`, twice | 4119263016, 2088452460 | | 281, 257 | | the audit's own, [below](#mistakes-in-the-audit-itself) | | |
+| `two` | 3201206877 | | 510 | | finding 5 | | |
+MORE
+With `--replicas 3`, `too_many_disks_lost` is left out, since it leaves a copy of every shard.
+
+### Promises that still have no check here
+
+Besides [those above](#promises-that-the-audit-does-not-check):
+
+- a rank's most memory, and the limit on a record's size (the `overload` benchmark and the simulation have them);
+- which ranks become arbiters, and the roll call, which needs a fault between two messages (the model and the simulation);
+- that the old directory of a replaced rank counts only as a lost disk, if its machine comes back after all;
+- the 30 s after which a move is stuck, the rules for slow ranks and hosts, and "any two" of six voters;
+- that a run too big to keep is resubmitted without a strike: such runs are recorded, but their strikes are not checked.
+
 ## On separate machines
 
 Six virtual machines had a rank each, three of them a coordinator and an etcd member too, with the
@@ -166,5 +217,10 @@ separate machines found three, none of which gave a wrong answer:
 - After a power cut, a disk sometimes came back still failing. Mounting the image again reuses the loop
   device and its superblock if anything still holds them; the likely holders were mount namespaces of other
   programs. The rig now mounts a copy of the image.
+- With two ranks, `storm_while_shards_move` drained one before the new one was up, and was rightly refused.
+  It now waits for the new rank, only where there is none to spare.
+- The first test of pins could not fail. Doubling the ranks left every shard one of its holders, and early
+  in a study there is no checkpoint, so a new holder gets the whole log. It now waits for a checkpoint of
+  every shard, and counts copies until some shard must have left.
 - The first list of faults cut only *standby* hosts from the clients, on the guess that losing the leader
   was outside the promises. Nothing in the documents said so, and finding 2 was behind that guess.

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 from pathlib import Path
+from typing import Iterable, Optional
 
 
 def files_in(directory: Path) -> list[Path]:
@@ -35,11 +36,13 @@ def tear(directory: Path, chance: random.Random) -> None:
                 file.write(chance.choice((b"", bytes(512), chance.randbytes(100))))
 
 
+def file_with(files: Iterable[Path], word: bytes) -> Optional[Path]:
+    return next((file for file in files if word in file.read_bytes()), None)
+
+
 def misspell(file: Path, word: bytes) -> None:
     """Flips one bit of `word`, wherever it stands."""
-    contents = file.read_bytes()
-    assert word in contents
-    file.write_bytes(contents.replace(word, bytes([word[0] ^ 1]) + word[1:]))
+    file.write_bytes(file.read_bytes().replace(word, bytes([word[0] ^ 1]) + word[1:]))
 
 
 def flip_bits(directory: Path, chance: random.Random) -> None:

@@ -12,6 +12,7 @@ from audit.rig.fault import VIEWER_TIMEOUT_S, fault
 from audit.rig.host import Target
 from audit.rig.rig import Rig
 from audit.rig.strikes import all_down, back_up, old_copy
+from support.cluster import wait_until
 
 
 # ---- Processes ----
@@ -171,8 +172,10 @@ def etcd_garbles_the_ledger(rig: Rig) -> Iterator[None]:
     with member.down():  # so that a sole member gets the ledger again, many entries to a value
         damage.wipe(member.dir)
     rig.await_health()
+    owner = b"audit:"  # of every claim
+    file = wait_until(lambda: damage.file_with(member.dir.rglob("db"), owner), "etcd to store it")
     with all_down([member, *rig.nodes("coordinator")]):
-        damage.misspell(next(member.dir.rglob("db")), b"audit:")  # the owners of the claims
+        damage.misspell(file, owner)
     yield
 
 
