@@ -23,7 +23,8 @@ def without(names: Iterable[str], *unwanted: str) -> list[str]:
     return [name for name in names if name not in unwanted]
 
 
-GENERAL = without(FAULTS, *QUORUM_FAULTS)
+# One etcd member of several is wiped when it restarts, and so cannot serve a garbled ledger.
+GENERAL = without(FAULTS, *QUORUM_FAULTS, "etcd_garbles_the_ledger")
 OF_ODD = [*GENERAL, "all_but_a_quorum_down", "majority_goes_back_in_time"]
 OF_THREE = [*OF_ODD, "one_of_three_gone_as_another_restarts"]
 # These need more than the one shard that 16 cells make.
