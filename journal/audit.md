@@ -149,16 +149,17 @@ wrong quorum.
 | | Layout | What happened | State |
 |---|---|---|---|
 | 4 | `spare` | Solvers could not reach the only primary. Nothing was acknowledged in 120 s, and the status named no problem. | Mended. Ten more strikes then left no gap over 5.8 s. |
-| 5 | `two` | A bit flipped in a sole etcd member's file. 20 s and four faults later a new leader waited "for the ledger" from a rank for ever, and closed the link each time that it came. etcd had served a garbled value, which still decoded. It must be in the middle of a value of many entries, as a takeover writes them, and the leader must have started since. `etcd_garbles_the_ledger` does that at will. | STATE5 |
-| 6 | `six` | A pinned epoch gave 410 as shards moved *back* to ranks that had held it, in 2 of 4 strikes. | STATE6 |
+| 5 | `two` | A bit flipped in a sole etcd member's file. 20 s and four faults later a new leader waited "for the ledger" from a rank for ever, and closed the link each time that it came. etcd had served a garbled value, which still decoded. It must be in the middle of a value of many entries, as a takeover writes them, and the leader must have started since. `etcd_garbles_the_ledger` does that at will. | Mended: each value in etcd has a checksum. It had hung every time; five strikes then passed. |
+| 6 | `six` | A pinned epoch gave 410 as shards moved *back* to ranks that had held it, in 2 of 4 strikes. | **Open.** Readers now remember more former holders, but it then happened in 1 of 7. Never on `two`, in 17. Other pins were alive, so the limit of two old checkpoints may be the cause; that was not shown. |
 | 7 | `two` | With one machine gone, maps are still served, but most take over 3 s for as long as it is missing, against 0.01 s before. | Open |
 
-None gave a wrong answer, or lost a run.
+None gave a wrong answer, or lost a run. The study of finding 5 never answered again, so its maps were not checked.
 
 ### The runs
 
 All had fresh seeds, on a 32-core machine with a load average of 30 to 450 from other work, so the times are
-upper bounds. Each was run once, and none is left out but trials of single faults.
+upper bounds. Each was run once. Left out are trials of single faults, and two runs that ended within a
+minute because the audit tried to garble one of three etcd members, which is wiped when it restarts.
 
 | Options | Seed | Faults | Runs | Answers | Violations | `failover_p99_s` | `host_failover_p99_s` |
 |---|---|---|---|---|---|---|---|
@@ -171,7 +172,10 @@ upper bounds. Each was run once, and none is left out but trials of single fault
 | `spare`, without cuts from the clients | 2323930522 | 64 | 786 | 1,787 | 0 | 3.71 | 11.11 |
 | `two`, twice | 4119263016, 2088452460 | | 281, 257 | | the audit's own, [below](#mistakes-in-the-audit-itself) | | |
 | `two` | 3201206877 | | 510 | | finding 5 | | |
-MORE
+| `two`, without `etcd_garbles_the_ledger` | 3374172601 | 30 | 427 | 1,425 | 0 | 10.29 | |
+| `spare`, after mend 4 | 2733782459 | 36 | 431 | 1,368 | 0 | 4.56 | 9.31 |
+| none, after mend 5, without the pin's fault | 1025903913 | 42 | 1,145 | 1,542 | 0 | 3.81 | 8.89 |
+
 With `--replicas 3`, `too_many_disks_lost` is left out, since it leaves a copy of every shard.
 
 ### Promises that still have no check here
