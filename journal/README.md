@@ -19,6 +19,7 @@ two, and then whichever part you mean to change.
 - [The disk path](disk-path.md): why logs and checkpoints go round the page cache.
 - [Throughput](throughput.md): where the server's CPU time goes, and what bounds its disk.
 - [All but the estimator](data-path.md): copies of records, the buffer pool, and why huge pages did not pay.
+- [Scaling](scaling.md): why eight ranks on one machine are not eight times one.
 - [Beside or in place](beside-or-in-place.md): twice the memory, against a replay when a proposal fails.
 - [Fold or classify](fold-or-classify.md): staging values, against staging 4-bit codes.
 
