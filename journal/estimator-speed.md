@@ -66,6 +66,9 @@ disk blocks. The better prefetch helps the aligned ones too: 2.58 to 2.32.
 | The same for 16 tiles | 48.8 |
 | **8 tiles into L2, and the next line into L1** | 38.9 |
 
+With the last, the estimator's six largest functions took 81 CPU-seconds there, or 4.1 ns a value, of which
+moves were 32. After step 4 it took 105. The staggering came later, and is not in these figures.
+
 ## Work that is avoided
 
 - **Dry cells.** While a strip's series have had only one value, nothing is searched and nothing moves.
