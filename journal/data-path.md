@@ -1,7 +1,7 @@
 # All but the estimator
 
 This follows [throughput.md](throughput.md). The aim was to bring everything except the estimator to
-2.4 ns a value, or 48 CPU-seconds of `scripts/bench throughput`. **We did not reach it.**
+2.4 ns a value, or 48 CPU-seconds of `scripts/bench throughput`. **We got from 4.3 ns to 3.2.**
 
 ## The idle machine was another machine
 
@@ -36,6 +36,29 @@ Before and after ran at the same time on the same 8 cores of a very busy machine
 
 The fourth row's loss was in first touches of memory, whose price varies. In the repeat we counted
 what was mapped: 5.1 GB before and 4.6 GB after.
+
+## On the idle machine
+
+Commits `7981696` and `1714333` ran in turn under `perf`, three times each. These are medians, in CPU-seconds.
+The later commit also has a faster estimator, and solvers that lend their values, which is probably why receiving fell.
+
+| | Before | After |
+|---|---|---|
+| The whole server | 193 (186-202) | 151 (150-153) |
+| All but the estimator | 86 (82-90) | 65 (64-65) |
+| - loops, copying what they receive | 20.3 | 15.8 |
+| - loops, the rest of the kernel's work | 21.1 | 20.0 |
+| - loops, their own code | 9.5 | 6.4 |
+| - appending to logs | 10.0 | 4.9 |
+| - checkpoints and scrubbing | 5.8 | 3.4 |
+| - compute threads, copying codes and in the kernel | 6.6 | 4.2 |
+| - coordinators and etcd | 6.9 | 5.4 |
+| `server_peak_bytes`, GB | 9.8 | 8.6 |
+| `ack_p99_s` | 3.4 (3.2-3.4) | 2.8 (2.8-3.3) |
+| `disk_written_share` | 0.191 | 0.191 |
+| `disk_peak_share` | 0.0293-0.0306 | 0.0292-0.0299 |
+
+Over half of what is left is the kernel's time in the loops. Beyond the two copies, no function there has 2 s.
 
 ## What failed
 
