@@ -63,18 +63,18 @@ void Gatherer::start(Job job) {
   const size_t parts = job.parts.size();
   Running& running = jobs_[id] = {std::move(job), parts, std::vector<Tries>(parts)};
   if (parts == 0) return end(id, std::nullopt);
-  for (size_t part = 0; part < parts; ++part) queue(running, part);
+  for (size_t part = 0; part < parts; ++part) begin_round(running, part);
   send_queued(id);
 }
 
-void Gatherer::queue(Running& running, size_t part) {
-  const ShardId shard = running.job.parts[part].shard;
-  const std::vector<Address>& holders = placement_->holders[shard];
-  const size_t turn = running.tries[part].count;
-  running
-      .windows[turn < holders.size() ? holders[turn]
-                                     : former_holders_[shard][turn - holders.size()]]
-      .queued.push_back(part);
+void Gatherer::begin_round(Running& running, size_t part) {
+  Tries& tries = running.tries[part];
+  std::vector<Address> order = placement_->holders[running.job.parts[part].shard];
+  std::ranges::stable_partition(order,
+                                [&](const Address& rank) { return !silent_.contains(rank); });
+  running.windows[order.front()].queued.push_back(part);
+  const size_t holders = order.size();
+  tries = {placement_->version, std::move(order), holders, 0, 0, tries.first_failure};
 }
 
 void Gatherer::send_queued(uint64_t job) {
@@ -102,6 +102,7 @@ Gatherer::Peer& Gatherer::peer_at(const Address& address) {
   Peer& peer = peers_[address];
   if (peer.channel) return peer;
   const auto on_message = [this, address](wire::Message& message, Buffer bulk) {
+    silent_.erase(address);
     if (const auto* answer = std::get_if<wire::Answer>(&message)) receive(address, *answer, bulk);
   };
   const auto on_closed = [this, address](const std::string& reason) { lose(address, reason); };
@@ -142,15 +143,19 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
   if (!jobs_.contains(job)) return;
   Running& running = jobs_.at(job);
   const ShardId shard = running.job.parts[part].shard;
-  const size_t holders = placement_->holders[shard].size();
   Tries& tries = running.tries[part];
   tries.first_failure = tries.first_failure.value_or(loop_.now());
-  tries.gone += gone && tries.count < holders;
+  tries.gone += gone && tries.count < tries.holders;
   troubled_ = true;
-  const size_t former = tries.gone > 0 ? former_holders_[shard].size() : 0;
-  if (++tries.count < holders + former) return queue(running, part);
+  if (++tries.count == tries.holders && tries.gone > 0) {
+    std::ranges::copy(former_holders_[shard], std::back_inserter(tries.order));
+  }
+  if (tries.count < tries.order.size()) {
+    return running.windows[tries.order[tries.count]].queued.push_back(part);
+  }
 
-  if (tries.gone >= holders) {
+  // A shard that has moved meanwhile may be back with a rank that this round has missed.
+  if (tries.gone == tries.holders && tries.placement_version == placement_->version) {
     end(job, http::Error(410, fmt::format("epoch {} is no longer kept. Take a new snapshot.",
                                           running.job.epoch)));
   } else if (loop_.now() - *tries.first_failure > kPatience) {
@@ -158,13 +163,13 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
                                           "again; `quorra status` shows the ranks.",
                                           shard, reason)));
   } else {
-    tries.count = tries.gone = 0;
     running.resting.push_back(part);
   }
 }
 
 void Gatherer::lose(const Address& address, const std::string& reason) {
   const auto lost = peers_.extract(address);
+  silent_.erase(address);
   const wire::Answer failure{.status = Status::kUnavailable, .reason = reason};
   std::vector<uint64_t> jobs;
   for (const auto& [job, running] : jobs_) jobs.push_back(job);
@@ -191,10 +196,14 @@ void Gatherer::tick() {
     const bool hung = !holding_.contains(address) && loop_.now() - peer.busy_since > kHung;
     if (!peer.sent.empty() && (silence > kSilence || hung)) silent.push_back(address);
   }
-  for (const Address& address : silent) lose(address, "it has gone silent");
+  for (const Address& address : silent) {
+    lose(address, "it has gone silent");
+    silent_.insert(address);
+    peer_at(address);  // to hear when it is back
+  }
 
   for (auto& [job, running] : jobs_) {
-    for (const size_t part : std::exchange(running.resting, {})) queue(running, part);
+    for (const size_t part : std::exchange(running.resting, {})) begin_round(running, part);
     send_queued(job);
   }
   if (std::exchange(troubled_, false)) refresh_();

@@ -46,9 +46,13 @@ class Gatherer {
     std::deque<size_t> queued;
     size_t sent = 0;
   };
+  // One part's round of the holders, and then of the former ones.
   struct Tries {
+    uint64_t placement_version = 0;  // when the round began
+    std::vector<Address> order;
+    size_t holders = 0;  // the first so many of `order`
     size_t count = 0;
-    size_t gone = 0;  // in this round of the holders
+    size_t gone = 0;  // holders that no longer keep the epoch
     std::optional<Time> first_failure;
   };
   struct Running {
@@ -68,7 +72,7 @@ class Gatherer {
     Time busy_since;                // or its last answer, if that is later
   };
 
-  void queue(Running& running, size_t part);
+  void begin_round(Running& running, size_t part);
   void send_queued(uint64_t job);
   Peer& peer_at(const Address& address);
   void receive(const Address& address, const wire::Answer& answer, const Buffer& bulk);
@@ -84,6 +88,7 @@ class Gatherer {
   std::shared_ptr<const Placement> placement_;
   std::vector<std::vector<Address>> former_holders_;  // of each shard, the latest first
   std::set<Address> holding_;                         // any shard
+  std::set<Address> silent_;                          // asked last, until they are heard again
   std::map<uint64_t, Running> jobs_;
   std::map<Address, Peer> peers_;
   uint64_t next_id_ = 1;

@@ -11,6 +11,7 @@ using simulated::Node;
 using Status = wire::Answer::Status;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::SizeIs;
 
 // Answers each Read with its shard's number, as one digit.
 struct FakeRank {
@@ -104,6 +105,30 @@ TEST_F(Gathering, BackupAnswersForAFrozenPrimary) {
   a.node.pause();
   ask();
   EXPECT_THAT(outcomes_after(Gatherer::kSilence + 1s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, OnlyTheFirstViewerWaitsForAFrozenPrimary) {
+  a.node.pause();
+  ask();
+  world.run_for(Gatherer::kSilence + 1s);
+  ask("another map");
+  EXPECT_THAT(outcomes_after(100ms), SizeIs(2));
+
+  a.node.resume();
+  world.run_for(2s);
+  a.reads = 0;
+  ask("a third");
+  world.run_for(100ms);
+  EXPECT_EQ(a.reads, 1);
+}
+
+TEST_F(Gathering, OldEpochIsFoundThoughItsShardMovesBackDuringTheSearch) {
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  c.status = b.status = Status::kGone;
+  ask();
+  gatherer.learn(std::make_shared<Placement>(Placement{3, {{"a"}, {"a"}}}));
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
 }
 
 TEST_F(Gathering, RankWithAHungDiskHoldsUpNoViewerOnceItsShardsHaveMoved) {
