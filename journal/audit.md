@@ -150,8 +150,8 @@ wrong quorum.
 |---|---|---|---|
 | 4 | `spare` | Solvers could not reach the only primary. Nothing was acknowledged in 120 s, and the status named no problem. | Mended. Ten more strikes then left no gap over 5.8 s. |
 | 5 | `two` | A bit flipped in a sole etcd member's file. 20 s and four faults later a new leader waited "for the ledger" from a rank for ever, and closed the link each time that it came. etcd had served a garbled value, which still decoded. It must be in the middle of a value of many entries, as a takeover writes them, and the leader must have started since. `etcd_garbles_the_ledger` does that at will. | Mended: each value in etcd has a checksum. It had hung every time; five strikes then passed. |
-| 6 | `six` | A pinned epoch gave 410 as shards moved *back* to ranks that had held it, in 2 of 4 strikes. | **Open.** Readers now remember more former holders, but it then happened in 1 of 7. Never on `two`, in 17. Other pins were alive, so the limit of two old checkpoints may be the cause; that was not shown. |
-| 7 | `two` | With one machine gone, maps are still served, but most take over 3 s for as long as it is missing, against 0.01 s before. | Open |
+| 6 | `six` | A pinned epoch gave 410 as shards moved *back* to ranks that had held it, in 2 of 4 strikes. | Two wrong guesses first: that readers remembered too few former holders (it then failed 1 strike in 7), and that a search could miss a rank in mid-move (real, but it still failed 3 in 12). Newer snapshots that nobody was reading had displaced it from the two old checkpoints that a shard keeps. Reading now renews a pin for its whole lifetime. |
+| 7 | `two` | With one machine gone, maps are still served, but most take over 3 s for as long as it is missing, against 0.01 s before. | A rank that has gone silent is asked last, until it is heard again. |
 
 None gave a wrong answer, or lost a run. The study of finding 5 never answered again, so its maps were not checked.
 

@@ -57,15 +57,18 @@ bool Readers::step(uint64_t sequence) {
 
 void Readers::pin(Epoch epoch, Duration lifetime) {
   if (epoch > reign_.decided().epoch()) return;
-  pins_[epoch] = std::max(pins_[epoch], reign_.now() + lifetime);
+  Pin& pin = pins_[epoch];
+  pin.lifetime = std::max(pin.lifetime, lifetime);
+  pin.until = reign_.now() + pin.lifetime;
   if (pins_.size() > kMostPins) pins_.erase(pins().back());
 }
 
 std::vector<Epoch> Readers::pins() {
-  std::erase_if(pins_, [this](const auto& pin) { return pin.second < reign_.now(); });
+  std::erase_if(pins_, [this](const auto& pin) { return pin.second.until < reign_.now(); });
   std::vector<Epoch> epochs;
-  for (const auto& [epoch, until] : pins_) epochs.push_back(epoch);
-  std::ranges::stable_sort(epochs, std::greater(), [this](Epoch epoch) { return pins_.at(epoch); });
+  for (const auto& [epoch, pin] : pins_) epochs.push_back(epoch);
+  std::ranges::stable_sort(epochs, std::greater(),
+                           [this](Epoch epoch) { return pins_.at(epoch).until; });
   return epochs;
 }
 

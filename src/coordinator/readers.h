@@ -21,6 +21,7 @@ class Readers {
   // Returns true if every rank must now be sent a directive, numbered `sequence`.
   bool step(uint64_t sequence);
 
+  // Renews any longer pin too, so that a snapshot in use outranks newer ones that are idle.
   void pin(Epoch epoch, Duration lifetime);
   // Those that would last longest come first.
   std::vector<Epoch> pins();
@@ -31,6 +32,10 @@ class Readers {
     Sequencer::Ticket ticket = 0;
     uint64_t round = 0;  // the first that begins after the request
     Time deadline;
+  };
+  struct Pin {
+    Duration lifetime{};
+    Time until;
   };
   struct Round {
     uint64_t sequence = 0;
@@ -46,7 +51,7 @@ class Readers {
   std::vector<Waiting> waiting_;
   std::optional<Round> round_;
   uint64_t rounds_done_ = 0;
-  std::map<Epoch, Time> pins_;
+  std::map<Epoch, Pin> pins_;
 };
 
 }  // namespace quorra
