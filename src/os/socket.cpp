@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kFirstWindowBytes = 2 << 20;
 
+constexpr int kTcpRtoMaxMs = 44;  // an option that older headers lack
+
 void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
@@ -102,7 +104,10 @@ Socket::Socket(OsLoop& loop, Descriptor socket)
   set_option(number_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(number_, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(number_, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  set_option(number_, IPPROTO_TCP, TCP_KEEPCNT, 6);
+  set_option(number_, IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  // When every solver resends at once, a few flows lose packet after packet. Their pauses would
+  // double until they outlasted the congestion by a minute. Kernels before 6.15 ignore this.
+  set_option(number_, IPPROTO_TCP, kTcpRtoMaxMs, 2000);
   // A run's link is too short-lived for the kernel to tune its window, and a small one makes every
   // read send an update. A high mark widens it for good; SO_RCVBUF would be capped, and end tuning.
   set_low_water(kFirstWindowBytes);
