@@ -58,7 +58,7 @@ struct ServerSpec {
   bool tls = false;
   uint32_t threads = 0;         // folding threads of each rank; 0: a share of the host's cores
   uint64_t staging_memory = 0;  // of each rank; 0: a share of the host's memory
-  double checkpoint_log_ratio = 2.5;
+  double checkpoint_log_ratio = 2;
   std::chrono::nanoseconds rank_timeout = std::chrono::seconds(3);
   std::chrono::nanoseconds pin_lifetime = std::chrono::minutes(10);
 };
