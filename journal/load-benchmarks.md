@@ -96,3 +96,10 @@ Both of those conclusions were wrong: see [overload.md](overload.md).
 
 Our first comparison was unfair: it took the peak from later runs than the overload, and early runs cost
 more. Both now start after 1,000 runs.
+
+## Two misses that did not recur
+
+After commits began to wait for an overdue checkpoint, `checkpoint` gave a gap of 1.57 s and an acknowledgment ratio of 45, and
+`slow-rank` a send ratio of 9.6, both at a load of 90 to 210. We feared that the new rules were the cause. With the machine
+to themselves they gave 0.071 s, 1.74 and 1.09, with no change to those rules. We still suspect that other work can starve the
+low-priority thread that writes a checkpoint for which commits are waiting. Raising its priority once it is overdue is untried.

@@ -48,3 +48,21 @@ One rank with 4 cores kept 3.0 of them busy, and took 460 million values a secon
 faster it kept 2.65 busy, and took 496 million, against 180 with one core. **So it does not use all that it is given.** A value costs
 no more CPU than with one core, and in the first of those runs etcd and publishing took only 1.4 s of 21.7. The cores are idle within the epochs. We
 suspect the one thread that receives, or the one that writes checkpoints, for which an overgrown log waits.
+
+## On a faster machine, the disk
+
+On an idle Zen 5, at `012e7e3`, the efficiency was 0.69 and `share_of_apart` 0.98. This time a value cost no more CPU with
+eight ranks than with one: they were idle. By our arithmetic they wrote 0.9 GB a second, with replicas or without, which is
+about all that we have seen this disk take. So we ran it again with the files in memory. One run each:
+
+| Million values a second, and the cores busy in each rank | On the disk | In `/dev/shm` |
+|---|---|---|
+| 1 rank | 195, 0.95 | 175, 0.99 |
+| 8 ranks | 1,084, 0.62 | 1,215, 0.88 |
+| 2 ranks with replicas | 298, 0.88 | 263, 0.99 |
+| 8 ranks with replicas | 581, 0.45 | 892, 0.89 |
+| 1 rank with 4 cores | 514, 2.3 | 490, 2.6 |
+
+The efficiency rose to 0.87, and from 0.49 to 0.85 with replicas. Some of that is because files in memory cost the lone rank
+CPU: against its figure on the disk, the 0.87 would be 0.78. It is a diagnosis and no result, as nothing there is durable.
+The four cores stayed partly idle, so the disk is not the reason for that.

@@ -2,7 +2,7 @@
 
 `scripts/bench throughput` sends 2e10 values. Its bar, 0.32 of a bare sink, allows the whole server about
 115 CPU-seconds. **We have not reached it here: the best run gave 0.22.** On an idle machine, where
-the sink is quicker, it is 0.128 ([BASELINE.md](../bench/BASELINE.md)). Every figure below comes from a
+the sink is quicker, it was then 0.128, and is now 0.14 to 0.22 ([BASELINE.md](../bench/BASELINE.md)). Every figure below comes from a
 32-core virtual machine with a load average of 60 to 140, so we worked from `perf` samples of the server's
 processes, not from wall time. Each figure is one run, and the sink itself varied from 479 to 697 million
 values a CPU-second. [The load benchmarks](load-benchmarks.md) tell of the gains before these.
@@ -87,3 +87,17 @@ link and file, whatever its size. Creating and removing log files is 4 s of that
 
 `compact` had not finished when we stopped it after 70 s; the others took 16 to 26 s. Its fold alone costs
 194 ns a value, against under 4 for `bracketed`.
+
+## A margin for the disks' peak
+
+`disk_peak_share` stayed between 0.0292 and 0.0306, against a bar of 0.03. Three runs each, on an idle Zen 3:
+
+| `checkpoint_log_ratio` | `disk_peak_share` | `disk_written_share` | Million values a CPU-second |
+|---|---|---|---|
+| 2.5 ([before](data-path.md)) | 0.0292-0.0299 | 0.191 | |
+| 2.25 | 0.0291-0.0299 | 0.192-0.194 | 132-140 |
+| **2** | 0.0277-0.0286 | 0.202-0.205 | 131-134 |
+
+We expected 2.25 to be enough, and it changed nothing. One epoch's record is a little over half a state here, so
+2.25 and 2.5 both fall due with the fifth record; 2 falls due with the fourth. The price is 6% more writing. We did not
+shorten the grace instead, because commits would then wait for checkpoints sooner.
