@@ -117,7 +117,7 @@ the error tables of accuracy.md; the HTTP API's limits; how long a pin lasts; `/
 ## The third audit
 
 After that mend, at commit c615270, `scripts/bench faults --seconds 480` ran once, with seed 3097619828
-([the figures](../bench/results/faults.json)): 30 faults of 30 kinds, 850 runs and 1,394 answers. It
+(its file has since been replaced): 30 faults of 30 kinds, 850 runs and 1,394 answers. It
 showed no violation and lost no run. But `failover_p99_s` was **13.8**, which misses its bar of 10,
 `host_failover_p99_s` was **44.58**, and the longest gap between acknowledgments was 60.61 s.
 
@@ -187,6 +187,52 @@ Besides [those above](#promises-that-the-audit-does-not-check):
 - that the old directory of a replaced rank counts only as a lost disk, if its machine comes back after all;
 - the 30 s after which a move is stuck, the rules for slow ranks and hosts, and "any two" of six voters;
 - that a run too big to keep is resubmitted without a strike: such runs are recorded, but their strikes are not checked.
+
+## The fifth audit: after the last fixes
+
+At commit 012e7e3, again by someone who had written neither the audit nor the system. Every run is
+listed. Each had a fresh seed, and seven ran at once, at a load average of 14 to 26 on 32 cores. The
+first had the defaults ([its figures](../bench/results/faults.json)), and the next five `--seconds 510`.
+All but the first two had `--rate 4`. Each of the first six reached every kind of fault that suits it.
+
+| Options | Seed | Faults | Runs | Answers | Violations | Runs lost | `failover_p99_s` | `host_failover_p99_s` |
+|---|---|---|---|---|---|---|---|---|
+| none | 1273065200 | 77 | 1,661 | 2,146 | 0 | 0 | 4.98 | 11.22 |
+| `--replicas 3` | 2951560264 | 74 | 1,497 | 2,011 | 0 | 0 | 9.45 | 12.84 |
+| `two` | 62551932 | 56 | 714 | 2,275 | 0 | 0 | 3.36 | |
+| `three` | 2458622368 | 60 | 826 | 1,938 | 0 | 0 | 5.12 | 9.25 |
+| `spare` | 1021563569 | 67 | 791 | 1,806 | 0 | 0 | 3.52 | 11.02 |
+| `five` | 1977727363 | 59 | 1,006 | 2,530 | 0 | 0 | 4.53 | 8.78 |
+| only the pin's fault | 1322488243 | 8 | 775 | 2,502 | 0 | 0 | | |
+| the same | 2382579185 | 8 | 752 | 2,491 | 0 | 0 | | |
+
+- **Four faults of a whole host took over 10 s:** `disk_failing` 11.22 (defaults), `host_cut_off` 12.84 and
+  `host_mute` 10.46 (three replicas), and `leader_cut_off_with_the_clients` 11.02 (`spare`).
+  `etcd_amnesia` took up to 10.03 s, and one `etcd_stopped` 9.45 s. The causes were not sought.
+- **Finding 6 did not recur** in 23 strikes, 16 of them in the last two rows. It had failed 3 in 12. Its last mend
+  came with no test, so only this benchmark would notice its return.
+- **Finding 7 is mended.** In two losses of one machine of two, one map took 2.8 or 3.0 s, and those after it 0.01 s.
+
+### Changed tests
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `storm_while_shards_move` waits for the new rank | Yes, with two ranks: it asked for a drain that operations.md says is refused. | Yes. It waits only when there are as many ranks as replicas. There the storm no longer overlaps the rank's start, but still the drain. |
+| The planted bug "keeping a dead attempt's steps" | No, but it used members that had gone. | Yes: the same bug, seeds and promise. Seed 2 catches it, by "bit for bit". |
+| The buffer pool's unit tests | One forbade cutting a large buffer, which is now the design. | Mostly. The ceiling's counts are unchanged, and cutting, joining and overlap are new. But the test that buffers in steady use outlast odd sizes has no successor, so they no longer check that the oldest are freed first. |
+| Two new tests of gathering | They replace none. | |
+
+### What the documents had wrong
+
+- guarantees.md said that only a rollback of *every* directory goes unnoticed. By protocol.md, `replicas` ranks, etcd
+  and the witness are enough. It also let any one host's disks be lost, whatever the cluster's shape.
+- It promised "no manual step" and no lost simulation, without the exceptions in its own limits. Those left out
+  that a run too big to keep is also ended by a move of a primary, with no fault at all.
+- It said nothing of storing no runs, slow ranks, checkpoints or overload, which only the benchmarks and the simulation check.
+- http-api.md promised a pin's whole lifetime, with no exception.
+
+The two lists of unchecked promises above still stand, and the shorter pauses between TCP's retransmissions
+(96f5a71) have no test of their own.
 
 ## On separate machines
 
