@@ -42,7 +42,7 @@ A rank that joined was also called slow for 12 s. [failover.md](failover.md) has
 
 - **The worst guaranteed bound grows with the mesh.** Over 960 million series it was 25%, where 20,000
   cells of each family stay under 10%. The worst error that was measured was 2.8%.
-- **Supervisors gossip with every other one.** On 100 machines that took 1.6% to 2.7% of a core on each,
+- **Supervisors exchange the whole roster.** On 100 machines that took 1.6% to 2.7% of a core on each,
   and it grows with their number.
 - **Moves are one shard at a time from many ranks,** so after several faults a rank's shards are no longer
   contiguous, and the number of flows creeps up.
