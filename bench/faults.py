@@ -50,8 +50,8 @@ def failover_figures(history: History) -> dict[str, Any]:
             by_scope[event["scope"]].append(seconds)
     return {
         "faults": len(history["fault"]),
-        "failover_p99_s": percentile(by_scope["node"], 99),
-        "host_failover_p99_s": percentile(by_scope["host"], 99),
+        "failover_p99_s": percentile(by_scope["node"], 99) if by_scope["node"] else None,
+        "host_failover_p99_s": percentile(by_scope["host"], 99) if by_scope["host"] else None,
         "failover_s": dict(sorted(by_kind.items())),
     }
 

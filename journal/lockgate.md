@@ -38,6 +38,28 @@ That was changed after the study, and has been run only in the simulation and on
 
 A rank that joined was also called slow for 12 s. [failover.md](failover.md) has the causes of both.
 
+## Again, at the true rate
+
+Rehearsals on 3 or 4 ranks came first, and found two things that one machine never showed.
+
+- **A backup loaded a quiet rank's shard early, and threw it away** when that rank was declared down.
+- **After a failover, single runs waited 60 to 88 s while their neighbours took 0.4 s,** with processors and
+  network idle. We first suspected stale routes, which are doubted after 30 s. But every solver resends at once
+  then, its machine counted 5,448 retransmission timeouts in a like trial, and a throttled link had shown pauses
+  doubled six times. The rank's heartbeats still arrive, so the flow looks healthy. The pause is now capped at
+  2 s, on Linux 6.15 and later. One repeat had no such run (longest wait 28 s, for the rebuild), but its
+  congestion was milder, so the cause is inferred and not proved. No test covers it.
+
+What the study itself showed, none of it mended:
+
+- **A slow link got five ranks shed, not one.** It was found in 6 s, against 48 s before. But four others,
+  probably backups that were waiting for its records, were blamed within the same second. Soon after they were
+  recalled, 43 s later, nothing was acknowledged for 37 s. We do not know why moving back cost so much.
+- **A rank was shed after the partition had healed,** while the tunnel between it and the returning rank was
+  reported dead. That cost 18 s, more than the partition did.
+- **We had blamed supervisors for half the connections.** Counted by process, a solver's machine had 294 for
+  its six runs, none for its supervisor, and 612 that were the tunnel's or had no owner.
+
 ## Seen, and left alone
 
 - **The worst guaranteed bound grows with the mesh.** Over 960 million series it was 25%, where 20,000

@@ -58,7 +58,7 @@ SMALL_CLUSTERS = {
     "spare": "majority_goes_back_in_time all_but_a_quorum_down",
     "five": "majority_goes_back_in_time all_but_a_quorum_down",
 }
-# It is long, and still loses a pin now and then: finding 6 of journal/audit.md.
+# It takes too long for the suite.
 ONLY_IN_THE_BENCHMARK = "shards_move_under_a_pin"
 
 

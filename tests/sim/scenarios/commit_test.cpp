@@ -116,6 +116,22 @@ TEST(Commit, CheckpointsThatFallBehindHoldUpCommitsAndNeverFillTheDisk) {
   EXPECT_LT(peak_bytes(2000), 2 * peak_bytes(10));
 }
 
+TEST(Reading, SnapshotInUseIsNotDisplacedByNewerOnesThatAreIdle) {
+  SimulatedStudy study({.runs = 80, .checkpoint_log_ratio = 0.01});
+  study.complete_runs(0, 3);
+  const View used = study.try_view(5s, 600s).value();
+  const Snapshot before = study.try_read(used).value();
+
+  for (RunId run = 3; run < 80; ++run) {
+    study.complete_runs(run, run + 1);
+    study.world.run_for(500ms);
+    study.try_view(5s, 600s);
+    study.leader()->call(
+        [&](Coordinator& leader) { leader.pin(used.epoch, 30s); });  // as a read does
+  }
+  EXPECT_EQ(study.try_read(used).value().maps, before.maps);
+}
+
 TEST(Reading, PinnedEpochOutlivesCheckpointsUntilThePinEnds) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   study.complete_runs(0, 3);
