@@ -68,6 +68,11 @@ void MemberProcess::wipe() {
   if (first_port_ == 0) peer_port_ = reserve_port(1);
 }
 
+void MemberProcess::check_client_port() const {
+  Address address{ip_, client_port_.number};
+  bind_socket(address);
+}
+
 void MemberProcess::note_served() { disk_->create(kServedMark); }
 
 bool MemberProcess::data_has_served() const {
@@ -84,7 +89,7 @@ void MemberProcess::trim_log() const {
 MemberProcess::Port MemberProcess::reserve_port(uint16_t index) const {
   Address address{ip_, static_cast<uint16_t>(first_port_ ? first_port_ + index : 0)};
   Descriptor reservation = bind_socket(address);
-  return {std::move(reservation), "https://" + Address{host_, address.port}.text(),
+  return {std::move(reservation), address.port, "https://" + Address{host_, address.port}.text(),
           "https://" + address.text()};
 }
 

@@ -29,11 +29,15 @@ class MemberProcess {
   bool data_has_served() const;
   // Stops it, deletes its data, and gives it a new peer URL unless its ports are fixed.
   void wipe();
+  // Throws if another process took the client port while etcd was not listening there. The URL has
+  // been announced, so only a new keeper can have another.
+  void check_client_port() const;
   void trim_log() const;
 
  private:
   struct Port {
     Descriptor reservation;
+    uint16_t number;
     std::string url;
     std::string listen_url;
   };

@@ -94,6 +94,7 @@ class MemberKeeper::Impl {
 
   void watch_member(const KeeperView& view) {
     const bool exited = !member_.running();
+    if (exited) member_.check_client_port();
     if (exited || view.should_give_up(waited_)) {
       // Killed during its first start, etcd can leave data on which it never elects a leader.
       const bool keep_data = member_.was_alone() && roster_.size() == 1 &&

@@ -1,9 +1,15 @@
 """Nodes and hosts join, fail and leave. Each "host" is another loopback address."""
 
+import contextlib
 import json
+import os
 import random
+import re
 import shutil
+import signal
+import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -214,6 +220,27 @@ def test_a_study_that_is_stopped_while_it_starts_leaves_nothing_running(make_clu
             cluster, "127.0.0.1", command, cluster.study_file, *never_ready
         )
         assert cluster.processes() == []
+
+
+def test_etcd_moves_if_its_port_is_taken_while_it_restarts(make_cluster):
+    cluster = make_cluster().up("--host", private_network() + "1")
+    (keeper,) = cluster.processes("etcd-0")
+    etcd = cluster.node("etcd-0")["pid"]
+    host, port = re.findall(
+        r"--listen-client-urls=https://([\d.]+):(\d+)", Path(f"/proc/{etcd}/cmdline").read_text()
+    )[0]
+
+    def take_port() -> socket.socket | None:
+        with contextlib.suppress(OSError):
+            return socket.create_server((host, int(port)))
+        return None
+
+    os.kill(keeper, signal.SIGSTOP)
+    os.kill(etcd, signal.SIGKILL)
+    with wait_until(take_port, "etcd's port"):
+        os.kill(keeper, signal.SIGCONT)
+        wait_until(lambda: keeper not in cluster.processes(), "its keeper to make way")
+        cluster.wait_until_healthy()
 
 
 def test_a_study_may_use_an_etcd_that_someone_else_runs(make_cluster, tmp_path):
