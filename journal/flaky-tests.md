@@ -49,3 +49,10 @@ A damaged `ending.json` ended `quorra run` with a JSON library's message. And a 
 chunked body, arriving in pieces, aborted the coordinator on a wrong assertion in Beast 1.74. That
 target was an old one: the three seconds that the suite gives it had never got so far. We turned
 Beast's assertions off in that one file, and AddressSanitizer finds nothing behind them.
+
+## A port taken from etcd
+
+One full run failed with a study that could not resume: etcd exited at every start, a hundred times. Its
+client port is reserved by a socket that does not listen, which keeps the kernel from handing it out, but not a
+process that asks for that very number, as a restarting node does. The keeper renewed its peer port and never
+this one, whose URL it had announced. It now exits, and its supervisor starts another.
