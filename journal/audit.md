@@ -234,6 +234,10 @@ All but the first two had `--rate 4`. Each of the first six reached every kind o
 The two lists of unchecked promises above still stand, and the shorter pauses between TCP's retransmissions
 (96f5a71) have no test of their own.
 
+One fix to etcd's keeper followed, so the audit was repeated on `c12a32c`, for five minutes on each of the default
+layout, `two` and `three` (seeds 230765395, 430820242 and 4198765072). In 120 faults there was no violation and no
+lost run, and `failover_p99_s` was 3.69, 3.96 and 3.60.
+
 ## On separate machines
 
 Six virtual machines had a rank each, three of them a coordinator and an etcd member too, with the
