@@ -21,13 +21,15 @@ Ledger ledger_in_etcd(const Cluster& cluster) {
 
 }  // namespace
 
-Autopsy::Autopsy(const Cluster& cluster)
-    : replicas_(cluster.shape.replicas), ledger_(cluster.layout.shards()) {
+Autopsy::Autopsy(const Cluster& cluster, Scope scope)
+    : replicas_(cluster.shape.replicas),
+      ledger_(scope == Scope::kPresent ? ledger_in_etcd(cluster)
+                                       : Ledger(cluster.layout.shards())) {
   World scratch(0);
   std::map<RankName, SimulatedDisk> copies;
   for (const RankMachine& rank : cluster.ranks) {
     SimulatedDisk& copy = copies.try_emplace(rank.name(), scratch).first->second;
-    copy.restore(rank.disk().durable_image());
+    copy.restore(scope == Scope::kPresent ? rank.disk().image() : rank.disk().durable_image());
     Ledger marks(cluster.layout.shards());
     const MarkFile file(copy, kStudyId, rank.name(), marks);
     heads_[rank.name()] = marks.head();
@@ -35,12 +37,6 @@ Autopsy::Autopsy(const Cluster& cluster)
       voters_known_to_[rank.name()].insert(electorate.voters.begin(), electorate.voters.end());
     }
     if (is_newer(marks.head(), ledger_.head())) ledger_ = std::move(marks);
-  }
-  // The next leader would adopt entries that no rank has yet, and ask for their voters.
-  if (const Ledger decided = ledger_in_etcd(cluster); is_newer(decided.head(), ledger_.head())) {
-    for (const Electorate& electorate : decided.electorates()) {
-      voters_in_etcd_.insert(electorate.voters.begin(), electorate.voters.end());
-    }
   }
   for (auto& [name, copy] : copies) {
     Volume volume{copy, kStudyId, cluster.layout.slabs()};
@@ -69,11 +65,32 @@ bool Autopsy::fully_replicated() const {
 bool Autopsy::marks_sound(const RankName& rank) const { return heads_.at(rank) == ledger_.head(); }
 
 bool Autopsy::votes(const RankName& rank) const {
-  return ledger_.head().index == 0 || voters_in_etcd_.contains(rank) ||
+  return ledger_.head().index == 0 ||
          std::ranges::any_of(ledger_.decided().loads(), [&](const auto& voter) {
            return voter.first == rank || !voters_known_to_.contains(voter.first) ||
                   voters_known_to_.at(voter.first).contains(rank);
          });
+}
+
+// An epoch counts once it is decided. If every copy of its record is then lost, the disks and etcd
+// are just as they would be had it been acknowledged first, so no leader may go on without it.
+std::set<RankName> Autopsy::missing(uint64_t published) const {
+  std::set<RankName> names;
+  const LedgerState& state = ledger_.decided();
+  for (ShardId shard = 0; shard < state.shards(); ++shard) {
+    const auto has_copy = [&](const auto& rank) { return holds(rank.first, shard, state.epoch()); };
+    if (std::ranges::any_of(heads_, has_copy)) continue;
+    names.insert(state.holders(shard).begin(), state.holders(shard).end());
+  }
+  for (const Electorate& electorate : ledger_.electorates()) {
+    if (electorate.from > std::max(published, ledger_.published().index())) break;
+    std::set<RankName> blank;
+    for (const RankName& voter : electorate.voters) {
+      if (heads_.at(voter).index == 0) blank.insert(voter);
+    }
+    if (blank.size() >= std::min<size_t>(replicas_, electorate.voters.size())) names.merge(blank);
+  }
+  return names;
 }
 
 }  // namespace quorra::simulated

@@ -5,12 +5,17 @@
 
 namespace quorra::simulated {
 
-// What the ranks' disks would be sure to hold if the power failed now. It asks no running node.
+// What the ranks' disks hold. It asks no running node.
 class Autopsy {
  public:
-  explicit Autopsy(const Cluster& cluster);
+  enum class Scope {
+    kDurable,  // what they would be sure to hold if the power failed now
+    kPresent,  // what a restart would find: unsynced writes and deletions, and etcd's ledger too
+  };
 
-  // The newest on any disk.
+  explicit Autopsy(const Cluster& cluster, Scope scope = Scope::kDurable);
+
+  // The newest in the scope.
   const Ledger& ledger() const { return ledger_; }
   // Whether the rank's files rebuild the shard at this epoch of that ledger, or at a later one.
   bool holds(const RankName& rank, ShardId shard, Epoch epoch) const;
@@ -20,13 +25,16 @@ class Autopsy {
   bool marks_sound(const RankName& rank) const;
   // Whether a takeover that adopts any present voter's ledger might ask for the rank's vote.
   bool votes(const RankName& rank) const;
+  // The ranks whose directories the study cannot do without: the holders of each shard that no disk
+  // can rebuild, and the blank voters of a published entry, if there are `replicas` of them.
+  // `published` is the last entry that the caller knows to be so.
+  std::set<RankName> missing(uint64_t published) const;
 
  private:
   uint32_t replicas_;
   Ledger ledger_;
   std::map<RankName, Head> heads_;
   std::map<RankName, std::set<RankName>> voters_known_to_;
-  std::set<RankName> voters_in_etcd_;  // only if its ledger is newer than every rank's
   std::map<std::pair<RankName, ShardId>, Epoch> stored_;
 };
 

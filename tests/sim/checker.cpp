@@ -78,12 +78,13 @@ void Checker::check_durable(Epoch epoch) {
   }
 }
 
-// A launcher that acts on a late answer may start a run that was already counted. That is no loss.
+// A launcher that acts on a late answer may start a run that was already counted.
 void Checker::started(Token token, RunId run) {
-  const bool counted = std::ranges::any_of(attempts_, [&](const auto& other) {
-    return other.second.run == run && other.second.fate.value_or(0) > 0;
-  });
-  attempts_[token] = {.run = run, .excused = counted};
+  Epoch counted_in = 0;
+  for (const auto& [other, record] : attempts_) {
+    if (record.run == run) counted_in = std::max(counted_in, record.fate.value_or(0));
+  }
+  attempts_[token] = {.run = run, .run_counted_in = counted_in};
 }
 
 void Checker::settle(Token token, Epoch fate) {
@@ -100,6 +101,13 @@ void Checker::settle(Token token, Epoch fate) {
 void Checker::told(Token token, const wire::Outcome& outcome) {
   settle(token, outcome.counted ? outcome.epoch : 0);
   const AttemptRecord& attempt = attempts_.at(token);
+  if (attempt.run_counted_in > 0) {
+    const std::string reason =
+        fmt::format("it is already in the manifest, since epoch {}.", attempt.run_counted_in);
+    return require(!outcome.counted && outcome.reason.starts_with(reason), "a duplicate is told so",
+                   "run {} was counted in epoch {}, and then told: {}", attempt.run,
+                   attempt.run_counted_in, outcome.counted ? "counted" : outcome.reason);
+  }
   require(outcome.counted || !attempt.admitted || attempt.excused, "no run is lost to a server",
           "run {} was refused: {}", attempt.run, outcome.reason);
 }

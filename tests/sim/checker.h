@@ -57,6 +57,7 @@ class Checker {
  private:
   struct AttemptRecord {
     RunId run = 0;
+    Epoch run_counted_in = 0;  // before this attempt started; or 0
     bool admitted = false;
     bool sealed = false;
     bool excused = false;

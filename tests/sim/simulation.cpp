@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/autopsy.h"
 #include "sim/nemesis.h"
 #include "sim/trace.h"
 
@@ -99,15 +100,20 @@ void see_it_through(SimulatedStudy& study, Workload& workload) {
   }
 }
 
-// With more disks lost than it can bear, a study may stop. It must then say what it needs.
+}  // namespace
+
 bool may_stop(SimulatedStudy& study, const Violation& violation) {
   const std::string_view promise = violation.what();
-  return study.checker.harmed().size() >= study.shape.replicas &&
-         (promise.starts_with("progress") || promise.starts_with("bounded and replicated")) &&
-         study.complaint().find("/data/rank-") != std::string::npos;
+  if (study.checker.harmed().size() < study.shape.replicas ||
+      !(promise.starts_with("progress") || promise.starts_with("bounded and replicated"))) {
+    return false;
+  }
+  const Autopsy disks(study, Autopsy::Scope::kPresent);
+  const std::set<RankName> missing = disks.missing(study.checker.floor().index);
+  return std::ranges::any_of(study.ranks, [&](const RankMachine& rank) {
+    return missing.contains(rank.name()) && study.complaint().find(rank.dir()) != std::string::npos;
+  });
 }
-
-}  // namespace
 
 Verdict simulate(uint64_t seed, bool trace) {
   SimulatedStudy study(random_shape(seed));

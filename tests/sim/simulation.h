@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "env/loop.h"
+#include "sim/simulated_study.h"
 
 namespace quorra::simulated {
 
@@ -13,6 +13,10 @@ struct Verdict {
   Duration elapsed{};
   std::map<std::string, uint32_t> tally;  // of faults, and of how the study went
 };
+
+// Whether the violation is a stop that the protocol allows: `replicas` disks are lost, a shard or a
+// vote has really gone with them, and the study names a directory that would bring it back.
+bool may_stop(SimulatedStudy& study, const Violation& violation);
 
 // One whole study, whose shape, load and faults all come from the seed.
 Verdict simulate(uint64_t seed, bool trace);

@@ -1,0 +1,90 @@
+// The simulation excuses no more than the protocol allows. These tests doctor what it is told.
+#include <gmock/gmock.h>
+
+#include "sim/autopsy.h"
+#include "sim/simulation.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// Whether the simulation would accept that the next run is never counted.
+bool stop_is_excused(SimulatedStudy& study) {
+  const Solver& solver = study.launch(static_cast<RunId>(study.solvers.size()));
+  study.world.run_for(30s);
+  EXPECT_FALSE(solver.outcome());
+  EXPECT_THAT(study.complaint(), HasSubstr("/data/rank-"));
+  return may_stop(study, Violation("progress", "waited in vain"));
+}
+
+TEST(Checker, StopIsExcusedOnlyOnceNoDiskHasAShard) {
+  SimulatedStudy study({.ranks = 2});
+  study.complete_runs(0, 1);
+  const SimulatedDisk::Image old[] = {study.ranks[0].disk().image(), study.ranks[1].disk().image()};
+  study.complete_runs(1, 2);
+  for (RankMachine& rank : study.ranks) study.checker.harm(rank);
+  study.ranks[0].swap_disk(old[0]);
+  study.ranks[1].kill();
+  EXPECT_FALSE(stop_is_excused(study));
+
+  study.ranks[1].swap_disk(old[1]);
+  study.start_all();
+  EXPECT_TRUE(stop_is_excused(study));
+}
+
+TEST(Checker, StopIsExcusedOnlyOnceReplicasVotersAreBlank) {
+  SimulatedStudy study({.ranks = 3, .shards = 1});
+  study.complete_runs(0, 1);
+  RankName primary;
+  study.submit({}, [&](const LedgerState& ledger) { primary = ledger.holders(0).front(); });
+  study.cut_all_power();
+  study.coordinators[0].start();
+  std::vector<RankMachine*> others;
+  for (RankMachine& rank : study.ranks) {
+    study.checker.harm(rank);
+    if (rank.name() != primary) others.push_back(&rank);
+  }
+  others[0]->swap_disk({});
+  EXPECT_FALSE(stop_is_excused(study));
+
+  others[1]->swap_disk({});
+  study.start_all();
+  EXPECT_TRUE(stop_is_excused(study));
+}
+
+TEST(Checker, DestroyedRankThatOnlyEtcdCallsAVoterExcusesNoStop) {
+  SimulatedStudy study({.ranks = 2, .replicas = 1, .coordinators = 1, .shards = 1});
+  study.complete_runs(0, 1);
+  study.world.run_for(1s);
+  RankName holder;
+  study.submit({}, [&](const LedgerState& ledger) { holder = ledger.holders(0).front(); });
+  RankMachine& spare = study.ranks[study.ranks[0].name() == holder];
+  study.checker.harm(spare);
+  spare.destroy();
+  for (RankMachine& rank : study.ranks) study.fabric.isolate(rank.node().address());
+  study.viewer.submit({Place{0, {spare.name()}}}, [](const auto&, auto&) {});
+  EXPECT_FALSE(stop_is_excused(study));
+  ASSERT_TRUE(Autopsy(study, Autopsy::Scope::kPresent).ledger().decided().holds(spare.name(), 0));
+  EXPECT_FALSE(Autopsy(study).votes(spare.name()));
+}
+
+TEST(Checker, LateDuplicateMustBeToldInWhichEpochItsRunWasCounted) {
+  SimulatedStudy study({});
+  study.complete_runs(0, 2);
+  const wire::Outcome right = study.finish(study.launch(1));
+  const wire::Outcome for_another_epoch = study.finish(study.launch(0));
+
+  const Token duplicate = 2;  // solvers' tokens are odd
+  study.checker.started(duplicate, 1);
+  study.checker.admitted(duplicate);
+  for (const wire::Outcome& wrong : {{.reason = "its solver was silent"}, for_another_epoch}) {
+    EXPECT_THAT([&] { study.checker.told(duplicate, wrong); },
+                ThrowsMessage<Violation>(HasSubstr("a duplicate is told so")));
+  }
+  study.checker.told(duplicate, right);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
