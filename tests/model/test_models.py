@@ -11,11 +11,13 @@ AMNESIA = "ETCD_FORGETS=1 APPENDS=2"
 AMNESIA_AND_A_DISK = f"{AMNESIA} DISK_LOSSES=1 MOVES=1"
 TWO_DISKS = "DISK_LOSSES=2 LOST_AT_ONCE=2 APPENDS=2 MOVES=1"
 THREE_REPLICAS = f"{AMNESIA} REPLICAS=3 DISK_LOSSES=2 MOVES=0"
+TWO_SPARES = f"{AMNESIA} RANKS=4 FOUNDERS=2 MOVES=1"
 WAVERING = "ETCD_FORGETS=1 APPENDS=4 DISK_LOSSES=2 MOVES=0 REVIVALS=3 ELECTIONS=1"
 
 TOLERATED = {
     "epochs, with a lost disk": "epoch",
     "etcd forgets anything, and no clock is right": f"ledger {AMNESIA} REVIVALS=1",
+    "etcd forgets, and two spares can replace both voters": f"ledger {TWO_SPARES}",
     "more disks are lost than replicas allows": f"ledger {TWO_DISKS}",
     "etcd forgets and a disk is lost, with three voters": f"ledger {AMNESIA_AND_A_DISK}",
     "the same, with two": f"ledger {AMNESIA_AND_A_DISK} FOUNDERS=2",
@@ -38,9 +40,9 @@ RULES = {
     "CHECKPOINTING_ONLY_THE_PUBLISHED": "epoch",
     "DELETING_ONLY_BEHIND_THE_PUBLISHED": "epoch",
     "MARKS": f"ledger {AMNESIA}",
-    "MARKS_OF_EARLIER_VOTERS": f"ledger {AMNESIA} REPLICAS=1",
+    "MARKS_OF_EARLIER_VOTERS": f"ledger {TWO_SPARES}",
     "PROMISES": f"ledger {AMNESIA}",
-    "ASKING_EARLIER_VOTERS": f"ledger {AMNESIA} REPLICAS=1 RANKS=2 FOUNDERS=1 ELECTIONS=3",
+    "ASKING_EARLIER_VOTERS": f"ledger {TWO_SPARES}",
     "ECHOES": f"ledger {AMNESIA} REVIVALS=1",
     "VOUCHED_ECHOES": f"ledger {AMNESIA_AND_A_DISK}",
     "DOUBTING_DISKS": f"ledger {AMNESIA_AND_A_DISK}",
