@@ -1,5 +1,6 @@
 """The simulation can fail. Each bug here is planted in a copy of one source file, which is linked
-in place of the original, and some seed must then break the promise that the bug betrays."""
+in place of the original. Some seed must then break the promise that the bug betrays, or the tests
+that were written for the missing rule must fail."""
 
 import json
 import re
@@ -19,7 +20,7 @@ class Bug:
     file: str
     sound: str
     planted: str
-    promise: str
+    symptom: str  # the promise that a seed breaks, or words from a test's failure
 
 
 BUGS = {
@@ -76,6 +77,41 @@ BUGS = {
     ),
 }
 
+# Rules that few seeds need, or none: the test program, the tests in it, and the bug.
+BUGS_FOR_TESTS = {
+    # The sequencer's rule then keeps the old ledger from being shown, but the study never recovers.
+    "trusting an old disk's promise in a takeover": (
+        "scenarios_test",
+        "Amnesia.*",
+        Bug(
+            "coordinator/takeover.cpp",
+            "unvouched += !found->second.report.vouched;",
+            "",
+            "FAILED  ] Amnesia.StudyWaitsForTheOnlyRankThatRemembers",
+        ),
+    ),
+    "trusting an old disk's mark in the sequencer": (
+        "scenarios_test",
+        "Amnesia.*",
+        Bug("coordinator/sequencer.cpp", "unvouched += !vote.vouched;", "", "never stale"),
+    ),
+    "reading without etcd's confirmation": (
+        "scenarios_test",
+        "Leadership.ReadWaitsForEtcdToConfirmTheLeader",
+        Bug(
+            "coordinator/readers.cpp",
+            "etcd_.confirm([this] {",
+            "reign_.loop.after({}, [this] {",
+            "shown without etcd's confirmation",
+        ),
+    ),
+    "dropping every idle page when none fits": (
+        "base_test",
+        "BufferPool.KeepsTheBuffersInSteadyUseWhileOddSizesComeAndGo",
+        Bug("base/pool.cpp", "trim(peak_ + slack() - used_)", "trim(0)", "fresh pages"),
+    ),
+}
+
 
 def shell(command: str) -> str:
     return subprocess.run(
@@ -83,26 +119,26 @@ def shell(command: str) -> str:
     ).stdout
 
 
-def build_with(bug: Bug, folder: Path) -> Path:
+def build_with(bug: Bug, target: str, folder: Path) -> Path:
     original = ROOT / "src" / bug.file
     text = original.read_text()
     assert text.count(bug.sound) == 1, f"{bug.file} has changed: plant this bug afresh"
-    source, compiled, program = (folder / name for name in ("bug.cpp", "bug.o", "quorra-sim"))
+    source, compiled, program = (folder / name for name in ("bug.cpp", "bug.o", target))
     source.write_text(text.replace(bug.sound, bug.planted))
 
     commands = json.loads((BUILD / "compile_commands.json").read_text())
     compiler = next(each["command"] for each in commands if Path(each["file"]) == original)
     shell(f"{compiler.split(' -o ')[0]} -w -O0 -g0 -o {compiled} -c {source}")
     # The original is in a static library, which the linker then has no reason to take it from.
-    linker = shell("ninja -t commands quorra-sim").splitlines()[-1]
-    shell(linker.replace("-o bin/quorra-sim", f"{compiled} -o {program}"))
+    linker = shell(f"ninja -t commands {target}").splitlines()[-1]
+    shell(linker.replace(f"-o bin/{target}", f"{compiled} -o {program}"))
     return program
 
 
 @pytest.mark.parametrize("name", BUGS)
 def test_simulation_catches(name: str, tmp_path: Path) -> None:
     bug = BUGS[name]
-    program = build_with(bug, tmp_path)
+    program = build_with(bug, "quorra-sim", tmp_path)
     seed = 1
     while seed <= SEEDS:
         command = f"{program} --seed {seed} --count {SEEDS + 1 - seed} --most-failures 1"
@@ -110,7 +146,17 @@ def test_simulation_catches(name: str, tmp_path: Path) -> None:
         print(report)
         failure = re.match(r"seed (\d+): ([^:\n]*)", report)
         assert failure, "no seed broke the promise"
-        if failure[2] == bug.promise:
+        if failure[2] == bug.symptom:
             return
         seed = int(failure[1]) + 1
     pytest.fail("no seed broke the promise")
+
+
+@pytest.mark.parametrize("name", BUGS_FOR_TESTS)
+def test_the_tests_of_a_rule_catch(name: str, tmp_path: Path) -> None:
+    target, tests, bug = BUGS_FOR_TESTS[name]
+    program = build_with(bug, target, tmp_path)
+    result = subprocess.run([program, f"--gtest_filter={tests}"], capture_output=True, text=True)
+    print(result.stdout)
+    assert result.returncode == 1
+    assert bug.symptom in result.stdout

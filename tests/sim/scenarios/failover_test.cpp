@@ -101,6 +101,19 @@ TEST(Leadership, DeposedLeaderThatWakesShowsNothingEvenIfEtcdGoesBackToIt) {
   EXPECT_THAT(study.query().manifest, SizeIs(5));
 }
 
+// The ranks go on echoing its term, and its lease is still fresh by its own clock.
+TEST(Leadership, ReadWaitsForEtcdToConfirmTheLeader) {
+  SimulatedStudy study({.coordinators = 1});
+  study.complete_runs(0, 1);
+  const CoordinatorMachine& leader = *study.leader();
+  study.fabric.cut(leader.node().address(), Etcd::kAddress);
+  EXPECT_FALSE(study.try_view(1s)) << "shown without etcd's confirmation";
+  ASSERT_TRUE(leader.health().serving);
+
+  study.fabric.heal();
+  EXPECT_THAT(study.query().manifest, SizeIs(1));
+}
+
 TEST(Leadership, LeaderResignsByItsOwnClockWhenItCannotRenewItsLease) {
   SimulatedStudy study({.coordinators = 1});
   study.complete_runs(0, 1);

@@ -36,6 +36,24 @@ TEST_F(BufferPool, CutsSmallBuffersFromALargeOneAndJoinsThemAgain) {
   EXPECT_EQ(count_marks_and_mark(Buffer::allocate(8 * kMegabyte)), 8);
 }
 
+// Any pages will do for the steady buffer, as long as none of them is fresh.
+TEST_F(BufferPool, KeepsTheBuffersInSteadyUseWhileOddSizesComeAndGo) {
+  const auto was_reused = [](const Buffer& buffer) {
+    const bool marked = std::ranges::count(buffer.view(), kMark) == std::ssize(buffer.view());
+    std::fill_n(buffer.data(), buffer.size(), kMark);
+    return marked;
+  };
+  const size_t steady = kMegabyte / 4;
+  EXPECT_FALSE(was_reused(Buffer::allocate(steady)));
+  for (size_t size = 8 * kMegabyte; size < 64 * kMegabyte; size += size / 4) {
+    Buffer odd = Buffer::allocate(size);
+    EXPECT_FALSE(was_reused(odd));
+    EXPECT_TRUE(was_reused(Buffer::allocate(steady))) << "fresh pages beside " << size;
+    odd = {};
+    EXPECT_TRUE(was_reused(Buffer::allocate(steady))) << "fresh pages after " << size;
+  }
+}
+
 TEST_F(BufferPool, NeverGivesTheSameBytesToTwoBuffers) {
   std::mt19937 random(1);
   std::array<Buffer, 64> buffers;
