@@ -28,6 +28,8 @@ two, and then whichever part you mean to change.
 - [Redistribution](redistribution.md): a shuffle inside the run, against sending from every rank.
 - [The client's cost](client-cost.md): what a value costs the solver, for consecutive and scattered cells.
 - [Errors across ranks](errors-across-ranks.md): how one rank's mistake reaches the others without a hang.
+- [Forked children](forked-children.md): why a fork pauses the library's thread, and closes its sockets.
+- [Python's arrays](python-arrays.md): masks, and the other things that NumPy converts without a word.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
 
 ## Running a study

@@ -6,6 +6,10 @@
  * message on all of them. After any status but QUORRA_OK the attempt is over, and further calls
  * repeat that status without communicating. A handle belongs to one thread at a time; different
  * handles are independent. The library never exits, throws or touches signal handlers.
+ *
+ * An attempt belongs to the process that attached. In a forked child, an inherited handle holds no
+ * connection: send and finish return QUORRA_BAD_INPUT, abandon and detach do nothing, and the
+ * parent's attempt goes on. The child may attach a run of its own.
  */
 #ifndef QUORRA_QUORRA_H
 #define QUORRA_QUORRA_H
@@ -97,6 +101,10 @@ QUORRA_API quorra_status quorra_send_f64(quorra_run* run, const char* field, int
                                          const double* values, size_t count);
 QUORRA_API quorra_status quorra_send_f32(quorra_run* run, const char* field, int64_t step,
                                          const float* values, size_t count);
+
+/* Collective, in place of a send. For a binding that finds this rank's values unfit to pass on: all
+ * ranks get QUORRA_BAD_INPUT, and `reason`, which should read well after "run 7 was refused: ". */
+QUORRA_API quorra_status quorra_refuse_send(quorra_run* run, const char* reason);
 
 /* Collective. Call after the last step of every field. Waits for the acknowledgment.
  * QUORRA_OK: every cell reflects this run exactly once, from now on. */

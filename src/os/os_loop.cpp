@@ -60,6 +60,7 @@ struct OsLoop::Parts {
     });
   }
 
+  std::set<int> sockets;  // outlives the tasks that may own them
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   asio::steady_timer alarm{context};
@@ -116,5 +117,7 @@ void OsLoop::offload_lookup(Task work, Task done) {
 }
 
 asio::io_context& OsLoop::context() { return parts_->context; }
+
+std::set<int>& OsLoop::sockets() { return parts_->sockets; }
 
 }  // namespace quorra

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "env/loop.h"
 
@@ -47,6 +48,8 @@ class OsLoop final : public Loop {
   void offload_lookup(Task work, Task done);
   // For sockets and signal sets that live on this loop.
   asio::io_context& context();
+  // The descriptors of its Sockets, which enter and remove themselves. For the loop's thread.
+  std::set<int>& sockets();
 
  private:
   struct Parts;

@@ -98,7 +98,8 @@ std::shared_ptr<void> Socket::dial(OsLoop& loop, const std::string& address, Dia
 }
 
 Socket::Socket(OsLoop& loop, Descriptor socket)
-    : number_(socket.release()), waitable_(loop.context(), number_) {
+    : loop_sockets_(loop.sockets()), number_(socket.release()), waitable_(loop.context(), number_) {
+  loop_sockets_.insert(number_);
   set_option(number_, IPPROTO_TCP, TCP_NODELAY, 1);
   // A peer whose host has vanished is noticed within a minute.
   set_option(number_, SOL_SOCKET, SO_KEEPALIVE, 1);

@@ -36,6 +36,7 @@ class Socket final : public Stream {
   [[nodiscard]] static std::shared_ptr<void> dial(OsLoop& loop, const std::string& address,
                                                   Dialed done);
   Socket(OsLoop& loop, Descriptor socket);
+  ~Socket() override { loop_sockets_.erase(number_); }
 
   size_t read(std::span<const iovec> parts) override;
   size_t write(std::span<const iovec> parts) override { return write(parts, false); }
@@ -55,6 +56,7 @@ class Socket final : public Stream {
   using Waitable = asio::posix::stream_descriptor;
   void wait(Waitable::wait_type type, Task ready);
 
+  std::set<int>& loop_sockets_;
   const int number_;
   Waitable waitable_;
   size_t low_water_ = 1;

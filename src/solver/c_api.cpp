@@ -11,6 +11,12 @@ namespace {
 thread_local std::string last_message;
 thread_local const char* last_error = "";
 
+struct Free {
+  void operator()(quorra_run* run) const {
+    if (run && !run->inherited()) delete run;
+  }
+};
+
 // Nothing may be thrown past here, even while a failure is being explained.
 template <class Call>
 quorra_status answer(quorra_run* run, Call call) noexcept {
@@ -21,7 +27,8 @@ quorra_status answer(quorra_run* run, Call call) noexcept {
     }
     const quorra::RunWriter::Result failure = call();
     if (!failure) return QUORRA_OK;
-    last_message = explain(*failure, run->run(), run->epoch() != 0);
+    last_message = run->inherited() ? explain_to_child(*failure, run->run())
+                                    : explain(*failure, run->run(), run->epoch() != 0);
     last_error = last_message.c_str();
     return failure->status;
   } catch (const std::exception&) {
@@ -34,7 +41,7 @@ quorra_status answer(quorra_run* run, Call call) noexcept {
 
 quorra_status quorra_attach(const quorra_options* options, const quorra_group* group,
                             const int64_t* cell_ids, size_t count, quorra_run** run) {
-  std::unique_ptr<quorra_run> made(new (std::nothrow) quorra_run(options, group));
+  std::unique_ptr<quorra_run, Free> made(new (std::nothrow) quorra_run(options, group));
   if (run) *run = nullptr;
   const quorra_status status =
       answer(run ? made.get() : nullptr, [&] { return made->attach(cell_ids, count); });
@@ -52,6 +59,10 @@ quorra_status quorra_send_f32(quorra_run* run, const char* field, int64_t step, 
   return answer(run, [&] { return run->send(field, step, values, count); });
 }
 
+quorra_status quorra_refuse_send(quorra_run* run, const char* reason) {
+  return answer(run, [&] { return run->refuse_send(reason ? reason : "no reason was given"); });
+}
+
 quorra_status quorra_finish(quorra_run* run) {
   return answer(run, [&] { return run->finish(); });
 }
@@ -66,7 +77,7 @@ void quorra_abandon(quorra_run* run, const char* reason) {
 
 void quorra_detach(quorra_run* run) {
   quorra_abandon(run, "it detached before it had finished");
-  delete run;
+  Free()(run);
 }
 
 const char* quorra_error(void) { return last_error; }

@@ -36,4 +36,9 @@ std::string explain(const Failure& failure, int64_t run, bool counted) {
   }
 }
 
+std::string explain_to_child(const Failure& failure, int64_t run) {
+  return fmt::format("a call for run {} was ignored: {}.\n  The parent's attempt is not affected.",
+                     run, failure.reason);
+}
+
 }  // namespace quorra

@@ -36,5 +36,7 @@ std::optional<Failure> failure_of(Work&& work) {
 
 // The whole message for the user. `run` is negative if it is not known.
 std::string explain(const Failure& failure, int64_t run, bool counted);
+// The same, for a call on a handle that a forked child inherited.
+std::string explain_to_child(const Failure& failure, int64_t run);
 
 }  // namespace quorra

@@ -10,16 +10,20 @@ constexpr int64_t kFinishCall = -1;
 constexpr Duration kReportTimeout = 5s;
 constexpr Duration kRoomPoll = 50ms;
 constexpr size_t kLongestReason = 2000;
+constexpr char kInherited[] =
+    "this process is a forked child of the one that attached. Send and finish in the parent";
 
 }  // namespace
 
 template <class Call>
 RunWriter::Result RunWriter::guarded(Call call) {
+  if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};
   if (ended_) return ended_;
   try {
     call();
     return std::nullopt;
   } catch (const SharedFailure& failure) {
+    if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
     // The ranks stay until the leader knows, because one that returns may well abort them all.
     if (failure.status == QUORRA_BAD_INPUT || failure.status == QUORRA_FAILED) {
       if (first()) report(failure.reason);
@@ -109,6 +113,13 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
 template RunWriter::Result RunWriter::send(const char*, int64_t, const float*, size_t);
 template RunWriter::Result RunWriter::send(const char*, int64_t, const double*, size_t);
 
+RunWriter::Result RunWriter::refuse_send(std::string_view reason) {
+  return guarded([&] {
+    wait_for_room();
+    group_.agree(Failure{QUORRA_BAD_INPUT, std::string(reason.substr(0, kLongestReason))});
+  });
+}
+
 // The ranks wait together, so that all of them notice if the attempt ends meanwhile.
 void RunWriter::wait_for_room() {
   if (!terms_.attempt.pinned) return;
@@ -188,7 +199,7 @@ RunWriter::Result RunWriter::finish() {
 }
 
 void RunWriter::abandon(std::string_view reason) {
-  if (ended_) return;
+  if (ended_ || inherited()) return;
   const std::string text(reason.substr(0, kLongestReason));
   report(group_.size() == 1 ? "the solver gave it up: " + text
                             : fmt::format("rank {} gave it up: {}", group_.rank(), text));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include "solver/schedule.h"
 #include "solver/shuffle.h"
 #include "solver/slab_store.h"
@@ -19,9 +21,13 @@ class RunWriter {
   Result attach(const int64_t* cell_ids, size_t count);
   template <class Value>
   Result send(const char* field, int64_t step, const Value* values, size_t count);
+  Result refuse_send(std::string_view reason);
   Result finish();
   void abandon(std::string_view reason);
 
+  // This is a forked child's copy. Its calls do nothing, and it must never be destroyed: its thread
+  // and its group are the parent's.
+  bool inherited() const { return getpid() != process_; }
   // Negative until it is known.
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
@@ -44,6 +50,7 @@ class RunWriter {
   void report(const std::string& reason);
   void end(const Failure& failure);
 
+  const pid_t process_ = getpid();
   const quorra_options options_;  // its strings last only as long as attach()
   Group group_;
   int64_t run_ = -1;

@@ -1,15 +1,17 @@
 """A small study for tests of the solver's interface, and the check of its maps."""
 
 import subprocess
+from pathlib import Path
 from typing import Any, Callable, Sequence
 
 import numpy as np
 
 import quorra
-from support.cluster import PATIENCE_S, Argument, Cluster
+from support.cluster import BUILD, PATIENCE_S, ROOT, Argument, Cluster
 from support.reference import Array, reference_maps
 from support.viewer import Viewer
 
+SOLVERS = ROOT / "tests" / "system" / "solvers"
 CELLS = 3001
 STEPS = 4
 FIELDS = {"depth": "float32", "speed": "float64"}
@@ -50,6 +52,25 @@ def mpirun(cluster: Cluster, ranks: int, *command: Argument, **environment: str)
         check=True,
         timeout=2 * PATIENCE_S,
     )
+
+
+def compile_solver(source: str, folder: Path) -> Path:
+    """Builds one of SOLVERS, in C++ or Fortran, against this build's library."""
+    binding = ROOT / "bindings" / "fortran"
+    command: list[Argument] = ["mpicxx"]
+    if source.endswith(".f90"):
+        command = ["mpif90", binding / "quorra_fortran.c", binding / "quorra.f90"]
+    command += [SOLVERS / source, f"-I{ROOT}/include", f"-L{BUILD}/lib", "-lquorra"]
+    command += [f"-Wl,-rpath,{BUILD}/lib", "-o", "solver"]
+    subprocess.run(list(map(str, command)), cwd=folder, check=True)
+    return folder / "solver"
+
+
+def run_solver(cluster: Cluster, run: int, *command: Argument) -> None:
+    """A solver of one rank, to its end."""
+    settings = {"QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": str(run)}
+    environment = cluster.environment | settings
+    subprocess.run(list(map(str, command)), env=environment, check=True, timeout=PATIENCE_S)
 
 
 def attempts_at(cluster: Cluster, run: int) -> list[dict[str, Any]]:

@@ -17,6 +17,7 @@ from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
 from support.solvers import (
     CELLS,
     SHUFFLED_CELLS,
+    SOLVERS,
     STEPS,
     STUDY,
     assert_maps_hold_exactly,
@@ -25,7 +26,6 @@ from support.solvers import (
     send_steps,
 )
 
-SOLVERS = Path(__file__).with_name("solvers")
 ALL_CELLS = np.arange(CELLS)
 
 GOOD_SCRIPTS = (
@@ -48,6 +48,9 @@ COMPLAINTS = {
     "nan": f"{BAD_VALUE} NaN",
     "infinity": f"{BAD_VALUE} infinite",
     "too_large": f"{BAD_VALUE} 1e+39, which is beyond the field's precision",
+    "masked": 'step 2 of "depth", on rank 2, has no value at cell',
+    "complex": 'step 2 of "depth", on rank 2, holds complex128',
+    "masked_ids": "it gave no usable cell ids",
 }
 
 

@@ -46,6 +46,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "attach": (c_int, [POINTER(Options), POINTER(Group), c_void_p, c_size_t, POINTER(c_void_p)]),
     "send_f32": _SEND,
     "send_f64": _SEND,
+    "refuse_send": (c_int, [c_void_p, c_char_p]),
     "finish": (c_int, [c_void_p]),
     "abandon": (None, [c_void_p, c_char_p]),
     "detach": (None, [c_void_p]),

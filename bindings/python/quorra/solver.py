@@ -12,6 +12,7 @@ import numpy as np
 import numpy.typing as npt
 
 from quorra import _native
+from quorra._arrays import Cells
 from quorra._callbacks import Relay
 from quorra.errors import BadInput, QuorraError
 
@@ -20,7 +21,8 @@ class Run:
     """One rank's handle on one attempt at a run, made by `attach`. Not thread-safe.
 
     As a context manager, it finishes on leaving the block, and abandons the attempt if the block
-    raises. `send` and `finish` are collective, and raise the same error on every rank.
+    raises. `send` and `finish` are collective, and raise the same error on every rank. A forked
+    child may leave the block in any way, which does nothing to its parent's attempt.
     """
 
     def __init__(self, cell_ids: npt.ArrayLike, comm: Any, options: _native.Options) -> None:
@@ -33,9 +35,17 @@ class Run:
 
             callbacks = MpiGroup(comm, relay).callbacks
         self._handle = handle = ctypes.c_void_p()
-        self._detach = weakref.finalize(self, _detach, handle, os.getpid(), (options, callbacks))
+        self._detach = weakref.finalize(self, _detach, handle, (options, callbacks))
+        self._process = os.getpid()
+        self._rank = 0 if comm is None else comm.Get_rank()
 
-        ids, mistake = _as_cell_ids(cell_ids)
+        ids: tuple[Any, int]
+        try:
+            self._cells = Cells(cell_ids)
+            ids, mistake = (self._cells.ids.ctypes, self._cells.ids.size), ""
+        except ValueError as error:
+            # A null pointer makes libquorra refuse the run on every rank.
+            ids, mistake = (None, 1), f"On this rank, the cell ids {error}."
         try:
             self._call(library.quorra_attach, options, callbacks, *ids, ctypes.byref(handle))
         except BaseException as error:
@@ -54,14 +64,18 @@ class Run:
 
     def send(self, field: str, step: int, values: npt.ArrayLike) -> None:
         """Copies one step of one field, ordered like the cell ids, without waiting for a server."""
-        array = np.asarray(values)
-        if array.dtype.kind not in "biuf":
-            raise TypeError(f'step {step} of "{field}" holds {array.dtype}. Send real numbers.')
+        handle, step = self._live_handle(), operator.index(step)
+        try:
+            if "\0" in field or abs(step) >= 2**63:  # C would see another
+                raise ValueError("is not in the study. Check the field's name and the step")
+            array = self._cells.values(values)
+        except ValueError as mistake:
+            reason = f'step {step} of "{field}", on rank {self._rank}, {mistake}'
+            reason = reason.replace("\0", "\\0")
+            return self._call(self._library.quorra_refuse_send, handle, reason.encode())
         single = array.dtype == np.float32
-        array = np.ascontiguousarray(array, np.float32 if single else np.float64)
         send = self._library.quorra_send_f32 if single else self._library.quorra_send_f64
-        arguments = field.encode(), operator.index(step), array.ctypes.data, array.size
-        self._call(send, self._live_handle(), *arguments)
+        self._call(send, handle, field.encode(), step, array.ctypes.data, array.size)
 
     def finish(self) -> int:
         """Waits for the acknowledgment, and returns the epoch from which the run counts."""
@@ -84,7 +98,7 @@ class Run:
     ) -> None:
         if kind:
             self.abandon(f"{kind.__name__}: {error}")
-        elif self._handle:
+        elif self._handle and os.getpid() == self._process:
             try:
                 self.finish()
             finally:
@@ -103,20 +117,15 @@ class Run:
             raise _native.ERRORS.get(status, QuorraError)(message)
 
 
-def _as_cell_ids(cell_ids: npt.ArrayLike) -> tuple[tuple[Any, int], str]:
-    """The pointer and count for libquorra, and what is wrong with the ids, if anything.
-
-    Unusable ids become a null pointer, so that the error reaches every rank.
-    """
-    ids = np.asarray(cell_ids)
-    if ids.size > 0 and ids.dtype.kind not in "iu":
-        return (None, ids.size), f"On this rank they are {ids.dtype}."
-    return (np.ascontiguousarray(ids, np.int64).ctypes, ids.size), ""
+def _within(number: int, limit: int, name: str) -> int:
+    """ctypes would wrap a number that is too large for its C type."""
+    if 0 <= operator.index(number) < limit:
+        return operator.index(number)
+    raise BadInput(f"{name} is {number}, so nothing was attached. Give one from 0 to {limit - 1}.")
 
 
-def _detach(handle: ctypes.c_void_p, owner: int, _callbacks: object) -> None:
-    if os.getpid() == owner:  # A forked child has a copy of the handle, but not its thread.
-        _native.library().quorra_detach(handle)
+def _detach(handle: ctypes.c_void_p, _callbacks: object) -> None:
+    _native.library().quorra_detach(handle)
     handle.value = None
 
 
@@ -139,14 +148,12 @@ def attach(
     patience: how many seconds to wait for a study that does not answer; by default an hour.
     memory: how many bytes a rank may keep for resending; by default runs.client_memory.
     """
-    if run is not None and run < 0:
-        raise BadInput(f"run {run} was refused: run ids count from 0. Nothing was counted.")
     options = _native.Options(
         struct_size=ctypes.sizeof(_native.Options),
         dir=None if dir is None else os.fsencode(dir),
-        run=-1 if run is None else operator.index(run),
-        claim=claim or 0,
+        run=-1 if run is None else _within(run, 2**32, "run"),
+        claim=_within(claim or 0, 2**32, "claim"),
         patience_s=patience or 0,
-        memory_bytes=memory or 0,
+        memory_bytes=_within(memory or 0, 2**64, "memory"),
     )
     return Run(cell_ids, comm, options)

@@ -89,6 +89,9 @@ SCRIPTS = {
     "nan": bad_value(np.nan),
     "infinity": bad_value(-np.inf),
     "too_large": bad_value(1e39),
+    "masked": bad_call(lambda run, v: run.send("depth", 2, np.ma.masked_equal(v, POISON))),
+    "complex": bad_call(lambda run, values: run.send("depth", 2, values + 1j)),
+    "masked_ids": bad_ids(np.ma.masked_equal(SCATTERED, SHUFFLED_CELLS[-1])),
     "exception": bad_call(diverge),
 }
 

@@ -1,0 +1,114 @@
+"""Makes a solver's ids and values into plain arrays, refusing whatever that would change.
+
+NumPy drops masks, wraps integers and rounds without a word. Each function here raises ValueError
+instead, with a reason that is written to follow the name of what it was given.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+# What netCDF returns for a value that was never written. xarray takes it for data.
+_NETCDF_FILL = 9.969209968386869e36
+
+
+class Cells:
+    """One rank's cell ids, and the arrays that must line up with them."""
+
+    def __init__(self, cell_ids: Any) -> None:
+        ids, missing = _unmasked(cell_ids)
+        if missing.any():
+            raise ValueError(
+                f"have no value at index {np.flatnonzero(missing)[0]}, which is masked or holds "
+                "the fill value. If those are ghost cells, give them the id -1, as with filled(-1)"
+            )
+        if ids.size > 0 and ids.dtype.kind not in "iu":
+            raise ValueError(f"are {ids.dtype}. Pass an array of integers")
+        if ids.dtype.kind == "u" and (ids >= np.uint64(2**63)).any():
+            raise ValueError(f"include {ids.max()}. For ghost cells, pass -1 in a signed array")
+        self.ids: npt.NDArray[np.int64] = np.array(ids, np.int64, order="C")
+        self._dims = tuple(getattr(cell_ids, "dims", ()))
+
+    def values(self, given: Any) -> npt.NDArray[Any]:
+        """Contiguous float32 or float64. It leaves a wrong length for libquorra to explain."""
+        array, missing = _unmasked(given)
+        if array.dtype.kind not in "biuf":
+            raise ValueError(f"holds {array.dtype}. Send real numbers")
+        with np.errstate(all="ignore"):
+            floats = np.asarray(array, "f4" if array.dtype == np.float32 else "f8", order="C")
+        if array.size != self.ids.size:
+            return floats
+        self._check_order(array.shape, tuple(getattr(given, "dims", ())))
+        if cell := self._first_cell(missing):
+            raise ValueError(
+                f"has no value at {cell}, which is masked or holds the fill value. Every cell "
+                "needs one: say what it is with filled(), such as a depth of 0 on dry land"
+            )
+        if cell := self._first_cell(_rounded(array, floats)):
+            raise ValueError(
+                f"holds {array.dtype}, and its value at {cell} does not fit a float64. If it may "
+                "be rounded, convert it with astype(float)"
+            )
+        return floats
+
+    def _check_order(self, shape: tuple[int, ...], dims: tuple[Any, ...]) -> None:
+        """Of two arrays of one size, one may be the transpose of the other."""
+        theirs, ours = ([n for n in one if n != 1] for one in (shape, self.ids.shape))
+        if len(theirs) > 1 and len(ours) > 1 and theirs != ours:
+            found = f"the shape {shape}, but the cell ids have {self.ids.shape}"
+        elif dims != self._dims and set(dims) == set(self._dims):
+            found = f"the dimensions {dims}, but the cell ids have {self._dims}"
+        else:
+            return
+        raise ValueError(f"has {found}. Transpose or reshape it to match them")
+
+    def _first_cell(self, chosen: Any) -> str | None:
+        """Names the first that is not a ghost cell, since their values are never read."""
+        if not chosen.any():
+            return None
+        ids = self.ids.ravel()[chosen.ravel()]
+        return f"cell {ids[ids >= 0][0]}" if (ids >= 0).any() else None
+
+
+def _unmasked(given: Any) -> tuple[npt.NDArray[Any], Any]:
+    """The plain array, and where it has no value: booleans of its shape, or else np.False_."""
+    if isinstance(given, Sequence) and not isinstance(given, (str, bytes, memoryview)):
+        if all(issubclass(kind, (int, float, np.generic)) for kind in set(map(type, given))):
+            return np.asarray(given), np.False_
+        parts = [_unmasked(part) for part in given]
+        if len({array.shape for array, _ in parts}) > 1:
+            raise ValueError("came in parts of unequal shapes. Join them with np.ma.concatenate")
+        masks = [np.broadcast_to(missing, array.shape) for array, missing in parts]
+        return np.array([array for array, _ in parts]), np.array(masks)
+    masked = np.asanyarray(given)  # a netCDF4 variable, too, gives a masked array
+    array, missing = np.asarray(masked), np.ma.getmask(masked)
+    if array.dtype.kind not in "biuf":
+        return array, np.False_
+    if isinstance(given, (np.ndarray, np.generic, int, float)):
+        return array, missing
+    # It comes from a file, and may not have been decoded.
+    fills = [_attribute(given, "_FillValue"), _attribute(given, "missing_value"), _NETCDF_FILL]
+    if not np.ma.isMaskedArray(masked):
+        missing = np.isin(array, np.hstack([fill for fill in fills if fill is not None]))
+    for name, neutral in ("scale_factor", 1), ("add_offset", 0):
+        if array.dtype.kind != "f" and _attribute(given, name) not in (None, neutral):
+            raise ValueError(f"came packed, with a {name} that was not applied. Decode it first")
+    return array, missing
+
+
+def _attribute(variable: Any, name: str) -> Any:
+    """xarray and h5py keep a variable's attributes in a mapping; netCDF4 and SciPy, on itself."""
+    attributes = getattr(variable, "attrs", None)
+    return (
+        attributes.get(name) if isinstance(attributes, Mapping) else getattr(variable, name, None)
+    )
+
+
+def _rounded(array: npt.NDArray[Any], floats: npt.NDArray[Any]) -> Any:
+    """Only 64-bit integers and long doubles have more digits than a float64."""
+    if array.dtype.itemsize < (9 if array.dtype.kind == "f" else 8):
+        return np.False_
+    with np.errstate(all="ignore"):
+        return (floats.astype(array.dtype) != array) & ~np.isnan(floats)
