@@ -47,7 +47,7 @@ def test_child_that_outlives_a_killed_parent_does_not_hold_its_run(make_cluster:
     pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     command = python_solver(cluster, "outlive")
     with subprocess.Popen(command, env=cluster.environment, **pipes) as parent:
-        assert parent.stdout.readline() == b"forked\n"
+        assert parent.stdout and parent.stdout.readline() == b"forked\n"
         parent.wait(PATIENCE_S)
         with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=0) as run:
             send_steps(run)
