@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "directory/trust.h"
 
 namespace quorra {
 
@@ -42,7 +43,10 @@ int Command::main(int argc, char** argv) {
 
 std::shared_ptr<const std::string> add_directory_option(CLI::App& app) {
   auto directory = std::make_shared<std::string>();
-  app.add_option("--dir", *directory, "The study's directory")->envname("QUORRA_DIR")->required();
+  app.add_option("--dir", *directory, "The study's directory")
+      ->envname("QUORRA_DIR")
+      ->required()
+      ->each(set_umask_for);
   return directory;
 }
 

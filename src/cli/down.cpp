@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "directory/trust.h"
 #include "operate/servers.h"
 
 namespace quorra {
@@ -8,6 +9,7 @@ namespace {
 
 int down(const std::string& path, const std::string& host) {
   const StudyDirectory directory(path);
+  check_owner(path);
   if (!host.empty()) {
     stop_here(directory, host);
     fmt::print("The nodes of {} on this machine are stopped.\n", host);

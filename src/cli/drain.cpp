@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "config/study_file.h"
+#include "directory/trust.h"
 #include "http/access.h"
 #include "operate/servers.h"
 #include "roster/gossip.h"
@@ -73,6 +74,7 @@ uint32_t ask_to_leave(ApiClient& api, const std::vector<Duty>& ranks) {
 
 int drain(const std::string& path, const std::vector<std::string>& names) {
   const StudyDirectory directory(path);
+  check_owner(path);
   StudyRoster roster(directory);
   gossip_once(directory, roster);
   const std::vector<Duty> leaving = named_nodes(roster, names);

@@ -4,6 +4,7 @@
 
 #include "cli/start_options.h"
 #include "config/study_file.h"
+#include "directory/trust.h"
 #include "operate/invitation.h"
 #include "operate/servers.h"
 #include "roster/gossip.h"
@@ -17,7 +18,9 @@ struct Options {
   std::shared_ptr<const std::string> directory;
   std::string invitation;
   Site site;
-  std::map<Role, uint32_t> to_add;
+  std::string group;
+  std::map<Role, uint32_t> counts;  // that the host should have been given
+  uint32_t more_ranks = 0;
   std::vector<std::string> to_replace;
   bool no_wait = false;
   bool foreground = false;
@@ -35,14 +38,22 @@ void check_reachable(const StudyRoster& roster, const Site& site) {
                   coordinators.front().site.host, site.host));
 }
 
-// A new host brings one node of each role. A stopped one gets its own back, and a running one
-// another rank.
-std::map<Role, uint32_t> usual_additions(const StudyRoster& roster, const Site& site) {
-  std::map<Role, uint32_t> to_add;
-  for (const Role role : {Role::kRank, Role::kCoordinator, Role::kEtcd}) {
-    to_add[role] = active(roster, Role::kSupervisor, site.host).empty();
+// Without --add-ranks, the same command adds nothing the second time. Nodes that have been drained
+// still count, or a boot script would bring them back.
+std::map<Role, uint32_t> additions(const StudyRoster& roster, const Site& site,
+                                   const Options& options) {
+  const bool is_new = active(roster, Role::kSupervisor, site.host).empty();
+  std::map<Role, uint32_t> to_add = options.counts;
+  if (is_new) {
+    to_add.try_emplace(Role::kRank, options.to_replace.empty() && options.more_ranks == 0);
+    to_add.try_emplace(Role::kCoordinator, 1);
+    to_add.try_emplace(Role::kEtcd, 1);
+  } else {
+    for (const Duty& duty : roster.duties()) {
+      if (duty.site.host == site.host && to_add[duty.role] > 0) --to_add[duty.role];
+    }
   }
-  if (local_pid(roster, supervisor_name(site.host))) to_add[Role::kRank] = 1;
+  to_add[Role::kRank] += options.more_ranks;
   return to_add;
 }
 
@@ -50,11 +61,15 @@ Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& o
   gossip_once(directory, roster);
   const Site site = local_site(roster, options.site);
   check_reachable(roster, site);
-  std::map<Role, uint32_t> to_add = usual_additions(roster, site);
-  if (!options.to_add.empty() || !options.to_replace.empty()) to_add.erase(Role::kRank);
-  for (const auto& [role, count] : options.to_add) to_add[role] = count;
-  check_room(directory, roster, read_study(directory), site,
-             to_add[Role::kRank] + options.to_replace.size());
+  check_not_another_machine(roster, site.host, options.to_replace);
+  const std::map<Role, uint32_t> to_add = additions(roster, site, options);
+  const size_t arriving = std::ranges::count_if(options.to_replace, [&](const std::string& name) {
+    return roster.duty(name).value_or(Duty{}).site.host != site.host;
+  });
+  check_room(directory, roster, read_study(directory), site, to_add.at(Role::kRank) + arriving);
+  for (const std::string& name : options.to_replace) check_replaceable(roster, name);
+  prepare_data_dir(directory, site);
+  if (!options.group.empty()) open_to_group(directory.path(), options.group);
 
   settle(roster, site);
   for (const std::string& name : options.to_replace) {
@@ -65,6 +80,10 @@ Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& o
     for (uint32_t i = 0; i < count; ++i) {
       fmt::print("Added {}\n", add_node(roster, role, site, true));
     }
+  }
+  if (options.counts.contains(Role::kRank) && options.counts.at(Role::kRank) > 0 &&
+      to_add.at(Role::kRank) == 0) {
+    fmt::print("{} has been given that many ranks already. --add-ranks adds more.\n", site.host);
   }
   if (roster.tenure().kind == Tenure::Kind::kDown) roster.set(Tenure{Tenure::Kind::kUp});
   return site;
@@ -118,14 +137,18 @@ Command::Action define(CLI::App& app) {
   app.add_option("--invitation", options->invitation,
                  "From `quorra invite`, if --dir is not the study's own, shared directory");
   add_site_options(app, options->site);
+  add_group_option(app, options->group);
   const auto add_count = [&](const std::string& name, Role role, const std::string& what) {
     app.add_option_function<uint32_t>(
-           name, [=](uint32_t count) { options->to_add[role] = count; }, "Add this many " + what)
+           name, [=](uint32_t count) { options->counts[role] = count; },
+           "Bring this host up to so many " + what)
         ->check(CLI::Range(0, 1024));
   };
-  add_count("--ranks", Role::kRank, "ranks; 1 unless another count is given");
+  add_count("--ranks", Role::kRank, "ranks; 1 on a new host");
   add_count("--coordinators", Role::kCoordinator, "coordinators; 1 on a new host");
   add_count("--etcd", Role::kEtcd, "etcd members; 1 on a new host");
+  app.add_option("--add-ranks", options->more_ranks, "Add this many ranks, each time it is given")
+      ->check(CLI::Range(0, 1024));
   app.add_option("--replace", options->to_replace,
                  "Ranks whose machines are gone for good: start them here, empty");
   app.add_flag("--no-wait", options->no_wait, "Return before the nodes are ready");

@@ -1,5 +1,6 @@
 #include "cli/start_options.h"
 
+#include "directory/trust.h"
 #include "launcher/allocation.h"
 
 namespace quorra {
@@ -26,12 +27,18 @@ void add_site_options(CLI::App& app, Site& site) {
   app.add_option("--data-dir", site.data_dir, "Keep new nodes' data here, as on a local disk");
 }
 
+void add_group_option(CLI::App& app, std::string& group) {
+  app.add_option("--group", group, "Open the study to this group, whose members you trust fully")
+      ->each([](const std::string& name) { ::setenv(kGroupVariable, name.c_str(), 1); });
+}
+
 std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   auto options = std::make_shared<StartOptions>();
   Siting& siting = options->siting;
   app.add_option("study", options->study_file, "The study file")->required();
   options->directory = add_directory_option(app);
   add_site_options(app, siting.site);
+  add_group_option(app, siting.group);
   app.add_option("--hosts", siting.hosts, "Spread the servers over these, which share --dir")
       ->delimiter(',');
   app.add_flag_callback(

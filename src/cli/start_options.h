@@ -6,6 +6,8 @@
 namespace quorra {
 
 void add_site_options(CLI::App& app, Site& site);
+// Adds --group, which also has this process trust the group.
+void add_group_option(CLI::App& app, std::string& group);
 
 // The options that `quorra run` and `quorra up` share.
 struct StartOptions {

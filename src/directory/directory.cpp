@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "directory/files.h"
+#include "directory/trust.h"
 #include "directory/witness.h"
 
 namespace quorra {
@@ -43,7 +44,7 @@ void write_identity(const fs::path& path, const Identity& identity) {
 Identity read_identity(const fs::path& path) {
   const fs::path file = path / "identity";
   std::error_code error;
-  if (!fs::exists(file, error) && !error) {
+  if (!check_study_directory(path) || (!fs::exists(file, error) && !error)) {
     throw UserError(
         fmt::format("there is no study in {}.\n  Name the directory that was given to `quorra run` "
                     "or `quorra up` as --dir.",
@@ -67,19 +68,17 @@ Identity read_identity(const fs::path& path) {
 std::string read_secret(const fs::path& path) {
   const fs::path file = path / "secret";
   std::string secret = must_read(file);
-  if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
-      fs::perms::none) {
-    throw UserError(
-        fmt::format("{0} is open to other users.\n  Whoever reads it can read and change the "
-                    "study, so it was not used.\n  Run: chmod 600 {0}",
-                    file.string()));
-  }
   secret.erase(secret.find_last_not_of(" \r\n") + 1);
   if (secret.size() < kShortestSecret) {
     throw UserError(
         fmt::format("{} is too short to be the study's secret.\n  Restore it.", file.string()));
   }
   return secret;
+}
+
+// The links on the way are checked first, since the result no longer shows them.
+fs::path resolved(const fs::path& path) {
+  return Trust(path).check(path) ? fs::canonical(path) : fs::absolute(path);
 }
 
 Identity revised(Identity identity, const Study& study) {
@@ -91,9 +90,7 @@ Identity revised(Identity identity, const Study& study) {
 }  // namespace
 
 StudyDirectory::StudyDirectory(const fs::path& path)
-    : path_(fs::weakly_canonical(fs::absolute(path))),
-      identity_(read_identity(path_)),
-      secret_(read_secret(path_)) {}
+    : path_(resolved(path)), identity_(read_identity(path_)), secret_(read_secret(path_)) {}
 
 bool StudyDirectory::holds_study(const fs::path& path) {
   std::error_code error;

@@ -4,6 +4,7 @@
 //   identity         an Identity, encoded and checksummed; written last when a study is created
 //   study.toml       the study file, as last started
 //   design.csv       likewise the table of parameters that it names, if any
+//   group            if the study has been opened to a group, its name (see trust.h)
 //   coordinators/    a file for each: its address, then its HTTP URL, on one line (see contacts.h)
 //   witness/         see witness.h
 //   launcher/        see launcher/ending.h
@@ -38,7 +39,7 @@ struct Identity {
 // Everything here throws UserError. Copies are cheap enough, and any thread may use one.
 class StudyDirectory {
  public:
-  // Opens a study that exists.
+  // Opens a study that exists, unless others can change it: see trust.h.
   explicit StudyDirectory(const std::filesystem::path& path);
   static bool holds_study(const std::filesystem::path& path);
   // Begins a new study, with a new id and secret. The caller keeps others from doing the same.

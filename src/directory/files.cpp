@@ -33,10 +33,7 @@ void sync_name_of(const fs::path& path) {
 
 void make_folder_of(const fs::path& path) {
   const fs::path folder = fs::absolute(path).parent_path();
-  if (::access(folder.c_str(), F_OK) == 0) return;
-  make_folder_of(folder);
-  if (::mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) fail("create", folder, errno);
-  sync_name_of(folder);
+  if (!make_folder(folder)) fail("create", folder, errno);
 }
 
 bool write_all(int descriptor, std::string_view contents) {
@@ -74,6 +71,17 @@ struct flock whole_file() {
 }
 
 }  // namespace
+
+bool make_folder(const fs::path& folder) {
+  if (::access(folder.c_str(), F_OK) == 0) return true;
+  const fs::path above = fs::absolute(folder).parent_path();
+  struct stat status;
+  if (!make_folder(above) || ::stat(above.c_str(), &status) != 0) return false;
+  const bool shared = (status.st_mode & 07777) == kOpenToGroup;
+  if (::mkdir(folder.c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
+  sync_name_of(folder);
+  return true;
+}
 
 std::optional<std::string> read_file(const fs::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -113,7 +121,7 @@ void replace_hint(const fs::path& path, std::string_view contents) {
 
 FileLock::FileLock(const fs::path& path) : path_(path) {
   make_folder_of(path);
-  descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640);
   if (descriptor_ < 0) fail("open", path, errno);
 }
 

@@ -9,6 +9,13 @@
 
 namespace quorra {
 
+// The mode of a folder that has been opened to its group, which new entries inherit.
+constexpr unsigned kOpenToGroup = 02750;
+
+// Creates the folder and those above it, if need be. They are private, unless they lie in one that
+// has been opened to a group. False if that fails; errno says why.
+bool make_folder(const std::filesystem::path& folder);
+
 // Nothing if it cannot be read; errno says why.
 std::optional<std::string> read_file(const std::filesystem::path& path);
 

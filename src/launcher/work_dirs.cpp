@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "directory/files.h"
+#include "directory/trust.h"
 #include "launcher/process.h"
 
 namespace quorra {
@@ -44,7 +45,8 @@ void copy_filled(const fs::path& from, const fs::path& to, const Placeholders& v
   if (!(std::ofstream(to) << (binary ? *text : fill(*text, values)) << std::flush)) {
     throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
   }
-  fs::permissions(to, fs::status(from).permissions() | fs::perms::owner_write);
+  const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
+  fs::permissions(to, (fs::status(from).permissions() | fs::perms::owner_write) & ~by_others);
 }
 
 std::vector<std::string> last_lines(const fs::path& file, size_t count) {
@@ -72,8 +74,11 @@ WorkDirs::WorkDirs(Study study, fs::path study_dir, uint32_t planned_runs)
 JobSpec WorkDirs::prepare(JobId id) try {
   const Placeholders values = placeholders_for(id);
   JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
+  if (!Trust(study_dir_).make_checked(spec.work_dir.parent_path())) {
+    throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
+  }
   fs::remove_all(spec.work_dir);  // of an earlier study in this directory
-  fs::create_directories(spec.work_dir);
+  fs::create_directory(spec.work_dir);
   place_inputs(spec.work_dir, values);
   for (const std::string& argument : study_.runs.command) {
     const std::string filled = fill(argument, values);

@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "config/study_file.h"
-#include "os/os_disk.h"
+#include "directory/trust.h"
 #include "supervisor/processes.h"
 
 namespace quorra {
@@ -31,10 +31,10 @@ Node::Node(const StudyDirectory& directory, const std::string& name)
       data_dir_(roster_.data_dir(duty_)),
       last_presence_(roster_.presence(name)),
       stop_requested_(catch_stop_signals()) {
-  try {
-    if (duty_.role != Role::kLauncher) open_disk(data_dir_);  // creates it, for its owner alone
-  } catch (const UserError&) {
-    // A role that needs the directory says so.
+  // If it cannot be created, a role that needs the directory says so.
+  if (const Trust trust(directory_.path());
+      duty_.role != Role::kLauncher && trust.make_checked(data_dir_)) {
+    trust.check_entries(data_dir_);
   }
   exchange_with_roster();
   housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });

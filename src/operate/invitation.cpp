@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "directory/files.h"
+#include "directory/trust.h"
 #include "roster/roster.h"
 
 namespace quorra {
@@ -21,8 +22,8 @@ struct Invitation {
   QUORRA_FIELDS(secret, identity, texts, notices)
 };
 
-Invitation read_invitation(const fs::path& file) {
-  const std::string contents = read_file(file).value_or("");
+Invitation read_invitation(const fs::path& file, const Trust& trust) {
+  const std::string contents = trust.check_secret(file) ? read_file(file).value_or("") : "";
   try {
     if (contents.starts_with(kHeading)) {
       return decode<Invitation>(bytes_of(contents).subspan(kHeading.size()));
@@ -38,6 +39,7 @@ Invitation read_invitation(const fs::path& file) {
 }  // namespace
 
 void write_invitation(const StudyDirectory& directory, const fs::path& file) {
+  Trust(directory.path()).check_way_to(file);
   StudyRoster roster(directory);
   Invitation invitation{directory.secret(),
                         read_file(directory.path() / "identity").value_or(""),
@@ -47,7 +49,8 @@ void write_invitation(const StudyDirectory& directory, const fs::path& file) {
 }
 
 void accept_invitation(const fs::path& file, const fs::path& path) {
-  const Invitation invitation = read_invitation(file);
+  const Invitation invitation = read_invitation(file, Trust(path));
+  take_directory(path);
   if (!StudyDirectory::holds_study(path)) {
     replace_file(path / "secret", invitation.secret + "\n", 0600);
     replace_file(path / "identity", invitation.identity);

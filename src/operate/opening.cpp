@@ -6,6 +6,7 @@
 #include "config/revision.h"
 #include "config/study_file.h"
 #include "directory/files.h"
+#include "directory/trust.h"
 #include "mesh/mesh.h"
 #include "plan/plan.h"
 #include "roster/site.h"
@@ -124,6 +125,11 @@ std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const St
   std::erase_if(sites, [&](const Site& site) { return site.host == here.host; });
   sites.insert(sites.begin(), here);
   return sites;
+}
+
+void prepare_data_dir(const StudyDirectory& directory, const Site& site) {
+  // If it cannot be created, each node that needs it says so.
+  if (!site.data_dir.empty()) Trust(directory.path()).make_checked(site.data_dir);
 }
 
 void check_room(const StudyDirectory& directory, const StudyRoster& roster, const Study& study,

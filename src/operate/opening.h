@@ -16,6 +16,7 @@ struct Siting {
   std::vector<std::string> hosts;  // if given, the servers go on these, which share the directory
   std::string remote_shell;        // how to run a command line on {host}
   std::optional<uint32_t> ranks;   // how many to start; `quorra server` brings the rest
+  std::string group;               // to open the directory to
 };
 
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study. The
@@ -31,6 +32,9 @@ Site site_here(const StudyRoster& roster, const Study& study, const Siting& siti
 // nodes.
 std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const Study& study,
                         const Siting& siting, const std::set<std::string>& answering);
+
+// Creates and checks the folder for the data of the site, which is this machine.
+void prepare_data_dir(const StudyDirectory& directory, const Site& site);
 
 // Refuses if the site, which is this machine, cannot hold its ranks and `more`.
 void check_room(const StudyDirectory& directory, const StudyRoster& roster, const Study& study,

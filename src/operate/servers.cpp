@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "config/study_file.h"
+#include "directory/trust.h"
 #include "http/access.h"
 #include "launcher/node.h"
 #include "report/status.h"
@@ -73,7 +74,10 @@ void stop_launching(const StudyDirectory& directory, const StudyRoster& roster) 
 
 }  // namespace
 
-FileLock lock_for_setup(const fs::path& path) { return FileLock::take(path / "locks" / "setup"); }
+FileLock lock_for_setup(const fs::path& path) {
+  take_directory(path);
+  return FileLock::take(path / "locks" / "setup");
+}
 
 void stop_here(const StudyDirectory& directory, const std::string& host) {
   StudyRoster roster(directory);
@@ -213,6 +217,9 @@ void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kin
   std::set<std::string> answering = gossip_once(*directory_, roster);
   site_ = site_here(roster, study_, siting);
   check_not_in_use(*directory_, roster, site_, answering);
+  check_not_another_machine(roster, site_.host, {});
+  prepare_data_dir(*directory_, site_);
+  if (!siting.group.empty()) open_to_group(path, siting.group);
 
   // What a killed `quorra run` left behind is on its way down, so it is of no use.
   const bool was_up =

@@ -11,7 +11,8 @@
 
 namespace quorra {
 
-// Keeps other commands from changing the directory's roster. Waits for its turn.
+// Creates and checks the directory, and keeps other commands from changing its roster. Waits for
+// its turn.
 FileLock lock_for_setup(const std::filesystem::path& path);
 
 // Stops the whole study: on this machine before it returns, and on others within seconds.

@@ -33,6 +33,12 @@ uint16_t free_port(const StudyRoster& roster, const Duty& duty) {
   return static_cast<uint16_t>(port);
 }
 
+// Not merely unreadable, as on a failing disk.
+bool is_absent(const std::filesystem::path& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
+}
+
 // A node's data stays where it is.
 void move_to(StudyRoster& roster, Duty duty, const Site& site) {
   const Site old = std::exchange(duty.site, site);
@@ -63,6 +69,31 @@ bool uses_this_directory(const StudyRoster& roster, const std::string& host) {
   return std::filesystem::exists(roster.lock_file(supervisor_name(host)));
 }
 
+void check_not_another_machine(const StudyRoster& roster, const std::string& host,
+                               const std::vector<std::string>& replacing) {
+  std::vector<std::string> lost;
+  std::string place;
+  for (const Duty& duty : roster.duties()) {
+    if (duty.role != Role::kRank || duty.site.host != host || duty.state == Duty::State::kRetired ||
+        roster.presence(duty.name).dir.empty() || std::ranges::count(replacing, duty.name)) {
+      continue;
+    }
+    // A rank whose own directory alone is gone has had it wiped, and is rebuilt.
+    const bool same_machine = uses_this_directory(roster, host) &&
+                              (duty.site.data_dir.empty() || !is_absent(duty.site.data_dir));
+    if (same_machine || !is_absent(roster.data_dir(duty))) continue;
+    lost.push_back(duty.name);
+    place = std::filesystem::path(roster.presence(duty.name).dir).parent_path();
+  }
+  if (lost.empty()) return;
+  throw UserError(fmt::format(
+      "{0} is a host of the study, but this machine does not have the data of its {1}, which was "
+      "in {2}.\n  Nothing was started, since each rank that starts empty counts as a lost disk.\n  "
+      "If that disk is not mounted, or --dir is wrong, mend that. If the data is gone for good, "
+      "use `quorra server --host {0} --replace {3}`.",
+      host, fmt::join(lost, ", "), place, fmt::join(lost, " ")));
+}
+
 void settle(StudyRoster& roster, const Site& site) {
   const std::string name = supervisor_name(site.host);
   if (active(roster, Role::kSupervisor, site.host).empty()) {
@@ -86,15 +117,20 @@ std::string add_node(StudyRoster& roster, Role role, const Site& site, bool join
   }
 }
 
-void replace_rank(StudyRoster& roster, const std::string& name, const Site& site) {
-  std::optional<Duty> duty = roster.duty(name);
+void check_replaceable(const StudyRoster& roster, const std::string& name) {
+  const std::optional<Duty> duty = roster.duty(name);
   if (!duty || duty->role != Role::kRank || duty->state == Duty::State::kRetired) {
     throw UserError(fmt::format(
         "the study has no rank called {}, so it was not replaced.\n  `quorra status` lists them.",
         name));
   }
-  duty->site.data_dir = site.data_dir;
-  move_to(roster, *duty, site);
+}
+
+void replace_rank(StudyRoster& roster, const std::string& name, const Site& site) {
+  check_replaceable(roster, name);
+  Duty duty = *roster.duty(name);
+  duty.site.data_dir = site.data_dir;
+  move_to(roster, duty, site);
 }
 
 void adopt_abandoned_nodes(StudyRoster& roster, const std::vector<Site>& sites,

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "directory/files.h"
+#include "directory/trust.h"
 #include "os/argv.h"
 
 namespace quorra {
@@ -52,9 +53,8 @@ std::string shell_quoted(const std::vector<std::string>& words) {
 
 // Returns the pid. Throws UserError.
 int spawn_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
-  std::error_code ignored;
-  std::filesystem::create_directories(log.parent_path(), ignored);
-  int output = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  make_folder(log.parent_path());
+  int output = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0644);
   if (output < 0) output = ::open("/dev/null", O_WRONLY | O_CLOEXEC);  // a full disk stops no node
 
   posix_spawn_file_actions_t files;
@@ -138,6 +138,9 @@ void Restarter::keep(const Duty& duty, const std::vector<std::string>& remote_sh
   std::vector<std::string> words = {own_program(), "node",  name_of(duty.role), "--name",
                                     duty.name,     "--dir", directory_.path()};
   if (!remote_shell.empty()) {
+    if (const char* group = std::getenv(kGroupVariable)) {  // which ssh would not pass on
+      words.insert(words.begin(), {"env", fmt::format("{}={}", kGroupVariable, group)});
+    }
     const std::string line = shell_quoted(words);
     words = remote_shell;
     words.push_back(line);

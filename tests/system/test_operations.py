@@ -193,6 +193,53 @@ def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
         assert not any(node["running"] for node in cluster.nodes() if node["host"] == "127.0.0.2")
 
 
+def test_a_boot_script_may_be_repeated_and_only_add_ranks_adds_to_a_host(make_cluster):
+    cluster = make_cluster().up()
+    boot = ("server", "--host", "127.0.0.2", "--ranks", 2, "--coordinators", 1)
+    for _ in range(2):
+        cluster.quorra("server")
+        cluster.quorra(*boot)
+        assert hosts_of(cluster, "rank") == ["127.0.0.1"] * 2 + ["127.0.0.2"] * 2
+
+    cluster.quorra("drain", "rank-127.0.0.2-1")
+    assert "--add-ranks" in cluster.quorra(*boot).stdout
+    assert hosts_of(cluster, "rank").count("127.0.0.2") == 1
+    cluster.quorra("server", "--host", "127.0.0.2", "--add-ranks", 2)
+    assert hosts_of(cluster, "rank").count("127.0.0.2") == 3
+
+
+@pytest.mark.parametrize("shared", [False, True], ids=["invited", "shared_directory"])
+def test_a_fresh_machine_under_a_dead_hosts_name_must_ask_to_replace_it(make_cluster, shared):
+    net = private_network()
+    first, other = make_cluster(busy_study({"ranks": 2})).up("--host", net + "1"), make_cluster()
+    second, lost = (first, other.home / "data") if shared else (other, other.dir)
+    first.quorra("invite", first.home / "invitation")
+    where = ("--data-dir", lost) if shared else ("--invitation", first.home / "invitation")
+    boot, rank = ("server", "--host", net + "2", *where), f"rank-{net}2-0"
+    second.quorra(*boot)
+    first.start_run()
+    manifest = expect_progress(first, [])
+
+    def lose(directory: Path) -> None:
+        second.quorra("down", "--host", net + "2")
+        shutil.rmtree(directory)
+
+    lose(Path(first.node(rank)["dir"]))  # the same machine, so it heals
+    second.quorra(*boot)
+    first.wait_until_healthy()
+
+    lose(lost)
+    for _ in range(2):
+        result = second.quorra(*boot, check=False)
+        assert result.returncode == 2 and f"--replace {rank}" in result.stderr
+        assert second.processes(rank) == []
+
+    second.quorra(*boot, "--replace", rank)
+    first.wait_until_healthy()
+    expect_progress(first, manifest)
+    assert hosts_of(first, "rank") == [net + "1", net + "1", net + "2"]
+
+
 def stop_as_its_supervisor_starts(cluster: Cluster, host: str, *arguments: Argument) -> None:
     log = cluster.dir / "logs" / f"supervisor-{host}.log"  # opened just before it is started
     log.unlink(missing_ok=True)

@@ -70,7 +70,7 @@ class Host(Cluster):
         self.crash()
 
     def boot(self) -> None:
-        self.quorra("server", *self.site, "--ranks", 0, "--no-wait")
+        self.quorra("server", *self.site, "--no-wait")
 
     def close(self) -> None:
         self.kill_everything()

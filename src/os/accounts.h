@@ -1,0 +1,39 @@
+// The machine's users and groups. Thread-safe.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace quorra {
+
+// The number, if it has no name.
+std::string user_name(uid_t user);
+std::string group_name(gid_t group);
+// By name or by number.
+std::optional<gid_t> find_group(const std::string& name);
+
+bool is_member(uid_t user, gid_t group);
+// Whether it is the group that many systems make for each ordinary user: it has the user's name,
+// and no other members.
+bool is_private_group(gid_t group, uid_t user);
+
+// In a rootless container all other users' files, root's too, show one id that stands for nobody.
+bool is_unmapped_user(uid_t user);
+bool is_unmapped_group(gid_t group);
+
+// Who may write a file besides its owner, by its mode and its POSIX access control list.
+struct Writers {
+  bool everyone = false;
+  std::vector<uid_t> users;
+  std::vector<gid_t> groups;
+};
+Writers writers_of(const std::filesystem::path& path, const struct stat& status);
+
+// Drops a folder's access control lists, so that its mode and the umask alone decide.
+void drop_access_lists(const std::filesystem::path& folder);
+
+}  // namespace quorra
