@@ -99,7 +99,12 @@ void SimulatedStudy::await(const std::string& what, const std::function<bool()>&
 void SimulatedStudy::await_rest() {
   std::string untidiness;
   for (const Time deadline = world.now() + 120s; world.now() < deadline; world.run_for(2s)) {
-    if ((untidiness = checker.untidiness()).empty()) return;
+    untidiness = checker.untidiness();
+    // The disks may all agree while one of them is still held by a fault that has officially ended.
+    for (const RankMachine& rank : ranks) {
+      if (rank.node().still_slowed()) untidiness = rank.name() + " is still slowed";
+    }
+    if (untidiness.empty()) return;
   }
   throw Violation("bounded and replicated at rest", untidiness + ". " + complaint());
 }

@@ -28,6 +28,7 @@ void Node::kill() {
   ++process_;
   paused_ = false;
   suspended_at_.reset();
+  work_under_way_.clear();
   fabric_.end_links_of(*this);
 }
 
@@ -69,9 +70,13 @@ void Node::offload(Lane lane, Task work, Task done) {
   // Bounded, so that a slow spell's last job does not outlast the spell by minutes.
   const auto wait = [this, typical] { return std::min<Duration>(world().around(typical), 50s); };
   const Duration delay = lane == Lane::kBackground ? background_delay : Duration{};
-  after(delay + wait(), [this, wait, work = std::move(work), done = std::move(done)]() mutable {
+  Task report = [this, entry = work_under_way_.insert(work_time), done = std::move(done)] {
+    work_under_way_.erase(entry);
+    done();
+  };
+  after(delay + wait(), [this, wait, work = std::move(work), report = std::move(report)]() mutable {
     std::exchange(work, nullptr)();
-    after(wait(), std::move(done));
+    after(wait(), std::move(report));
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "simulated/fabric.h"
 
@@ -32,6 +33,10 @@ class Node final : public Loop, public Network {
   bool running() const { return running_; }
   bool powered() const { return powered_; }
   bool paused() const { return paused_; }
+  // Some work that it was given while `work_time` was longer than now has yet to end.
+  bool still_slowed() const {
+    return work_under_way_.upper_bound(work_time) != work_under_way_.end();
+  }
   // Changes whenever a process ends.
   uint64_t process() const { return process_; }
   // Runs `task` as part of that process: now, when it resumes, or never if it has ended.
@@ -60,6 +65,7 @@ class Node final : public Loop, public Network {
   std::optional<Time> suspended_at_;
   Duration time_lost_{};
   std::vector<Task> held_;
+  std::multiset<Duration> work_under_way_;  // the `work_time` at which each piece began
   Acceptor acceptor_;
   std::shared_ptr<void> program_;  // outlives a kill, which may come from inside it
 };
