@@ -6,17 +6,17 @@ namespace quorra {
 namespace {
 
 constexpr Duration kTimeToMark = 5s;
-// A machine that has lost its power seems to be up for seconds. It must not become a voter.
-constexpr Duration kJustHeard = 100ms;
 
 }  // namespace
 
 void Arbiters::step() {
-  if (!sequencer_.is_decided(appointment_)) return;
+  if (sequencer_.reshaping()) return;
   if (reign_.now() - checked_at_ >= kTimeToMark) find_laggards();
   const std::set<RankName> chosen = choose();
   if (chosen == reign_.decided().arbiters()) return;
-  appointment_ = sequencer_.submit(Appoint{{chosen.begin(), chosen.end()}});
+  std::set<RankName> voters = chosen;
+  for (const auto& [name, shards] : reign_.decided().loads()) voters.insert(name);
+  if (voters_.allows(voters)) sequencer_.submit(Appoint{{chosen.begin(), chosen.end()}});
 }
 
 void Arbiters::find_laggards() {
@@ -34,8 +34,7 @@ bool Arbiters::may_sit(const RankName& name) const {
   const LedgerState& ledger = reign_.decided();
   if (ledger.members().at(name).draining || !rank.report.problem.empty()) return false;
   if (ledger.arbiters().contains(name)) return !rank.down() || roster_.follows(rank);
-  return roster_.follows(rank) && rank.report.vouched &&
-         reign_.now() - rank.last_heard < kJustHeard;
+  return roster_.follows(rank) && rank.report.vouched && !rank.quiet;
 }
 
 // A host that fails should take as few voters with it as may be.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/sequencer.h"
+#include "coordinator/voter_check.h"
 
 namespace quorra {
 
@@ -8,8 +8,8 @@ namespace quorra {
 // working ranks are kept as arbiters, which vote whether or not they hold shards.
 class Arbiters {
  public:
-  Arbiters(const Reign& reign, const Roster& roster, Sequencer& sequencer)
-      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+  Arbiters(const Reign& reign, const Roster& roster, Sequencer& sequencer, VoterCheck& voters)
+      : reign_(reign), roster_(roster), sequencer_(sequencer), voters_(voters) {}
 
   void step();
 
@@ -22,7 +22,7 @@ class Arbiters {
   const Reign& reign_;
   const Roster& roster_;
   Sequencer& sequencer_;
-  Sequencer::Ticket appointment_ = 0;
+  VoterCheck& voters_;
   std::set<RankName> laggards_;  // at the last check, had not marked what the one before it saw
   Time checked_at_;
   uint64_t index_when_checked_ = 0;

@@ -112,7 +112,7 @@ void Leader::step() {
   if (takeover_.complete()) govern();
   if (resigned_) return;
   const bool proving = readers_.step(++sequence_);
-  if (takeover_.complete() && founded()) direct_ranks(proving);
+  if (takeover_.complete() && founded()) direct_ranks(voters_.wants_reports() || proving);
 }
 
 void Leader::govern() {

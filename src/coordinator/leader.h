@@ -51,8 +51,9 @@ class Leader {
   Readers readers_{reign_, roster_, sequencer_, etcd_};
   Attempts attempts_{reign_, roster_, sequencer_};
   Epochs epochs_{reign_, roster_, sequencer_, attempts_};
-  Placement placement_{reign_, roster_, sequencer_};
-  Arbiters arbiters_{reign_, roster_, sequencer_};
+  VoterCheck voters_{reign_, roster_, sequencer_};
+  Placement placement_{reign_, roster_, sequencer_, voters_};
+  Arbiters arbiters_{reign_, roster_, sequencer_, voters_};
   Stragglers stragglers_{reign_, roster_};
 
   bool resigned_ = false;

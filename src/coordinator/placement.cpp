@@ -154,23 +154,42 @@ void Placement::order_copies(ShardId shard, const Holders& target, const RankNam
   }
 }
 
+bool Placement::in_suspense(ShardId shard) const {
+  return std::ranges::any_of(reign_.decided().holders(shard), [this](const RankName& rank) {
+    return roster_.at(rank).quiet && !shunned(rank);
+  });
+}
+
+std::set<RankName> Placement::voters_after_moves() const {
+  const LedgerState& ledger = reign_.decided();
+  std::map<RankName, uint32_t> loads = ledger.loads();
+  for (const auto& [shard, target] : targets_) {
+    if (lag(shard, target) != 0 || in_suspense(shard)) continue;
+    for (const RankName& rank : target) ++loads[rank];
+    for (const RankName& rank : ledger.holders(shard)) --loads[rank];
+  }
+  std::set<RankName> voters = ledger.arbiters();
+  for (const auto& [rank, shards] : loads) {
+    if (shards > 0) voters.insert(rank);
+  }
+  return voters;
+}
+
 void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
   const LedgerState& ledger = reign_.decided();
   const Holders& holders = ledger.holders(shard);
   const auto is_current = [&](const RankName& rank) {
     return roster_.current(roster_.at(rank), shard);
   };
-  const bool in_suspense = std::ranges::any_of(
-      holders, [this](const RankName& rank) { return roster_.at(rank).quiet && !shunned(rank); });
   if (std::ranges::count_if(holders, is_current) < reign_.config.replicas) short_.push_back(shard);
   const RankName* source = source_for(shard);
-  if (!source && !in_suspense) lost_.push_back(shard);
+  if (!source && !in_suspense(shard)) lost_.push_back(shard);
   if (!source) return;
 
   const auto planned = targets_.find(shard);
   const Holders& target = planned == targets_.end() ? holders : planned->second;
   order_copies(shard, target, *source);
-  if (in_suspense) return;
+  if (in_suspense(shard)) return;
 
   const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
   const RankView& primary = roster_.at(holders.front());
@@ -203,7 +222,8 @@ void Placement::step(bool proposal_open) {
   lost_.clear();
   // A move undoes the open proposal. That is a saving only if the next need not wait for a slow
   // rank.
-  const bool may_move = !proposal_open || can_leave_slow_ranks();
+  const bool may_move = !targets_.empty() && (!proposal_open || can_leave_slow_ranks()) &&
+                        voters_.allows(voters_after_moves());
   bool nearly_ready = false;
   for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
     tend(shard, may_move, nearly_ready);

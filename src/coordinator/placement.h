@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "coordinator/copy_watch.h"
-#include "coordinator/sequencer.h"
 #include "coordinator/targets.h"
+#include "coordinator/voter_check.h"
 
 namespace quorra {
 
@@ -16,8 +16,8 @@ namespace quorra {
 // that has only gone quiet are copied and loaded, but not placed until it is down.
 class Placement {
  public:
-  Placement(Reign& reign, const Roster& roster, Sequencer& sequencer)
-      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+  Placement(Reign& reign, const Roster& roster, Sequencer& sequencer, VoterCheck& voters)
+      : reign_(reign), roster_(roster), sequencer_(sequencer), voters_(voters) {}
 
   // Submits the study's first placement, on the ranks that are up.
   void found();
@@ -48,6 +48,10 @@ class Placement {
   void watch_progress();
   // Whether every move off a slow rank is ready, and there is one.
   bool can_leave_slow_ranks() const;
+  // A holder is quiet, so the shard stays where it is until that is heard again or is down.
+  bool in_suspense(ShardId shard) const;
+  // The voters that there would be after every move that is ready.
+  std::set<RankName> voters_after_moves() const;
   void tend(ShardId shard, bool may_move, bool& nearly_ready);
   // By how many epochs the target's slowest member trails.
   Epoch lag(ShardId shard, const Holders& target) const;
@@ -55,6 +59,7 @@ class Placement {
   Reign& reign_;
   const Roster& roster_;
   Sequencer& sequencer_;
+  VoterCheck& voters_;
   std::map<ShardId, Holders> targets_;
   std::string chosen_for_;
   uint64_t balanced_at_version_ = 0;

@@ -15,7 +15,8 @@ constexpr Duration kQuiet = 250ms;
 
 Sequencer::Ticket Sequencer::submit(Operation operation) {
   ++submitted_;
-  if (std::holds_alternative<Commit>(operation) || std::holds_alternative<Place>(operation)) {
+  if (std::holds_alternative<Commit>(operation) || std::holds_alternative<Place>(operation) ||
+      std::holds_alternative<Appoint>(operation)) {
     last_reshaping_ = submitted_;
   }
   queue_.push_back(std::move(operation));

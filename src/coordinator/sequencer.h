@@ -24,7 +24,7 @@ class Sequencer {
 
   bool is_decided(Ticket ticket) const { return ticket <= decided_; }
   bool is_published(Ticket ticket) const { return ticket <= published_; }
-  // Whether the epoch or the placement is about to change.
+  // Whether the epoch, the placement or the set of arbiters is about to change.
   bool reshaping() const { return !is_decided(last_reshaping_); }
   // The holders that have yet to mark the head.
   std::vector<RankName> unmarked() const;

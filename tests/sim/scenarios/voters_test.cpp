@@ -1,0 +1,73 @@
+// The leader never makes the study depend on a rank that has already gone.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+// Seed 730021672 of ace7833, with fewer faults. Nothing can be published until the holder is back,
+// so a move could only add a second rank that must be.
+TEST(Voters, SpareThatDiesWhileAHolderIsMissingIsNotNeededOnceThatIsBack) {
+  for (const Duration spare_lives : {2s, 10s}) {
+    SimulatedStudy study({.ranks = 3, .replicas = 3, .shards = 1});
+    study.complete_runs(0, 2);
+    const Address holder = study.ranks[2].node().address();
+    study.fabric.isolate(holder);
+    RankMachine& spare = study.add_rank();
+    study.world.run_for(spare_lives);
+    spare.destroy();
+    study.world.run_for(5s);
+
+    study.fabric.rejoin(holder);
+    study.complete_runs(2, 4);
+  }
+}
+
+TEST(Voters, ArbiterIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
+  SimulatedStudy study({.ranks = 3, .shards = 1});
+  study.complete_runs(0, 2);
+  RankName backup, arbiter;
+  study.submit({}, [&](const LedgerState& ledger) {
+    backup = ledger.holders(0).back();
+    for (const RankName& name : ledger.arbiters()) {
+      if (!ledger.loads().contains(name)) arbiter = name;
+    }
+  });
+  const Address away =
+      std::ranges::find(study.ranks, arbiter, &RankMachine::name)->node().address();
+  study.fabric.isolate(away);
+  study.world.run_for(2s);
+  std::ranges::find(study.ranks, backup, &RankMachine::name)->destroy();
+  study.world.run_for(10s);
+
+  study.fabric.rejoin(away);
+  study.complete_runs(2, 4);
+}
+
+// Seed 730014722 of ace7833. The simulation's last fault struck while an earlier one still held a
+// rank's disk, and two ranks of three are more than a study can do without.
+TEST(Voters, StudyIsNotAtRestWhileARanksDiskStillHangs) {
+  SimulatedStudy study({});
+  study.complete_runs(0, 2);
+  study.await_rest();
+  study.world.run_for(1s);
+  Node& hung = study.ranks[0].node();
+  const Duration usual = std::exchange(hung.work_time, 24h);
+  // The takeover must wait for the others, so that the ledger stays as every disk has it.
+  for (const size_t other : {1, 2}) study.ranks[other].node().pause();
+  study.leader()->start();
+  study.world.run_for(1s);
+  hung.work_time = usual;
+  for (const size_t other : {1, 2}) study.ranks[other].node().resume();
+
+  study.await_rest();
+  study.query();
+  study.ranks[1].kill();
+  Solver& solver = study.launch(2);
+  study.await(
+      "a failover", [&] { return solver.counted(); }, 10s);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
