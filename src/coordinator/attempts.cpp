@@ -12,9 +12,15 @@ namespace {
 constexpr uint32_t kRetryMilliseconds = 250;
 // Solvers speak once a second.
 constexpr Duration kOutOfTouch = 3s;
+// After an outage nobody is fenced for this long, however little of its time was left. A solver may
+// lose 2.5 s on a coordinator that has gone before it tries the next.
+constexpr Duration kTimeToReconnect = 5s;
+constexpr Duration kTimerPeriod = 1s;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;
 constexpr size_t kLongestReason = 4000;
+
+uint32_t whole_milliseconds(Duration span) { return std::min<int64_t>(span / 1ms, UINT32_MAX); }
 
 }  // namespace
 
@@ -79,7 +85,10 @@ void Attempts::follow_ledger() {
   const Time now = reign_.now();
   for (RunId run : ledger.running()) {
     if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
-      watches_.try_emplace(token, Watch{.silent_since = now, .last_progress = now});
+      const AttemptTimers timers = ledger.timers_of(token);
+      watches_.try_emplace(token, Watch{.silent_since = now - timers.silent_ms * 1ms,
+                                        .last_progress = now - timers.idle_ms * 1ms,
+                                        .slabs_sent = timers.slabs_sent});
     }
   }
   std::erase_if(watches_, [&](const auto& watch) { return !ledger.find(watch.first)->open(); });
@@ -181,7 +190,7 @@ std::string Attempts::why_wait(const Caller& caller) {
   // retry.
   if (rival != watches_.end() && request.claim == 0 &&
       rival->second.last_heard <= caller.first_asked) {
-    if (!callers_.contains(rival->second.visitor) &&
+    if (!callers_.contains(rival->second.visitor) && in_order_for(kOutOfTouch) &&
         reign_.now() - rival->second.silent_since > kOutOfTouch) {
       fence(rival->first, "its solver went away, and another has taken up the run", true);
     }
@@ -208,30 +217,64 @@ void Attempts::fence(Token token, std::string reason, bool counts) {
 void Attempts::fence_the_dead() {
   follow_ledger();
   fit_pinned_to_staging();
-  const CoordinatorConfig& config = reign_.config;
-  for (const auto& [token, watch] : watches_) {
-    // A sealed attempt is waiting on the servers, so it gets longer.
-    const Duration stall =
-        std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
-    if (reign_.now() - watch.silent_since > config.silence_timeout) {
-      // One that this leader has never heard may have died of the outage that brought it to power.
-      fence(token,
-            fmt::format("its solver was silent for {:g} s, after {} of {} sends",
-                        seconds(config.silence_timeout), watch.slabs_sent, config.layout.slabs()),
-            watch.last_heard.has_value());
-    } else if (reign_.now() - watch.last_progress > stall) {
-      fence(token,
-            fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
-                        "take that long, raise the step timeout",
-                        seconds(stall), watch.slabs_sent, config.layout.slabs()),
-            true);
-    }
+  if (in_order_for(std::min(kTimeToReconnect, reign_.config.silence_timeout))) {
+    for (const auto& [token, watch] : watches_) fence_if_overdue(token, watch);
   }
+  record_timers();
   std::ranges::stable_partition(sealed_, [this](Token token) { return in_touch(token); });
 }
 
-void Attempts::forgive_silence() {
-  for (auto& [token, watch] : watches_) watch.silent_since = watch.last_progress = reign_.now();
+void Attempts::fence_if_overdue(Token token, const Watch& watch) {
+  const CoordinatorConfig& config = reign_.config;
+  // A sealed attempt is waiting on the servers, so it gets longer.
+  const Duration stall =
+      std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
+  if (reign_.now() - watch.silent_since > config.silence_timeout) {
+    // One that this leader has never heard may have died of the outage that brought it to power.
+    fence(token,
+          fmt::format("its solver was silent for {:g} s, after {} of {} sends",
+                      seconds(config.silence_timeout), watch.slabs_sent, config.layout.slabs()),
+          watch.last_heard.has_value());
+  } else if (watch.last_heard && reign_.now() - watch.last_progress > stall) {
+    fence(token,
+          fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
+                      "take that long, raise the step timeout",
+                      seconds(stall), watch.slabs_sent, config.layout.slabs()),
+          true);
+  }
+}
+
+// A timer is recorded when the ledger's figure is off by a quarter of this leader's age, or by a
+// thirtieth of the timeout. So the end of a leader loses little, and one that lasts writes little.
+void Attempts::record_timers() {
+  const Time now = reign_.now();
+  if (now - timers_recorded_at_ < kTimerPeriod || !sequencer_.is_decided(timers_ticket_)) return;
+  timers_recorded_at_ = now;
+  const auto reading = [&](Time since) {
+    return now - since < kOutOfTouch ? 0 : whole_milliseconds(now - since);
+  };
+  const auto is_off = [&](uint32_t recorded, uint32_t actual, Duration timeout) {
+    const Duration error = std::chrono::milliseconds(std::abs(int64_t{actual} - recorded));
+    return error >= std::max(kTimerPeriod / 2, std::min((now - began_) / 4, timeout / 30));
+  };
+  for (const auto& [token, watch] : watches_) {
+    const AttemptTimers recorded = reign_.decided().timers_of(token);
+    const AttemptTimers actual{token, watch.slabs_sent, reading(watch.silent_since),
+                               watch.sealed_at ? 0 : reading(watch.last_progress)};
+    if (is_off(recorded.silent_ms, actual.silent_ms, reign_.config.silence_timeout) ||
+        is_off(recorded.idle_ms, actual.idle_ms, reign_.config.step_timeout)) {
+      timers_ticket_ = sequencer_.submit(actual);
+    }
+  }
+}
+
+void Attempts::discount(Duration outage) {
+  const Time now = in_order_since_ = reign_.now();
+  for (auto& [token, watch] : watches_) {
+    watch.silent_since = std::min(now, watch.silent_since + outage);
+    // A sealed attempt has done its part, and the outage may have undone the servers' work on it.
+    watch.last_progress = watch.sealed_at ? now : std::min(now, watch.last_progress + outage);
+  }
 }
 
 void Attempts::broadcast(const wire::Message& message) {

@@ -24,8 +24,8 @@ class Attempts {
   // Only while serving.
   void step();
   void fence_the_dead();
-  // Silence does not count while the cluster or this process was out of order.
-  void forgive_silence();
+  // The cluster or this process has been out of order for so long. That time counts against nobody.
+  void discount(Duration outage);
   void broadcast(const wire::Message& message);
 
   // Live, in the order in which ranks should stage them.
@@ -51,7 +51,7 @@ class Attempts {
   struct Watch {
     VisitorId visitor = 0;
     std::optional<Time> last_heard;  // by this leader
-    Time silent_since;
+    Time silent_since;               // this and the next are moved on by each outage
     Time last_progress;
     Time complaining_until;
     uint32_t slabs_sent = 0;
@@ -68,6 +68,10 @@ class Attempts {
   std::vector<Token> pinned() const;
   bool may_pin() const;
   void fit_pinned_to_staging();
+  // Whether a live solver has had this long to reach this leader, with nothing out of order.
+  bool in_order_for(Duration span) const { return reign_.now() - in_order_since_ > span; }
+  void fence_if_overdue(Token token, const Watch& watch);
+  void record_timers();
   void fence(Token token, std::string reason, bool counts);
 
   Reign& reign_;
@@ -78,6 +82,10 @@ class Attempts {
   std::map<Token, Admit> admitting_;
   std::vector<Token> sealed_;
   Time last_pinned_at_;  // when a pinned attempt was last seen to be live
+  const Time began_ = reign_.now();
+  Time in_order_since_ = began_;
+  Time timers_recorded_at_;
+  Sequencer::Ticket timers_ticket_ = 0;
   uint64_t seals_seen_ = 0;
   uint64_t followed_index_ = 0;
 };

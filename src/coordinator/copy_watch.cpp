@@ -1,6 +1,7 @@
 #include "coordinator/copy_watch.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace quorra {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr Duration kDeadline = 30s;
 // Of a longer time between two steps, this process may have been paused for the rest.
 constexpr Duration kLongestStep = 1s;
+constexpr Duration kRecordingStep = 3s;
 constexpr Epoch kNotBegun = UINT32_MAX;
 
 }  // namespace
@@ -18,7 +20,36 @@ void CopyWatch::step(const Work& work) {
   std::map<RankName, Worker> before = std::exchange(workers_, {});
   for (const auto& [name, copies] : work) {
     const RankView& rank = roster_.at(name);
-    if (rank.up()) workers_[name] = follow(std::move(before[name]), rank, copies, elapsed);
+    if (!rank.up()) continue;
+    if (!before.contains(name)) before[name] = resume(name, copies);
+    workers_[name] = follow(std::move(before[name]), rank, copies, elapsed);
+  }
+  record_timers();
+}
+
+CopyWatch::Worker CopyWatch::resume(const RankName& name,
+                                    const std::vector<wire::Copy>& copies) const {
+  const CopyTimer& recorded = reign_.decided().members().at(name).copying;
+  Worker worker{.idle = recorded.idle_ms * 1ms};
+  for (const wire::Copy& copy : copies) {
+    worker.copies[copy.shard] = measure(roster_.at(name), copy);
+    worker.copies[copy.shard].doubts_source = recorded.doubts_source;
+  }
+  return worker;
+}
+
+void CopyWatch::record_timers() {
+  if (!reign_.serving() || !sequencer_.is_decided(timers_ticket_)) return;
+  for (const auto& [name, member] : reign_.decided().members()) {
+    if (!roster_.at(name).up()) continue;
+    CopyTimer timer{name};
+    if (const auto worker = workers_.find(name); worker != workers_.end()) {
+      const auto& [copies, idle] = worker->second;
+      timer.idle_ms = std::min(idle, kDeadline) / kRecordingStep * (kRecordingStep / 1ms);
+      timer.doubts_source =
+          std::ranges::any_of(std::views::values(copies), &Furthest::doubts_source);
+    }
+    if (timer != member.copying) timers_ticket_ = sequencer_.submit(std::move(timer));
   }
 }
 
@@ -57,7 +88,7 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
 
 bool CopyWatch::doubts_source(const RankName& rank, ShardId shard) const {
   const auto worker = workers_.find(rank);
-  if (worker == workers_.end()) return false;
+  if (worker == workers_.end()) return reign_.decided().members().at(rank).copying.doubts_source;
   const auto copy = worker->second.copies.find(shard);
   return copy != worker->second.copies.end() && copy->second.doubts_source;
 }

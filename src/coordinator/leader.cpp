@@ -87,12 +87,13 @@ void Leader::submit(std::vector<Operation> operations, Coordinator::Reader reade
 }
 
 void Leader::tick() {
-  const bool was_paused = reign_.now() - std::exchange(last_tick_, reign_.now()) > kPausedIfLater;
+  const Duration elapsed = reign_.now() - std::exchange(last_tick_, reign_.now());
+  const bool was_paused = elapsed > kPausedIfLater;
   if (was_paused) roster_.forgive_silence();
   step();
   if (resigned_) return;
   if (was_paused || !reign_.serving() || !placement_.fully_replicated() || !election_.in_touch()) {
-    attempts_.forgive_silence();
+    attempts_.discount(elapsed);
   }
   if (reign_.serving()) attempts_.fence_the_dead();
   if (++ticks_ % kTicksPerHeartbeat == 0) send_heartbeats();

@@ -64,7 +64,7 @@ class Placement {
   std::string chosen_for_;
   uint64_t balanced_at_version_ = 0;
   CopyWatch::Work copies_;
-  CopyWatch watch_{reign_, roster_};
+  CopyWatch watch_{reign_, roster_, sequencer_};
   std::optional<Time> holding_since_;
   std::vector<ShardId> short_{0};
   std::vector<ShardId> lost_;

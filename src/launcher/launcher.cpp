@@ -22,6 +22,7 @@ constexpr auto kOutageRetryInterval = 200ms;
 constexpr auto kTimeToReportItself = 500ms;
 // A solver that has been fenced is usually busy printing why.
 constexpr auto kTimeForLastWords = 2s;
+constexpr auto kTimeToReconnect = 5s;
 constexpr LauncherClock::duration kShortestBackoff = 1s;
 constexpr LauncherClock::duration kLongestBackoff = 2min;
 constexpr size_t kLogLinesInReason = 4;
@@ -86,7 +87,10 @@ std::string Launcher::notice() const {
 void Launcher::watch(const Jobs& jobs) {
   for (const auto& [id, status] : jobs) {
     Watch& seen = watched_.try_emplace(id, Watch{.known = now_}).first->second;
-    if (status.state == State::kQueued) seen.running.reset();
+    if (status.state == State::kQueued) {
+      seen.running.reset();
+      seen.outages = {};
+    }
     if (status.state == State::kRunning && !seen.running) seen.running = now_;
     if (status.state == State::kEnded && !seen.ended) {
       seen.ended = now_;
@@ -101,7 +105,11 @@ void Launcher::follow_the_ledger() {
   if (std::exchange(in_outage_, false)) {
     spdlog::info("the servers are answering");
     last_outage_ = now_;
+    for (auto& [id, seen] : watched_) {
+      if (seen.running) seen.outages += now_ - std::max(last_answer_, *seen.running);
+    }
   }
+  last_answer_ = now_;
   if (config_.runs.stop_early) trial_.review(book_);
 }
 
@@ -141,13 +149,19 @@ std::optional<Fence> Launcher::verdict_on(const Attempt& attempt, const Jobs& jo
   if (seen.ended && now_ - *seen.ended >= kTimeToReportItself) {
     reason = fmt::format("the solver {} without {}.", job->second.how,
                          attached ? "finishing its run" : "attaching to Quorra");
-  } else if (!attached && seen.running && now_ - *seen.running > config_.runs.step_timeout) {
+  } else if (!attached && late_to_attach(seen)) {
     reason = "the solver did not attach within runs.step_timeout.";
   } else {
     return std::nullopt;
   }
   return Fence{id.run, id.attempt, reason + workspace_.quote_log(id, kLogLinesInReason),
                to_blame(id, job->second)};
+}
+
+// No solver can attach during an outage, nor in the first moments after one.
+bool Launcher::late_to_attach(const Watch& seen) const {
+  if (!seen.running || (last_outage_ && now_ - *last_outage_ < kTimeToReconnect)) return false;
+  return now_ - *seen.running - seen.outages > config_.runs.step_timeout;
 }
 
 bool Launcher::to_blame(JobId id, const JobStatus& status) const {

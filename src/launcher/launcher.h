@@ -46,6 +46,7 @@ class Launcher {
     std::optional<TimePoint> running;
     std::optional<TimePoint> ended;
     std::optional<TimePoint> attempt_ended;
+    LauncherClock::duration outages{};  // how long the servers have been out while it was running
   };
   using Jobs = std::map<JobId, JobStatus>;
 
@@ -54,6 +55,7 @@ class Launcher {
   void start_leftover_claims();
   void fence_attempts_without_jobs(const Jobs& jobs);
   std::optional<Fence> verdict_on(const Attempt& attempt, const Jobs& jobs) const;
+  bool late_to_attach(const Watch& seen) const;
   bool to_blame(JobId id, const JobStatus& status) const;
   void excuse_the_blameless(const Jobs& jobs);
   void end_jobs_without_attempts(const Jobs& jobs);
@@ -74,7 +76,8 @@ class Launcher {
   TimePoint now_;
   TimePoint next_follow_;
   TimePoint resume_at_;  // after the servers failed to answer
-  std::optional<TimePoint> last_outage_;
+  TimePoint last_answer_;
+  std::optional<TimePoint> last_outage_;  // when it ended
   bool in_outage_ = false;
   std::optional<StartRefused> refusal_;  // of the last start
   LauncherClock::duration backoff_{};

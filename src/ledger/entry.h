@@ -109,8 +109,27 @@ struct Appoint {
   QUORRA_FIELDS(arbiters)
 };
 
+// How long a live attempt has been silent, and how long it has made no progress, while the study
+// was in order. It is there for the next leader, which goes on counting from it.
+struct AttemptTimers {
+  Token token = 0;
+  uint32_t slabs_sent = 0;
+  uint32_t silent_ms = 0;
+  uint32_t idle_ms = 0;
+  QUORRA_FIELDS(token, slabs_sent, silent_ms, idle_ms)
+};
+
+// Likewise, how long a rank's copying and loading have made no progress.
+struct CopyTimer {
+  RankName rank;
+  uint32_t idle_ms = 0;
+  bool doubts_source = false;  // it has been given another already
+  bool operator==(const CopyTimer&) const = default;
+  QUORRA_FIELDS(rank, idle_ms, doubts_source)
+};
+
 using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon,
-                               Amend, Appoint>;
+                               Amend, Appoint, AttemptTimers, CopyTimer>;
 
 struct Entry {
   Term term = 0;

@@ -35,6 +35,11 @@ const Attempt* LedgerState::find(Token token) const {
   return found == refused_.end() ? nullptr : &found->second;
 }
 
+AttemptTimers LedgerState::timers_of(Token token) const {
+  const auto found = timers_.find(token);
+  return found == timers_.end() ? AttemptTimers{token} : found->second;
+}
+
 bool LedgerState::holds(const RankName& rank, ShardId shard) const {
   return std::ranges::find(placement_[shard], rank) != placement_[shard].end();
 }
@@ -51,6 +56,7 @@ void LedgerState::apply(const Enlist& enlist) {
   member.card = enlist.card;
   member.incarnation = enlist.incarnation;
   member.enlisted_at = index_;
+  member.copying = {enlist.card.name};
 }
 
 void LedgerState::apply(const Drain& drain) {
@@ -174,6 +180,15 @@ void LedgerState::apply(const Appoint& appoint) {
   placement_version_ = index_;
 }
 
+void LedgerState::apply(const AttemptTimers& timers) {
+  const Attempt* attempt = find(timers.token);
+  if (attempt && attempt->open()) timers_[timers.token] = timers;
+}
+
+void LedgerState::apply(const CopyTimer& timer) {
+  if (members_.contains(timer.rank)) members_[timer.rank].copying = timer;
+}
+
 Attempt& LedgerState::open_attempt(RunId run) {
   std::vector<Attempt>& attempts = attempts_[run];
   running_.insert(run);
@@ -184,6 +199,7 @@ Attempt& LedgerState::open_attempt(RunId run) {
 void LedgerState::end(Attempt& attempt, Attempt::State state) {
   attempt.state = state;
   running_.erase(attempt.run);
+  timers_.erase(attempt.token);
   ended_.emplace_back(attempt.run, attempt.number);
 }
 

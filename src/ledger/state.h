@@ -33,6 +33,7 @@ struct Member {
   uint64_t incarnation = 0;
   uint64_t enlisted_at = 0;  // the index of the entry that introduced that process
   bool draining = false;
+  CopyTimer copying;  // the last for that process
 };
 
 struct EpochRecord {
@@ -64,6 +65,8 @@ class LedgerState {
   std::span<const Attempt> attempts_at(RunId run) const;
   // The attempt with this token, or null.
   const Attempt* find(Token token) const;
+  // The last that were recorded for a live attempt; zeros if there are none.
+  AttemptTimers timers_of(Token token) const;
   // The runs whose last attempt is open.
   const std::set<RunId>& running() const { return running_; }
   // Every (run, attempt number) that has been committed or fenced, in order. Only ever grows.
@@ -95,6 +98,8 @@ class LedgerState {
   void apply(const Commit& commit);
   void apply(const Pardon& pardon);
   void apply(const Appoint& appoint);
+  void apply(const AttemptTimers& timers);
+  void apply(const CopyTimer& timer);
 
   std::string why_refused(const Admit& admit) const;
   Attempt& open_attempt(RunId run);
@@ -108,6 +113,7 @@ class LedgerState {
   std::map<Token, std::pair<RunId, uint32_t>> admitted_;
   std::map<Token, Attempt> refused_;
   std::set<RunId> running_;
+  std::map<Token, AttemptTimers> timers_;
   std::vector<std::pair<RunId, uint32_t>> ended_;
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;

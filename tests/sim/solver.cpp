@@ -47,8 +47,8 @@ void Solver::begin(const wire::Routes& routes) {
   schedule_step();
 }
 
-void Solver::go_on() {
-  options_.stop_after_steps = UINT32_MAX;
+void Solver::go_on(std::optional<uint32_t> steps) {
+  options_.stop_after_steps = steps ? steps_sent_ + *steps : UINT32_MAX;
   if (admitted()) schedule_step();
 }
 

@@ -19,7 +19,8 @@ class Solver {
 
   Solver(Cluster& cluster, Checker& checker, RunId run, Options options);
 
-  void go_on();
+  // For so many more steps; by default, to the end.
+  void go_on(std::optional<uint32_t> steps = {});
   void kill();
   void abandon();
 

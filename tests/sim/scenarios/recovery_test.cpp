@@ -59,6 +59,17 @@ TEST_F(Moving, RankWhoseCopyingHangsHoldsUpNoOtherMove) {
   await_share(study.add_rank(), 3, 60s);
 }
 
+TEST_F(Moving, CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging) {
+  RankMachine& hung = study.add_rank();
+  hung.node().background_delay = kForEver;
+  for (int change = 0; change < 2; ++change) {
+    study.world.run_for(20s);
+    study.leader()->start();
+  }
+  study.await(
+      "it to be called slow", [&] { return is_slow(study, hung); }, 15s);
+}
+
 TEST_F(Moving, SourceThatHangsIsExchangedForAnother) {
   study.ranks[0].node().background_delay = kForEver;
   await_share(study.add_rank(), 3, 25s);

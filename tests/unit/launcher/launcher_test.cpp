@@ -92,6 +92,23 @@ TEST(Launcher, HungSolversAreEndedBeforeAttachingAndAfterFinishing) {
   EXPECT_THAT(study.ledger.attempts_at(0)[0].reason, HasSubstr("did not attach"));
 }
 
+TEST(Launcher, OutagesNeitherUseUpNorRenewASolversTimeToAttach) {
+  ModelStudy study({1, 1, 2});
+  study.config.runs.step_timeout = 60s;
+  study.fate = [](JobId) { return Fate{Fate::kHangsBeforeAttaching}; };
+  const auto serve_and_fail = [&] {
+    study.down = false;
+    study.run_for(25s);
+    study.down = true;
+    study.run_for(10min);
+  };
+  serve_and_fail();
+  serve_and_fail();
+  EXPECT_TRUE(study.ledger.attempts_at(0)[0].open());
+  serve_and_fail();
+  EXPECT_THAT(study.ledger.attempts_at(0)[0].reason, HasSubstr("did not attach"));
+}
+
 TEST(Launcher, FollowsPausesConcurrencyExtensionsAndRetries) {
   ModelStudy study({20, 2, 1, true});
   study.fate = [](JobId id) { return Fate{id == JobId{5, 1} ? Fate::kCrashes : Fate::kFinishes}; };

@@ -1,0 +1,135 @@
+// An outage stops the timers that find dead and hung solvers. It neither restarts them, nor uses
+// up a live solver's time.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::HasSubstr;
+
+struct Outage {
+  const char* name;
+  void (*inflict)(SimulatedStudy&);
+};
+
+void restart_leader(SimulatedStudy& study) { study.leader()->start(); }
+
+void unplug_leader(SimulatedStudy& study) {
+  CoordinatorMachine& leader = *study.leader();
+  leader.node().cut_power();
+  study.world.run_for(4s);
+  leader.start();
+}
+
+void restart_rank(SimulatedStudy& study) {
+  study.ranks[0].kill();
+  study.world.run_for(2s);
+  study.ranks[0].start();
+}
+
+void stop_etcd(SimulatedStudy& study) {
+  study.etcd.set_available(false);
+  study.world.run_for(5s);
+  study.etcd.set_available(true);
+}
+
+void restart_everything(SimulatedStudy& study) {
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  study.start_all();
+}
+
+const Outage kOutages[] = {{"LeaderRestarts", restart_leader},
+                           {"LeaderIsUnplugged", unplug_leader},
+                           {"RankRestarts", restart_rank},
+                           {"EtcdStops", stop_etcd},
+                           {"EverythingRestarts", restart_everything}};
+
+class RepeatedOutages : public testing::TestWithParam<Outage> {
+ protected:
+  void serve_and_fail(Duration serving) {
+    study.world.run_for(serving);
+    GetParam().inflict(study);
+    study.query();
+  }
+
+  SimulatedStudy study{{.silence_timeout = 30s, .step_timeout = 120s}};
+};
+
+TEST_P(RepeatedOutages, DeadRunIsGivenUpOnceTheStudyHasServedForItsTimeout) {
+  study.start_run(0, 1).kill();
+  serve_and_fail(20s);
+  EXPECT_EQ(study.state_of(0), RunState::kRunning);
+  study.world.run_for(12s);
+  EXPECT_EQ(study.state_of(0), RunState::kWaiting);
+}
+
+TEST_P(RepeatedOutages, HungRunIsGivenUp) {
+  Solver& hung = study.start_run(0, 1);
+  study.checker.excuse(hung.token());
+  for (int outage = 0; outage < 4; ++outage) serve_and_fail(20s);
+  EXPECT_FALSE(hung.outcome());
+  for (int outage = 0; outage < 4; ++outage) serve_and_fail(20s);
+  ASSERT_TRUE(hung.outcome());
+  EXPECT_THAT(hung.outcome()->reason, HasSubstr("no progress for 120 s, after 1 of 3"));
+}
+
+TEST_P(RepeatedOutages, EachStepOfASlowRunHasTheWholeTimeout) {
+  Solver& slow = study.launch(0, {.step_time = 0s, .stop_after_steps = 0});
+  study.world.run_for(1s);
+  for (int step = 0; step < 3; ++step) {
+    for (int outage = 0; outage < 4; ++outage) serve_and_fail(20s);
+    slow.go_on(1);
+  }
+  EXPECT_TRUE(study.finish(slow).counted);
+}
+
+TEST_P(RepeatedOutages, SilenceIsForgottenOnceTheSolverIsHeard) {
+  Solver& fitful = study.start_run(0, 1);
+  for (int spell = 0; spell < 3; ++spell) {
+    study.fabric.isolate(fitful.node().address());
+    study.world.run_for(20s);
+    study.fabric.heal();
+    serve_and_fail(6s);
+  }
+  EXPECT_TRUE(study.finish(fitful).counted);
+}
+
+TEST_P(RepeatedOutages, SolverWhoseTimeIsNearlyUpMayStillFindTheLeaderAfterwards) {
+  Solver& cut_off = study.start_run(0, 1);
+  study.fabric.isolate(cut_off.node().address());
+  serve_and_fail(26s);
+  study.world.run_for(2s);
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(cut_off).counted);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RepeatedOutages, testing::ValuesIn(kOutages),
+                         [](const auto& info) { return info.param.name; });
+
+TEST(Timers, FinishedRunIsNotBlamedForCommitsThatOutagesKeepUndoing) {
+  SimulatedStudy study({.ranks = 2, .silence_timeout = 3s, .step_timeout = 30s});
+  Solver& finished = study.start_run(0, 1);
+  study.fabric.cut(finished.node().address(), study.ranks[0].node().address());
+  finished.go_on();
+  for (int outage = 0; outage < 5; ++outage) {
+    study.world.run_for(20s);
+    restart_leader(study);
+  }
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(finished).counted);
+}
+
+TEST(Timers, SlowRunsAddLittleToTheLedger) {
+  SimulatedStudy study({});
+  const auto entries = [&] { return study.leader()->health().published; };
+  for (RunId run = 0; run < 4; ++run) study.start_run(run, 1);
+  const uint64_t before = entries();
+  study.world.run_for(30min);
+  EXPECT_LT(entries() - before, 250);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
