@@ -8,6 +8,7 @@ It claims runs, starts a process for each, reports those that end, and follows t
 notices until no run is left. Replace `start` and `Popen` with your site's scheduler.
 """
 
+import http.client
 import json
 import os
 import signal
@@ -30,34 +31,42 @@ class Study:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()
         self.headers = {"Authorization": "Bearer " + (directory / "secret").read_text().strip()}
-        authority = directory / "authority.pem"
-        tls = ssl.create_default_context(cafile=authority if authority.exists() else None)
+        # A stranger may have taken a dead coordinator's port, so trust only the study's authority.
+        tls = ssl.create_default_context(cafile=directory / "authority.pem")
         direct = urllib.request.ProxyHandler({})
         self.opener = urllib.request.build_opener(direct, urllib.request.HTTPSHandler(context=tls))
+        self.last_url = ""
 
     def urls(self) -> list[str]:
         files = (self.directory / "coordinators").glob("[!.]*")
-        return [word for file in files for word in file.read_text().split() if "://" in word]
+        urls = [word for file in files for word in file.read_text().split() if "://" in word]
+        return sorted(urls, key=lambda url: url != self.last_url)
 
     def call(self, target: str, body: Optional[Json] = None) -> Json:
         """Asks each coordinator in turn, for as long as the study has no answer."""
         data = None if body is None else json.dumps(body).encode()
         while True:
             for url in self.urls():
-                request = urllib.request.Request(url + target, data, self.headers)
+                secure = url.replace("http://", "https://")  # every coordinator speaks both
+                headers = self.headers | {"Quorra-Url": url}
+                request = urllib.request.Request(secure + target, data, headers)
                 try:
                     with self.opener.open(request, timeout=20) as answer:
+                        self.last_url = url
                         return json.load(answer)
                 except urllib.error.HTTPError as error:
-                    if error.code != 503:
+                    if error.code not in (421, 503):
                         sys.exit(f"error: {target}: {error.read().decode()}")
-                except OSError:
+                except (OSError, http.client.HTTPException):
                     pass
             time.sleep(0.5)
 
 
 def id_of(attempt: Json) -> AttemptId:
-    return attempt["run"], attempt["attempt"]
+    run, number = attempt["run"], attempt["attempt"]
+    if not all(type(value) is int and 0 <= value < 2**32 for value in (run, number)):
+        sys.exit(f"error: the study answered with {attempt}, which is not an attempt.")
+    return run, number
 
 
 def start(study: Study, command: list[str], attempt: Json) -> "subprocess.Popen[bytes]":

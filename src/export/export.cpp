@@ -11,7 +11,7 @@
 #include "directory/files.h"
 #include "export/map_file.h"
 #include "http/access.h"
-#include "http/framing.h"
+#include "http/answers.h"
 #include "os/descriptor.h"
 
 namespace quorra {
@@ -176,7 +176,7 @@ class Transfer {
       const std::string answer = client.get_bytes(target_of(block));
       const std::lock_guard lock(mutex_);
       if (failure_) return;
-      store(block, http::unframe(bytes_of(answer)).arrays);
+      store(block, values_in(answer, block));
       if (progress_) progress_(1.0 * ++done_ / blocks_.size());
     }
   } catch (...) {
@@ -200,11 +200,21 @@ class Transfer {
         block.first_cell + block.cells);
   }
 
+  ByteView values_in(const std::string& answer, const Block& block) const try {
+    const std::vector<std::string> statistics = statistics_of(contents_);
+    return http::read_map(bytes_of(answer),
+                          {{"field", block.field.name},
+                           {"epoch", contents_.epoch},
+                           {"runs", contents_.manifest.size()},
+                           {"statistics", statistics},
+                           {"dtype", name_of(block.field.precision)},
+                           {"shape", {statistics.size(), kPlanes, block.steps, block.cells}}});
+  } catch (const CorruptData& fault) {
+    throw ApiError::bad_answer("/v1/maps", fault.what());
+  }
+
   void store(const Block& block, ByteView values) {
     const size_t layer_bytes = block.steps * block.cells * value_bytes(block.field.precision);
-    if (values.size() != statistics_of(contents_).size() * kPlanes * layer_bytes) {
-      throw CorruptData("an answer has the wrong size");
-    }
     for (const Variable& variable : kVariables) {
       for (size_t i = 0; i < contents_.count(variable.kind); ++i) {
         const size_t statistic = first_of(variable.kind, contents_) + i;

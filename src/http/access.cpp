@@ -1,5 +1,6 @@
 #include "http/access.h"
 
+#include "base/errors.h"
 #include "directory/contacts.h"
 #include "directory/files.h"
 #include "http/server.h"
@@ -8,11 +9,13 @@
 namespace quorra {
 
 ApiAccess api_access(const StudyDirectory& directory) {
-  const std::filesystem::path authority = directory.path() / "authority.pem";
-  if (directory.identity().tls && !std::filesystem::exists(authority)) {
-    replace_file(
-        authority,
-        issue_certificate(directory.credentials(), http::kTlsPurpose, {"localhost"}).authority);
+  const std::string authority =
+      issue_certificate(directory.credentials(), http::kTlsPurpose, {}).authority;
+  const std::filesystem::path file = directory.path() / "authority.pem";
+  try {
+    if (!same_key(read_file(file).value_or(""), authority)) replace_file(file, authority);
+  } catch (const UserError&) {
+    // The disk is full or read-only. That must not stop us, who do not need the file.
   }
   return {[path = directory.path()] { return FileContacts(path).urls(); }, directory.secret(),
           authority};

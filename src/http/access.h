@@ -5,8 +5,8 @@
 
 namespace quorra {
 
-// How to reach the study in `directory`. With TLS on, it also leaves there the certificate that
-// HTTPS clients must trust, as authority.pem.
+// How to reach the study in `directory`. It also leaves there the certificate that clients in
+// other languages must trust, as authority.pem.
 ApiAccess api_access(const StudyDirectory& directory);
 
 }  // namespace quorra

@@ -1,84 +1,77 @@
 #include "http/api_client.h"
 
 #include <fmt/core.h>
-#include <httplib.h>
 
 #include <algorithm>
 #include <thread>
 
-#include "http/tokens.h"
+#include "base/errors.h"
+#include "http/answers.h"
+#include "http/message.h"
+#include "http/text.h"
 
 namespace quorra {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 // A coordinator says who leads at once, so one that does not is frozen or cut off.
 constexpr auto kGreetingTimeout = 2s;
 // Longer than a leader holds back an answer, unless it is gathering one from the ranks.
 constexpr auto kAnswerTimeout = 15s;
+constexpr auto kPatienceInAHurry = 2s;
 
 bool gathers_from_ranks(std::string_view target) {
   return target.starts_with("/v1/maps") || target.starts_with("/v1/accuracy");
 }
 
-std::string body_of(httplib::Result result, const std::string& url) {
-  if (!result) {
-    throw ApiError(0, fmt::format("the coordinator at {} did not answer ({} error)", url,
-                                  httplib::to_string(result.error())));
-  }
-  if (result->status == 200) return std::move(result->body);
-  const auto error = nlohmann::json::parse(result->body, nullptr, false);
-  throw ApiError(result->status, error.contains("error")
-                                     ? error["error"].get<std::string>()
-                                     : fmt::format("{} answered {}", url, result->status));
+std::string over_tls(std::string_view url) {
+  return fmt::format("https://{}", url.substr(url.rfind('/') + 1));
 }
 
-// Returns a connection that carries a session token, and whether its coordinator leads.
-std::pair<std::unique_ptr<httplib::Client>, bool> greet(const ApiAccess& access,
-                                                        const std::string& url) {
-  auto connection = std::make_unique<httplib::Client>(url);
-  connection->set_keep_alive(true);
-  connection->set_tcp_nodelay(true);
-  connection->set_url_encode(false);
-  connection->set_connection_timeout(kGreetingTimeout);
-  connection->set_read_timeout(kGreetingTimeout);
-  if (url.starts_with("https")) connection->set_ca_cert_path(access.authority_file);
-
-  httplib::Result challenge = connection->Get("/v1/leader");
-  if (!challenge) body_of(std::move(challenge), url);
-  connection->set_bearer_token_auth(
-      session_token(access.secret, url, challenge->get_header_value(kInstanceHeader)));
-  const auto opinion =
-      nlohmann::json::parse(body_of(connection->Get("/v1/leader"), url), nullptr, false);
-  return {std::move(connection), opinion.contains("leading") && opinion["leading"] == true};
+nlohmann::json decoded(const std::string& target, const std::string& body) try {
+  return http::read_answer(target, body);
+} catch (const CorruptData& fault) {
+  throw ApiError::bad_answer(target, fault.what());
 }
 
 }  // namespace
 
-ApiClient::ApiClient(ApiAccess access, std::chrono::milliseconds patience)
-    : access_(std::move(access)), patience_(patience) {}
+ApiError ApiError::bad_answer(std::string_view target, std::string_view fault) {
+  return {kBadAnswer,
+          fmt::format("the answer to {} was ignored, because {}. Check that every host has the "
+                      "same version of Quorra",
+                      http::cut(target, '?').first, fault)};
+}
 
-ApiClient::~ApiClient() = default;
+ApiClient::ApiClient(ApiAccess access, std::chrono::milliseconds patience,
+                     std::function<bool()> hurry)
+    : access_(std::move(access)),
+      patience_(patience),
+      hurry_(std::move(hurry)),
+      transfer_({.authority = access_.authority}) {
+  QUORRA_CHECK(!access_.authority.empty());
+}
 
 nlohmann::json ApiClient::get(const std::string& target) {
-  return nlohmann::json::parse(call(target, nullptr));
+  return decoded(target, call(target, nullptr));
 }
 
 nlohmann::json ApiClient::post(const std::string& target, const nlohmann::json& body) {
-  return nlohmann::json::parse(call(target, &body));
+  return decoded(target, call(target, &body));
 }
 
 std::string ApiClient::get_bytes(const std::string& target) { return call(target, nullptr); }
 
 std::string ApiClient::call(const std::string& target, const nlohmann::json* body) {
-  Clock::time_point deadline = Clock::now() + patience_;
+  call_began_ = Clock::now();
+  Clock::time_point deadline = call_began_ + patience_;
   for (std::chrono::milliseconds pause = 20ms;; pause = std::min(2 * pause, 500ms)) {
     const bool fresh = !leads_;
     const Clock::time_point asked = Clock::now();
     try {
-      return call_once(target, body);
+      if (!leads_) find_leader();
+      return ask(url_, target, body, kAnswerTimeout);
     } catch (const ApiError& error) {
       if (!error.temporary()) throw;
       // Either it has frozen, which greeting it will show, or asking again joins its work.
@@ -87,6 +80,7 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
         deadline = Clock::now() + patience_;
       }
       leads_ = false;
+      if (out_of_time()) throw;
       if (!fresh && error.status == 0) continue;  // the leader that we knew has gone
       if (Clock::now() + pause > deadline) throw;
     }
@@ -94,34 +88,52 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
   }
 }
 
-std::string ApiClient::call_once(const std::string& target, const nlohmann::json* body) {
-  if (!leads_) find_leader();
-  connection_->set_read_timeout(kAnswerTimeout);
-  // Reasons quote solvers' output, which need not be UTF-8.
-  constexpr auto kReplace = nlohmann::json::error_handler_t::replace;
-  httplib::Result result =
-      body ? connection_->Post(target, body->dump(-1, ' ', false, kReplace), "application/json")
-           : connection_->Get(target);
-  if (result && result->status == 401) throw ApiError(0, url_ + " is no longer the same process");
-  return body_of(std::move(result), url_);
+std::string ApiClient::ask(const std::string& url, const std::string& target,
+                           const nlohmann::json* body, Clock::duration longest_silence) {
+  curl::Request request = {.url = over_tls(url) + target,
+                           .headers = {"Authorization: Bearer " + access_.secret,
+                                       fmt::format("{}: {}", http::kUrlHeader, url)},
+                           .connect_limit = kGreetingTimeout};
+  if (body) {
+    request.body = http::json_text(*body);
+    // A standby would wait for a frozen leader for longer than it takes us to find the next.
+    request.headers.insert(request.headers.end(),
+                           {"Content-Type: application/json", "Max-Forwards: 0"});
+  }
+  curl::Response response = transfer_.perform(std::move(request), [&](Clock::duration silence) {
+    return silence >= longest_silence || out_of_time();
+  });
+  if (response.status == 0) {
+    throw ApiError(0, fmt::format("no coordinator answered at {} ({})", url, response.problem));
+  }
+  if (response.status == 200) return std::move(response.body);
+  const std::string message = http::read_error(response.body);
+  throw ApiError(response.status == http::kMisdirected ? 0 : response.status,
+                 message.empty() ? fmt::format("{} answered {}", url, response.status) : message);
+}
+
+bool ApiClient::out_of_time() const {
+  return hurry_ && Clock::now() - call_began_ >= kPatienceInAHurry && hurry_();
 }
 
 // Settles for a standby if nobody leads, since that can at least say why.
 void ApiClient::find_leader() {
-  connection_.reset();
+  static const std::string kGreeting = "/v1/leader";
   std::vector<std::string> urls = access_.urls();
   std::ranges::stable_partition(urls, [this](const std::string& url) { return url != url_; });
   std::string trouble = "no coordinator of this study is running";
+  bool answered = false;
   for (const std::string& url : urls) {
     try {
-      std::tie(connection_, leads_) = greet(access_, url);
+      leads_ = decoded(kGreeting, ask(url, kGreeting, nullptr, kGreetingTimeout))["leading"];
       url_ = url;
+      answered = true;
       if (leads_) return;
     } catch (const ApiError& error) {
       trouble = error.what();
     }
   }
-  if (!connection_) throw ApiError(0, trouble);
+  if (!answered) throw ApiError(0, trouble);
 }
 
 }  // namespace quorra

@@ -3,15 +3,12 @@
 
 #include <chrono>
 #include <functional>
-#include <memory>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 #include <string>
 #include <vector>
 
-namespace httplib {
-class Client;
-}
+#include "curl/transfer.h"
 
 namespace quorra {
 
@@ -20,27 +17,35 @@ struct ApiAccess {
   // Their URLs as last known. Asked again after each failure, since they may move.
   std::function<std::vector<std::string>()> urls;
   std::string secret;
-  std::string authority_file;  // the PEM certificate to trust, for https
+  std::string authority;  // in PEM: the only certificate to trust
 };
 
-// `status` is the HTTP status, or 0 if no coordinator answered.
+// `status` is the HTTP status, or 0 if no coordinator answered, or kBadAnswer.
 class ApiError : public std::runtime_error {
  public:
+  static constexpr int kBadAnswer = 502;
+
   ApiError(int status, const std::string& message) : std::runtime_error(message), status(status) {}
-  bool temporary() const { return status == 0 || status == 503; }
+  // For an answer that is malformed, or cannot be true. `fault` is like "it has no 'run'".
+  static ApiError bad_answer(std::string_view target, std::string_view fault);
+  bool temporary() const { return status == 0 || status == kBadAnswer || status == 503; }
 
   int status;
 };
 
 // Finds the leader, and follows it when it changes. Calls block. Not thread-safe.
 //
+// Every connection is TLS, whatever the URL says, and nothing is sent on it until the other end has
+// shown a certificate from the study's authority. JSON answers have passed http::read_answer().
+//
 // A call that meets a temporary error is repeated until `patience` has passed, and then throws it.
 // Any other ApiError is thrown at once. Targets are like "/v1/runs?state=failed".
 class ApiClient {
  public:
+  // While `hurry` says so, a call gives up after about two seconds, even in the middle of a try.
   explicit ApiClient(ApiAccess access,
-                     std::chrono::milliseconds patience = std::chrono::seconds(30));
-  ~ApiClient();
+                     std::chrono::milliseconds patience = std::chrono::seconds(30),
+                     std::function<bool()> hurry = nullptr);
 
   nlohmann::json get(const std::string& target);
   nlohmann::json post(const std::string& target, const nlohmann::json& body);
@@ -51,14 +56,20 @@ class ApiClient {
   const std::string& url() const { return url_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   std::string call(const std::string& target, const nlohmann::json* body);
-  std::string call_once(const std::string& target, const nlohmann::json* body);
+  std::string ask(const std::string& url, const std::string& target, const nlohmann::json* body,
+                  Clock::duration longest_silence);
+  bool out_of_time() const;
   void find_leader();
 
   ApiAccess access_;
   std::chrono::milliseconds patience_;
+  std::function<bool()> hurry_;
+  curl::Transfer transfer_;
+  Clock::time_point call_began_;
   std::string url_;
-  std::unique_ptr<httplib::Client> connection_;
   bool leads_ = false;
 };
 

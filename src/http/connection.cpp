@@ -10,6 +10,7 @@ constexpr Duration kFirstRequestPatience = 10s;
 constexpr Duration kNextRequestPatience = 2min;
 constexpr Duration kWritePatience = 30s;
 constexpr Duration kHandlerPatience = 1h;
+constexpr Duration kHandshakePatience = 2s;  // with an upstream, which may be a silent stranger
 constexpr Duration kLingerPatience = 2s;
 
 constexpr size_t kReadBytes = 16 << 10;
@@ -20,10 +21,16 @@ constexpr size_t kTurnBytes = 512 << 10;
 Time now() { return std::chrono::steady_clock::now(); }
 
 std::string_view phrase(int status) {
-  static const std::map<int, std::string_view> kPhrases = {
-      {200, "OK"},        {400, "Bad Request"},       {401, "Unauthorized"},
-      {403, "Forbidden"}, {404, "Not Found"},         {405, "Method Not Allowed"},
-      {410, "Gone"},      {413, "Content Too Large"}, {503, "Service Unavailable"}};
+  static const std::map<int, std::string_view> kPhrases = {{200, "OK"},
+                                                           {400, "Bad Request"},
+                                                           {401, "Unauthorized"},
+                                                           {403, "Forbidden"},
+                                                           {404, "Not Found"},
+                                                           {405, "Method Not Allowed"},
+                                                           {410, "Gone"},
+                                                           {413, "Content Too Large"},
+                                                           {421, "Misdirected Request"},
+                                                           {503, "Service Unavailable"}};
   return kPhrases.contains(status) ? kPhrases.at(status) : "Error";
 }
 
@@ -45,9 +52,9 @@ std::string percent_encoded(std::string_view path) {
 Connection::Connection(Owner& owner, uint64_t id, std::unique_ptr<Socket> socket)
     : owner_(owner), id_(id), socket_(std::move(socket)) {}
 
-void Connection::start() {
+void Connection::start(bool or_plain) {
   enter(Phase::kReading, kFirstRequestPatience);
-  socket_->accept([this](bool opened) { opened ? await_request() : owner_.drop(id_); });
+  socket_->accept(or_plain, [this](bool opened) { opened ? await_request() : owner_.drop(id_); });
 }
 
 void Connection::enter(Phase phase, Duration patience) {
@@ -147,16 +154,17 @@ void Connection::linger() {
 
 // The upstream's answer is passed on byte for byte, so its "Connection: close" holds here too.
 void Connection::ask_upstream() {
-  enter(Phase::kWaiting, response_.upstream.patience);
+  enter(Phase::kWaiting, kHandshakePatience);
   const Request& request = parser_->request();
   const auto text = std::make_shared<std::string>(fmt::format(
       "{} {}?{} HTTP/1.1\r\nHost: quorra\r\nAuthorization: Bearer {}\r\nVia: 1.1 quorra\r\n"
-      "Connection: close\r\nContent-Length: {}\r\n\r\n{}",
+      "{}: {}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
       request.method, percent_encoded(request.path), request.query, response_.upstream.bearer,
-      request.body.size(), request.body));
+      kUrlHeader, response_.upstream.url, request.body.size(), request.body));
   upstream_ = owner_.new_socket();
   upstream_->connect(response_.upstream.url, [this, text](bool opened) {
     if (!opened) return give_up_on_upstream();
+    enter(Phase::kWaiting, response_.upstream.patience);
     write(*upstream_, bytes_of(*text), text, [this] { relay(); });
   });
 }
@@ -164,7 +172,10 @@ void Connection::ask_upstream() {
 void Connection::relay() {
   upstream_->read(kRelayBytes, [this](ByteView bytes) {
     if (bytes.empty()) return phase_ == Phase::kWaiting ? give_up_on_upstream() : finish_response();
-    if (phase_ == Phase::kWaiting) enter(Phase::kWriting, kWritePatience);
+    if (phase_ == Phase::kWaiting) {
+      if (text_of(bytes).starts_with("HTTP/1.1 421")) return give_up_on_upstream();
+      enter(Phase::kWriting, kWritePatience);
+    }
     const auto piece = std::make_shared<Buffer>(Buffer::copy_of(bytes));
     write(*socket_, piece->view(), piece, [this] { relay(); });
   });

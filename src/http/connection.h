@@ -28,7 +28,8 @@ class Connection {
 
   Connection(Owner& owner, uint64_t id, std::unique_ptr<Socket> socket);
 
-  void start();
+  // `or_plain`: whether the client may do without TLS.
+  void start(bool or_plain);
   // Call once for each request that was handled.
   void respond(Response response);
   // Call now and then. May drop the connection.

@@ -30,7 +30,9 @@ std::string percent_decoded(std::string_view text) {
 }  // namespace
 
 Response Error::response() const {
-  return {.status = status, .text = json_text({{"error", what()}}) + "\n"};
+  nlohmann::json body = details;
+  body["error"] = what();
+  return {.status = status, .text = json_text(body) + "\n"};
 }
 
 std::string json_text(const nlohmann::json& value) {

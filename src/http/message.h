@@ -12,20 +12,27 @@
 
 namespace quorra::http {
 
+// In a request: the URL that the client dialled. A server that has another refuses the request. Or
+// else whoever has taken a dead server's port could pass the bytes on, as slowly as they like.
+constexpr char kUrlHeader[] = "Quorra-Url";
+constexpr int kMisdirected = 421;
+
 struct Request {
   std::string method;
   std::string path;   // decoded
   std::string query;  // as it was sent, without the "?"
   std::map<std::string, std::string> parameters;
-  std::string bearer;    // from the Authorization header
-  bool relayed = false;  // another server has passed it on
+  std::string bearer;     // from the Authorization header
+  std::string dialled;    // from kUrlHeader, or empty
+  bool relayed = false;   // another server has passed it on
+  bool may_relay = true;  // false with "Max-Forwards: 0"
   std::string body;
 };
 
-// Where to pass a request on to.
+// Where to pass a request on to. That is always over TLS, to a server with the same authority.
 struct Upstream {
   std::string url;
-  std::string bearer;
+  std::string bearer;   // our own credential: the caller's is never passed on
   Duration patience{};  // for the first byte of its answer
 };
 
@@ -49,6 +56,7 @@ class Error : public std::runtime_error {
   Response response() const;
 
   int status;
+  std::map<std::string, std::string> details;  // more members for the body
 };
 
 // Never throws: bytes that are not UTF-8, as in a solver's last words, are replaced.

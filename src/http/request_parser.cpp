@@ -58,7 +58,9 @@ void RequestParser::take_head() {
   const auto& head = beast_->get();
   request_.method = plain(head.method_string());
   request_.bearer = cut(plain(head[beast::field::authorization]), ' ').second;
+  request_.dialled = plain(head[kUrlHeader]);
   request_.relayed = plain(head[beast::field::via]).ends_with(" quorra");
+  request_.may_relay = head[beast::field::max_forwards] != "0";
   parse_target(plain(head.target()), request_);
 }
 

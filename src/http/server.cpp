@@ -63,7 +63,6 @@ class Server::Listener final : public Connection::Owner {
     if (!config_.host.empty()) address_.host = config_.host;
     url_ += address_.text();
     for (const auto& [name, value] : config_.headers) headers_ += name + ": " + value + "\r\n";
-    if (!config_.credentials.tls) return;
     // Browsers reach a cluster through a tunnel, under the last two names.
     const Certificate certificate = issue_certificate(config_.credentials, kTlsPurpose,
                                                       {address_.host, "localhost", "127.0.0.1"});
@@ -99,10 +98,10 @@ class Server::Listener final : public Connection::Owner {
       if (error == asio::error::operation_aborted) return;
       if (error || connections_.size() >= config_.most_connections) make_room();
       if (error) return loop_.after(10ms, [this] { accept(); });  // out of descriptors
-      auto socket =
-          std::make_unique<Socket>(std::move(tcp), serving_tls_ ? &*serving_tls_ : nullptr);
+      auto socket = std::make_unique<Socket>(std::move(tcp), *serving_tls_);
       const uint64_t id = next_id_++;
-      connections_.try_emplace(id, *this, id, std::move(socket)).first->second.start();
+      connections_.try_emplace(id, *this, id, std::move(socket))
+          .first->second.start(!config_.credentials.tls);
       accept();
     });
   }
@@ -149,7 +148,13 @@ class Server::Listener final : public Connection::Owner {
     }
   }
 
-  void admit(Request& request) override { handlers_.admit(request); }
+  void admit(Request& request) override {
+    if (!request.dialled.empty() && request.dialled != url_) {
+      throw Error(kMisdirected, "something at " + request.dialled +
+                                    " passes connections on to a coordinator elsewhere");
+    }
+    handlers_.admit(request);
+  }
 
   void handle(uint64_t id, Request request) override {
     const auto replied = std::make_shared<std::atomic_flag>();
@@ -165,8 +170,7 @@ class Server::Listener final : public Connection::Owner {
   void drop(uint64_t id) override { connections_.erase(id); }
 
   std::unique_ptr<Socket> new_socket() override {
-    return std::make_unique<Socket>(tcp::socket(loop_.context()),
-                                    asking_tls_ ? &*asking_tls_ : nullptr);
+    return std::make_unique<Socket>(tcp::socket(loop_.context()), *asking_tls_);
   }
 
   const std::string& common_headers() const override { return headers_; }

@@ -13,7 +13,7 @@ constexpr char kTlsPurpose[] = "https";
 struct ServerConfig {
   std::string bind_address;                    // host:port; port 0 lets the kernel choose
   std::string host;                            // for the URL, if not the one that is bound
-  Credentials credentials;                     // for HTTPS, if they ask for TLS
+  Credentials credentials;                     // HTTPS is always served; HTTP too, unless `tls`
   std::map<std::string, std::string> headers;  // for every response
   // Beyond these, the connection that is least deserving is closed.
   size_t most_connections = 512;

@@ -12,6 +12,15 @@ namespace quorra::http {
 
 using asio::ip::tcp;
 
+namespace {
+
+// Whether these, a connection's first bytes, could begin a TLS handshake. No HTTP request could.
+bool begins_tls(std::string_view start) {
+  return start.starts_with('\x16') && (start.size() < 3 || start[2] <= 4);
+}
+
+}  // namespace
+
 struct Socket::Streams {
   template <class Operation>
   void on_top(Operation operation) {
@@ -20,13 +29,13 @@ struct Socket::Streams {
 
   tcp::socket plain;
   std::optional<asio::ssl::stream<tcp::socket&>> tls;
+  char start[3];
   Buffer inbox;
   bool abandoned = false;
 };
 
-Socket::Socket(tcp::socket tcp, asio::ssl::context* tls) : streams_(new Streams{std::move(tcp)}) {
-  if (tls) streams_->tls.emplace(streams_->plain, *tls);
-}
+Socket::Socket(tcp::socket tcp, asio::ssl::context& tls)
+    : tls_(tls), streams_(new Streams{std::move(tcp)}) {}
 
 Socket::~Socket() {
   streams_->abandoned = true;
@@ -34,12 +43,24 @@ Socket::~Socket() {
   streams_->plain.close(ignored);
 }
 
-void Socket::accept(Opened opened) { handshake(true, std::move(opened)); }
+void Socket::accept(bool or_plain, Opened opened) {
+  set_options();
+  if (!or_plain) return handshake(true, std::move(opened));
+  streams_->plain.async_receive(
+      asio::buffer(streams_->start), tcp::socket::message_peek,
+      [this, streams = streams_, opened](std::error_code error, size_t size) {
+        if (streams->abandoned) return;
+        begins_tls({streams->start, size}) ? handshake(true, opened) : opened(!error);
+      });
+}
 
 void Socket::connect(const std::string& url, Opened opened) {
   const Address address = Address::parse(url.substr(url.rfind('/') + 1));
   const auto connected = [this, streams = streams_, opened](std::error_code error, tcp::endpoint) {
-    if (!streams->abandoned) error ? opened(false) : handshake(false, opened);
+    if (streams->abandoned) return;
+    if (error) return opened(false);
+    set_options();
+    handshake(false, opened);
   };
   auto resolver = std::make_shared<tcp::resolver>(streams_->plain.get_executor());
   resolver->async_resolve(address.host, std::to_string(address.port),
@@ -51,11 +72,14 @@ void Socket::connect(const std::string& url, Opened opened) {
                           });
 }
 
-void Socket::handshake(bool as_server, Opened opened) {
+void Socket::set_options() {
   std::error_code ignored;
   streams_->plain.set_option(tcp::no_delay(true), ignored);
   fcntl(streams_->plain.native_handle(), F_SETFD, FD_CLOEXEC);
-  if (!streams_->tls) return opened(true);
+}
+
+void Socket::handshake(bool as_server, Opened opened) {
+  streams_->tls.emplace(streams_->plain, tls_);
   streams_->tls->async_handshake(
       as_server ? asio::ssl::stream_base::server : asio::ssl::stream_base::client,
       [streams = streams_, opened](std::error_code error) {

@@ -17,12 +17,13 @@ class Socket {
   using Moved = std::function<void(size_t)>;
   using Opened = std::function<void(bool)>;
 
-  // `tls` may be null.
-  Socket(asio::ip::tcp::socket tcp, asio::ssl::context* tls);
+  // `tls` must outlive it.
+  Socket(asio::ip::tcp::socket tcp, asio::ssl::context& tls);
   ~Socket();
 
-  // Call one of these first.
-  void accept(Opened opened);
+  // Call one of these first. With `or_plain`, the caller's first bytes say whether it speaks TLS.
+  void accept(bool or_plain, Opened opened);
+  // Always speaks TLS, whatever the URL says.
   void connect(const std::string& url, Opened opened);
 
   // `received` gets bytes that last until the next read; none if the connection has ended.
@@ -34,8 +35,10 @@ class Socket {
 
  private:
   struct Streams;
+  void set_options();
   void handshake(bool as_server, Opened opened);
 
+  asio::ssl::context& tls_;
   // Shared with unfinished operations, which refer to it.
   std::shared_ptr<Streams> streams_;
 };

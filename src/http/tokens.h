@@ -6,12 +6,10 @@
 
 namespace quorra {
 
-constexpr char kInstanceHeader[] = "Quorra-Instance";
-
 // May only read.
 std::string viewer_token(std::string_view secret);
-// May also write, but only at the coordinator process that serves `url` as `instance`.
-std::string session_token(std::string_view secret, std::string_view url, std::string_view instance);
+// Shows a client that holds `credential` that `authority`, in PEM, is its study's.
+std::string authority_signature(std::string_view credential, std::string_view authority);
 
 // The address of the live page, fit to print.
 std::string page_link(std::string_view url, std::string_view secret);

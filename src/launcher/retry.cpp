@@ -15,6 +15,9 @@ size_t retry_failed_runs(ApiClient& api, const std::vector<RunId>& only) {
     }
     if (!runs.empty()) api.post("/v1/retries", {{"runs", runs}});
     count += runs.size();
+    if (!page.at("next").is_null() && page.at("next") <= first) {
+      throw ApiError::bad_answer("/v1/runs", "its next page is not a later one");
+    }
     first = page.at("next");
   }
   return count;

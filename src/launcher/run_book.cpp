@@ -5,17 +5,28 @@
 #include "design/design.h"
 
 namespace quorra {
+namespace {
+
+void require(bool condition, std::string_view fault) {
+  if (!condition) throw ApiError::bad_answer("/v1/attempts", fault);
+}
+
+}  // namespace
 
 void RunBook::follow(Servers& servers) {
   const AttemptNews news = servers.follow(cursor_);
+  check(news);
   apply(news);
   if (waiting_.size() != news.waiting) reread(servers);  // someone has pardoned failed runs
 }
 
 void RunBook::reread(Servers& servers) {
   const AttemptNews everything = servers.follow(0);
-  *this = RunBook(seed_);
-  apply(everything);
+  check_size(everything);
+  RunBook fresh(seed_);
+  fresh.check(everything);
+  fresh.apply(everything);
+  *this = std::move(fresh);
 }
 
 void RunBook::claimed(const Attempt& attempt) {
@@ -44,6 +55,25 @@ bool RunBook::failed(RunId run) const {
 
 uint32_t RunBook::failed_runs() const {
   return static_cast<uint32_t>(runs_.size() - committed_ - open_.size() - waiting_.size());
+}
+
+void RunBook::check_size(const AttemptNews& news) const {
+  require(news.settings.run_count >= runs_.size(), "the study has shrunk");
+}
+
+void RunBook::check(const AttemptNews& news) const {
+  check_size(news);
+  std::set<RunId> newly_committed;
+  const auto check_attempt = [&](const Attempt& attempt, bool is_open) {
+    const RunId run = attempt.run;
+    require(run < news.settings.run_count, "it names a run that the study does not have");
+    require(attempt.open() == is_open, "it lists an attempt in the wrong state");
+    require(!newly_committed.contains(run) && !(run < runs_.size() && runs_[run].committed),
+            "it has an attempt at a run that was committed already");
+    if (attempt.state == Attempt::State::kCommitted) newly_committed.insert(run);
+  };
+  for (const Attempt& attempt : news.ended) check_attempt(attempt, false);
+  for (const Attempt& attempt : news.open) check_attempt(attempt, true);
 }
 
 void RunBook::apply(const AttemptNews& news) {

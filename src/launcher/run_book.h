@@ -30,7 +30,8 @@ class RunBook {
 
   explicit RunBook(uint64_t seed) : seed_(seed) {}
 
-  // Brings the book up to date. Throws ApiError.
+  // Brings the book up to date. Throws ApiError, and believes none of the news, if it cannot be
+  // true.
   void follow(Servers& servers);
   // Likewise, after a pardon, which changes attempts that have been read already.
   void reread(Servers& servers);
@@ -53,6 +54,8 @@ class RunBook {
   uint32_t most_strikes_survived() const { return most_strikes_survived_; }
 
  private:
+  void check_size(const AttemptNews& news) const;
+  void check(const AttemptNews& news) const;
   void apply(const AttemptNews& news);
   void change_settings(const Settings& settings);
   void record_end(const Attempt& attempt);

@@ -1,8 +1,6 @@
 #include "launcher/servers.h"
 
 #include <algorithm>
-#include <future>
-#include <thread>
 
 namespace quorra {
 namespace {
@@ -10,7 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::json;
 
-constexpr auto kPatienceInAHurry = 2s;
 constexpr std::ptrdiff_t kMostItemsInARequest = 500;
 
 std::vector<Attempt> attempts_in(const json& list) {
@@ -33,11 +30,10 @@ std::vector<Attempt> attempts_in(const json& list) {
 
 class HttpServers : public Servers {
  public:
-  HttpServers(ApiAccess access, std::function<bool()> hurry)
-      : access_(std::move(access)), hurry_(std::move(hurry)) {}
+  explicit HttpServers(ApiCall call) : call_(std::move(call)) {}
 
   AttemptNews follow(uint64_t cursor) override {
-    const json answer = call("/v1/attempts?cursor=" + std::to_string(cursor));
+    const json answer = call_("/v1/attempts?cursor=" + std::to_string(cursor), nullptr);
     const json& settings = answer.at("settings");
     return {.cursor = answer.at("cursor"),
             .ended = attempts_in(answer.at("ended")),
@@ -58,6 +54,12 @@ class HttpServers : public Servers {
     std::vector<Attempt> granted;
     for (const json& answer : post_in_parts("/v1/claims", "claims", list)) {
       std::ranges::move(attempts_in(answer.at("granted")), std::back_inserter(granted));
+    }
+    std::map<RunId, uint32_t> asked;
+    for (const Claim& claim : claims) asked[claim.run] = claim.attempt;
+    for (const Attempt& attempt : granted) {
+      if (std::exchange(asked[attempt.run], 0) == attempt.number && attempt.open()) continue;
+      throw ApiError::bad_answer("/v1/claims", "it grants an attempt that was not claimed");
     }
     return granted;
   }
@@ -83,37 +85,26 @@ class HttpServers : public Servers {
     std::vector<json> answers;
     for (auto first = list.begin(); first != list.end();) {
       const auto end = first + std::min(kMostItemsInARequest, list.end() - first);
-      answers.push_back(call(target, {{key, std::vector<json>(first, end)}}));
+      answers.push_back(call_(target, {{key, std::vector<json>(first, end)}}));
       first = end;
     }
     return answers;
   }
 
-  // A GET if there is no body. It runs on a thread of its own only so that it can be abandoned.
-  json call(const std::string& target, const json& body = nullptr) {
-    if (!client_) client_ = std::make_shared<ApiClient>(access_, 0ms);
-    std::packaged_task<json()> request([client = client_, target, body] {
-      return body.is_null() ? client->get(target) : client->post(target, body);
-    });
-    std::future<json> answer = request.get_future();
-    std::thread(std::move(request)).detach();
-    while (answer.wait_for(kPatienceInAHurry) == std::future_status::timeout) {
-      if (!hurry_()) continue;
-      client_.reset();
-      throw ApiError(0, "the servers did not answer in time");
-    }
-    return answer.get();
-  }
-
-  ApiAccess access_;
-  std::function<bool()> hurry_;
-  std::shared_ptr<ApiClient> client_;
+  ApiCall call_;
 };
 
 }  // namespace
 
+std::unique_ptr<Servers> servers_through(ApiCall call) {
+  return std::make_unique<HttpServers>(std::move(call));
+}
+
 std::unique_ptr<Servers> servers_over_http(ApiAccess access, std::function<bool()> hurry) {
-  return std::make_unique<HttpServers>(std::move(access), std::move(hurry));
+  const auto client = std::make_shared<ApiClient>(std::move(access), 0ms, std::move(hurry));
+  return servers_through([client](const std::string& target, const json& body) {
+    return body.is_null() ? client->get(target) : client->post(target, body);
+  });
 }
 
 }  // namespace quorra

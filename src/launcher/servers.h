@@ -31,6 +31,10 @@ class Servers {
   virtual void pardon(const std::vector<RunId>& runs) = 0;
 };
 
+// Does what ApiClient::post() does; or get(), if the body is null.
+using ApiCall =
+    std::function<nlohmann::json(const std::string& target, const nlohmann::json& body)>;
+std::unique_ptr<Servers> servers_through(ApiCall call);
 // While `hurry` says so, calls give up after two seconds: frozen servers must not delay a stop.
 std::unique_ptr<Servers> servers_over_http(ApiAccess access, std::function<bool()> hurry);
 

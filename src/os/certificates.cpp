@@ -92,4 +92,15 @@ Certificate issue_certificate(const Credentials& credentials, std::string_view p
           pem(PEM_write_bio_PrivateKey, key.get(), nullptr, nullptr, 0, nullptr, nullptr)};
 }
 
+bool same_key(const std::string& one, const std::string& other) {
+  const auto read = [](const std::string& text) {
+    const auto memory = own(BIO_new_mem_buf(text.c_str(), -1), BIO_free_all);
+    return std::shared_ptr<X509>(PEM_read_bio_X509(memory.get(), nullptr, nullptr, nullptr),
+                                 X509_free);
+  };
+  const auto first = read(one), second = read(other);
+  return first && second &&
+         X509_PUBKEY_eq(X509_get_X509_PUBKEY(first.get()), X509_get_X509_PUBKEY(second.get())) == 1;
+}
+
 }  // namespace quorra

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <random>
-
 #include "http/access.h"
 #include "http/framing.h"
 #include "http/server.h"
@@ -108,22 +106,27 @@ std::optional<http::Response> page_file(const http::Request& request) {
 }
 
 http::ServerConfig server_config(const StudyDirectory& directory, const std::string& address,
-                                 const std::string& host, const std::string& instance) {
+                                 const std::string& host) {
   // No cookies are used, so letting a page read from any coordinator gives nothing away.
   return {.bind_address = address,
           .host = host,
           .credentials = directory.credentials(),
-          .headers = {{kInstanceHeader, instance},
-                      {"Access-Control-Allow-Origin", "*"},
+          .headers = {{"Access-Control-Allow-Origin", "*"},
                       {"Cache-Control", "no-store"},
                       {"Referrer-Policy", "no-referrer"},
                       {"X-Content-Type-Options", "nosniff"}}};
 }
 
-std::string new_instance() {
-  std::array<std::byte, 16> random;
-  fill_random(random);
-  return fmt::format("{:02x}", fmt::join(random, ""));
+// A client that has only a token learns from this which authority to trust, before it sends that.
+http::Error unauthorized(const ApiAccess& access) {
+  http::Error error(401,
+                    "this needs the study's secret, as a bearer token; or, in a browser, the link "
+                    "that `quorra status` prints.");
+  error.details = {{"authority", access.authority},
+                   {"signed_by_secret", authority_signature(access.secret, access.authority)},
+                   {"signed_by_viewer_token",
+                    authority_signature(viewer_token(access.secret), access.authority)}};
+  return error;
 }
 
 }  // namespace
@@ -134,12 +137,9 @@ class QueryService::Router {
          const std::string& host)
       : credentials_(directory.credentials()),
         catalogue_(study, directory.layout()),
-        instance_(new_instance()),
-        server_(server_config(directory, bind_address, host, instance_)),
+        server_(server_config(directory, bind_address, host)),
         viewer_token_(viewer_token(credentials_.secret)),
-        session_token_(session_token(credentials_.secret, url(), instance_)) {
-    api_access(directory);  // for the certificate that it leaves to clients in other languages
-  }
+        unauthorized_(unauthorized(api_access(directory))) {}
 
   // Each calls the other from its own thread.
   ~Router() { server_.stop(); }
@@ -165,17 +165,9 @@ class QueryService::Router {
       request.bearer = token;
       request.path = "/" + std::string(path);
     }
-    if (same_token(request.bearer, credentials_.secret) || in_session(request)) return;
-    if (!same_token(request.bearer, viewer_token_)) {
-      throw http::Error(401,
-                        "this needs the study's secret, as a bearer token; or, in a browser, the "
-                        "link that `quorra status` prints.");
-    }
+    if (same_token(request.bearer, credentials_.secret)) return;
+    if (!same_token(request.bearer, viewer_token_)) throw unauthorized_;
     if (request.method != "GET") throw http::Error(403, "a viewer's token may only read.");
-  }
-
-  bool in_session(const http::Request& request) const {
-    return same_token(request.bearer, session_token_);
   }
 
   void accept(const std::shared_ptr<Call>& call) {
@@ -198,10 +190,9 @@ class QueryService::Router {
     http::Response response = is_status
                                   ? http::json_response(status_without_ledger(catalogue_, health))
                                   : unavailable(health).response();
-    const bool reads = route.method == "GET";
-    // A session is with this process alone. Its client finds the leader for itself.
-    if (reads || !in_session(call.request)) {
-      response.upstream = {health.leader->url, reads ? viewer_token_ : call.request.bearer,
+    if (call.request.may_relay) {
+      response.upstream = {health.leader->url,
+                           route.method == "GET" ? viewer_token_ : credentials_.secret,
                            is_status ? kStatusPatience : kRelayPatience};
     }
     call.reply(std::move(response));
@@ -209,10 +200,9 @@ class QueryService::Router {
 
   const Credentials credentials_;
   const Catalogue catalogue_;
-  const std::string instance_;
   http::Server server_;
   const std::string viewer_token_;
-  const std::string session_token_;
+  const http::Error unauthorized_;
   std::optional<Gateway> gateway_;
 };
 

@@ -5,6 +5,7 @@ import json
 import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, Iterator
 
 import numpy as np
@@ -12,6 +13,7 @@ import pytest
 
 from support.cluster import Cluster, MakeCluster, wait_until
 from support.reference import exact_quantiles
+from support.strangers import other_authority
 from support.studies import ENSEMBLE, check_live, play
 from support.synthetic import Ensemble
 from support.viewer import Viewer, page_link
@@ -244,7 +246,7 @@ def test_viewers_that_stall_or_trickle_hold_up_nobody(make_cluster: MakeCluster)
         assert float(held[0]) <= 1536 << 20
 
 
-def test_api_is_https_when_tls_is_on(make_cluster: MakeCluster) -> None:
+def test_api_is_https_when_tls_is_on(make_cluster: MakeCluster, tmp_path: Path) -> None:
     import quorra
 
     cluster = make_cluster({"server": {"tls": True}}).up()
@@ -255,5 +257,8 @@ def test_api_is_https_when_tls_is_on(make_cluster: MakeCluster) -> None:
         through = node["url"] + link[link.index("/view/") :]
         assert through.startswith("https://")
         assert list(quorra.open(through, authority=cluster.dir / "authority.pem").run) == [4]
+        with pytest.raises(ConnectionError):
+            Viewer(cluster, node["url"]).request("/v1/status")
+    assert list(quorra.open(link).run) == [4]
     with pytest.raises(quorra.Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
-        quorra.open(link, patience=0)
+        quorra.open(link, authority=other_authority(tmp_path)[0], patience=0)

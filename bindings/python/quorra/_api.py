@@ -2,81 +2,71 @@
 
 from __future__ import annotations
 
-import hashlib
-import hmac
+import contextlib
+import functools
 import http.client
-import json
 import ssl
-import struct
 import time
 from pathlib import Path
 from typing import Any, Callable
 from urllib.parse import urlsplit
 
-import numpy as np
 from numpy.typing import NDArray
 
+from quorra import _answers, _trust
 from quorra.errors import Expired, QuorraError, Unavailable
 
 _GREETING_TIMEOUT_S = 2.0
 _ANSWER_TIMEOUT_S = 15.0
+_MOST_ANSWER_BYTES = 1 << 34  # a mesh can be larger than any map
 
 
 class _Slow(Exception):
     """The coordinator has frozen, which greeting it will show; or asking again joins its work."""
 
 
-def _connect(url: str, authority: Path | None) -> http.client.HTTPConnection:
-    address = urlsplit(url)
-    if address.scheme == "http":
-        return http.client.HTTPConnection(address.netloc, timeout=_GREETING_TIMEOUT_S)
-    context = ssl.create_default_context(cafile=authority)
-    return http.client.HTTPSConnection(address.netloc, timeout=_GREETING_TIMEOUT_S, context=context)
-
-
-def _get(connection: http.client.HTTPConnection, target: str, token: str) -> bytes:
-    connection.request("GET", target, headers={"Authorization": f"Bearer {token}"})
+def _get(connection: http.client.HTTPConnection, target: str, headers: dict[str, str]) -> bytes:
+    connection.request("GET", target, headers=headers)
     response = connection.getresponse()
+    _answers.require(response.length is not None and response.length <= _MOST_ANSWER_BYTES, target)
     body = response.read()  # raises if it is cut short
     if response.status == 200:
         return body
-    is_ours = response.getheader("Quorra-Instance") is not None
-    message = json.loads(body)["error"] if is_ours else f"HTTP status {response.status}"
-    if response.status == 503 or not is_ours:
-        raise Unavailable(message)
-    raise (Expired if response.status == 410 else QuorraError)(message)
+    message = str(_answers.parse(body).get("error", f"HTTP status {response.status}"))
+    raise {410: Expired, 503: Unavailable}.get(response.status, QuorraError)(message)
 
 
 class Api:
-    """One study's coordinators. Any number of threads may use it."""
+    """One study's coordinators. Any number of threads may use it.
+
+    Every connection is TLS, whatever its URL says, and trusts only the study's authority.
+    """
 
     def __init__(
         self,
         urls: Callable[[], list[str]],
-        token: Callable[[str, str], str],
-        authority: Path | None,
+        token: str,
+        trust: Callable[[], ssl.SSLContext],
         patience: float,
+        tunnel: str = "",
     ) -> None:
-        """`token` gives the credential for a coordinator's URL and instance."""
+        """`tunnel` is one of the URLs that may lead to a coordinator that has another."""
         self._urls = urls
         self._token = token
-        self._authority = authority
+        self._trust = functools.cache(trust)
         self._patience = patience
+        self._tunnel = tunnel
         self._last_url = ""
 
     @classmethod
     def of_directory(cls, directory: Path, patience: float) -> Api:
-        secret = (directory / "secret").read_bytes().strip()
+        secret = (directory / "secret").read_text().strip()
 
         def urls() -> list[str]:
             texts = [file.read_text() for file in sorted(directory.glob("coordinators/[!.]*"))]
             return list(dict.fromkeys(word for word in " ".join(texts).split() if "://" in word))
 
-        def session_token(url: str, instance: str) -> str:
-            purpose = f"quorra session {url} {instance}".encode()
-            return hmac.new(secret, purpose, hashlib.sha256).hexdigest()[:32]
-
-        return cls(urls, session_token, directory / "authority.pem", patience)
+        return cls(urls, secret, lambda: _trust.from_file(directory / "authority.pem"), patience)
 
     @classmethod
     def of_link(cls, link: str, token: str | None, authority: Path | None, patience: float) -> Api:
@@ -88,7 +78,13 @@ class Api:
                 "  Use the whole link that `quorra status` prints, or pass token=."
             )
         urls = [url.rstrip("/")]
-        api = cls(lambda: urls, lambda url, instance: credential, authority, patience)
+
+        def trust() -> ssl.SSLContext:
+            if authority:
+                return _trust.from_file(authority)
+            return _trust.from_token(urls[0], credential, _GREETING_TIMEOUT_S)
+
+        api = cls(lambda: urls, credential, trust, patience, tunnel=urls[0])
         urls += [node["url"] for node in api.json("/v1/status")["nodes"] if "url" in node]
         return api
 
@@ -100,17 +96,14 @@ class Api:
         return True
 
     def json(self, target: str) -> Any:
-        return json.loads(self._get(target))
+        return _answers.read_json(target, self._get(target))
 
-    def maps(self, target: str) -> NDArray[Any]:
-        """The values, as [statistic, plane, step, cell]."""
-        header, arrays = self.framed(target)
-        return np.frombuffer(arrays, header["dtype"]).reshape(header["shape"])
+    def maps(self, target: str, **expected: Any) -> NDArray[Any]:
+        """The values, as [statistic, plane, step, cell]. `expected` is part of their header."""
+        return _answers.read_maps(self._get(target), expected)
 
-    def framed(self, target: str) -> tuple[Any, memoryview]:
-        body = self._get(target)
-        end = 4 + struct.unpack_from("<I", body)[0]
-        return json.loads(body[4:end]), memoryview(body)[end:]
+    def mesh(self, study: Any) -> tuple[Any, memoryview]:
+        return _answers.read_mesh(self._get("/v1/mesh"), study)
 
     def _get(self, target: str) -> bytes:
         deadline = time.monotonic() + self._patience
@@ -134,23 +127,28 @@ class Api:
         raise trouble
 
     def _get_from(self, url: str, target: str) -> bytes:
-        connection = _connect(url, self._authority)
+        headers = {"Authorization": f"Bearer {self._token}"}
+        if url != self._tunnel:
+            headers["Quorra-Url"] = url
         try:
-            connection.request("GET", "/v1/leader")
-            greeting = connection.getresponse()
-            greeting.read()
-            token = self._token(url, greeting.getheader("Quorra-Instance", ""))
-            try:
-                leads = json.loads(_get(connection, "/v1/leader", token))["leading"]
-            except QuorraError as error:  # another study may have taken the port
-                raise Unavailable(f"{url} refused: {error}") from None
-            self._last_url = url if leads else ""
-            connection.sock.settimeout(_ANSWER_TIMEOUT_S)
-            try:
-                return _get(connection, target, token)
-            except TimeoutError:
-                raise _Slow from None
+            connection = http.client.HTTPSConnection(
+                urlsplit(url).netloc, timeout=_GREETING_TIMEOUT_S, context=self._trust()
+            )
+            with contextlib.closing(connection):
+                self._greet(connection, url, headers)
+                connection.sock.settimeout(_ANSWER_TIMEOUT_S)
+                try:
+                    return _get(connection, target, headers)
+                except TimeoutError:
+                    raise _Slow from None
         except (OSError, http.client.HTTPException) as error:
-            raise Unavailable(f"the coordinator at {url} did not answer: {error}") from error
-        finally:
-            connection.close()
+            raise Unavailable(f"no coordinator answered at {url}: {error}") from error
+
+    def _greet(
+        self, connection: http.client.HTTPConnection, url: str, headers: dict[str, str]
+    ) -> None:
+        try:
+            opinion = _answers.read_json("/v1/leader", _get(connection, "/v1/leader", headers))
+        except QuorraError as error:  # another may do better
+            raise Unavailable(f"{url} refused: {error}") from None
+        self._last_url = url if opinion["leading"] else ""

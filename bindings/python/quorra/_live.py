@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
+from quorra._answers import require
 from quorra._api import Api
 from quorra.errors import QuorraError
 
@@ -141,7 +142,11 @@ def _read_maps(
             some = slice(first, first + at_once)
             answer = snapshot.api.maps(
                 f"{common}&steps={','.join(map(str, steps[some]))}"
-                f"&cells={cover.start}:{cover.stop}:{cover.step}"
+                f"&cells={cover.start}:{cover.stop}:{cover.step}",
+                field=field["name"],
+                epoch=snapshot.epoch,
+                dtype=field["precision"],
+                shape=[chosen.size, 1, steps[some].size, len(cover)],
             )
             values[:, some, piece] = answer[:, 0][..., picked]
     return values
@@ -172,7 +177,7 @@ def _read_extreme(
 def _positions(api: Api, study: Any) -> dict[str, xr.Variable]:
     if study["mesh"] is None:
         return {}
-    fetch_mesh = functools.cache(lambda: api.framed("/v1/mesh"))
+    fetch_mesh = functools.cache(lambda: api.mesh(study))
 
     def read(axis: int, cells: Indices) -> Any:
         mesh, arrays = fetch_mesh()
@@ -194,6 +199,7 @@ def _positions(api: Api, study: Any) -> dict[str, xr.Variable]:
 def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
     runs = snapshot.api.json("/v1/runs?state=committed")["runs"] if names else []
     rows = {run["run"]: run["parameters"] for run in runs}
+    require(all(rows.get(run, {}).keys() >= set(names) for run in snapshot.manifest), "/v1/runs")
     return {
         f"parameter_{name}": xr.Variable(
             "run", [rows[run][name] for run in snapshot.manifest], _labels(f"{name} of each run")

@@ -28,7 +28,8 @@ def open(
     `attrs["epoch"]` the epoch. docs/results.md has the rest.
 
     `study` is the study's directory, or the link to its page, or a coordinator's URL with a
-    `token`. For an https address, `authority` is a copy of the study's authority.pem.
+    `token`. The servers must then show that they know the token; or, which is safer if others
+    have it too, a certificate from `authority`, a copy of the study's authority.pem.
     A stopped study is read from its maps.nc, which is first written afresh if it is out of date.
 
     A read that still fails after `patience` seconds raises Unavailable, and one whose epoch has

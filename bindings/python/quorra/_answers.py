@@ -1,0 +1,157 @@
+"""Decodes the answers of docs/http-api.md. What is malformed or out of range raises QuorraError."""
+
+from __future__ import annotations
+
+import json
+import math
+from typing import Any, Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from quorra.errors import QuorraError
+
+_MOST_RUNS = 1 << 20  # more than any estimator can count
+_MOST_STEPS = 1_000_000
+_MOST_CELLS = 1 << 40
+
+Test = Callable[[Any], bool]
+
+
+def _whole(least: int, most: int) -> Test:
+    return lambda value: type(value) is int and least <= value <= most
+
+
+def _real(least: float = -1e308, most: float = 1e308) -> Test:
+    return lambda value: type(value) in (int, float) and least <= value <= most
+
+
+def _text(value: Any) -> bool:
+    return isinstance(value, str)
+
+
+def _one_of(*choices: Any) -> Test:
+    return lambda value: value in choices
+
+
+def _optional(test: Test) -> Test:
+    return lambda value: value is None or test(value)
+
+
+def _list(test: Test) -> Test:
+    return lambda value: isinstance(value, list) and all(map(test, value))
+
+
+def _object(**tests: Test) -> Test:
+    """Other members are let through, because the API may add some."""
+    return lambda value: isinstance(value, dict) and all(
+        name in value and test(value[name]) for name, test in tests.items()
+    )
+
+
+def _study(study: Any) -> bool:
+    return _object(
+        name=_text,
+        cells=_whole(1, _MOST_CELLS),
+        steps=_whole(1, _MOST_STEPS),
+        percentiles=_list(_real(0, 100)),
+        fields=_list(_object(name=_text, units=_text, precision=_one_of("float32", "float64"))),
+        estimator=_text,
+        time=_optional(_object(start=_real(), step=_real(), units=_text)),
+        mesh=_one_of("grid", "unstructured", None),
+        parameters=_list(_text),
+        grid_shape=_list(_whole(1, _MOST_CELLS)),
+        mesh_units=_text,
+    )(study) and (not study["grid_shape"] or math.prod(study["grid_shape"]) == study["cells"])
+
+
+def _snapshot(snapshot: Any) -> bool:
+    return _object(
+        epoch=_whole(0, 2**32 - 1),
+        runs=_whole(0, _MOST_RUNS),
+        manifest=_list(_whole(0, _MOST_RUNS - 1)),
+        pin_seconds=_real(0),
+    )(snapshot) and snapshot["runs"] == len(snapshot["manifest"]) == len(set(snapshot["manifest"]))
+
+
+def _parameters(row: Any) -> bool:
+    return isinstance(row, dict) and all(_text(one) or _real()(one) for one in row.values())
+
+
+def _node(node: Any) -> bool:
+    return isinstance(node, dict) and _text(node.get("url", ""))
+
+
+_ROUTES: dict[str, Test] = {
+    "/v1/leader": _object(leading=_one_of(True, False)),
+    "/v1/runs": _object(
+        next=_optional(_whole(0, _MOST_RUNS)),
+        runs=_list(_object(run=_whole(0, _MOST_RUNS - 1), parameters=_parameters)),
+    ),
+    "/v1/snapshot": _snapshot,
+    "/v1/status": _object(nodes=_list(_node)),
+    "/v1/study": _study,
+}
+
+
+def require(condition: bool, target: str) -> None:
+    if not condition:
+        raise QuorraError(
+            f"the answer to {target.partition('?')[0]} is malformed, or is not what was asked for."
+            "\n  It was not used. Check that this package and the servers are of the same version."
+        )
+
+
+def parse(body: bytes) -> dict[str, Any]:
+    """The JSON object in `body`; an empty one if there is none."""
+    try:
+        value = json.loads(body)
+    except (ValueError, RecursionError):
+        return {}
+    return value if isinstance(value, dict) else {}
+
+
+def read_json(target: str, body: bytes) -> Any:
+    answer = parse(body)
+    require(_ROUTES.get(target.partition("?")[0], bool)(answer), target)
+    return answer
+
+
+def _unframe(body: bytes) -> tuple[dict[str, Any], memoryview]:
+    end = 4 + int.from_bytes(body[:4], "little")
+    return parse(body[4:end]), memoryview(body)[end:]
+
+
+def read_maps(body: bytes, expected: dict[str, Any]) -> NDArray[Any]:
+    """The values, if the header has the members of `expected`, among them dtype and shape."""
+    header, values = _unframe(body)
+    dtype = np.dtype(expected["dtype"])
+    require(all(header.get(name) == value for name, value in expected.items()), "/v1/maps")
+    require(len(values) == dtype.itemsize * math.prod(expected["shape"]), "/v1/maps")
+    return np.frombuffer(values, dtype).reshape(expected["shape"])
+
+
+def read_mesh(body: bytes, study: Any) -> tuple[Any, memoryview]:
+    """The header and the arrays, if they place each of the study's cells."""
+    mesh, arrays = _unframe(body)
+    if shape := study["grid_shape"]:
+
+        def each_axis(values: Any) -> bool:
+            return _list(_real())(values) and len(values) == len(shape)
+
+        test = _object(
+            kind=_one_of("grid"),
+            shape=lambda value: _list(_whole(1, _MOST_CELLS))(value) and value == shape,
+            origin=each_axis,
+            spacing=each_axis,
+        )
+    else:
+        count = 3 * study["cells"]
+        centres = _object(
+            dtype=_one_of("float64"),
+            count=_whole(count, count),
+            offset=_whole(0, len(arrays) - 8 * count),
+        )
+        test = _object(kind=_one_of("unstructured"), arrays=_object(centres=centres))
+    require(test(mesh), "/v1/mesh")
+    return mesh, arrays

@@ -1,0 +1,1 @@
+quorra_module(curl quorra_base CURL::libcurl)
