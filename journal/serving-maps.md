@@ -18,7 +18,7 @@ honest request behind clients that send a byte of a header each second, and need
 | none, but a 160 MB answer | 208 ms | 216 ms |
 
 A larger pool only moves the cliff. So the server is Beast's parser on Asio sockets, and cpp-httplib
-remains as the blocking client. Deadlines alone are not enough either: three viewers that ask for
+remained as the blocking client, [until libcurl](trusting-coordinators.md). Deadlines alone are not enough either: three viewers that ask for
 500 MB and stop reading would hold the whole budget until theirs expired. When memory or connections
 run short, the least deserving client is dropped at once.
 

@@ -47,6 +47,24 @@ bool is_lasting(const std::string& complaint) {
 
 }  // namespace
 
+std::vector<ListedJob> read_squeue(const std::string& output) {
+  static const std::regex kComment(R"(run:(\d{1,9}):attempt:(\d{1,9}))");
+  std::vector<ListedJob> jobs;
+  std::istringstream lines(output);
+  for (std::string line; std::getline(lines, line);) {
+    ListedJob job;
+    std::string comment;
+    std::istringstream(line) >> job.slurm_id >> job.state >> job.wait_status >> comment;
+    std::smatch match;
+    if (!std::regex_match(comment, match, kComment)) continue;
+    if (job.slurm_id[0] < '0' || job.slurm_id[0] > '9') continue;
+    job.id = {static_cast<RunId>(std::stoul(match[1])),
+              static_cast<uint32_t>(std::stoul(match[2]))};
+    jobs.push_back(std::move(job));
+  }
+  return jobs;
+}
+
 JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state, int wait_status) {
   // A job that outgrows its time or memory is likely to do so again, so those count.
   static const std::map<std::string, JobStatus> kEndings = {
@@ -164,13 +182,7 @@ void SlurmScheduler::list_jobs() {
   }
   listed_ = true;
   std::set<JobId> seen;
-  std::istringstream lines(result.output);
-  for (std::string line; std::getline(lines, line);) {
-    std::string slurm_id, state, comment;
-    int wait_status = 0;
-    JobId id;
-    std::istringstream(line) >> slurm_id >> state >> wait_status >> comment;
-    if (std::sscanf(comment.c_str(), "run:%u:attempt:%u", &id.run, &id.attempt) != 2) continue;
+  for (const auto& [id, slurm_id, state, wait_status] : read_squeue(result.output)) {
     JobStatus status = slurm_job_status(slurm_id, state, wait_status);
     if (cancelled_.contains(id)) status.blameless = false;  // its attempt had failed already
     // Slurm lists ended jobs for some minutes: those that we do not know are history.

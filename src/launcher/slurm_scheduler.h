@@ -39,6 +39,16 @@ class SlurmScheduler : public Scheduler {
   LauncherClock::time_point next_submission_;
 };
 
+struct ListedJob {
+  JobId id;
+  std::string slurm_id;
+  std::string state;
+  int wait_status = 0;
+};
+
+// Leaves out the lines that are not of one of our jobs, such as warnings.
+std::vector<ListedJob> read_squeue(const std::string& output);
+
 // What one line of squeue's state and exit code means.
 JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state, int wait_status);
 

@@ -29,7 +29,7 @@ def other_authority(folder: Path) -> tuple[Path, Path]:
 
 
 def _forged(target: str, authority: str) -> bytes:
-    """Claims to lead, with maps that are 666 everywhere and an attempt at a run far out of range."""
+    """Claims to lead, with maps that are 666 everywhere, and names a run far out of range."""
     query = {key: values[0] for key, values in parse_qs(urlsplit(target).query).items()}
     if target.startswith("/v1/maps"):
         size = 4 * len(query["statistics"].split(","))

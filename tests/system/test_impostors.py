@@ -41,16 +41,16 @@ def test_stranger_on_a_stopped_studys_ports_is_neither_believed_nor_told_anythin
         for url in urls:
             stack.enter_context(stranger.at(url))
 
-        example = [sys.executable, ROOT / "examples/own-launcher/launcher.py", cluster.dir, "true"]
-        with subprocess.Popen(example) as launcher:
+        example = ROOT / "examples/own-launcher/launcher.py"
+        with subprocess.Popen([sys.executable, example, cluster.dir, "true"]) as launcher:
             wait_until(lambda: stranger.callers > len(urls) or launcher.poll(), "it to ask again")
             assert launcher.poll() is None
             launcher.kill()
 
         assert cluster.status()["stopped"] and cluster.status()["epoch"] is None
-        for options in ({}, {"token": cluster.secret}):
+        for token in (None, cluster.secret):
             with pytest.raises(quorra.Unavailable, match="does not know this token"):
-                quorra.open(link, patience=0, **options)
+                quorra.open(link, token=token, patience=0)
         assert check_live(cluster) == [2, 0]
         cluster.quorra("export")
     assert check_file(cluster) == [2, 0]
@@ -140,7 +140,8 @@ def damaged(body: bytes, is_framed: bool) -> Iterator[bytes]:
     for holder, key in places_in(answer):
         original = holder.pop(key)
         yield encoded()
-        holder.insert(key, original) if isinstance(holder, list) else None
+        if isinstance(holder, list):
+            holder.insert(key, original)
         for holder[key] in absurd:
             yield encoded()
         holder[key] = original
