@@ -10,6 +10,10 @@ namespace {
 int down(const std::string& path, const std::string& host) {
   const StudyDirectory directory(path);
   check_owner(path);
+  if (directory.is_copy()) {
+    fmt::print("{} is a copy, and has no servers of its own to stop.\n", path);
+    return 0;
+  }
   if (!host.empty()) {
     stop_here(directory, host);
     fmt::print("The nodes of {} on this machine are stopped.\n", host);

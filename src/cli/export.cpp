@@ -8,7 +8,7 @@
 namespace quorra {
 namespace {
 
-int export_study(const StudyDirectory& directory, ExportOptions options, bool if_stale) {
+int export_study(StudyDirectory directory, ExportOptions options, bool if_stale) {
   if (if_stale && maps_file_is_current(directory)) return 0;
   if (options.file.empty()) options.file = maps_file(directory);
   const auto servers = start_if_stopped(directory);

@@ -10,7 +10,7 @@ namespace {
 
 int list_runs(const std::string& path, const std::vector<std::string>& states, bool as_json) {
   const std::string filter = states.empty() ? "" : fmt::format("?state={}", fmt::join(states, ","));
-  const StudyDirectory directory(path);
+  StudyDirectory directory(path);
   const auto servers = start_if_stopped(directory);
   ApiClient api(api_access(directory));
   const nlohmann::json runs = api.get("/v1/runs" + filter)["runs"];

@@ -94,7 +94,7 @@ void keep_until_stopped(const StudyDirectory& directory, StudyRoster& roster, co
   Supervisors(directory, roster, {site}, {}).wait_until_listening();
   std::fflush(stdout);
   Restarter restarter(directory, roster);
-  for (; !stop_requested && roster.wants(site.host); roster.refresh()) {
+  for (; !stop_requested && roster.wants(site.host) && !directory.is_replaced(); roster.refresh()) {
     restarter.reap();
     restarter.keep(*roster.duty(supervisor_name(site.host)));
     std::this_thread::sleep_for(200ms);
@@ -113,6 +113,7 @@ void stay(const StudyDirectory& directory, StudyRoster& roster, const Site& site
 int serve(const Options& options) {
   if (!options.invitation.empty()) accept_invitation(options.invitation, *options.directory);
   const StudyDirectory directory(*options.directory);
+  directory.require_original();
   std::optional<FileLock> setup = lock_for_setup(directory.path());
   catch_stop_signals();  // a host that is half added, or half started, is of no use
   StudyRoster roster(directory);

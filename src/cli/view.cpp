@@ -9,7 +9,7 @@
 namespace quorra {
 namespace {
 
-int view(const StudyDirectory& directory) {
+int view(StudyDirectory directory) {
   const auto servers = start_if_stopped(directory);
   fmt::print("{} is at {}\n", directory.identity().name, StatusReader(directory).page());
   if (!servers) return 0;

@@ -5,8 +5,11 @@
 
 #include <array>
 #include <cstring>
+#include <iterator>
+#include <sstream>
 
 #include "directory/files.h"
+#include "directory/origin.h"
 #include "directory/trust.h"
 #include "directory/witness.h"
 
@@ -17,7 +20,8 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra study, format 1\n";
+constexpr std::string_view kIdentityHeading = "quorra study, format 2\n";
+constexpr char kEarlierTimelinesFile[] = "restored-from";
 constexpr size_t kShortestSecret = 32;
 
 template <class T>
@@ -59,6 +63,12 @@ Identity read_identity(const fs::path& path) {
       return decode<Identity>(body);
     }
   }
+  if (contents.starts_with("quorra study, format 1\n")) {
+    throw UserError(fmt::format(
+        "the study in {} was made by Quorra 0.1, whose files this version cannot use.\n  Nothing "
+        "was changed. Finish or export it with that version. Its maps.nc needs no Quorra.",
+        path.string()));
+  }
   throw UserError(
       fmt::format("{} is damaged, or from another version of Quorra.\n  The study cannot be used "
                   "without it. Restore it, or copy it from another host of the study.",
@@ -89,8 +99,18 @@ Identity revised(Identity identity, const Study& study) {
 
 }  // namespace
 
+std::string timeline_of(const std::string& secret) {
+  const Digest digest = derive_key({.secret = secret}, "timeline");
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(8), ""));
+}
+
 StudyDirectory::StudyDirectory(const fs::path& path)
-    : path_(resolved(path)), identity_(read_identity(path_)), secret_(read_secret(path_)) {}
+    : path_(resolved(path)),
+      identity_(read_identity(path_)),
+      is_copy_(!is_original(path_)),
+      secret_(read_secret(path_)) {
+  if (is_copy_) secret_ = new_secret();
+}
 
 bool StudyDirectory::holds_study(const fs::path& path) {
   std::error_code error;
@@ -98,8 +118,8 @@ bool StudyDirectory::holds_study(const fs::path& path) {
 }
 
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
-  const auto secret = unguessable<std::array<uint64_t, 4>>();
-  replace_file(path / "secret", fmt::format("{:016x}\n", fmt::join(secret, "")), 0600);
+  replace_file(path / "secret", new_secret() + "\n", 0600);
+  record_origin(path);
   if (!study.table_text.empty()) replace_file(path / "design.csv", study.table_text);
   replace_file(path / "study.toml", study.text);
   FileWitness::begin(path);
@@ -123,9 +143,47 @@ void StudyDirectory::revise(const Study& study) {
   identity_ = identity;
 }
 
-Credentials StudyDirectory::credentials() const {
-  return {fmt::format("{:016x}", identity_.study_id), secret_, identity_.tls};
+std::string StudyDirectory::new_secret() {
+  return fmt::format("{:016x}", fmt::join(unguessable<std::array<uint64_t, 4>>(), ""));
 }
+
+// If this is cut short, the directory is still a copy.
+void StudyDirectory::begin_timeline(const std::string& secret,
+                                    const std::vector<std::string>& earlier) const {
+  fs::remove(path_ / "origin");
+  fs::remove(path_ / "authority.pem");
+  replace_file(path_ / kEarlierTimelinesFile, fmt::format("{}\n", fmt::join(earlier, "\n")));
+  const auto mode = static_cast<int>(fs::status(path_ / "secret").permissions());  // for a group
+  replace_file(path_ / "secret", secret + "\n", mode);
+  record_origin(path_);
+}
+
+std::vector<std::string> StudyDirectory::earlier_timelines() const {
+  std::istringstream lines(read_file(path_ / kEarlierTimelinesFile).value_or(""));
+  return {std::istream_iterator<std::string>(lines), {}};
+}
+
+std::string StudyDirectory::timeline_on_disk() const { return timeline_of(read_secret(path_)); }
+
+void StudyDirectory::require_original() const {
+  if (!is_copy_) return;
+  throw UserError(fmt::format(
+      "{} is a copy of a study's directory, so it is not let into that study.\n  Use the original. "
+      "If the copy is to replace it, give `quorra restore` first. Another host joins with `quorra "
+      "invite`.",
+      path_.string()));
+}
+
+bool StudyDirectory::is_replaced() const try {
+  if (!fs::exists(path_ / "identity")) return true;
+  return is_original(path_) ? read_secret(path_) != secret_ : !is_copy_;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+std::string StudyDirectory::id() const { return fmt::format("{:016x}", identity_.study_id); }
+
+Credentials StudyDirectory::credentials() const { return {timeline(), secret_, identity_.tls}; }
 
 std::string StudyDirectory::study_text() const { return must_read(study_file()); }
 

@@ -2,6 +2,8 @@
 //
 //   secret           64 hexadecimal digits and a newline; only its owner may read it
 //   identity         an Identity, encoded and checksummed; written last when a study is created
+//   origin           what tells this directory from a copy: see origin.h
+//   restored-from    the earlier timelines, if the study has been restored; one on each line
 //   study.toml       the study file, as last started
 //   design.csv       likewise the table of parameters that it names, if any
 //   group            if the study has been opened to a group, its name (see trust.h)
@@ -14,11 +16,15 @@
 //   nodes/NAME/      each node's own data, unless it was put on another disk. Only these may be
 //                    lost or rolled back.
 //
-// Hosts may share one directory, or each have a copy that `quorra server` makes.
+// Hosts may share one directory, or each have their own, which `quorra server` makes.
+//
+// A study's *timeline* is its history under one secret. A copy of the directory yields no secret
+// until it has begun a timeline of its own, so the two can never serve as one study.
 #pragma once
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "os/credentials.h"
 #include "study/study.h"
@@ -36,6 +42,9 @@ struct Identity {
   QUORRA_FIELDS(study_id, name, home, layout, tls, client_memory)
 };
 
+// Names the timeline that has this secret, and reveals nothing of it.
+std::string timeline_of(const std::string& secret);
+
 // Everything here throws UserError. Copies are cheap enough, and any thread may use one.
 class StudyDirectory {
  public:
@@ -50,11 +59,29 @@ class StudyDirectory {
   // The part of that which a host with a copy of the directory needs.
   void store_texts(const std::string& study, const std::string& table) const;
 
+  static std::string new_secret();
+  // Makes the directory an original, with this secret. Open it again afterwards. Its nodes may take
+  // over the data that those of the `earlier` timelines left outside it.
+  void begin_timeline(const std::string& secret, const std::vector<std::string>& earlier) const;
+  std::vector<std::string> earlier_timelines() const;
+  // For a copy, that of its original.
+  std::string timeline_on_disk() const;
+  std::string timeline() const { return timeline_of(secret_); }
+  bool is_copy() const { return is_copy_; }
+  // Says what to do with a copy.
+  void require_original() const;
+  // Since it was opened, the directory has been deleted, restored or given to another study. What
+  // is at its path must then be left alone. False if that cannot be told; never throws.
+  bool is_replaced() const;
+
   // Absolute.
   const std::filesystem::path& path() const { return path_; }
   const Identity& identity() const { return identity_; }
   const Layout& layout() const { return identity_.layout; }
-  // Without the newline. Never put it in a log or on a command line.
+  // The study's id, which all its timelines share, as 16 hexadecimal digits.
+  std::string id() const;
+  // Without the newline. Never put it in a log or on a command line. For a copy it is a random one,
+  // which nobody accepts.
   const std::string& secret() const { return secret_; }
   Credentials credentials() const;
   std::filesystem::path study_file() const { return path_ / "study.toml"; }
@@ -67,6 +94,7 @@ class StudyDirectory {
  private:
   std::filesystem::path path_;
   Identity identity_;
+  bool is_copy_;
   std::string secret_;
 };
 

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "os/descriptor.h"
 
 namespace quorra {
 namespace {
@@ -45,17 +46,17 @@ bool write_all(int descriptor, std::string_view contents) {
   return true;
 }
 
-void replace(const fs::path& path, std::string_view contents, int mode, bool sync) {
+void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
   make_folder_of(path);
   const fs::path folder = fs::absolute(path).parent_path();
   const fs::path draft =
       folder / fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
-  const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
-  if (descriptor < 0) fail("write", path, errno);
-  const bool done = write_all(descriptor, contents) && (!sync || ::fsync(descriptor) == 0) &&
+  const Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file) fail("write", path, errno);
+  const bool done = write_all(file.get(), contents(file.get())) &&
+                    (!sync || ::fsync(file.get()) == 0) &&
                     ::rename(draft.c_str(), path.c_str()) == 0;
   const int error = errno;
-  ::close(descriptor);
   if (!done) {
     ::unlink(draft.c_str());
     fail("write", path, error);
@@ -111,12 +112,19 @@ std::map<std::string, std::string> read_folder(const fs::path& folder) {
 }
 
 void replace_file(const fs::path& path, std::string_view contents, int mode) {
-  replace(path, contents, mode, true);
+  replace(
+      path, [=](int) { return contents; }, mode, true);
+  sync_name_of(path);
+}
+
+void replace_file(const fs::path& path, const std::function<std::string(int)>& contents) {
+  replace(path, contents, 0644, true);
   sync_name_of(path);
 }
 
 void replace_hint(const fs::path& path, std::string_view contents) {
-  replace(path, contents, 0644, false);
+  replace(
+      path, [=](int) { return contents; }, 0644, false);
 }
 
 FileLock::FileLock(const fs::path& path) : path_(path) {

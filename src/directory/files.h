@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -25,6 +26,10 @@ std::map<std::string, std::string> read_folder(const std::filesystem::path& fold
 // Readers see the old contents or the new, even after a power cut. Makes the folder if need be.
 // Throws UserError.
 void replace_file(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
+
+// The same, for contents that describe the file that they go into.
+void replace_file(const std::filesystem::path& path,
+                  const std::function<std::string(int descriptor)>& contents);
 
 // The same, but without waiting for the disk: a power cut may leave the file empty.
 void replace_hint(const std::filesystem::path& path, std::string_view contents);

@@ -18,8 +18,8 @@ uint64_t index_in(const std::string& text) {
 
 }  // namespace
 
-FileWitness::FileWitness(const std::filesystem::path& study_path, const std::string& coordinator)
-    : file_(study_path / "witness" / coordinator) {}
+FileWitness::FileWitness(const StudyDirectory& directory, const std::string& coordinator)
+    : directory_(directory), file_(directory.path() / "witness" / coordinator) {}
 
 void FileWitness::begin(const std::filesystem::path& study_path) {
   replace_file(study_path / "witness" / "created", "0\n");
@@ -35,7 +35,7 @@ std::optional<uint64_t> FileWitness::read() {
 
 void FileWitness::raise(uint64_t index) {
   const std::lock_guard lock(raising_);
-  if (index <= index_in(read_file(file_).value_or("0"))) return;
+  if (index <= index_in(read_file(file_).value_or("0")) || directory_.is_replaced()) return;
   try {
     replace_file(file_, std::to_string(index) + "\n");
     std::error_code ignored;

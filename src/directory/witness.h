@@ -4,6 +4,7 @@
 #include <mutex>
 #include <string>
 
+#include "directory/directory.h"
 #include "env/witness.h"
 
 namespace quorra {
@@ -12,7 +13,7 @@ namespace quorra {
 // highest counts, so no lock is needed. Thread-safe.
 class FileWitness : public Witness {
  public:
-  FileWitness(const std::filesystem::path& study_path, const std::string& coordinator);
+  FileWitness(const StudyDirectory& directory, const std::string& coordinator);
   // Records that a study was created here, so that it may be founded.
   static void begin(const std::filesystem::path& study_path);
 
@@ -20,6 +21,7 @@ class FileWitness : public Witness {
   void raise(uint64_t index) override;
 
  private:
+  StudyDirectory directory_;
   std::filesystem::path file_;
   std::mutex raising_;
 };

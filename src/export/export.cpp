@@ -242,8 +242,7 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
                        .thresholds = ascending(options.thresholds),
                        .mesh = load_mesh(study, as_xdmf)};
   check_room(options.file, map_bytes(contents));
-  if (options.fields.empty() && options.percentiles.empty())
-    contents.study_id = directory.credentials().study_id;
+  if (options.fields.empty() && options.percentiles.empty()) contents.study_id = directory.id();
   const ApiAccess access = api_access(directory);
   const Layout& layout = directory.layout();
   const nlohmann::json snapshot = ApiClient(access, kPatience).get("/v1/snapshot");
@@ -287,7 +286,7 @@ Exported export_maps(const StudyDirectory& directory, const Study& study,
 
 std::optional<Epoch> epoch_in_maps_file(const StudyDirectory& directory) {
   calm_hdf5();
-  return netcdf_epoch(maps_file(directory), directory.credentials().study_id);
+  return netcdf_epoch(maps_file(directory), directory.id());
 }
 
 }  // namespace quorra

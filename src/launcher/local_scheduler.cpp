@@ -64,8 +64,7 @@ StartRefused refusal_for(const std::system_error& error) {
 
 }  // namespace
 
-LocalScheduler::LocalScheduler(uint64_t study_id)
-    : mark_prefix_(fmt::format("{:016x}:", study_id)) {
+LocalScheduler::LocalScheduler(const std::string& timeline) : mark_prefix_(timeline + ":") {
   sweep();
 }
 

@@ -16,7 +16,7 @@ namespace quorra {
 // is the only record, and a new launcher finds there the jobs of the last.
 class LocalScheduler : public Scheduler {
  public:
-  explicit LocalScheduler(uint64_t study_id);
+  explicit LocalScheduler(const std::string& timeline);
 
   size_t room() const override;
   void start(JobId id, const JobSpec& spec) override;

@@ -22,9 +22,9 @@ std::filesystem::path jobs_marker(const StudyDirectory& directory) {
   return directory.path() / "launcher" / "may-have-jobs";
 }
 
-std::unique_ptr<Scheduler> make_scheduler(const RunsSpec& runs, uint64_t study_id) {
-  if (runs.scheduler == SchedulerKind::kLocal) return std::make_unique<LocalScheduler>(study_id);
-  return std::make_unique<SlurmScheduler>(study_id, runs.slurm);
+std::unique_ptr<Scheduler> make_scheduler(const RunsSpec& runs, const std::string& timeline) {
+  if (runs.scheduler == SchedulerKind::kLocal) return std::make_unique<LocalScheduler>(timeline);
+  return std::make_unique<SlurmScheduler>(timeline, runs.slurm);
 }
 
 std::optional<Ending> step_until_done(Launcher& launcher, const StudyDirectory& directory,
@@ -44,13 +44,15 @@ void run_launcher(const StudyDirectory& directory, const Study& study, ApiAccess
                   const std::atomic<bool>& stop) {
   std::signal(SIGCHLD, SIG_DFL);  // were it ignored, exit codes would be thrown away
   const auto servers = servers_over_http(std::move(access), [&stop] { return stop.load(); });
-  const auto scheduler = make_scheduler(study.runs, directory.identity().study_id);
-  WorkDirs work_dirs(study, directory.path(), directory.layout().estimator.planned_runs);
+  const auto scheduler = make_scheduler(study.runs, directory.timeline());
+  WorkDirs work_dirs(study, directory.path(), directory.timeline(),
+                     directory.layout().estimator.planned_runs);
   Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout())},
                     *servers, *scheduler, work_dirs);
   if (!stop) replace_file(jobs_marker(directory), "");
   const std::optional<Ending> ending = step_until_done(launcher, directory, stop);
   if (!ending) launcher.stop();
+  if (directory.is_replaced()) return;
   std::filesystem::remove(jobs_marker(directory));
   if (!ending) return;
   spdlog::info("the study has ended. {}", ending->message);

@@ -87,9 +87,9 @@ JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state
   return status;
 }
 
-SlurmScheduler::SlurmScheduler(uint64_t study_id, SlurmSpec spec)
+SlurmScheduler::SlurmScheduler(const std::string& timeline, SlurmSpec spec)
     : spec_(std::move(spec)),
-      job_name_(fmt::format("quorra-{:016x}", study_id)),
+      job_name_("quorra-" + timeline),
       environment_(environment_for_jobs()) {
   // The user's habits for listing and cancelling must not hide our jobs from us.
   std::erase_if(environment_, [](const auto& variable) {

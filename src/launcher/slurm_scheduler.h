@@ -14,7 +14,7 @@ namespace quorra {
 // follows them all, and is also how a new launcher finds the jobs of the last.
 class SlurmScheduler : public Scheduler {
  public:
-  SlurmScheduler(uint64_t study_id, SlurmSpec spec);
+  SlurmScheduler(const std::string& timeline, SlurmSpec spec);
 
   size_t room() const override;
   void start(JobId id, const JobSpec& spec) override;

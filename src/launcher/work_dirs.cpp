@@ -68,8 +68,11 @@ std::vector<std::string> last_lines(const fs::path& file, size_t count) {
 
 }  // namespace
 
-WorkDirs::WorkDirs(Study study, fs::path study_dir, uint32_t planned_runs)
-    : study_(std::move(study)), study_dir_(std::move(study_dir)), planned_runs_(planned_runs) {}
+WorkDirs::WorkDirs(Study study, fs::path study_dir, std::string timeline, uint32_t planned_runs)
+    : study_(std::move(study)),
+      study_dir_(std::move(study_dir)),
+      timeline_(std::move(timeline)),
+      planned_runs_(planned_runs) {}
 
 JobSpec WorkDirs::prepare(JobId id) try {
   const Placeholders values = placeholders_for(id);
@@ -95,6 +98,7 @@ JobSpec WorkDirs::prepare(JobId id) try {
   }
   spec.environment["PWD"] = spec.work_dir;
   spec.environment["QUORRA_DIR"] = study_dir_;
+  spec.environment["QUORRA_TIMELINE"] = timeline_;
   spec.environment["QUORRA_RUN"] = std::to_string(id.run);
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
   spec.environment["QUORRA_CLAIM"] = std::to_string(id.attempt);

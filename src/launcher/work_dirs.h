@@ -11,7 +11,8 @@ namespace quorra {
 // Gives each attempt the directory runs/RUN/ATTEMPT in the study's, with its log and input files.
 class WorkDirs : public Workspace {
  public:
-  WorkDirs(Study study, std::filesystem::path study_dir, uint32_t planned_runs);
+  WorkDirs(Study study, std::filesystem::path study_dir, std::string timeline,
+           uint32_t planned_runs);
 
   JobSpec prepare(JobId id) override;
   bool was_prepared(JobId id) const override;
@@ -29,6 +30,7 @@ class WorkDirs : public Workspace {
 
   Study study_;
   std::filesystem::path study_dir_;
+  std::string timeline_;
   uint32_t planned_runs_;
   ParameterTable table_;
 };

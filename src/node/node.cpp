@@ -36,8 +36,29 @@ Node::Node(const StudyDirectory& directory, const std::string& name)
       duty_.role != Role::kLauncher && trust.make_checked(data_dir_)) {
     trust.check_entries(data_dir_);
   }
+  take_data_dir();
   exchange_with_roster();
   housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
+}
+
+// Data outside the study's directory is named by every copy of that, so it says whose it is.
+void Node::take_data_dir() {
+  if (duty_.site.data_dir.empty() || (duty_.role != Role::kRank && duty_.role != Role::kEtcd)) {
+    return;
+  }
+  std::optional<FileLock> lock = FileLock::try_take(data_dir_.string() + ".lock");
+  const std::string owner_file = data_dir_.string() + ".timeline";
+  const std::string owner = read_file(owner_file).value_or("");
+  const bool ours = owner == directory_.timeline();
+  if (!lock ||
+      !(ours || owner.empty() || std::ranges::count(directory_.earlier_timelines(), owner))) {
+    throw UserError(fmt::format(
+        "{} {} another copy of this study, so it was left alone.\n  Stop that copy, and put this "
+        "one's own data there.",
+        data_dir_.string(), lock ? "belongs to" : "is in use by"));
+  }
+  std::move(*lock).hold_until_exit();
+  if (!ours) replace_file(owner_file, directory_.timeline());
 }
 
 const std::string& Node::listen_host() const {
@@ -99,7 +120,10 @@ void Node::keep_house(const std::stop_token& stop) {
     try {
       exchange_with_roster();
       if (round % kRoundsBetweenChecks != 0 || stop_requested_) continue;
-      if (abandoned()) ::kill(::getpid(), SIGTERM);
+      if (abandoned()) {
+        ::kill(::getpid(), SIGTERM);
+        continue;
+      }
       if (duty_.role == Role::kSupervisor) continue;
       // It must be missed twice, so that whoever is killing everything gets to this node first.
       restarter.reap();
@@ -126,13 +150,14 @@ void Node::exchange_with_roster() {
   }
   const std::optional<Presence> presence = presence_;
   lock.unlock();
-  if (presence && *presence != roster_.presence(duty_.name)) roster_.set(duty_.name, *presence);
+  if (presence && *presence != roster_.presence(duty_.name) && !directory_.is_replaced()) {
+    roster_.set(duty_.name, *presence);
+  }
 }
 
-// The study's directory has been deleted, or the `quorra run` that wanted a launcher has died.
+// The study's directory has been replaced, or the `quorra run` that wanted a launcher has died.
 bool Node::abandoned() const {
-  std::error_code error;
-  if (!std::filesystem::exists(directory_.path() / "identity", error) && !error) return true;
+  if (directory_.is_replaced()) return true;
   return duty_.role == Role::kLauncher &&
          !FileLock::holder(roster_.lock_file(StudyRoster::kRunLock));
 }

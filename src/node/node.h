@@ -52,6 +52,7 @@ class Node {
   static uint16_t port_of(const std::string& address);
   void keep_house(const std::stop_token& stop);
   void exchange_with_roster();
+  void take_data_dir();
   bool abandoned() const;
 
   StudyDirectory directory_;

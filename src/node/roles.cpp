@@ -79,7 +79,7 @@ void be_coordinator(Node& node) {
   OsLoop loop;
   const auto network = node.open_network(loop);
   const auto store = make_etcd_store(loop, etcd_options(node));
-  FileWitness witness(node.directory().path(), node.duty().name);
+  FileWitness witness(node.directory(), node.duty().name);
   NodeCard card = node.card(*network);
   auto service = node.bind_port(1, node.last_presence().url, [&](uint16_t port) {
     return std::make_unique<QueryService>(
@@ -157,6 +157,7 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   raise_descriptor_limit();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
   const StudyDirectory directory(study_path);
+  directory.require_original();
   StudyRoster roster(directory);
   std::optional<FileLock> lock = FileLock::try_take(roster.lock_file(name));
   if (!lock) return spdlog::info("{} is running already", name);
@@ -170,6 +171,7 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
     kRoles[static_cast<size_t>(node.duty().role)](node);
   } catch (const std::exception& error) {
     spdlog::error(error.what());
+    if (directory.is_replaced()) throw;
     roster.refresh();
     Presence last_words = roster.presence(name);
     last_words.problem = error.what();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "directory/files.h"
+#include "directory/origin.h"
 #include "directory/trust.h"
 #include "roster/roster.h"
 
@@ -11,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kHeading = "quorra invitation, format 1\n";
+constexpr std::string_view kHeading = "quorra invitation, format 2\n";
 
 // It has no witness, so that no copy can ever found the study again.
 struct Invitation {
@@ -19,7 +20,8 @@ struct Invitation {
   std::string identity;
   StudyTexts texts;
   std::vector<Notice> notices;
-  QUORRA_FIELDS(secret, identity, texts, notices)
+  std::vector<std::string> earlier_timelines;
+  QUORRA_FIELDS(secret, identity, texts, notices, earlier_timelines)
 };
 
 Invitation read_invitation(const fs::path& file, const Trust& trust) {
@@ -40,11 +42,13 @@ Invitation read_invitation(const fs::path& file, const Trust& trust) {
 
 void write_invitation(const StudyDirectory& directory, const fs::path& file) {
   Trust(directory.path()).check_way_to(file);
+  directory.require_original();
   StudyRoster roster(directory);
   Invitation invitation{directory.secret(),
                         read_file(directory.path() / "identity").value_or(""),
                         {directory.study_text(), read_file(directory.table_file()).value_or("")}};
   for (const auto& [key, notice] : roster.board().notices()) invitation.notices.push_back(notice);
+  invitation.earlier_timelines = directory.earlier_timelines();
   replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
 }
 
@@ -53,9 +57,17 @@ void accept_invitation(const fs::path& file, const fs::path& path) {
   take_directory(path);
   if (!StudyDirectory::holds_study(path)) {
     replace_file(path / "secret", invitation.secret + "\n", 0600);
+    record_origin(path);
     replace_file(path / "identity", invitation.identity);
   }
   const StudyDirectory directory(path);
+  if (std::ranges::count(invitation.earlier_timelines, directory.timeline_on_disk())) {
+    throw UserError(
+        fmt::format("the study has been restored since {} was last part of it.\n  Nothing was "
+                    "changed. Put this host's backup there, and use `quorra restore --invitation`.",
+                    path.string()));
+  }
+  directory.require_original();
   if (directory.secret() != invitation.secret) {
     throw UserError(
         fmt::format("{} holds another study than the one that {} invites to.\n  "
@@ -66,6 +78,19 @@ void accept_invitation(const fs::path& file, const fs::path& path) {
     directory.store_texts(invitation.texts.study, invitation.texts.table);
   }
   StudyRoster(directory).board().merge(invitation.notices);
+}
+
+Lineage lineage_to_join(const fs::path& file, const StudyDirectory& backup) {
+  const Invitation invitation = read_invitation(file, Trust(backup.path()));
+  const std::string timeline = backup.timeline_on_disk();
+  if (timeline != timeline_of(invitation.secret) &&
+      !std::ranges::count(invitation.earlier_timelines, timeline)) {
+    throw UserError(
+        fmt::format("{} is not a backup of the study that {} invites to.\n  Nothing was changed. "
+                    "Restore every host from backups that were made together.",
+                    backup.path().string(), file.string()));
+  }
+  return {invitation.secret, invitation.earlier_timelines};
 }
 
 }  // namespace quorra

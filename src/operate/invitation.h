@@ -1,4 +1,4 @@
-// Lets a host that cannot see a study's directory make a copy of its own. Throws UserError.
+// Lets a host that cannot see a study's directory make one of its own. Throws UserError.
 #pragma once
 
 #include <filesystem>
@@ -10,7 +10,15 @@ namespace quorra {
 // The file holds the study's secret, so only its owner may read it.
 void write_invitation(const StudyDirectory& directory, const std::filesystem::path& file);
 
-// Makes `path` a copy of the study's directory, or brings the copy that is there up to date.
+// Makes `path` a directory of the study, or brings the one that is there up to date.
 void accept_invitation(const std::filesystem::path& file, const std::filesystem::path& path);
+
+struct Lineage {
+  std::string secret;
+  std::vector<std::string> earlier_timelines;
+};
+
+// The timeline that the file invites to. Refuses unless that is the backup's, or descends from it.
+Lineage lineage_to_join(const std::filesystem::path& file, const StudyDirectory& backup);
 
 }  // namespace quorra

@@ -8,6 +8,7 @@
 #include "directory/files.h"
 #include "directory/trust.h"
 #include "mesh/mesh.h"
+#include "operate/restore.h"
 #include "plan/plan.h"
 #include "roster/site.h"
 #include "roster/staffing.h"
@@ -77,7 +78,9 @@ StudyDirectory open_or_create(const fs::path& path, const Study& study, const Si
     check_revision(before, study, directory.path());
     check_parameters_unchanged(before, study, directory.layout().estimator.planned_runs);
     check_run_count(directory.layout(), study.runs.count);
-    return directory;
+    if (!directory.is_copy()) return directory;
+    separate_copy(directory);
+    return StudyDirectory(path);
   }
   check_vacant(path, study);
   if (study.mesh && !study.mesh->is_grid()) read_mesh(study.mesh->file, study.cells);

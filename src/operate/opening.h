@@ -19,8 +19,8 @@ struct Siting {
   std::string group;               // to open the directory to
 };
 
-// Creates the study, unless it cannot fit; or checks that the directory holds this very study. The
-// caller keeps others out.
+// Creates the study, unless it cannot fit; or checks that the directory holds this very study, and
+// separates it from its original if it is a copy. The caller keeps others out.
 StudyDirectory open_or_create(const std::filesystem::path& path, const Study& study,
                               const Siting& siting);
 

@@ -23,9 +23,10 @@ bool is_running(const StudyDirectory& directory) try {
 
 }  // namespace
 
-std::unique_ptr<StartedStudy> start_if_stopped(const StudyDirectory& directory) {
-  if (is_running(directory)) return nullptr;
+std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
+  if (!directory.is_copy() && is_running(directory)) return nullptr;
   auto started = std::make_unique<StartedStudy>(directory);
+  directory = started->directory();
   if (!started->wait_until_ready(60s)) throw UserError("interrupted.");
   return started;
 }
@@ -34,7 +35,7 @@ std::unique_ptr<StartedStudy> start_if_stopped(const StudyDirectory& directory) 
 // includes a holder.
 bool maps_file_is_current(const StudyDirectory& directory) {
   const std::optional<Epoch> exported = epoch_in_maps_file(directory);
-  const std::optional<uint64_t> witness = FileWitness(directory.path(), "").read();
+  const std::optional<uint64_t> witness = FileWitness(directory, "").read();
   if (!exported || !witness) return false;
   const StudyRoster roster(directory);
   Ledger newest(directory.layout().shards());

@@ -7,7 +7,8 @@
 namespace quorra {
 
 // Null if the study is running. Otherwise its servers, which are ready, and stop with the object.
-std::unique_ptr<StartedStudy> start_if_stopped(const StudyDirectory& directory);
+// A copy becomes a study of its own, which `directory` then is.
+std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory);
 
 // Whether the ranks' own files prove that a stopped study's maps.nc has its newest epoch.
 bool maps_file_is_current(const StudyDirectory& directory);

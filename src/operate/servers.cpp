@@ -80,6 +80,7 @@ FileLock lock_for_setup(const fs::path& path) {
 }
 
 void stop_here(const StudyDirectory& directory, const std::string& host) {
+  if (directory.is_replaced()) return;  // its nodes stop by themselves, and these are another's
   StudyRoster roster(directory);
   // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
   for (std::vector<Duty> left; !(left = running_here(roster, host)).empty(); roster.refresh()) {
@@ -120,6 +121,10 @@ Supervisors::Supervisors(const StudyDirectory& directory, StudyRoster& roster,
 
 void Supervisors::keep() {
   restarter_.reap();
+  if (directory_.is_replaced()) {
+    throw UserError(fmt::format("{} has been deleted or replaced, so the study has stopped.",
+                                directory_.path().string()));
+  }
   roster_.refresh();
   if (roster_.tenure().kind == Tenure::Kind::kDown) {
     throw UserError("the study was stopped by `quorra down`.\n  Start it again to resume it.");
@@ -206,6 +211,9 @@ StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path, con
 
 StartedStudy::StartedStudy(const StudyDirectory& directory)
     : study_(read_study(directory)), awaits_others_(false) {
+  // The roster remembers these, unless this is a copy that may be on another machine.
+  study_.server.host.clear();
+  study_.server.base_port = 0;
   start(directory.path(), {}, Tenure::Kind::kRun);
 }
 
@@ -248,6 +256,7 @@ void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kin
 
 StartedStudy::~StartedStudy() {
   supervisors_.reset();  // waits for any that a stop could not find yet
+  if (directory_->is_replaced()) return;
   if (run_lock_) stop_launching(*directory_, *roster_);
   if (stop_at_end_) bring_down(*directory_);
 }

@@ -11,9 +11,9 @@ namespace quorra {
 
 // What a process needs to take part in a study. Every key and certificate is derived from it.
 struct Credentials {
-  std::string study_id;
-  std::string secret;  // any bytes, with at least 128 bits of entropy
-  bool tls = false;    // whether links are encrypted: all of a study's processes must agree
+  std::string study_id;  // no secret; a copy of a study has another
+  std::string secret;    // any bytes, with at least 128 bits of entropy
+  bool tls = false;      // whether links are encrypted: all of a study's processes must agree
 };
 
 using Digest = std::array<std::byte, 32>;

@@ -28,6 +28,7 @@ http::Error unavailable(const Health& health) {
 Gateway::Gateway(const Catalogue& catalogue, const Credentials& credentials, Loop& coordinator_loop,
                  Coordinator& coordinator, Task reclaim)
     : catalogue(catalogue),
+      timeline(credentials.study_id),
       coordinator_loop_(coordinator_loop),
       coordinator_(coordinator),
       network_(loop_, credentials),

@@ -42,6 +42,7 @@ class Gateway {
   const Answers::Counts& answer_counts() const { return answers_.counts(); }
 
   const Catalogue& catalogue;
+  const std::string timeline;
 
  private:
   void gather(const CallPtr& call, MakeInquiry make, Snapshot snapshot);

@@ -108,7 +108,8 @@ json StatusReader::describe(const Duty& duty, const json* reported) const {
     const bool announced = pid == presence.pid;
     node["state"] = announced || !presence.problem.empty() ? "waiting" : "recovering";
   } else if (!reported) {
-    node["state"] = duty.role == Role::kCoordinator ? "waiting" : "up";
+    const bool failing = !presence.problem.empty();
+    node["state"] = duty.role == Role::kCoordinator || failing ? "waiting" : "up";
   }
   if (!presence.problem.empty()) node["problem"] = presence.problem;
   return node;

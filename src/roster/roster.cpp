@@ -58,9 +58,14 @@ const char* name_of(Role role) {
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
 StudyRoster::StudyRoster(const StudyDirectory& directory)
-    : path_(directory.path()),
-      study_id_(directory.credentials().study_id),
-      board_(path_ / "roster") {}
+    : path_(directory.path()), timeline_(directory.timeline()), board_(path_ / "roster") {}
+
+void StudyRoster::forget_processes(const StudyDirectory& directory) {
+  const std::filesystem::path folder = directory.path() / "roster";
+  for (const auto& [key, text] : read_folder(folder)) {
+    if (key.ends_with(kPresenceSuffix) || key == "tenure") std::filesystem::remove(folder / key);
+  }
+}
 
 template <class T>
 std::optional<T> StudyRoster::read(const std::string& key) const {

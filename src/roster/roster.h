@@ -66,7 +66,11 @@ class StudyRoster {
  public:
   explicit StudyRoster(const StudyDirectory& directory);
 
-  const std::string& study_id() const { return study_id_; }
+  // Removes what a copy of the directory says of its original's processes. No roster of the
+  // directory may be in use.
+  static void forget_processes(const StudyDirectory& directory);
+
+  const std::string& timeline() const { return timeline_; }
   NoticeBoard& board() { return board_; }
   void refresh() { board_.refresh(); }
 
@@ -102,7 +106,7 @@ class StudyRoster {
   std::optional<T> read(const std::string& key) const;
 
   std::filesystem::path path_;
-  std::string study_id_;
+  std::string timeline_;
   NoticeBoard board_;
 };
 

@@ -82,7 +82,7 @@ Site complete_site(const StudyRoster& roster, Site site) {
                     site.host));
   }
   if (!site.data_dir.empty()) {  // which several studies may then share
-    site.data_dir = std::filesystem::absolute(site.data_dir) / ("quorra-" + roster.study_id());
+    site.data_dir = std::filesystem::absolute(site.data_dir) / ("quorra-" + roster.timeline());
   }
   if (const std::optional<Duty> before = roster.duty(supervisor_name(site.host))) {
     if (site.listen.empty()) site.listen = before->site.listen;

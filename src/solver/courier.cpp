@@ -11,6 +11,7 @@ namespace quorra {
 struct Courier::Links {
   Links(OsLoop& loop, const StudyDirectory& directory)
       : loop(loop),
+        directory(directory),
         layout(directory.layout()),
         credentials(directory.credentials()),
         contacts(directory.path()) {}
@@ -22,6 +23,7 @@ struct Courier::Links {
   }
 
   OsLoop& loop;
+  const StudyDirectory directory;
   const Layout layout;
   const Credentials credentials;
   FileContacts contacts;
@@ -65,8 +67,11 @@ void Courier::attach(const Admit& attempt) {
     links_->attempt.emplace(links_->loop, links_->network.value(), links_->contacts, attempt,
                             handlers);
     links_->lookout.emplace(links_->loop, 500ms, [this] {
+      const std::string trouble = links_->attempt->trouble();
+      const bool study_gone = !trouble.empty() && links_->directory.is_replaced();
       const std::lock_guard lock(mutex_);
-      news_.trouble = links_->attempt->trouble();
+      news_.trouble = trouble;
+      news_.study_gone = study_gone;
     });
   });
 }

@@ -17,7 +17,8 @@ class Courier {
     std::optional<wire::Admitted> admitted;
     std::optional<wire::Outcome> outcome;
     uint64_t dropped_bytes = 0;
-    std::string trouble;  // why no leader answers, as of a moment ago; empty while one does
+    std::string trouble;      // why no leader answers, as of a moment ago; empty while one does
+    bool study_gone = false;  // its directory has been deleted or replaced
   };
 
   explicit Courier(const StudyDirectory& directory);

@@ -7,6 +7,7 @@
 
 #include "directory/directory.h"
 #include "os/credentials.h"
+#include "solver/failure.h"
 
 namespace quorra {
 namespace {
@@ -33,13 +34,27 @@ std::string choose_dir(const quorra_options& options) {
       "directory given to `quorra up`");
 }
 
-uint32_t choose_claim(const quorra_options& options, RunId run, const StudyDirectory& directory) {
-  if (options.claim != 0) return options.claim;
+bool environment_is_for(const StudyDirectory& directory) {
   const char* launchers_dir = std::getenv("QUORRA_DIR");
   std::error_code ignored;
+  return !launchers_dir || std::filesystem::equivalent(launchers_dir, directory.path(), ignored);
+}
+
+// A path can pass to another study while a job is queued, or is busy before it attaches.
+void check_timeline(const StudyDirectory& directory) {
+  const char* timeline = std::getenv("QUORRA_TIMELINE");
+  if (!timeline || !*timeline || !environment_is_for(directory)) return;
+  if (timeline == directory.timeline()) return;
+  throw Failure{QUORRA_REFUSED,
+                fmt::format("it was started for a study that is no longer in {}, which has since "
+                            "been restored, or given to another study",
+                            directory.path().string())};
+}
+
+uint32_t choose_claim(const quorra_options& options, RunId run, const StudyDirectory& directory) {
+  if (options.claim != 0) return options.claim;
   const bool launched =
-      number_from_environment<RunId>("QUORRA_RUN") == run &&
-      (!launchers_dir || std::filesystem::equivalent(launchers_dir, directory.path(), ignored));
+      number_from_environment<RunId>("QUORRA_RUN") == run && environment_is_for(directory);
   return launched ? number_from_environment<uint32_t>("QUORRA_CLAIM").value_or(0) : 0;
 }
 
@@ -86,6 +101,8 @@ RunId choose_run(const quorra_options& options) {
 
 Terms settle_terms(const quorra_options& options, RunId run, int ranks) {
   const StudyDirectory directory(choose_dir(options));
+  check_timeline(directory);
+  directory.require_original();
   Terms terms{.dir = directory.path(),
               .layout = directory.layout(),
               .patience_s = options.patience_s,

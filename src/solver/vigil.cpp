@@ -24,6 +24,12 @@ void Vigil::check() {
   if (options_.interrupted && options_.interrupted(options_.interrupted_context)) {
     throw Failure{QUORRA_UNKNOWN, "it was interrupted while it waited for the study"};
   }
+  if (courier_.wait({}, [](const Courier::News& news) { return news.study_gone; })) {
+    throw Failure{QUORRA_UNKNOWN,
+                  fmt::format("{} has been deleted, moved or restored since the run "
+                              "attached",
+                              terms_.dir)};
+  }
   std::string trouble;
   if (courier_.wait({},
                     [&](const Courier::News& news) { return (trouble = news.trouble).empty(); })) {

@@ -7,6 +7,7 @@
 
 #include "config/study_file.h"
 #include "directory/files.h"
+#include "directory/origin.h"
 #include "roster/staffing.h"
 
 namespace quorra {
@@ -46,11 +47,13 @@ Supervisor::Supervisor(Loop& loop, Network& network, StudyDirectory directory, S
                        log_failure([this] { relieve_silent_hosts(); });
                      }),
       log_ticker_(loop, 30s, [this] { trim_logs(); }) {
+  renew_origin();
   gossip_.listen();
   tick();
 }
 
 void Supervisor::tick() {
+  if (directory_.is_replaced()) return on_done_();
   roster_.refresh();
   if (!roster_.wants(host_)) return on_done_();
   for (const std::string& ending : restarter_.reap()) spdlog::warn(ending);
@@ -127,6 +130,12 @@ void Supervisor::relieve_silent_hosts() {
   }
 }
 
+// So that a backup from before this moment is known for one, even if it is written over these
+// files.
+void Supervisor::renew_origin() {
+  if (!directory_.is_replaced()) log_failure([this] { record_origin(directory_.path()); });
+}
+
 // Nodes append to their logs, so one can be emptied under its writer.
 void Supervisor::trim_logs() {
   namespace fs = std::filesystem;
@@ -141,11 +150,13 @@ void Supervisor::trim_logs() {
 
 void Supervisor::stop_host() {
   restarter_.await_newborns();
+  if (directory_.is_replaced()) return;  // its nodes stop by themselves, and these are another's
   std::vector<Duty> duties = roster_.duties();
   std::erase_if(duties, [&](const Duty& duty) {
     return duty.site.host != host_ || duty.role == Role::kSupervisor;
   });
   stop_nodes(roster_, duties);
+  renew_origin();
 }
 
 }  // namespace quorra

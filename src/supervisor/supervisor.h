@@ -11,7 +11,7 @@
 namespace quorra {
 
 // Makes one host match the roster: keeps its nodes running, stops those that are not wanted, and
-// keeps its copy of the study's directory up to date. It holds nothing that it cannot read back,
+// keeps its own study directory up to date. It holds nothing that it cannot read back,
 // so it may be killed and replaced while the nodes run on.
 class Supervisor {
  public:
@@ -27,6 +27,7 @@ class Supervisor {
   void follow_roster();
   void list_coordinators(const std::vector<Duty>& on_duty);
   void relieve_silent_hosts();
+  void renew_origin();
   void trim_logs();
 
   Loop& loop_;

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kFiles[] = {"identity",
                                   "secret",
+                                  "origin",
                                   "invitation",
                                   "coordinators/a",
                                   "witness/created",
@@ -57,7 +58,8 @@ Bytes resealed_identity(ByteView contents) {
 void read_everything(const fs::path& path) {
   const StudyDirectory directory(path);
   FileContacts(path).urls();
-  FileWitness(path, "a").read();
+  FileWitness(directory, "a").read();
+  directory.earlier_timelines();
   read_ending(path);
   StudyRoster roster(directory);
   roster.wants("a");

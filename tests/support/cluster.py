@@ -9,6 +9,7 @@ import contextlib
 import fcntl
 import json
 import os
+import random
 import signal
 import subprocess
 import time
@@ -63,6 +64,11 @@ def to_toml(table: Mapping[str, Any], prefix: str = "") -> str:
             name = prefix + json.dumps(key)
             text += f"\n[{name}]\n" + to_toml(value, name + ".")
     return text
+
+
+def private_network() -> str:
+    """The start of some loopback addresses that no other test has, so fixed ports are safe."""
+    return f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
 
 
 def send_signal(pid: int, number: int) -> None:

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import random
 import re
 import shutil
 import signal
@@ -13,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import PATIENCE_S, QUORRA, Argument, Cluster, wait_until
+from support.cluster import PATIENCE_S, QUORRA, Argument, Cluster, private_network, wait_until
 from support.studies import check_file, check_live, synthetic_study
 
 ENDLESS = 5000
@@ -29,11 +28,6 @@ def expect_progress(cluster: Cluster, before: list[int]) -> list[int]:
     manifest = check_live(cluster, ENDLESS)
     assert manifest[: len(before)] == before
     return manifest
-
-
-def private_network() -> str:
-    """The start of some loopback addresses that no other test has, so fixed ports are safe."""
-    return f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
 
 
 def hosts_of(cluster: Cluster, role: str) -> list[str]:

@@ -51,9 +51,23 @@ def open(
                 "  Give the --dir of one of yours. For an exported file, use xarray.open_dataset."
             )
         api = Api.of_directory(directory, patience)
-        if not api.is_running():
+        if _is_copy(directory) or not api.is_running():
             return xarray.open_dataset(_current_maps(directory), decode_timedelta=False)
     return xarray.open_dataset(api, engine=LiveStudy)  # type: ignore[arg-type]
+
+
+def _is_copy(directory: Path) -> bool:
+    """A copy's files would let us in to its original. The `quorra` program has the whole rule."""
+    try:
+        with (directory / "origin").open() as origin:
+            inode, _, folder_inode, _, path = origin.read().split(maxsplit=4)
+            recorded = int(inode), int(folder_inode)
+            if recorded != (os.fstat(origin.fileno()).st_ino, directory.stat().st_ino):
+                return True
+    except (FileNotFoundError, ValueError):
+        return True
+    then = Path(path.strip().strip('"'))
+    return then.exists() and not then.samefile(directory)
 
 
 def _current_maps(directory: Path) -> Path:

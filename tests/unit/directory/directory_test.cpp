@@ -52,8 +52,39 @@ TEST_F(Directory, RefusesAnIdentityWithAnyByteChanged) {
   }
 }
 
+TEST_F(Directory, RefusesAStudyOfTheFirstFormatAndSaysWhy) {
+  replace_file(path_ / "identity", "quorra study, format 1\n");
+  expect_refusal("made by Quorra 0.1");
+}
+
+TEST_F(Directory, ACopyYieldsNothingThatItsOriginalAccepts) {
+  fs::copy(path_, scratch_.path / "copy", fs::copy_options::recursive);
+  const StudyDirectory copy(scratch_.path / "copy");
+  EXPECT_TRUE(copy.is_copy());
+  EXPECT_NE(copy.secret(), created_.secret());
+  EXPECT_NE(copy.timeline(), created_.timeline());
+  EXPECT_EQ(copy.id(), created_.id());
+  EXPECT_FALSE(created_.is_replaced());
+}
+
+// A snapshot has the inode numbers of its original. Here it is the original that is made anew.
+TEST_F(Directory, IsTheSameWhenRenamedButASnapshotIfTheOriginalIsStillThere) {
+  const fs::path moved = scratch_.path / "a \"new\" name";
+  fs::rename(path_, moved);
+  EXPECT_EQ(StudyDirectory(moved).secret(), created_.secret());
+  fs::copy(moved, path_, fs::copy_options::recursive);
+  EXPECT_TRUE(StudyDirectory(moved).is_copy());
+}
+
+TEST_F(Directory, AnOldCoordinatorLeavesTheWitnessOfARestoredStudyAlone) {
+  FileWitness old(created_, "a");
+  created_.begin_timeline(StudyDirectory::new_secret(), {});
+  old.raise(10);
+  EXPECT_EQ(old.read(), 0);
+}
+
 TEST_F(Directory, WitnessIsTheHighestThatAnyCoordinatorRaised) {
-  FileWitness first(path_, "a"), second(path_, "b");
+  FileWitness first(created_, "a"), second(created_, "b");
   EXPECT_EQ(first.read(), 0);
   first.raise(10);
   second.raise(7);
@@ -62,7 +93,7 @@ TEST_F(Directory, WitnessIsTheHighestThatAnyCoordinatorRaised) {
 }
 
 TEST_F(Directory, WitnessNeverAllowsASecondFounding) {
-  FileWitness witness(path_, "a");
+  FileWitness witness(created_, "a");
   witness.raise(10);
   replace_file(path_ / "witness" / "a", "");
   EXPECT_EQ(witness.read(), 1);

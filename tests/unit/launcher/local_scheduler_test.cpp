@@ -47,8 +47,8 @@ class LocalJobs : public testing::Test {
     return alive;
   }
 
-  const uint64_t study_id_ = std::random_device()();
-  LocalScheduler scheduler_{study_id_};
+  const std::string timeline_ = std::to_string(std::random_device()());
+  LocalScheduler scheduler_{timeline_};
 };
 
 TEST_F(LocalJobs, AJobEndsOnlyWhenAllThatItStartedIsGone) {
@@ -60,8 +60,8 @@ TEST_F(LocalJobs, AJobEndsOnlyWhenAllThatItStartedIsGone) {
 TEST_F(LocalJobs, AnotherLauncherOfTheSameStudyAdoptsAJobAndCanEndIt) {
   start(std::string(kUnrulyTree) + "; wait");
   ASSERT_EQ(survivors(), 3);
-  EXPECT_TRUE(LocalScheduler(study_id_ + 1).poll()->empty());
-  LocalScheduler successor(study_id_);
+  EXPECT_TRUE(LocalScheduler(timeline_ + "1").poll()->empty());
+  LocalScheduler successor(timeline_);
   EXPECT_EQ(successor.poll()->at(kJob).state, JobStatus::State::kRunning);
   successor.cancel(kJob);
   await_end(successor);

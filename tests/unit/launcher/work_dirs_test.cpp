@@ -24,7 +24,7 @@ class WorkDirsTest : public testing::Test {
     study_.home = folder_ / "home";
     study_.design.given = parse_csv("q\n1.50\n2e3\n", "table");
   }
-  WorkDirs work_dirs() const { return {study_, folder_ / "study", 2}; }
+  WorkDirs work_dirs() const { return {study_, folder_ / "study", "timeline", 2}; }
   std::string at_home(const char* name) const { return study_.home / name; }
 
   Study study_;

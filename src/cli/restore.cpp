@@ -1,0 +1,53 @@
+#include "operate/restore.h"
+
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "operate/servers.h"
+#include "roster/staffing.h"
+
+namespace quorra {
+namespace {
+
+void say_what_is_next(const StudyDirectory& directory, bool joined) {
+  const std::string path = directory.path();
+  if (joined) return fmt::print("Start this host with: quorra server --dir {}\n", path);
+  const StudyRoster roster(directory);
+  std::vector<std::string> others;
+  for (const Duty& duty : active(roster, Role::kSupervisor)) {
+    if (!uses_this_directory(roster, duty.site.host)) others.push_back(duty.site.host);
+  }
+  fmt::print("It has a new secret, so no earlier job, process or link is let in.\n");
+  if (others.empty()) return fmt::print("`quorra run` or `quorra up` resumes it.\n");
+  fmt::print(
+      "Start this host, and invite the others:\n"
+      "  quorra server --dir {0} --no-wait\n  quorra invite invitation --dir {0}\n"
+      "Then put back the backup of each of {1}, and give there:\n"
+      "  quorra restore --invitation invitation --dir DIRECTORY\n",
+      path, fmt::join(others, ", "));
+}
+
+int restore_study(const std::string& path, const RestoreOptions& options) {
+  const StudyDirectory backup(path);
+  const FileLock setup = lock_for_setup(backup.path());
+  restore(backup, options);
+  fmt::print("{} is restored in {}.\n", backup.identity().name, backup.path().string());
+  say_what_is_next(StudyDirectory(path), !options.invitation.empty());
+  return 0;
+}
+
+Command::Action define(CLI::App& app) {
+  const auto path = add_directory_option(app);
+  const auto options = std::make_shared<RestoreOptions>();
+  app.add_option("--data-dir", options->data_dir,
+                 "Where the copy of the study's --data-dir is, if not at the same path")
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--invitation", options->invitation,
+                 "From the host that was restored first, if each has a directory of its own");
+  return [=] { return restore_study(*path, *options); };
+}
+
+const Command kRestore("restore", "Make a backup, which is now in --dir, the study", define);
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,357 @@
+"""Copies, backups and earlier studies at the same path. Each "host" is another loopback address."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from support.cluster import (
+    PATIENCE_S,
+    ROOT,
+    Cluster,
+    MakeCluster,
+    private_network,
+    send_signal,
+    wait_until,
+)
+from support.launched import job_processes, release, runs_of, script_solver, wait_until_holding
+from support.slurm import Slurm
+from support.studies import check_live, play, synthetic_study
+
+RUNS = 20
+ENDLESS = 5000
+# Each makes $2 a copy of $1, and leaves in place what it can of an existing $2.
+COPIERS = {
+    "cp": 'mkdir -p "$2" && cp -a "$1/." "$2"',
+    "tar": 'mkdir -p "$2" && tar -C "$1" -c . | tar -C "$2" -x',
+    "links": 'cp -al "$1" "$2"',
+}
+
+
+def copy(source: Path, destination: Path, how: str = "cp") -> None:
+    subprocess.run(["sh", "-c", COPIERS[how], "sh", source, destination], check=True)
+
+
+def put_back(backup: Path, path: Path) -> None:
+    """Sets aside what is there, whose processes may still be running."""
+    path.rename(path.with_suffix(".old"))
+    copy(backup, path)
+
+
+@contextlib.contextmanager
+def viewing(cluster: Cluster) -> Iterator[None]:
+    with subprocess.Popen(cluster.command("view"), stdout=subprocess.PIPE, text=True) as viewer:
+        try:
+            assert viewer.stdout and "/view/" in viewer.stdout.readline()
+            yield
+        finally:
+            viewer.terminate()
+
+
+def stopped_after(cluster: Cluster, runs: list[int], *options: str | Path) -> Cluster:
+    play(cluster.up(*options), runs)
+    cluster.down()
+    return cluster
+
+
+def test_viewing_a_backup_neither_sets_the_study_back_nor_takes_its_runs(make_cluster):
+    live, backup = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    stopped_after(live, [0, 1], "--host", private_network() + "1", "--base-port", "10500")
+    copy(live.dir, backup.dir)
+    stopped_after(live, [2, 3])
+
+    with viewing(backup):
+        play(live.up(), [4])
+        assert check_live(backup) == [0, 1]
+        assert check_live(live) == [0, 1, 2, 3, 4]
+    live.down()
+    assert check_live(live.up()) == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("how", ["cp", "links"])
+def test_a_copy_cannot_reach_its_running_original_and_then_serves_apart(make_cluster, how):
+    live, other = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    play(live.up(), [0])
+    subprocess.run(["sh", "-c", COPIERS[how], "sh", live.dir, other.dir])  # files may vanish
+    play(live, [1])
+    pids = sorted(live.processes())
+
+    assert not other.status()["serving"]
+    other.down()
+    assert "is a copy" in other.quorra("server", "--host", "127.0.0.2", check=False).stderr
+    assert "is a copy" in other.quorra("invite", other.home / "invitation", check=False).stderr
+    with pytest.raises(subprocess.CalledProcessError):
+        play(other, [2])
+    before = check_live(other)
+    assert how == "links" or before == [0]  # a hard link sees what is appended
+
+    play(other.up(), [3])
+    play(live, [4])
+    assert (check_live(live), check_live(other)) == ([0, 1, 4], [*before, 3])
+    assert sorted(live.processes()) == pids
+
+
+def test_a_stopped_study_may_be_renamed_and_keeps_its_secret_and_its_data_dir(make_cluster):
+    old, new = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    secret = stopped_after(old, [0], "--data-dir", old.home / "data").secret
+    old.dir.rename(new.dir)
+
+    play(new.up(), [1])
+    assert check_live(new) == [0, 1] and new.secret == secret
+
+
+def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(make_cluster):
+    host, elsewhere = private_network() + "1", "192.0.2.1"
+    study = synthetic_study(RUNS, changes={"server": {"host": host}})
+    live, archive = make_cluster(study), make_cluster(study)
+    copy(stopped_after(live, [0, 1]).dir, archive.dir, "tar")
+    shutil.rmtree(live.dir)
+    for file in [archive.dir / "study.toml", *archive.dir.glob("roster/*.*")]:
+        file.write_text(file.read_text().replace(host, elsewhere))
+    for file in [*archive.dir.glob(f"roster/*{host}*"), *archive.dir.glob(f"locks/*{host}")]:
+        file.rename(file.with_name(file.name.replace(host, elsewhere)))
+    (archive.dir / "roster" / "study").unlink()
+
+    with viewing(archive):
+        assert check_live(archive) == [0, 1]
+
+
+def test_a_copy_never_uses_the_data_dir_of_its_original(make_cluster):
+    live, backup = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    stopped_after(live, [0], "--data-dir", live.home / "data")
+    copy(live.dir, backup.dir)
+    copy(live.home / "data", backup.home / "data")
+    play(live.up(), [1])
+
+    for command in (["view"], ["up", backup.study_file], ["restore"]):
+        refusal = backup.quorra(*command, check=False)
+        assert refusal.returncode == 2 and str(live.home / "data") in refusal.stderr
+
+    backup.quorra("restore", "--data-dir", backup.home / "data")
+    play(backup.up(), [2])
+    play(live, [3])
+    assert (check_live(live), check_live(backup)) == ([0, 1, 3], [0, 2])
+
+
+def test_of_two_directories_that_name_one_data_dir_only_one_can_use_it(make_cluster):
+    first, second, hidden = (make_cluster(synthetic_study(RUNS)) for _ in range(3))
+    stopped_after(first, [0], "--data-dir", first.home / "data")
+    copy(first.dir, second.dir)
+    first.dir.rename(hidden.dir)  # so that, as on another machine, the copy cannot see it
+    second.quorra("restore")
+
+    hidden.up()
+    assert "is in use by another copy" in second.run(check=False).stderr
+    hidden.down()
+    stopped_after(second, [1])
+    assert "belongs to another copy" in hidden.run(check=False).stderr
+    assert check_live(second.up()) == [0, 1]
+
+
+@pytest.mark.parametrize("how", ["cp", "tar"])
+def test_a_backup_that_is_written_over_the_study_is_known_for_one(make_cluster, how):
+    cluster = stopped_after(make_cluster(synthetic_study(RUNS)), [0])
+    copy(cluster.dir, cluster.home / "backup")
+    secret = stopped_after(cluster, [1]).secret
+    copy(cluster.home / "backup", cluster.dir, how)
+
+    assert "is a copy" in cluster.quorra("up", cluster.study_file).stderr
+    play(cluster, [2])
+    assert check_live(cluster) == [0, 2] and cluster.secret != secret
+
+
+def test_a_backup_is_restored_with_its_data_dir_while_the_study_is_under_load(make_cluster):
+    cluster = make_cluster(synthetic_study(ENDLESS, "--seconds=0.2"))
+    data, backup = cluster.home / "data", cluster.home / "backup"
+    stopped_after(cluster, [0, 1], "--data-dir", data)
+    copy(cluster.dir, backup / "study")
+    copy(data, backup / "data")
+    old_run = cluster.start_run()
+    cluster.wait_for_committed(12)
+    assert "is running" in cluster.quorra("restore", check=False).stderr
+
+    put_back(backup / "study", cluster.dir)
+    put_back(backup / "data", data)
+    cluster.quorra("restore")
+    assert old_run.wait(PATIENCE_S) == 2
+    wait_until(lambda: not cluster.processes(), "the old nodes to stop")
+    assert check_live(cluster.up()) == [0, 1]
+    cluster.start_run()
+    cluster.wait_for_committed(12)
+    assert check_live(cluster)[:2] == [0, 1]
+
+
+def three_hosts(make_cluster: MakeCluster) -> list[Cluster]:
+    """Each has its own directory and data directory, and a backup of both after runs 0 and 1."""
+    study = synthetic_study(RUNS, changes={"server": {"ranks": 3}})
+    first, *others = hosts = [make_cluster(study) for _ in range(3)]
+    net = private_network()
+
+    def site(host: Cluster) -> tuple:
+        address = f"{net}{hosts.index(host) + 1}"
+        return "--host", address, "--base-port", 10500, "--data-dir", host.home / "data"
+
+    first.up(*site(first), "--ranks", 1, "--no-wait")
+    first.quorra("invite", first.home / "invitation")
+    for host in others:
+        host.quorra("server", "--invitation", first.home / "invitation", *site(host), "--no-wait")
+    first.wait_until_healthy()
+    play(first, [0, 1])
+    stop(hosts)
+    for host in hosts:
+        for name in ("study", "data"):
+            copy(host.home / name, host.home / "backup" / name)
+    return hosts
+
+
+def stop(hosts: list[Cluster]) -> None:
+    for host in hosts:
+        host.down()
+    wait_until(lambda: not any(host.processes() for host in hosts), "every host to stop")
+
+
+def start(host: Cluster) -> None:
+    host.quorra("server", "--ranks", 0, "--no-wait")
+
+
+def restore(host: Cluster, *options: str | Path) -> None:
+    for name in ("study", "data"):
+        put_back(host.home / "backup" / name, host.home / name)
+    host.quorra("restore", *options)
+    wait_until(lambda: not host.processes(), "the old nodes to stop")
+    start(host)
+
+
+def test_hosts_with_their_own_directories_are_restored_while_the_others_still_run(make_cluster):
+    first, second, third = hosts = three_hosts(make_cluster)
+    for host in hosts:
+        start(host)
+    play(first, [2, 3])
+
+    restore(first)
+    invitation = first.home / "new-invitation"
+    first.quorra("invite", invitation)
+    play(third, [4])  # what is left of the old study goes on, and must stay apart
+    assert not first.status()["serving"]
+    assert "restored" in third.quorra("server", "--invitation", invitation, check=False).stderr
+
+    restore(second, "--invitation", invitation)
+    restore(third, "--invitation", invitation)
+    first.wait_until_healthy()
+    play(third, [5])
+    assert [check_live(host) for host in hosts] == 3 * [[0, 1, 5]]
+
+
+def test_the_backups_of_several_hosts_are_viewed_in_one_directory(make_cluster):
+    first, *_ = hosts = three_hosts(make_cluster)
+    for host in hosts:
+        start(host)
+    play(first, [2])
+    archive = make_cluster(first.study)
+    copy(first.home / "backup" / "study", archive.dir)
+    assert "rank-0" in archive.quorra("view", check=False).stderr
+
+    for host in hosts:
+        for rank in host.home.glob("backup/data/*/rank-*/"):
+            copy(rank, archive.dir / "nodes" / rank.name)
+    with viewing(archive):
+        assert (check_live(archive), check_live(first)) == ([0, 1], [0, 1, 2])
+
+
+# Waits before it attaches, and then sends the number that it was given.
+LATE_SOLVER = """
+import os, pathlib, sys, time
+import numpy, quorra
+
+home, value = pathlib.Path(__file__).parent, sys.argv[1]
+(home / f"{value}.pid").write_text(str(os.getpid()))
+while not (home / f"{value}.go").exists():
+    time.sleep(0.05)
+try:
+    with quorra.attach(numpy.arange(1000)) as writer:
+        for step in range(4):
+            writer.send("depth", step, numpy.full(1000, float(value)))
+    outcome = "counted"
+except quorra.QuorraError as error:
+    outcome = type(error).__name__
+(home / f"{value}.outcome").write_text(outcome)
+"""
+
+
+def read_when_written(file: Path) -> str:
+    return wait_until(lambda: file.read_text() if file.exists() else "", file.name)
+
+
+@pytest.mark.parametrize(
+    "launcher, fate",
+    [("local", "deleted"), ("local", "restored"), ("slurm", "restored"), ("own", "deleted")],
+)
+def test_a_job_counts_only_in_the_study_that_started_it(make_cluster, launcher, fate):
+    with contextlib.ExitStack() as cleanup:
+        cluster = make_cluster({"runs": {"count": 1}})
+        solver = cluster.home / "solver.py"
+        solver.write_text(LATE_SOLVER)
+        if launcher == "slurm":
+            cluster.environment |= cleanup.enter_context(Slurm()).variables
+            cluster.revise({"runs": {"scheduler": "slurm", "slurm": {"poll_interval": 0.5}}})
+
+        def launch(value: int) -> "subprocess.Popen[str]":
+            command = [sys.executable, str(solver), str(value)]
+            cluster.revise({"runs": {"command": command}})
+            if launcher != "own":
+                process = cluster.start_run()
+            else:
+                own = [sys.executable, ROOT / "examples/own-launcher/launcher.py", cluster.up().dir]
+                process = subprocess.Popen(own + command, env=cluster.environment, text=True)
+                cleanup.callback(process.kill)
+            pid = int(read_when_written(cluster.home / f"{value}.pid"))
+            cleanup.callback(send_signal, pid, signal.SIGKILL)
+            return process
+
+        copy(stopped_after(cluster, []).dir, cluster.home / "backup")
+        first = launch(111)
+        os.kill(first.pid, signal.SIGSTOP)
+        cluster.kill_everything()
+        first.kill()
+        shutil.rmtree(cluster.dir)
+        if fate == "restored":
+            copy(cluster.home / "backup", cluster.dir)
+            cluster.quorra("restore")
+
+        second = launch(2)
+        (cluster.home / "111.go").touch()
+        assert read_when_written(cluster.home / "111.outcome") == "Refused"
+        (cluster.home / "2.go").touch()
+        assert second.wait(PATIENCE_S) == 0
+
+        import quorra
+
+        assert float(quorra.open(cluster.dir)["depth"].max()) == 2
+        assert [len(run["attempts"]) for run in runs_of(cluster.up())] == [1]
+
+
+def test_a_job_that_had_attached_gives_up_after_a_restore(make_cluster):
+    cluster = make_cluster({"runs": {"count": 1}})
+    script_solver(cluster, "hold()")
+    copy(stopped_after(cluster, []).dir, cluster.home / "backup")
+    cluster.start_run()
+    wait_until_holding(cluster, 1)
+    (job,) = job_processes(cluster)
+    cluster.kill_everything()
+    put_back(cluster.home / "backup", cluster.dir)
+    cluster.quorra("restore")
+    cluster.up()
+
+    release(cluster)
+    log = cluster.dir.with_suffix(".old") / "runs/0/1/solver.log"
+    try:
+        wait_until(lambda: "restored since the run attached" in log.read_text(), "the job to end")
+    finally:
+        send_signal(job, signal.SIGKILL)
+    assert runs_of(cluster)[0]["attempts"] == []
