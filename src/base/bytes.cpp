@@ -18,8 +18,6 @@ namespace quorra {
 namespace {
 
 constexpr size_t kPooledFrom = 64 << 10;
-constexpr size_t kCacheLine = 64;
-constexpr size_t kBlock = 4 << 10;
 
 // Rounds up, so that buffers of similar sizes can stand in for each other.
 size_t size_class(size_t size) {
@@ -49,7 +47,7 @@ Buffer Buffer::allocate(size_t size) {
       pool().give_back({memory, taken});
     });
   } else if (size > 0) {
-    const std::align_val_t alignment{size % kBlock == 0 ? kBlock : kCacheLine};
+    const std::align_val_t alignment{size % kDiskBlock == 0 ? kDiskBlock : kCacheLine};
     buffer.data_.reset(static_cast<std::byte*>(operator new(size, alignment)),
                        [alignment](std::byte* memory) { operator delete(memory, alignment); });
   }

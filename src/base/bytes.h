@@ -13,6 +13,10 @@ using ByteView = std::span<const std::byte>;
 using MutableBytes = std::span<std::byte>;
 using Bytes = std::vector<std::byte>;
 
+constexpr size_t kCacheLine = 64;
+// Large reads are cheapest when their offset, size and memory are all multiples of this.
+constexpr size_t kDiskBlock = 4 << 10;
+
 inline ByteView bytes_of(std::string_view text) { return std::as_bytes(std::span(text)); }
 inline std::string_view text_of(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
@@ -26,7 +30,7 @@ uint64_t checksum(ByteView bytes, uint64_t seed = 0);
 class Buffer {
  public:
   Buffer() = default;
-  // Uninitialised, and aligned to 64 bytes (to 4 KiB, if it is a multiple of that or has 64 KiB).
+  // Uninitialised, and aligned to kCacheLine (to kDiskBlock, if a multiple of it or from 64 KiB).
   static Buffer allocate(size_t size);
   static Buffer copy_of(ByteView bytes);
 

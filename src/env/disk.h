@@ -15,9 +15,6 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Large reads are cheapest when their offset, size and memory are all multiples of this.
-constexpr size_t kDiskBlock = 4 << 10;
-
 // Blocking. Any thread may read while one appends. An open file stays readable when removed.
 class File {
  public:

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "base/errors.h"
-#include "env/disk.h"
 #include "os/os_network.h"
 
 namespace quorra {
@@ -14,7 +13,7 @@ namespace {
 // they would all compete for a few sets of the cache, so each frame starts a line further in.
 // Whole blocks stay aligned, since those can go to the disk without a copy.
 Buffer room_for_bulk(size_t size) {
-  constexpr size_t kStaggeredFrom = 64 << 10, kCacheLine = 64;
+  constexpr size_t kStaggeredFrom = 64 << 10;
   if (size < kStaggeredFrom || size % kDiskBlock == 0) return Buffer::allocate(size);
   thread_local size_t offset = 0;
   offset = (offset + kCacheLine) % kDiskBlock;

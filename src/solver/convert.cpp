@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+
 // Highway compiles the rest of this file once for each instruction set.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "solver/convert.cpp"
@@ -78,7 +80,6 @@ bool convert_batches(const From* in, To* out, size_t count) {
 
 template <class From, class To>
 bool convert_all(const From* in, To* out, size_t count, Stores stores) {
-  constexpr size_t kCacheLine = 64;
   constexpr size_t kStreamedFrom = 4096;  // fewer do not repay the wait at the end
   if (stores == Stores::kCached || count < kStreamedFrom) {
     return convert_batches<Stores::kCached>(in, out, count);
