@@ -54,15 +54,13 @@ void Epochs::settle() {
                            [&](Token token) { return ledger.find(token)->open(); })) {
     return give_up("one of its attempts was fenced");
   }
-  bool prepared = true;
   for (const auto& [name, shards] : ledger.loads()) {
     const RankView& rank = roster_.at(name);
     if (!rank.up()) return give_up(name + " is away");
     if (rank.report.refused == commit.proposal)
       return give_up(name + " lacks one of its attempts, or room for its records");
-    prepared = prepared && rank.report.prepared == commit.proposal;
   }
-  if (prepared) {
+  if (every_holder_has_prepared()) {
     commit_ticket_ = sequencer_.submit(commit);
   } else if (!every_copy_is_ready()) {
     give_up("a copy was lost");
@@ -87,17 +85,15 @@ bool Epochs::every_copy_is_ready() const {
   return true;
 }
 
-std::vector<RankName> Epochs::primaries() const {
-  std::set<RankName> names;
-  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
-    names.insert(reign_.decided().holders(shard).front());
-  }
-  return {names.begin(), names.end()};
+bool Epochs::every_holder_has_prepared() const {
+  return std::ranges::all_of(reign_.decided().loads(), [this](const auto& holder) {
+    return roster_.at(holder.first).report.prepared == proposal_->commit.proposal;
+  });
 }
 
-std::map<Token, size_t> Epochs::count_whole(const std::vector<RankName>& ranks) const {
+std::map<Token, size_t> Epochs::count_whole(const LedgerState::Primaries& primaries) const {
   std::map<Token, size_t> counts;
-  for (const RankName& name : ranks) {
+  for (const auto& [name, shards] : primaries) {
     for (Token token : roster_.at(name).report.whole) ++counts[token];
   }
   return counts;
@@ -146,7 +142,7 @@ void Epochs::propose_if_ready() {
       reign_.published().epoch() != ledger.epoch() || !every_copy_is_ready()) {
     return stalled_since_.reset();
   }
-  const std::vector<RankName> ranks = primaries();
+  const LedgerState::Primaries ranks = ledger.primaries();
   std::map<Token, size_t> whole = count_whole(ranks);
   std::vector<Token> batch;
   std::ranges::copy_if(attempts_.sealed(), std::back_inserter(batch),
@@ -172,9 +168,7 @@ void Epochs::note_stall() {
 
 bool Epochs::ranks_are_waiting() const {
   if (!proposal_) return reign_.published().epoch() != reign_.decided().epoch();
-  return std::ranges::all_of(reign_.decided().loads(), [this](const auto& holder) {
-    return roster_.at(holder.first).report.prepared == proposal_->commit.proposal;
-  });
+  return every_holder_has_prepared();
 }
 
 std::vector<RankName> Epochs::unprepared() const {
@@ -215,10 +209,10 @@ std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& lat
 std::vector<RankName> Epochs::starved() const {
   std::vector<RankName> names;
   if (!stalled_since_) return names;
-  const std::vector<RankName> ranks = primaries();
+  const LedgerState::Primaries ranks = reign_.decided().primaries();
   std::map<Token, size_t> whole = count_whole(ranks);
   const size_t up = roster_.count_up();
-  for (const RankName& name : ranks) {
+  for (const auto& [name, shards] : ranks) {
     const std::vector<Token>& held = roster_.at(name).report.whole;
     const std::set<Token> has(held.begin(), held.end());
     // One late attempt may be its solver's fault, but not several, nor one that is trying.

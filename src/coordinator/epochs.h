@@ -30,9 +30,9 @@ class Epochs {
 
  private:
   bool every_copy_is_ready() const;
-  std::vector<RankName> primaries() const;
-  // For each sealed attempt, how many of those ranks hold it whole.
-  std::map<Token, size_t> count_whole(const std::vector<RankName>& ranks) const;
+  bool every_holder_has_prepared() const;
+  // For each sealed attempt, how many of the primaries hold it whole.
+  std::map<Token, size_t> count_whole(const LedgerState::Primaries& primaries) const;
   uint64_t most_record_bytes() const;
   size_t runs_in_a_record() const;
   // The one primary, if there is one, of whose backups most are `late`, while no other rank is.

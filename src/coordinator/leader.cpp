@@ -264,8 +264,8 @@ void Leader::describe(Health& health) const {
   health.committed = reign_.published().at(health.epoch).runs;
   health.fully_replicated =
       health.serving && placement_.fully_replicated() &&
-      std::ranges::all_of(reign_.decided().loads(), [this](const auto& voter) {
-        return roster_.at(voter.first).up() && roster_.at(voter.first).visitor != 0;
+      std::ranges::all_of(reign_.decided().loads(), [this](const auto& holder) {
+        return roster_.at(holder.first).up() && roster_.at(holder.first).visitor != 0;
       });
   for (const auto& [name, rank] : roster_.views()) health.ranks.push_back(health_of(name, rank));
   health.slabs_sent = attempts_.slabs_sent();

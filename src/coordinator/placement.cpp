@@ -74,7 +74,8 @@ void Placement::choose_targets() {
     return;
   }
   const TargetChooser::Candidates ranks = candidates();
-  if (std::ranges::all_of(ledger.loads(), [&](const auto& v) { return ranks.contains(v.first); })) {
+  const auto is_candidate = [&](const auto& holder) { return ranks.contains(holder.first); };
+  if (std::ranges::all_of(ledger.loads(), is_candidate)) {
     targets_ = TargetChooser(ledger, ranks, reign_.config.replicas).balance();
   }
 }

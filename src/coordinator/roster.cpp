@@ -181,13 +181,10 @@ bool Roster::loaded(const RankView& rank, ShardId shard) const {
 }
 
 std::optional<uint32_t> Roster::staging_slots() const {
-  const LedgerState& ledger = reign_.decided();
-  std::map<RankName, uint64_t> shares;
-  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
-    shares[ledger.holders(shard).front()] += reign_.config.layout.run_bytes({shard, shard + 1});
-  }
   uint64_t slots = UINT32_MAX;
-  for (const auto& [name, bytes] : shares) {
+  for (const auto& [name, shards] : reign_.decided().primaries()) {
+    uint64_t bytes = 0;
+    for (ShardId shard : shards) bytes += reign_.config.layout.run_bytes({shard, shard + 1});
     const uint64_t budget = at(name).report.stats.staging_budget;
     if (budget == 0) return std::nullopt;
     slots = std::min(slots, budget / bytes);

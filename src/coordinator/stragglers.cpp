@@ -98,10 +98,7 @@ void Stragglers::measure_intake() {
   const Duration elapsed = reign_.now() - intake_measured_at_;
   if (elapsed < 1s) return;
   intake_measured_at_ = reign_.now();
-  std::map<RankName, int> primaries;
-  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
-    ++primaries[reign_.decided().holders(shard).front()];
-  }
+  auto primaries = reign_.decided().primaries();
   std::vector<double> bests;
   std::vector<uint64_t> stored;
   for (const auto& [name, shards] : reign_.decided().loads()) {
@@ -109,7 +106,7 @@ void Stragglers::measure_intake() {
     const uint64_t total = roster_.at(name).report.stats.bytes_received;
     const uint64_t before = std::exchange(record.bytes_received, total);
     record.intake = before == 0 || before > total ? 0 : double(total - before) / seconds(elapsed);
-    record.intake /= std::max(1, primaries[name]);
+    record.intake /= double(std::max<size_t>(1, primaries[name].size()));
     record.best_intake = std::max(record.best_intake * fade(elapsed, kPeaksFade), record.intake);
     bests.push_back(record.best_intake);
     stored.push_back(roster_.at(name).report.stats.stored_bytes);

@@ -44,6 +44,14 @@ bool LedgerState::holds(const RankName& rank, ShardId shard) const {
   return std::ranges::find(placement_[shard], rank) != placement_[shard].end();
 }
 
+LedgerState::Primaries LedgerState::primaries() const {
+  Primaries shards_of;
+  for (ShardId shard = 0; shard < shards(); ++shard) {
+    if (!placement_[shard].empty()) shards_of[placement_[shard].front()].push_back(shard);
+  }
+  return shards_of;
+}
+
 bool LedgerState::retired(const RankName& rank) const {
   const auto found = members_.find(rank);
   return found != members_.end() && found->second.draining && !loads_.contains(rank) &&

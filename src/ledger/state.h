@@ -81,6 +81,9 @@ class LedgerState {
   uint32_t shards() const { return static_cast<uint32_t>(placement_.size()); }
   // The ranks that hold any shard, with the number that each holds.
   const std::map<RankName, uint32_t>& loads() const { return loads_; }
+  // The ranks that are primaries, with the shards of each.
+  using Primaries = std::map<RankName, std::vector<ShardId>>;
+  Primaries primaries() const;
   const std::set<RankName>& arbiters() const { return arbiters_; }
   bool retired(const RankName& rank) const;
   // The index of the last entry that changed a shard's holders, the arbiters or a rank's address.

@@ -49,7 +49,7 @@ bool maps_file_is_current(const StudyDirectory& directory) {
     if (ledger.head().index > 0) seen.insert(duty.name);
     if (ledger.head().index > newest.head().index) newest = std::move(ledger);
   }
-  const auto was_seen = [&](const auto& voter) { return seen.contains(voter.first); };
+  const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
   return !seen.empty() && newest.head().index >= *witness &&
          std::ranges::all_of(newest.decided().loads(), was_seen);
 }

@@ -66,9 +66,9 @@ bool Autopsy::marks_sound(const RankName& rank) const { return heads_.at(rank) =
 
 bool Autopsy::votes(const RankName& rank) const {
   return ledger_.head().index == 0 ||
-         std::ranges::any_of(ledger_.decided().loads(), [&](const auto& voter) {
-           return voter.first == rank || !voters_known_to_.contains(voter.first) ||
-                  voters_known_to_.at(voter.first).contains(rank);
+         std::ranges::any_of(ledger_.decided().loads(), [&](const auto& holder) {
+           return holder.first == rank || !voters_known_to_.contains(holder.first) ||
+                  voters_known_to_.at(holder.first).contains(rank);
          });
 }
 

@@ -23,7 +23,7 @@ class Autopsy {
   bool fully_replicated() const;
   // Whether the rank's own ledger is the newest.
   bool marks_sound(const RankName& rank) const;
-  // Whether a takeover that adopts any present voter's ledger might ask for the rank's vote.
+  // Whether a takeover that adopts any present holder's ledger might ask for the rank's vote.
   bool votes(const RankName& rank) const;
   // The ranks whose directories the study cannot do without: the holders of each shard that no disk
   // can rebuild, and the blank voters of a published entry, if there are `replicas` of them.
