@@ -50,6 +50,7 @@ two, and then whichever part you mean to change.
 
 - [Synthetic solvers](synthetic-solvers.md): values that a checker can recompute.
 - [Models and simulation](simulation.md): what they found, and where they were themselves wrong.
+- [Tests that had been weakened](weakened-tests.md): making each as strict again, and what that showed.
 - [The audit](audit.md): checking each promise from outside, on real processes under faults.
 - [Tests that failed now and then](flaky-tests.md): why load hides races, and stalls show them.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.

@@ -57,7 +57,7 @@ We removed 22 rules from the code, one at a time, and ran 600 or 2,400 seeds and
 | Seeds (12) | four syncs, dropping the cache in recovery, section checksums, keeping a copy until the move is published, waiting for backups, outcomes only from the published ledger, the read proof, its echoes, vouching |
 | Scenarios only (6) | promises, the witness, resigning by the clock, the old voters' quorum; and, with scenarios written because nothing caught them, forgiving silence during an outage and rechecking copies just before publishing |
 | The models only (3) | enlisting, asking earlier voters, checkpointing only the published |
-| Nothing (1) | asking etcd before a read, which [later rules](quorums-of-few.md) made redundant |
+| Nothing (1) | asking etcd before a read, which [later rules](quorums-of-few.md) made redundant; it [now](weakened-tests.md) has a scenario |
 
 Those later rules were removed in the same way, and scenarios catch each: a quorum of at least
 `replicas`, doubt about unvouched marks and about unvouched promises, vouched echoes, the roll call,
@@ -82,15 +82,16 @@ corrected after failing seeds.
   That seed, 2006628, also showed that a move could wait 127 s for its new primary to load, and was
   never given up. Moves [now have a deadline](failover.md#a-move-hangs).
 - It forgave a destroyed rank that no rank's ledger named as a voter, though an entry that only etcd had did.
-  With one replica the study then stopped, as it may, and that was taken for a hang. It now reads etcd's too.
+  With one replica the study then stopped, as it may, and that was taken for a hang. It then read etcd's too,
+  which excused too much and was [reverted](weakened-tests.md).
 - Its contacts dropped coordinators that the leader had not listed yet. Real supervisors list them all.
 - It met the two-voter limit above, as the model had. That was the system's fault, and for a while we
   wrongly had the seeds avoid it. They no longer do.
 
 One check was narrowed. In 2 of 10,000 seeds, a solver was started for a run that had already been
 counted, a leader whose clock had stopped admitted it, and the true leader refused it. The checker
-called that a lost run. Attempts that start after their run was counted are now exempt: refusal
-is their only right outcome. Seed 1874 failed in the same way, and its trace is the same up to the
+called that a lost run. Attempts that start after their run was counted were made exempt, and must
+[now](weakened-tests.md) be refused for that very reason. Seed 1874 failed in the same way, and its trace is the same up to the
 refusal, before and after. The system did not change. It admits from the decided ledger, so an etcd
 that forgets can take an admission back, as [the protocol](../docs/protocol.md#attempts) now says.
 

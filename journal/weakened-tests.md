@@ -1,0 +1,61 @@
+# Tests that had been weakened
+
+**Problem.** A review of the history found four commits in which a test had given way to the code. Each
+check is now at least as strict as it was, and a planted bug or a doctored record shows that it can fail.
+
+## When a simulated study may stop
+
+Once `replicas` disks counted as lost, any hang was accepted if the leader named any rank's directory. One
+commit had also kept a destroyed rank among the lost disks while only etcd called it a voter. That commit is
+reverted, and the disks must now show what is missing. We sorted the 123 stops that 16,000 seeds had been excused:
+
+| What was missing | Stops | Now |
+|---|---|---|
+| A shard at the published epoch, or `replicas` of the published voters | 116 | excused |
+| A shard at an epoch that was decided but not yet published | 6 | excused |
+| Nothing, it seemed (seed 6650) | 1 | excused, after a correction below |
+| Only a voter of an entry that was never published | 0 | a failure |
+
+- **Wrong guess: that only the published epoch need count.** In the six, etcd held a `Commit` and every copy of
+  its record was lost before it was published. A new leader would find the same disks and the same etcd if the epoch
+  had been acknowledged and the disks had then gone back, so it must stop. The leader that made the entry does know
+  better, but using that would need a way to take back a decided entry. We did not build one.
+- **Wrong guess: that the synced bytes are the ones to look at.** In seed 6650 a drained rank had rightly deleted
+  its copy before the new holder was destroyed. The deletion was not synced, so the copy seemed to be there. This
+  check now looks at the files that a restart would find.
+
+With the new rule, 32,399 of the first 32,400 seeds pass. Seed 31519 fails with the old rule too, and no disk is lost
+in it. Two of its solvers each happen to compute for over 100 s, and take turns at one staging slot, so the study
+is still at work when its 240 s are up. We left the limit as it is.
+
+## A late duplicate
+
+A solver that started after its run was counted could be refused for any reason. It must now be told that the
+run is in the manifest, and since which epoch, whether or not it had been admitted. No seed objected.
+
+## One planted bug for two rules
+
+The doubt about unvouched ranks was planted in `Electorate`, which removes it from both the takeover and the
+sequencer. That bug stays, and each half is now also planted alone.
+
+**Wrong guess: that each half would show a stale answer.** The sequencer's does. Without the takeover's, the leader
+adopts the old ledger, the sequencer will not publish it, and the study never recovers. Two `Amnesia` scenarios fail so.
+
+Asking etcd before a read is [redundant](quorums-of-few.md) for the answers, so no checker of answers can miss it. A
+scenario cuts the leader off from etcd for less than its lease, and requires that it show nothing meanwhile.
+
+## Earlier voters in the model
+
+The two rules about earlier voters were shown to be needed only with one replica. They now use two replicas,
+with two founders and two spares. A bound had to be chosen under which the whole model can also be searched:
+
+| Changes of voters | With both rules | Without their marks | Without asking them in a takeover |
+|---|---|---|---|
+| Two | over 2 GB at 16 million states | breaks, 3 s | breaks, 41 s |
+| **One** | holds, 4.8 million states, 15 s | breaks, 2 s | breaks, 10 s |
+
+## Steady buffers
+
+The old test, put back word for word, fails: it marked one byte, and so wanted the very same address again. The pool
+now cuts a small buffer from any warm pages, which serves as well. The new test marks every byte and wants no fresh
+page. It also takes the steady buffer while the odd one is in use, since afterwards the odd one's pages would hide a loss.
