@@ -30,6 +30,7 @@ two, and then whichever part you mean to change.
 - [Errors across ranks](errors-across-ranks.md): how one rank's mistake reaches the others without a hang.
 - [Forked children](forked-children.md): why a fork pauses the library's thread, and closes its sockets.
 - [Python's arrays](python-arrays.md): masks, and the other things that NumPy converts without a word.
+- [A run on another mesh](mesh-fingerprint.md): a fingerprint that tells renumbering from round-off.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
 
 ## Running a study

@@ -23,5 +23,8 @@ is leaked, since its thread and its MPI communicator are the parent's.
 | A list of sockets under a lock, closed by `pthread_atfork` | Every `socket` and `close` must hold the lock. The thread may also hold the buffer pool's lock, or one of OpenSSL's, at the moment of the fork, and a child that attaches its own run would then hang. |
 | The same list, with the thread paused between two tasks for the fork | The list needs no lock, and the thread holds none. A fork waits for the tasks that are already queued, none of which waits for a server. |
 
+**Under load,** 66 runs of 200,000 cells forked 1,980 times between their sends, while servers were being
+killed. No child hung, and every run counted. A fork of Python took 3.7 ms at the median, and 21 ms at worst.
+
 **The test** of a child that outlives its killed parent sets the silence timeout to an hour. So only the
 closing of the connections can let the next attempt in, and no time needs to be measured.

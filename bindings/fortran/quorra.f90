@@ -45,13 +45,13 @@ module quorra
   procedure(c_sender), bind(c, name="quorra_send_f32") :: c_send_32
 
   interface
-    integer(c_int) function c_attach(comm, dir, run, cell_ids, count, handle) &
+    integer(c_int) function c_attach(comm, dir, run, cell_ids, count, centres, axes, handle) &
       bind(c, name="quorra_fortran_attach")
       import
-      type(c_ptr), value :: comm, dir
+      type(c_ptr), value :: comm, dir, centres
       integer(c_int64_t), value :: run
       integer(c_int64_t), intent(in) :: cell_ids(*)
-      integer(c_size_t), value :: count
+      integer(c_size_t), value :: count, axes
       type(c_ptr), intent(out) :: handle
     end function
     integer(c_int) function c_finish(handle) bind(c, name="quorra_finish")
@@ -79,15 +79,19 @@ module quorra
 contains
 
   ! `comm` is an integer handle: with mpi_f08, pass comm%MPI_VAL. Without it, the run has one rank.
-  subroutine attach_64(self, cell_ids, comm, dir, run, status)
+  ! `centres(:, i)` holds the one to three coordinates of `cell_ids(i)`.
+  subroutine attach_64(self, cell_ids, comm, dir, run, status, centres)
     class(quorra_run), intent(inout) :: self
     integer(c_int64_t), intent(in) :: cell_ids(:)
     integer, intent(in), optional, target :: comm
     character(*), intent(in), optional :: dir
     integer, intent(in), optional :: run
     integer, intent(out), optional :: status
+    real(c_double), intent(in), optional :: centres(:, :)
     character(:, c_char), allocatable, target :: dir_text
-    type(c_ptr) :: comm_pointer, dir_pointer
+    real(c_double), allocatable, target :: coordinates(:, :)
+    type(c_ptr) :: comm_pointer, dir_pointer, centres_pointer
+    integer(c_size_t) :: axes
 
     call self%detach()
     comm_pointer = c_null_ptr
@@ -99,8 +103,18 @@ contains
       dir_text = trim(dir)//c_null_char
       dir_pointer = c_loc(dir_text)
     end if
+    centres_pointer = c_null_ptr
+    axes = 0
+    if (present(centres)) then
+      coordinates = centres
+      axes = max(size(centres, 1), 1)
+      ! Otherwise the pointer stays null, for which every rank is refused.
+      if (size(centres, 2) == size(cell_ids) .and. size(centres) > 0) then
+        centres_pointer = c_loc(coordinates)
+      end if
+    end if
     call settle(c_attach(comm_pointer, dir_pointer, self%id, cell_ids, &
-                         size(cell_ids, kind=c_size_t), self%handle), status)
+                         size(cell_ids, kind=c_size_t), centres_pointer, axes, self%handle), status)
     if (.not. c_associated(self%handle)) return
     self%id = c_run_id(self%handle)
     self%attempt = c_attempt(self%handle)
@@ -109,13 +123,14 @@ contains
     self%epoch = 0
   end subroutine
 
-  subroutine attach_32(self, cell_ids, comm, dir, run, status)
+  subroutine attach_32(self, cell_ids, comm, dir, run, status, centres)
     class(quorra_run), intent(inout) :: self
     integer(c_int32_t), intent(in) :: cell_ids(:)
     integer, intent(in), optional :: comm, run
     character(*), intent(in), optional :: dir
     integer, intent(out), optional :: status
-    call attach_64(self, int(cell_ids, c_int64_t), comm, dir, run, status)
+    real(c_double), intent(in), optional :: centres(:, :)
+    call attach_64(self, int(cell_ids, c_int64_t), comm, dir, run, status, centres)
   end subroutine
 
   subroutine send_64(self, field, step, values, status)

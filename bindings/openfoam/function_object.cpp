@@ -1,6 +1,7 @@
 // An OpenFOAM function object that streams fields to Quorra. docs/openfoam.md is the guide.
 #include <quorra/quorra_mpi.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <iostream>
@@ -9,6 +10,7 @@
 #include <quorra/quorra.hpp>
 
 #include "addToRunTimeSelectionTable.H"
+#include "calculatedFvPatchFields.H"
 #include "fvMeshFunctionObject.H"
 #include "labelIOList.H"
 #include "volFields.H"
@@ -18,6 +20,9 @@ namespace {
 
 // As a share of the interval. OpenFOAM lands on its output times far more closely than this.
 constexpr double kTimeTolerance = 1e-3;
+
+template <class Type>
+using VolField = GeometricField<Type, fvPatchField, volMesh>;
 
 // A mistake in controlDict, or in how the case is run.
 struct Mistake : std::runtime_error {
@@ -41,11 +46,23 @@ std::vector<int64_t> global_cell_ids(const fvMesh& mesh) {
   return {addressing.begin(), addressing.end()};
 }
 
+std::vector<double> cell_centres(const fvMesh& mesh) {
+  std::vector<double> coordinates;
+  for (const vector& centre : mesh.cellCentres()) {
+    coordinates.insert(coordinates.end(), {centre.x(), centre.y(), centre.z()});
+  }
+  return coordinates;
+}
+
 std::vector<Source> read_sources(const dictionary& dict) {
   const dictionary* fields = dict.findDict("fields");
   if (!fields) throw Mistake("controlDict names no fields. Add, say: fields { depth h; }");
   std::vector<Source> sources;
   for (const entry& line : *fields) {
+    if (!line.isStream() || line.stream().empty() || line.stream().size() > 2) {
+      throw Mistake("controlDict's entry for " + line.keyword() +
+                    " is not a field of the solver's. Write, say: depth h; or: speed U mag;");
+    }
     ITstream& words = line.stream();
     sources.push_back({line.keyword(), word(words), words.size() > 1 ? word(words) : word()});
   }
@@ -62,6 +79,42 @@ double read_interval(const dictionary& dict) {
       "writeInterval");
 }
 
+// Collective, as are the checks that use it.
+bool on_any_rank(bool here) { return returnReduce(here, orOp<bool>()); }
+
+template <class Type>
+bool has_nonzero(const Field<Type>& values) {
+  return std::any_of(values.begin(), values.end(),
+                     [](const Type& value) { return value != pTraits<Type>::zero; });
+}
+
+// Such as wallShearStress, yPlus and wallHeatFlux. What they compute is on `calculated` patches,
+// which tells them from a field that is at rest beside a boundary condition.
+template <class Type>
+void check_lives_in_cells(const VolField<Type>& field) {
+  if (on_any_rank(has_nonzero(field.primitiveField()))) return;
+  bool on_boundary = false;
+  for (const fvPatchField<Type>& patch : field.boundaryField()) {
+    on_boundary |= isType<calculatedFvPatchField<Type>>(patch) && has_nonzero(patch);
+  }
+  if (!on_any_rank(on_boundary)) return;
+  throw Mistake(field.name() +
+                " has values only on the boundary, and Quorra takes those of cells, so its maps "
+                "would be all zeros. Send a field that has values in the cells next to the wall");
+}
+
+// The registry numbers each change to a field, as an event. This is the first of the last changes
+// that the solver has made to its own fields since the event `since`; 0 if it has made none.
+label solvers_first_change(const fvMesh& mesh, label since) {
+  label first = 0;
+  for (const regIOobject* object : mesh.thisDb()) {
+    const bool is_field = isA<volScalarField>(*object) || isA<volVectorField>(*object);
+    if (!is_field || object->ownedByRegistry() || object->eventNo() <= since) continue;
+    first = first == 0 ? object->eventNo() : std::min(first, object->eventNo());
+  }
+  return first;
+}
+
 }  // namespace
 
 class QuorraStream : public fvMeshFunctionObject {
@@ -72,14 +125,24 @@ class QuorraStream : public fvMeshFunctionObject {
       : fvMeshFunctionObject(name, time, dict) {
     or_stop([&] {
       const std::vector<int64_t> ids = global_cell_ids(mesh_);
-      Pstream::parRun() ? run_.emplace(ids, quorra_mpi_group(MPI_COMM_WORLD)) : run_.emplace(ids);
+      const std::vector<double> centres = cell_centres(mesh_);
+      quorra_options options = QUORRA_OPTIONS_INIT;
+      if (dict.lookupOrDefault("compareMesh", true)) {
+        options.centres = centres.data();
+        options.axes = vector::nComponents;
+      }
+      Pstream::parRun() ? run_.emplace(ids, quorra_mpi_group(MPI_COMM_WORLD), &options)
+                        : run_.emplace(ids, &options);
       sources_ = read_sources(dict);
       interval_ = read_interval(dict);
     });
     Info << "Quorra: run " << run_->id() << ", attempt " << run_->attempt() << endl;
   }
 
-  bool execute() override { return true; }
+  bool execute() override {
+    if (!first_turn_) first_turn_ = mesh_.getEvent();
+    return true;
+  }
 
   bool write() override {
     if (!run_ || time_.timeIndex() == time_.startTimeIndex()) return true;
@@ -87,6 +150,7 @@ class QuorraStream : public fvMeshFunctionObject {
       check_time();
       for (const Source& source : sources_) send(source);
     });
+    last_sent_ = mesh_.getEvent();
     if (++step_ == run_->steps()) finish();
     return true;
   }
@@ -132,18 +196,45 @@ class QuorraStream : public fvMeshFunctionObject {
   tmp<scalarField> values_of(const Source& source) const {
     const word& name = source.solver_field;
     if (foundObject<volScalarField>(name)) {
-      return lookupObject<volScalarField>(name).primitiveField();
+      if (source.part.empty()) return cell_values<scalar>(name);
+      throw Mistake(name + " is a scalar. Remove the " + source.part + " after it in controlDict");
+    }
+    if (!foundObject<volVectorField>(name) && foundObject<regIOobject>(name)) {
+      throw Mistake(name + " is a " + lookupObject<regIOobject>(name).type() +
+                    ", and Quorra takes a scalar or a vector for each cell. Make one from it with "
+                    "a function object, such as mag or components");
     }
     if (!foundObject<volVectorField>(name)) {
       throw Mistake("the solver has no scalar or vector field called " + name +
                     ". Correct `fields` in controlDict");
     }
-    const vectorField& vectors = lookupObject<volVectorField>(name).primitiveField();
+    const vectorField& vectors = cell_values<vector>(name);
     if (source.part == "mag") return mag(vectors);
     for (direction axis = 0; axis < vector::nComponents; ++axis) {
       if (source.part == vector::componentNames[axis]) return vectors.component(axis);
     }
     throw Mistake(name + " is a vector. Follow it with x, y, z or mag in controlDict");
+  }
+
+  template <class Type>
+  const Field<Type>& cell_values(const word& name) const {
+    const auto& field = lookupObject<VolField<Type>>(name);
+    check_lives_in_cells(field);
+    check_up_to_date(field);
+    return field.primitiveField();
+  }
+
+  // A function object's result belongs to the registry, and is as old as that object's last turn.
+  // One that has not changed since the start is a constant, unless it was never computed at all.
+  template <class Type>
+  void check_up_to_date(const VolField<Type>& field) const {
+    const bool old = field.eventNo() < solvers_first_change(mesh_, last_sent_);
+    if (!on_any_rank(field.ownedByRegistry() && old)) return;
+    const bool changed = on_any_rank(first_turn_ && field.eventNo() > *first_turn_);
+    if (!changed && on_any_rank(has_nonzero(field.primitiveField()))) return;
+    throw Mistake(field.name() + " has not been computed for time " + time_.timeName() +
+                  ", so its maps would show an earlier one. In controlDict, put the function "
+                  "object that makes it before Quorra's, and let it execute at every time step");
   }
 
   void finish() {
@@ -157,6 +248,8 @@ class QuorraStream : public fvMeshFunctionObject {
   std::vector<Source> sources_;
   double interval_ = 0;
   int64_t step_ = 0;
+  std::optional<label> first_turn_;  // this and the next are events: see solvers_first_change
+  label last_sent_ = mesh_.getEvent();
   std::chrono::duration<double> spent_{};
 };
 

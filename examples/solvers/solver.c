@@ -19,11 +19,18 @@ int main(int argc, char** argv) {
 
   /* Any partition will do. Here the cells are dealt out like cards. */
   int64_t cell_ids[kCells];
+  double centres[kCells];
   size_t count = 0;
   for (int cell = rank; cell < kCells; cell += ranks) cell_ids[count++] = cell;
 
+  /* With the cells' centres, Quorra can refuse a run whose mesh is not the study's. */
+  for (size_t i = 0; i < count; ++i) centres[i] = cell_ids[i] + 0.5;
+  quorra_options options = QUORRA_OPTIONS_INIT;
+  options.centres = centres;
+  options.axes = 1;
+
   quorra_run* run;
-  check(quorra_attach_mpi(NULL, MPI_COMM_WORLD, cell_ids, count, &run));
+  check(quorra_attach_mpi(&options, MPI_COMM_WORLD, cell_ids, count, &run));
   for (int step = 0; step < quorra_step_count(run); ++step) {
     double depth[kCells];
     for (size_t i = 0; i < count; ++i) depth[i] = inflow * (step + 1) / (cell_ids[i] + 100);

@@ -14,7 +14,8 @@ comm = MPI.COMM_WORLD
 # Any partition will do. Here the cells are dealt out like cards.
 cell_ids = np.arange(comm.rank, CELLS, comm.size)
 
-with quorra.attach(cell_ids, comm) as run:
+# With the cells' centres, Quorra can refuse a run whose mesh is not the study's.
+with quorra.attach(cell_ids, comm, centres=cell_ids + 0.5) as run:
     for step in range(run.steps):
         run.send("depth", step, inflow * (step + 1) / (cell_ids + 100))
 # Leaving the block waits for the acknowledgment. An exception abandons the attempt.

@@ -60,7 +60,7 @@ typedef struct quorra_group {
 } quorra_group;
 
 /* Start from QUORRA_OPTIONS_INIT, which leaves everything to the environment. The first rank's
- * options hold for the whole run. */
+ * options hold for the whole run, but each rank gives its own centres. */
 typedef struct quorra_options {
   size_t struct_size;
   /* The study's directory. NULL: $QUORRA_DIR. */
@@ -79,10 +79,16 @@ typedef struct quorra_options {
   /* Optional. Polled during long waits; a nonzero result ends the wait with QUORRA_UNKNOWN. */
   int (*interrupted)(void* context);
   void* interrupted_context;
+  /* Optional, and advised. Where this rank's cells are: `axes` coordinates, 1 to 3, for each of
+   * `cell_ids` in turn, x first. The attempt is refused if the same ids lie elsewhere in the
+   * study's [mesh], or in another run that gave its centres. Those of ghost cells are never looked
+   * at. */
+  const double* centres;
+  size_t axes;
 } quorra_options;
 
 #define QUORRA_OPTIONS_INIT \
-  { sizeof(quorra_options), NULL, -1, 0, 0.0, 0, NULL, NULL }
+  { sizeof(quorra_options), NULL, -1, 0, 0.0, 0, NULL, NULL, NULL, 0 }
 
 /* Collective. Begins an attempt, waiting for as long as the study asks new runs to wait.
  *

@@ -136,6 +136,25 @@ void StudyDirectory::store_texts(const std::string& study, const std::string& ta
   if (read_file(study_file()) != study) replace_file(study_file(), study);
 }
 
+void StudyDirectory::store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const {
+  const fs::path file = path_ / "fingerprint";
+  const std::string contents(mesh ? text_of(encode(*mesh)) : "");
+  if (read_file(file).value_or("") != contents) replace_file(file, contents);
+}
+
+std::optional<MeshFingerprint> StudyDirectory::mesh_fingerprint() const {
+  const fs::path file = path_ / "fingerprint";
+  const std::string contents = fs::exists(file) ? must_read(file) : "";
+  if (contents.empty()) return std::nullopt;
+  try {
+    return decode<MeshFingerprint>(bytes_of(contents));
+  } catch (const CorruptData&) {
+    throw UserError(fmt::format(
+        "{} is damaged, so no run's mesh can be checked. Start the study again, which rewrites it.",
+        file.string()));
+  }
+}
+
 void StudyDirectory::revise(const Study& study) {
   store_texts(study.text, study.table_text);
   const Identity identity = revised(identity_, study);

@@ -7,6 +7,7 @@
 //   study.toml       the study file, as last started
 //   design.csv       likewise the table of parameters that it names, if any
 //   group            if the study has been opened to a group, its name (see trust.h)
+//   fingerprint      of the study's [mesh], if it has one: a MeshFingerprint, encoded
 //   coordinators/    a file for each: its address, then its HTTP URL, on one line (see contacts.h)
 //   witness/         see witness.h
 //   launcher/        see launcher/ending.h
@@ -27,6 +28,7 @@
 #include <vector>
 
 #include "os/credentials.h"
+#include "study/fingerprint.h"
 #include "study/study.h"
 
 namespace quorra {
@@ -58,6 +60,7 @@ class StudyDirectory {
   void revise(const Study& study);
   // The part of that which a host with a copy of the directory needs.
   void store_texts(const std::string& study, const std::string& table) const;
+  void store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const;
 
   static std::string new_secret();
   // Makes the directory an original, with this secret. Open it again afterwards. Its nodes may take
@@ -87,6 +90,7 @@ class StudyDirectory {
   std::filesystem::path study_file() const { return path_ / "study.toml"; }
   std::filesystem::path table_file() const { return path_ / "design.csv"; }
   std::string study_text() const;
+  std::optional<MeshFingerprint> mesh_fingerprint() const;
   std::filesystem::path log_file(const std::string& node) const {
     return path_ / "logs" / (node + ".log");
   }

@@ -17,11 +17,6 @@ void check(int status) {
                                                          : nc_strerror(status));
 }
 
-double grid_centre(const MeshSpec& grid, uint64_t cell, size_t axis) {
-  for (size_t before = 0; before < axis; ++before) cell /= grid.shape[before];
-  return grid.origin[axis] + (cell % grid.shape[axis] + 0.5) * grid.spacing[axis];
-}
-
 class NetcdfFile final : public MapFile {
  public:
   explicit NetcdfFile(const std::filesystem::path& path) {
@@ -132,8 +127,7 @@ class NetcdfFile final : public MapFile {
       const std::string meaning = fmt::format("{} of the cell's centre", "xyz"[axis]);
       fill(define(name, NC_DOUBLE, {"cell"}, meaning, spec->units), contents.study.cells,
            [&](size_t cell) {
-             return contents.mesh ? contents.mesh->centre(cell)[axis]
-                                  : grid_centre(*spec, cell, axis);
+             return contents.mesh ? contents.mesh->centre(cell)[axis] : spec->centre(cell, axis);
            });
       coordinates_ += (coordinates_.empty() ? "" : " ") + name;
     }

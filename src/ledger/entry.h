@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "study/fingerprint.h"
 #include "study/ids.h"
 
 namespace quorra {
@@ -67,7 +68,8 @@ struct Admit {
   Token token = 0;
   uint32_t claim = 0;   // the claimed attempt that this solver was started for, or 0
   bool pinned = false;  // the solver cannot keep the whole run, so ranks must never evict it
-  QUORRA_FIELDS(run, token, claim, pinned)
+  std::optional<MeshFingerprint> mesh;  // if the solver gave its cells' centres
+  QUORRA_FIELDS(run, token, claim, pinned, mesh)
 };
 
 // Ends an open attempt, so that it can never be committed.

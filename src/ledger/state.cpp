@@ -144,6 +144,21 @@ void LedgerState::apply(const Admit& admit) {
   attempt.pinned = admit.pinned;
   attempt.state = Attempt::State::kLive;
   admitted_[admit.token] = {admit.run, attempt.number};
+  if (admit.mesh) hold_to_one_mesh(attempt, *admit.mesh);
+}
+
+// An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
+void LedgerState::hold_to_one_mesh(const Attempt& attempt, const MeshFingerprint& mesh) {
+  if (runs_on_mesh_.empty()) mesh_ = mesh;
+  const std::optional<double> distance = mesh_mismatch(mesh, mesh_);
+  if (!distance) return void(runs_on_mesh_.insert(attempt.run));
+  apply(
+      Fence{attempt.run, attempt.number,
+            fmt::format("its mesh is not that of run {}: cells with the same ids lie about {:.2g} "
+                        "apart, so the maps would mix different places. Give every run the same "
+                        "mesh, numbered in the same way. If that run's was the wrong one, and it "
+                        "has been counted, start again in a new directory",
+                        *runs_on_mesh_.begin(), *distance)});
 }
 
 void LedgerState::apply(const Fence& fence) {
@@ -152,6 +167,7 @@ void LedgerState::apply(const Fence& fence) {
   if (attempt.number != fence.attempt) return;
   attempt.reason = fence.reason;
   attempt.counts = fence.counts;
+  runs_on_mesh_.erase(fence.run);
   end(attempt, Attempt::State::kFenced);
 }
 

@@ -105,6 +105,7 @@ class LedgerState {
   void apply(const CopyTimer& timer);
 
   std::string why_refused(const Admit& admit) const;
+  void hold_to_one_mesh(const Attempt& attempt, const MeshFingerprint& mesh);
   Attempt& open_attempt(RunId run);
   void end(Attempt& attempt, Attempt::State state);
 
@@ -118,6 +119,9 @@ class LedgerState {
   std::set<RunId> running_;
   std::map<Token, AttemptTimers> timers_;
   std::vector<std::pair<RunId, uint32_t>> ended_;
+  // The runs, live or committed, that gave a fingerprint, and the one that they all match.
+  std::set<RunId> runs_on_mesh_;
+  MeshFingerprint mesh_;
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;
   std::vector<RankName> homes_;

@@ -113,25 +113,39 @@ Mesh parse_mesh(const VtuFile& file) {
   return mesh;
 }
 
+// Calls `visit` with each of a cell's points; with a polyhedron's, once for each face that has it.
+template <class Visit>
+void visit_points(const Mesh& mesh, size_t id, Visit visit) {
+  const auto visit_all = [&](Indices some) {
+    for (const uint32_t point : some) visit(&mesh.points[size_t{3} * point]);
+  };
+  if (mesh.types[id] != kPolyhedron) return visit_all(mesh.cell(id));
+  for (Indices rest = mesh.cell(id).subspan(1); !rest.empty(); rest = rest.subspan(rest[0] + 1)) {
+    visit_all(rest.subspan(1, rest[0]));
+  }
+}
+
 }  // namespace
 
 std::array<double, 3> Mesh::centre(size_t id) const {
   std::array<double, 3> sum{};
   size_t count = 0;
-  const auto add = [&](Indices some) {
-    for (const uint32_t point : some) {
-      for (size_t axis = 0; axis < 3; ++axis) sum[axis] += points[size_t{3} * point + axis];
-    }
-    count += some.size();
-  };
-  if (types[id] != kPolyhedron) {
-    add(cell(id));
-  } else {
-    for (Indices rest = cell(id).subspan(1); !rest.empty(); rest = rest.subspan(rest[0] + 1)) {
-      add(rest.subspan(1, rest[0]));
-    }
-  }
+  visit_points(*this, id, [&](const double* point) {
+    for (size_t axis = 0; axis < 3; ++axis) sum[axis] += point[axis];
+    ++count;
+  });
   return {sum[0] / count, sum[1] / count, sum[2] / count};
+}
+
+std::array<double, 3> Mesh::widths(size_t id) const {
+  std::array<double, 3> low = centre(id), high = low;
+  visit_points(*this, id, [&](const double* point) {
+    for (size_t axis = 0; axis < 3; ++axis) {
+      low[axis] = std::min(low[axis], point[axis]);
+      high[axis] = std::max(high[axis], point[axis]);
+    }
+  });
+  return {high[0] - low[0], high[1] - low[1], high[2] - low[2]};
 }
 
 std::array<std::array<double, 3>, 2> Mesh::bounds() const {

@@ -1,4 +1,4 @@
-// Geometry. Quorra needs it only to draw and export maps.
+// Geometry. Quorra needs it only to draw and export maps, and to check the runs' meshes.
 #pragma once
 
 #include <array>
@@ -37,6 +37,8 @@ struct Mesh {
   }
   // The mean of its points.
   std::array<double, 3> centre(size_t id) const;
+  // How far its points reach along each axis.
+  std::array<double, 3> widths(size_t id) const;
   // The lowest corner, and the highest.
   std::array<std::array<double, 3>, 2> bounds() const;
 };

@@ -1,6 +1,7 @@
 #include "operate/opening.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "config/design_keys.h"
 #include "config/revision.h"
@@ -8,6 +9,7 @@
 #include "directory/files.h"
 #include "directory/trust.h"
 #include "mesh/mesh.h"
+#include "mesh/study_fingerprint.h"
 #include "operate/restore.h"
 #include "plan/plan.h"
 #include "roster/site.h"
@@ -23,6 +25,18 @@ Study last_started(const StudyDirectory& directory, const StudyRoster& roster) {
   const std::optional<StudyTexts> texts = roster.study_texts();
   return parse_study(texts ? texts->study : directory.study_text(), directory.study_file(),
                      directory.identity().home, directory.table_file());
+}
+
+// A study that has begun must start without its mesh's file, which this host may not have.
+std::optional<MeshFingerprint> current_fingerprint(const Study& study, const StudyRoster& roster) {
+  if (!study.mesh) return std::nullopt;
+  try {
+    return fingerprint_of(*study.mesh, study.cells);
+  } catch (const UserError& error) {
+    spdlog::warn("{}\n  Until then, runs are checked against the mesh as it last was.",
+                 error.what());
+    return roster.study_texts().value_or(StudyTexts()).mesh;
+  }
 }
 
 void check_vacant(const fs::path& path, const Study& study) {
@@ -123,7 +137,9 @@ std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const St
   }
   check_room(directory, roster, study, here, 0);
   directory.revise(study);
-  roster.set(StudyTexts{study.text, study.table_text});
+  const std::optional<MeshFingerprint> mesh = current_fingerprint(study, roster);
+  roster.set(StudyTexts{study.text, study.table_text, mesh});
+  directory.store_mesh_fingerprint(mesh);
 
   std::erase_if(sites, [&](const Site& site) { return site.host == here.host; });
   sites.insert(sites.begin(), here);

@@ -53,12 +53,13 @@ struct Tenure {
   std::string host;  // for kRun: where the `quorra run` is whose end is theirs
 };
 
-// A study file, and its table of parameters.
+// A study file, and what a host needs of the files that it names.
 struct StudyTexts {
   std::string study;
   std::string table;
+  std::optional<MeshFingerprint> mesh;
   bool operator==(const StudyTexts&) const = default;
-  QUORRA_FIELDS(study, table)
+  QUORRA_FIELDS(study, table, mesh)
 };
 
 // Not thread-safe. Setters throw UserError.

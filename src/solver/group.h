@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "solver/failure.h"
 
@@ -41,6 +42,18 @@ class Group {
     Bytes bytes = rank() == root ? encode(value) : Bytes();
     broadcast_bytes(bytes, root);
     if (rank() != root) value = decode<T>(bytes);
+  }
+
+  // Gives the first rank every rank's `value`, copied as bytes. The others get nothing.
+  template <class T>
+  std::vector<T> gather(const T& value) {
+    static_assert(std::is_trivially_copyable_v<T> && sizeof(T) % 4 == 0);
+    std::vector<T> all(rank() == 0 ? size() : 0, value);
+    std::vector<quorra_extent> out(size()), in(size());
+    if (rank() != 0) out[0].size = sizeof(T);
+    for (size_t from = 1; from < all.size(); ++from) in[from] = {from * sizeof(T), sizeof(T)};
+    exchange(&value, out, all.data(), in);
+    return all;
   }
 
   void exchange(const void* out, std::span<const quorra_extent> out_extents, void* in,

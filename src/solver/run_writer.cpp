@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "solver/centres.h"
+
 namespace quorra {
 namespace {
 
@@ -51,6 +53,7 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
         throw UserError("it gave no usable cell ids. Pass an array of integers");
     }));
     shuffle_.emplace(group_, layout(), *blocks_, std::span(cell_ids, count));
+    check_mesh(std::span(cell_ids, count));
     get_admitted();
   });
 }
@@ -64,6 +67,15 @@ void RunWriter::agree_on_terms() {
   group_.broadcast(run_);
   group_.agree(failure);
   group_.broadcast(terms_);
+}
+
+// The ledger compares it with the other runs' meshes, at admission.
+void RunWriter::check_mesh(std::span<const int64_t> cell_ids) {
+  const auto mesh = fingerprint_centres(group_, options_, cell_ids, layout().cells);
+  group_.agree(failure_of([&] {
+    if (mesh) check_against_study(*mesh, StudyDirectory(terms_.dir));
+  }));
+  terms_.attempt.mesh = mesh;
 }
 
 void RunWriter::get_admitted() {

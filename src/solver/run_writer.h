@@ -41,6 +41,7 @@ class RunWriter {
   template <class Call>
   Result guarded(Call call);
   void agree_on_terms();
+  void check_mesh(std::span<const int64_t> cell_ids);
   void get_admitted();
   void wait_for_room();
   void agree_on_call(const Result& failure, int64_t call);
@@ -51,7 +52,7 @@ class RunWriter {
   void end(const Failure& failure);
 
   const pid_t process_ = getpid();
-  const quorra_options options_;  // its strings last only as long as attach()
+  const quorra_options options_;  // its strings and centres last only as long as attach()
   Group group_;
   int64_t run_ = -1;
   Terms terms_;

@@ -72,6 +72,8 @@ struct MeshSpec {
   std::string units = "m";
 
   bool is_grid() const { return !shape.empty(); }
+  // Of a grid's cell.
+  double centre(uint64_t cell, size_t axis) const;
 };
 
 // [time]

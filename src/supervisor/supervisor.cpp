@@ -66,7 +66,8 @@ void Supervisor::tick() {
 
 void Supervisor::follow_roster() {
   const std::optional<StudyTexts> texts = roster_.study_texts();
-  if (texts && *texts != StudyTexts{study_.text, study_.table_text}) {
+  if (texts) directory_.store_mesh_fingerprint(texts->mesh);
+  if (texts && (texts->study != study_.text || texts->table != study_.table_text)) {
     directory_.store_texts(texts->study, texts->table);
     study_ = read_study(directory_);
   }

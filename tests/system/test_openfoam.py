@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.openfoam import (
     dam_break,
     edit_controls,
@@ -13,7 +14,7 @@ from support.openfoam import (
     own_output,
     time_directories,
 )
-from support.solvers import assert_maps_hold_exactly
+from support.solvers import assert_maps_hold_exactly, attempts_at
 
 # The first test to run fetches OpenFOAM's headers and builds the function object.
 pytestmark = pytest.mark.timeout(900)
@@ -37,9 +38,88 @@ def test_example_writes_no_time_directories(tmp_path: Path):
         assert time_directories(last_case(cluster, 0)) == []
 
 
-def test_misspelt_field_stops_the_solver_and_is_reported(tmp_path: Path):
-    with dam_break(tmp_path, {"runs": {"count": 1, "max_attempts": 1}}) as cluster:
-        edit_controls(tmp_path / "case", "alpha.water;", "alpha.watre;")
-        result = cluster.run(check=False)
-        assert result.returncode != 0
-        assert "no scalar or vector field called alpha.watre" in result.stdout + result.stderr
+def short_study(home: Path, runs: list[str]) -> Cluster:
+    """Each of `runs` is the shell commands that follow the making of its mesh and fields."""
+    script = 'cd case && blockMesh >log && setFields >>log && eval "${@:QUORRA_RUN+1:1}"'
+    command = ["bash", "-c", script, "solve", *runs]
+    limits = {"count": len(runs), "max_attempts": 1, "concurrency": 3, "stop_early": False}
+    cluster = dam_break(home, {"steps": 2, "runs": {"command": command, **limits}})
+    edit_controls(home / "case", r"endTime +1;", "endTime 0.1;")
+    return cluster
+
+
+def endings(cluster: Cluster) -> list[str]:
+    """Runs the study, and returns why each run failed, or "" if it counts."""
+    cluster.run(check=False)
+    cluster.up()
+    last = [attempts_at(cluster, run)[-1] for run in range(cluster.study["runs"]["count"])]
+    return ["" if attempt["state"] == "committed" else attempt["reason"] for attempt in last]
+
+
+def controls(old: str, new: str) -> str:
+    return f"sed -i 's/{old}/{new}/' system/controlDict"
+
+
+RENUMBER = "renumberMesh -overwrite"
+DECOMPOSE = "decomposePar"
+IN_PARALLEL = "mpirun -n 4 --oversubscribe --bind-to none %s -parallel"
+
+
+def test_only_runs_on_the_studys_mesh_count_however_it_is_stored_or_shared(tmp_path: Path):
+    as_binary = controls("^deltaT", "writeFormat binary; deltaT")
+    six_digits = "foamFormatConvert -constant"
+    same = [
+        "interFoam",
+        f"{as_binary} && blockMesh && interFoam",
+        f"{six_digits} && interFoam",
+        f"{DECOMPOSE} && {IN_PARALLEL % RENUMBER} && {IN_PARALLEL % 'interFoam'}",
+    ]
+    others = [
+        f"{RENUMBER} && interFoam",
+        f"{RENUMBER} && {DECOMPOSE} && {IN_PARALLEL % 'interFoam'}",
+        "transformPoints -scale '(1.1 1 1)' && interFoam",
+    ]
+    unchecked = f"{controls('quorra;', 'quorra; compareMesh no;')} && {others[-1]}"
+    with short_study(tmp_path, [*same, unchecked, *others]) as cluster:
+        found = endings(cluster)
+    assert found[: -len(others)] == [""] * (len(same) + 1)
+    assert all("its mesh is not the study's" in reason for reason in found[-len(others) :]), found
+
+
+def test_without_a_mesh_file_a_renumbered_run_cannot_join_the_others(tmp_path: Path):
+    with short_study(tmp_path, ["interFoam", f"{RENUMBER} && interFoam"]) as cluster:
+        cluster.study = {key: value for key, value in cluster.study.items() if key != "mesh"}
+        cluster.revise({"runs": {"concurrency": 1}})
+        counted, refused = sorted(endings(cluster))
+    assert counted == "" and "its mesh is not that of run" in refused
+
+
+def test_field_that_cannot_be_sent_stops_the_solver_and_is_reported(tmp_path: Path):
+    def sending(field: str, made_by: str = "", after: bool = False, solver: str = "interFoam"):
+        edits = [controls("alpha.water;", f"{field};")]
+        if made_by:
+            maker = f'maker {{ libs ("libfieldFunctionObjects.so"); type {made_by}; }}'
+            place = ("^}$", maker + " }") if after else ("^    quorra$", maker + " quorra")
+            edits.append(controls(*place))
+        return " && ".join([*edits, solver])
+
+    decomposed = f"{DECOMPOSE} && {IN_PARALLEL % 'interFoam'}"
+    never = "executeControl writeTime; writeControl writeTime"
+    only_boundary = "wallShearStress has values only on the boundary"
+    expected = {
+        sending("alpha.watre"): "no scalar or vector field called alpha.watre",
+        sending("wallShearStress mag", "wallShearStress"): only_boundary,
+        sending("wallShearStress x", "wallShearStress", solver=decomposed): only_boundary,
+        sending("phi"): "phi is a surfaceScalarField",
+        sending("p mag"): "p is a scalar",
+        sending("U x y"): "is not a field of the solver's",
+        sending("vorticity z", "vorticity", after=True): "vorticity has not been computed for time",
+        sending("vorticity z", "vorticity"): "",
+        sending("yPlus", f"yPlus; {never}"): "yPlus has not been computed",
+        sending("UMean x", "fieldAverage; fields (U {mean on; prime2Mean off; base time;})"): "",
+        sending("U z"): "",
+    }
+    with short_study(tmp_path, list(expected)) as cluster:
+        found = endings(cluster)
+    for reason, complaint in zip(found, expected.values()):
+        assert complaint in reason if complaint else not reason

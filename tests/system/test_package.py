@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from support.cluster import BUILD, ROOT, Argument, MakeCluster
-from support.solvers import assert_maps_hold_exactly, mpirun
+from support.solvers import assert_maps_hold_exactly, attempts_at, mpirun
 
 EXAMPLES = ROOT / "examples" / "solvers"
 LIBRARY = BUILD / "lib" / "libquorra.so"
@@ -37,7 +37,7 @@ def test_examples_build_against_the_package_and_run_under_mpi(
     strict = "-std=c99", "-Wall", "-Wextra", "-pedantic", "-Werror"
     output_of("mpicc", *strict, EXAMPLES / "solver.c", *flags, "-o", built / "by_hand")
 
-    cluster = make_cluster().up()
+    cluster = make_cluster({"mesh": {"shape": [1000]}}).up()
     programs = ["solver_c", "solver_cpp", "solver_fortran", "by_hand"]
     solvers = [[str(built / program)] for program in programs]
     solvers.append([sys.executable, str(EXAMPLES / "solver.py")])
@@ -45,6 +45,12 @@ def test_examples_build_against_the_package_and_run_under_mpi(
     for run, solver in enumerate(solvers):
         mpirun(cluster, 3, *solver, str(100.5 + run), QUORRA_RUN=str(run), PYTHONPATH=installed)
     assert_maps_hold_exactly(cluster, range(len(solvers)), flood)
+
+    other = make_cluster({"mesh": {"shape": [1000], "spacing": [2]}}).up()
+    for run, solver in enumerate(solvers):
+        with pytest.raises(subprocess.CalledProcessError):
+            mpirun(other, 2, *solver, QUORRA_RUN=str(run), PYTHONPATH=installed)
+        assert "its mesh is not the study's" in attempts_at(other, run)[0]["reason"]
 
 
 def test_library_exports_only_its_own_symbols():

@@ -51,6 +51,8 @@ COMPLAINTS = {
     "masked": 'step 2 of "depth", on rank 2, has no value at cell',
     "complex": 'step 2 of "depth", on rank 2, holds complex128',
     "masked_ids": "it gave no usable cell ids",
+    "renumbered": "its mesh is not the study's",
+    "no_centres": "its ranks differ in their centres",
 }
 
 
@@ -78,7 +80,7 @@ def test_any_partition_type_and_order_gives_the_same_maps(make_cluster: MakeClus
 
 
 def test_mistake_on_one_rank_reaches_all_and_the_launcher(make_cluster: MakeCluster):
-    cluster = make_cluster(STUDY).up()
+    cluster = make_cluster(STUDY | {"mesh": {"shape": [CELLS]}}).up()
     scripts = [*COMPLAINTS, "exception", "scattered"]
     endings = play(cluster, 3, scripts)
 

@@ -1,4 +1,4 @@
-"""Makes a solver's ids and values into plain arrays, refusing whatever that would change.
+"""Makes a solver's ids, values and centres into plain arrays, refusing whatever that would change.
 
 NumPy drops masks, wraps integers and rounds without a word. Each function here raises ValueError
 instead, with a reason that is written to follow the name of what it was given.
@@ -52,6 +52,20 @@ class Cells:
                 "be rounded, convert it with astype(float)"
             )
         return floats
+
+    def centres(self, given: Any) -> npt.NDArray[np.float64]:
+        """A contiguous row of coordinates for each id."""
+        array, missing = _unmasked(given)
+        rows = self.ids.shape, (self.ids.size,)
+        axes = 1 if array.shape in rows else array.shape[-1] if array.ndim else 0
+        lined_up = array.shape in rows or array.shape[:-1] in rows
+        if array.dtype.kind not in "iuf" or not lined_up or not 1 <= axes <= 3:
+            raise ValueError(
+                f"are {array.dtype} of shape {array.shape}, for ids of shape {self.ids.shape}. "
+                "Give one to three for each id, as with np.stack([x, y], axis=-1)"
+            )
+        # libquorra refuses NaN, except in a ghost cell.
+        return np.ascontiguousarray(np.where(missing, np.nan, array), "f8").reshape(-1, axes)
 
     def _check_order(self, shape: tuple[int, ...], dims: tuple[Any, ...]) -> None:
         """Of two arrays of one size, one may be the transpose of the other."""

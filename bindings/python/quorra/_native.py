@@ -38,6 +38,8 @@ class Options(ctypes.Structure):
         ("memory_bytes", ctypes.c_uint64),
         ("interrupted", Interrupted),
         ("interrupted_context", c_void_p),
+        ("centres", c_void_p),
+        ("axes", c_size_t),
     ]
 
 

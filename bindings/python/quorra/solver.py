@@ -25,7 +25,13 @@ class Run:
     child may leave the block in any way, which does nothing to its parent's attempt.
     """
 
-    def __init__(self, cell_ids: npt.ArrayLike, comm: Any, options: _native.Options) -> None:
+    def __init__(
+        self,
+        cell_ids: npt.ArrayLike,
+        comm: Any,
+        options: _native.Options,
+        centres: npt.ArrayLike | None = None,
+    ) -> None:
         self._library = library = _native.library()
         self._relay = relay = Relay()
         options.interrupted = _native.Interrupted(relay.interrupted)
@@ -46,6 +52,12 @@ class Run:
         except ValueError as error:
             # A null pointer makes libquorra refuse the run on every rank.
             ids, mistake = (None, 1), f"On this rank, the cell ids {error}."
+        if centres is not None and not mistake:
+            try:
+                rows = self._cells.centres(centres)
+                options.centres, options.axes = rows.ctypes.data, rows.shape[1]
+            except ValueError as error:
+                options.axes, mistake = 1, f"On this rank, the centres {error}."
         try:
             self._call(library.quorra_attach, options, callbacks, *ids, ctypes.byref(handle))
         except BaseException as error:
@@ -135,6 +147,7 @@ def attach(
     dir: str | os.PathLike[str] | None = None,
     run: int | None = None,
     *,
+    centres: npt.ArrayLike | None = None,
     claim: int | None = None,
     patience: float | None = None,
     memory: int | None = None,
@@ -144,6 +157,8 @@ def attach(
     cell_ids: the global id of each value that this rank will send, in any order. Over all ranks,
         each cell appears exactly once. A negative id marks a ghost cell, which is ignored.
     dir, run: the study's directory and the run's id; by default $QUORRA_DIR and $QUORRA_RUN.
+    centres: a row of one to three coordinates for each id. If they are given, the attempt is
+        refused unless its mesh is the study's [mesh], and that of the other runs that gave theirs.
     claim: the attempt that a launcher claimed for this solver; by default $QUORRA_CLAIM.
     patience: how many seconds to wait for a study that does not answer; by default an hour.
     memory: how many bytes a rank may keep for resending; by default runs.client_memory.
@@ -156,4 +171,4 @@ def attach(
         patience_s=patience or 0,
         memory_bytes=_within(memory or 0, 2**64, "memory"),
     )
-    return Run(cell_ids, comm, options)
+    return Run(cell_ids, comm, options, centres)

@@ -26,7 +26,8 @@ IN_ORDER = [(field, step) for step in range(STEPS) for field in FIELDS]
 
 def honest(ids: Any, order: Any = IN_ORDER, dtype: Any = float, **options: Any) -> Callable:
     def play(run_id: int) -> None:
-        with quorra.attach(ids, comm, run=run_id, **options) as run:
+        centres = np.where(ids < 0, np.nan, ids + 0.5)
+        with quorra.attach(ids, comm, run=run_id, centres=centres, **options) as run:
             for field, step in order:
                 values = values_of(run_id, field, step)[ids].astype(dtype)
                 values[ids < 0] = np.nan
@@ -38,6 +39,11 @@ def honest(ids: Any, order: Any = IN_ORDER, dtype: Any = float, **options: Any) 
 def bad_ids(ids: Any) -> Callable:
     """Only the last rank is at fault, here and below."""
     return lambda run_id: quorra.attach(ids if last else SCATTERED, comm, run=run_id)
+
+
+def bad_centres(centres: Any) -> Callable:
+    mine = centres if last else SCATTERED + 0.5
+    return lambda run_id: quorra.attach(SCATTERED, comm, run=run_id, centres=mine)
 
 
 def bad_call(call: Callable[[quorra.Run, Any], object]) -> Callable:
@@ -92,6 +98,8 @@ SCRIPTS = {
     "masked": bad_call(lambda run, v: run.send("depth", 2, np.ma.masked_equal(v, POISON))),
     "complex": bad_call(lambda run, values: run.send("depth", 2, values + 1j)),
     "masked_ids": bad_ids(np.ma.masked_equal(SCATTERED, SHUFFLED_CELLS[-1])),
+    "renumbered": bad_centres(np.sort(SCATTERED) + 0.5),
+    "no_centres": bad_centres(None),
     "exception": bad_call(diverge),
 }
 

@@ -25,6 +25,17 @@ class LedgerTest : public testing::Test {
   Ledger ledger{2};
 };
 
+TEST_F(LedgerTest, AnAttemptMustMatchTheMeshOfThoseThatAreLiveOrCommitted) {
+  const auto admit = [](RunId run, Token token, double sum) {
+    return Admit{.run = run, .token = token, .mesh = MeshFingerprint{{{{sum}, 0.1}}}};
+  };
+  append({admit(0, 100, 5), admit(1, 101, 5.05), Fence{0, 1}, admit(2, 102, 9)});
+  EXPECT_THAT(state().find(102)->reason, HasSubstr("its mesh is not that of run 1"));
+  append({Fence{1, 1}, admit(2, 103, 9), Commit{1, 7, {103}}, admit(0, 104, 5), Admit{3, 105},
+          Commit{2, 8, {104}}, Commit{2, 9, {105}}});
+  EXPECT_THAT(manifest(), ElementsAre(2, 3));
+}
+
 TEST_F(LedgerTest, AtMostOneAttemptAtARunEntersTheManifest) {
   append({Admit{3, 100}, Admit{3, 101}, Commit{1, 7, {100}}, Admit{3, 102}, Commit{2, 9, {101}},
           Commit{2, 9, {100}}});

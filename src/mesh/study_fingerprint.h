@@ -1,0 +1,11 @@
+#pragma once
+
+#include "study/fingerprint.h"
+#include "study/study.h"
+
+namespace quorra {
+
+// Of a study's [mesh]. Throws UserError if its file cannot be used.
+MeshFingerprint fingerprint_of(const MeshSpec& spec, uint64_t cells);
+
+}  // namespace quorra
