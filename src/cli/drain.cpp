@@ -6,6 +6,7 @@
 #include "config/study_file.h"
 #include "directory/trust.h"
 #include "http/access.h"
+#include "operate/handover.h"
 #include "operate/servers.h"
 #include "roster/gossip.h"
 #include "roster/staffing.h"
@@ -15,6 +16,8 @@ namespace {
 
 constexpr auto kPoll = 200ms;
 constexpr auto kPatience = 60s;
+// For a study that was not serving to begin with, and may need more than this drain.
+constexpr auto kShortPatience = 10s;
 
 // A name is a node's, or a host's, which stands for all of its nodes.
 std::vector<Duty> named_nodes(const StudyRoster& roster, const std::vector<std::string>& names) {
@@ -32,8 +35,7 @@ std::vector<Duty> named_nodes(const StudyRoster& roster, const std::vector<std::
         name));
   }
   std::erase_if(nodes, [&](const Duty& duty) {
-    return duty.state == Duty::State::kRetired ||
-           std::ranges::none_of(names, [&](const auto& name) { return is_called(duty, name); });
+    return std::ranges::none_of(names, [&](const auto& name) { return is_called(duty, name); });
   });
   return nodes;
 }
@@ -59,17 +61,71 @@ void set_state(StudyRoster& roster, Duty duty, Duty::State state) {
   roster.set(duty);
 }
 
-// Returns how many shards the ranks still hold.
-uint32_t ask_to_leave(ApiClient& api, const std::vector<Duty>& ranks) {
+struct Hold {
   uint32_t shards = 0;
+  bool votes = false;
+};
+
+// Returns what the ranks still have, between them.
+Hold ask_to_leave(ApiClient& api, const std::vector<Duty>& ranks) {
+  Hold hold;
   for (const Duty& rank : ranks) {
     try {
-      shards += api.post("/v1/drain", {{"rank", rank.name}})["shards"].get<uint32_t>();
+      const nlohmann::json answer = api.post("/v1/drain", {{"rank", rank.name}});
+      hold.shards += answer.at("shards").get<uint32_t>();
+      hold.votes |= answer.at("votes").get<bool>();
     } catch (const ApiError& error) {
       if (error.status != 404) throw;  // otherwise it never joined, and so holds nothing
     }
   }
-  return shards;
+  return hold;
+}
+
+void drain_ranks(const StudyDirectory& directory, StudyRoster& roster, std::vector<Duty> ranks) {
+  std::erase_if(ranks, [](const Duty& duty) { return duty.role != Role::kRank; });
+  ApiClient api(api_access(directory), kPatience);
+  Hold hold = ask_to_leave(api, ranks);
+  for (const Duty& rank : ranks) set_state(roster, rank, Duty::State::kLeaving);
+  if (hold.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", hold.shards);
+  std::fflush(stdout);
+  for (; hold.votes; hold = ask_to_leave(api, ranks)) std::this_thread::sleep_for(kPoll);
+  // A takeover asks for their votes until a later entry records that they were given up.
+  ask_to_leave(api, ranks);
+}
+
+// `nodes` may include some that are still on duty.
+void await_handover(const StudyDirectory& directory, StudyRoster& roster,
+                    const std::vector<Duty>& nodes, bool was_serving) {
+  if (const auto alive = await_departure(directory, roster, nodes, kPatience); !alive.empty()) {
+    throw UserError(fmt::format(
+        "{} should have stopped, and has not.\n  The study may still depend on it, so leave its "
+        "machine on. Check that the hosts can reach each other, and give this command again.",
+        fmt::join(alive, ", ")));
+  }
+  if (roster.tenure().kind == Tenure::Kind::kDown) return;
+  const auto wanted = await_service(directory, roster, was_serving ? kPatience : kShortPatience);
+  if (wanted && was_serving) {
+    throw UserError(fmt::format(
+        "the nodes have retired, but the study does not serve without them yet.\n  It is waiting "
+        "for {}\n  Watch it with `quorra status`.",
+        *wanted));
+  }
+  if (wanted) fmt::print(stderr, "warning: the study is still waiting for {}\n", *wanted);
+}
+
+// It is the user's own command, so Quorra cannot move it.
+void warn_of_launcher(const StudyRoster& roster, const std::vector<Duty>& named) {
+  const std::optional<Duty> launcher = roster.duty(kLauncherName);
+  const bool launching = roster.tenure().kind == Tenure::Kind::kRun ||
+                         FileLock::holder(roster.lock_file(StudyRoster::kRunLock));
+  if (!launcher || !launching ||
+      !std::ranges::count(named, supervisor_name(launcher->site.host), &Duty::name)) {
+    return;
+  }
+  fmt::print(stderr,
+             "warning: `quorra run` was started on {}. Once that is off, no more runs are launched "
+             "until you give the command on another host.\n",
+             launcher->site.host);
 }
 
 int drain(const std::string& path, const std::vector<std::string>& names) {
@@ -77,24 +133,26 @@ int drain(const std::string& path, const std::vector<std::string>& names) {
   check_owner(path);
   StudyRoster roster(directory);
   gossip_once(directory, roster);
-  const std::vector<Duty> leaving = named_nodes(roster, names);
-  check_enough_remain(roster, read_study(directory).server, leaving);
+  const std::vector<Duty> named = named_nodes(roster, names);
+  std::vector<Duty> leaving = named;
+  std::erase_if(leaving, [](const Duty& duty) { return duty.state == Duty::State::kRetired; });
+  const ServerSpec server = read_study(directory).server;
+  check_enough_remain(roster, server, leaving);
 
-  std::vector<Duty> ranks = leaving;
-  std::erase_if(ranks, [](const Duty& duty) { return duty.role != Role::kRank; });
-  ApiClient api(api_access(directory), kPatience);
-  uint32_t shards = ask_to_leave(api, ranks);
-  for (const Duty& rank : ranks) set_state(roster, rank, Duty::State::kLeaving);
-  if (shards > 0) fmt::print("Moving {} shard copies to other ranks\n", shards);
-  std::fflush(stdout);
-  for (; shards > 0; shards = ask_to_leave(api, ranks)) std::this_thread::sleep_for(kPoll);
-
-  for (const Duty& duty : leaving) {
-    set_state(roster, duty, Duty::State::kRetired);
-    if (duty.role != Role::kSupervisor) fmt::print("Retired {}\n", duty.name);
-  }
+  drain_ranks(directory, roster, leaving);
+  const bool was_serving = !await_service(directory, roster, 0s);
+  // With fewer hosts, nodes that were not named may go off duty too.
+  std::vector<Duty> watched = roster.on_duty(server);
+  watched.insert(watched.end(), named.begin(), named.end());
+  for (const Duty& duty : leaving) set_state(roster, duty, Duty::State::kRetired);
   gossip_once(directory, roster);
   stop_nodes(roster, leaving);
+  await_handover(directory, roster, watched, was_serving);
+
+  for (const Duty& duty : leaving) {
+    if (duty.role != Role::kSupervisor) fmt::print("Retired {}\n", duty.name);
+  }
+  warn_of_launcher(roster, named);
   return 0;
 }
 
@@ -105,7 +163,7 @@ Command::Action define(CLI::App& app) {
   return [=] { return drain(*path, *names); };
 }
 
-const Command kDrain("drain", "Retire nodes or hosts for good, after moving their shards", define);
+const Command kDrain("drain", "Retire nodes or hosts for good, once the study can do without them", define);
 
 }  // namespace
 }  // namespace quorra

@@ -195,7 +195,8 @@ void post_drain(Gateway& gateway, const CallPtr& call) {
   const auto confirm = [call, rank = drain.rank](const LedgerState& ledger) {
     call->reply(Json{{"rank", rank},
                      {"draining", ledger.members().at(rank).draining},
-                     {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0}});
+                     {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
+{"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});
   };
   gateway.read(call, [=, &gateway](const LedgerState& ledger) {
     if (!ledger.members().contains(drain.rank)) {

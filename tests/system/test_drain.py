@@ -1,0 +1,71 @@
+"""Once `quorra drain` has returned, the machine can be switched off at no cost to the study."""
+
+import signal
+
+import pytest
+
+from support.cluster import Cluster, send_signal, wait_until
+from support.studies import check_live, synthetic_study
+from system.test_operations import ENDLESS, expect_progress, private_network
+
+
+def hosts_without_a_shared_disk(make_cluster, count: int) -> dict[str, Cluster]:
+    """Each has two ranks, and a directory of its own."""
+    study = synthetic_study(ENDLESS, "--seconds=0.3", changes={"server": {"ranks": 2}})
+    net = private_network()
+    hosts = {f"{net}{number}": make_cluster(study) for number in range(1, count + 1)}
+    first, *others = hosts
+    hosts[first].up("--host", first)
+    invitation = hosts[first].home / "invitation"
+    hosts[first].quorra("invite", invitation)
+    for host in others:
+        hosts[host].quorra("server", "--invitation", invitation, "--host", host, "--ranks", 2)
+    wait_until(lambda: len(hosts[first].nodes("rank")) == 2 * count, "every host to be known")
+    hosts[first].wait_until_healthy()
+    return hosts
+
+
+def switch_off(host: Cluster) -> list[int]:
+    """Its processes fall silent without closing their connections. Returns their ids."""
+    pids = host.processes()
+    for pid in pids:
+        send_signal(pid, signal.SIGSTOP)
+    return pids
+
+
+@pytest.mark.parametrize("count, from_itself", [(2, True), (3, False), (4, False)])
+def test_the_leaders_host_can_be_switched_off_once_it_is_drained(make_cluster, count, from_itself):
+    hosts = hosts_without_a_shared_disk(make_cluster, count)
+    address = next(iter(hosts.values())).leader()["host"]
+    leaving = hosts.pop(address)
+    staying = next(iter(hosts.values()))
+    staying.start_run()
+    manifest = expect_progress(staying, [])
+
+    (leaving if from_itself else staying).quorra("drain", address)
+    frozen = switch_off(leaving)
+    try:
+        status = staying.status()
+        assert status["serving"], status["waiting_for"]
+        assert staying.node(status["leader"])["host"] != address
+        expect_progress(staying, manifest)
+        assert staying.status()["runs"]["resubmitted"] == 0
+    finally:
+        for pid in frozen:
+            send_signal(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("role", ["coordinator", "etcd"])
+def test_a_node_drained_by_name_is_no_longer_needed(make_cluster, role):
+    hosts = hosts_without_a_shared_disk(make_cluster, 2)
+    anywhere = next(iter(hosts.values()))
+    node = anywhere.leader() if role == "coordinator" else anywhere.nodes("etcd")[0]
+    its_host = hosts.pop(node["host"])
+    (other,) = hosts.values()
+
+    other.quorra("drain", node["name"])
+    status = other.status()
+    assert status["serving"], status["waiting_for"]
+    assert status["leader"] != node["name"]
+    wait_until(lambda: not its_host.processes(node["name"]), "its process to end")
+    assert check_live(other, ENDLESS) == []
