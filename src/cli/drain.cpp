@@ -163,7 +163,8 @@ Command::Action define(CLI::App& app) {
   return [=] { return drain(*path, *names); };
 }
 
-const Command kDrain("drain", "Retire nodes or hosts for good, once the study can do without them", define);
+const Command kDrain("drain", "Retire nodes or hosts for good, once the study can do without them",
+                     define);
 
 }  // namespace
 }  // namespace quorra

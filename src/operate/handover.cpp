@@ -79,7 +79,8 @@ std::vector<std::string> await_departure(const StudyDirectory& directory, StudyR
     }
     leaving.erase("");
     // By address, which a node that retired long ago may have passed on.
-    for (const Duty& duty : roster.on_duty(server)) leaving.erase(roster.presence(duty.name).address);
+    for (const Duty& duty : roster.on_duty(server))
+      leaving.erase(roster.presence(duty.name).address);
     const std::vector<std::string> alive = answering(directory, leaving);
     if (alive.empty() || Clock::now() > deadline) return alive;
     gossip_once(directory, roster);

@@ -11,8 +11,8 @@ namespace quorra {
 
 // Each of these calls the other hosts as it waits, so `roster` may change.
 
-// Waits until none of the coordinators and etcd members among `nodes` answers, except those that are
-// on duty. Returns the names of any that still do.
+// Waits until none of the coordinators and etcd members among `nodes` answers, except those that
+// are on duty. Returns the names of any that still do.
 std::vector<std::string> await_departure(const StudyDirectory& directory, StudyRoster& roster,
                                          const std::vector<Duty>& nodes,
                                          std::chrono::seconds patience);

@@ -196,7 +196,7 @@ void post_drain(Gateway& gateway, const CallPtr& call) {
     call->reply(Json{{"rank", rank},
                      {"draining", ledger.members().at(rank).draining},
                      {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
-{"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});
+                     {"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});
   };
   gateway.read(call, [=, &gateway](const LedgerState& ledger) {
     if (!ledger.members().contains(drain.rank)) {

@@ -45,8 +45,9 @@ void RankMachine::stop(const std::string& failure) {
   spdlog::info("{} exits: {}", name_, failure);
   node_->kill();
   retired_ = failure.empty();
-  cluster_.world.after(1s, [this, node = node_, ended = node_->process()] {
-    if (!retired_ && node == node_ && node_->process() == ended && node_->powered()) start();
+  if (!retired_) failed_ = {node_, node_->process()};
+  cluster_.world.after(1s, [this, ended = std::pair(node_, node_->process())] {
+    if (ended == failed_ && restarting()) start();
   });
 }
 

@@ -35,6 +35,10 @@ class RankMachine {
   SimulatedDisk& disk() { return disk_; }
   const SimulatedDisk& disk() const { return disk_; }
   bool retired() const { return retired_; }
+  // It has stopped of its own accord, and is about to be started again.
+  bool restarting() const {
+    return failed_ == std::pair(node_, node_->process()) && node_->powered();
+  }
   bool gone() const { return retired_ || destroyed_; }
 
   // Optional. Used once, by the next start(), just before recovery begins.
@@ -48,6 +52,7 @@ class RankMachine {
   std::string host_;
   SimulatedDisk disk_;
   Node* node_;
+  std::pair<Node*, uint64_t> failed_;  // the node and its process(), just after the last failure
   bool retired_ = false;
   bool destroyed_ = false;
 };

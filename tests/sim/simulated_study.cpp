@@ -100,9 +100,10 @@ void SimulatedStudy::await_rest() {
   std::string untidiness;
   for (const Time deadline = world.now() + 120s; world.now() < deadline; world.run_for(2s)) {
     untidiness = checker.untidiness();
-    // The disks may all agree while one of them is still held by a fault that has officially ended.
+    // The disks may all agree while a fault that has officially ended still has a rank out.
     for (const RankMachine& rank : ranks) {
       if (rank.node().still_slowed()) untidiness = rank.name() + " is still slowed";
+      if (rank.restarting()) untidiness = rank.name() + " has failed, and is not back yet";
     }
     if (untidiness.empty()) return;
   }

@@ -37,7 +37,8 @@ class SimulatedStudy : public Cluster {
 
   void await(const std::string& what, const std::function<bool()>& condition,
              Duration patience = 60s);
-  // Until every copy is whole, no disk keeps more than it should, and no slow spell lingers.
+  // Until every copy is whole, no disk keeps more than it should, and no rank is slowed or
+  // restarting.
   void await_rest();
   // What any coordinator says that it is waiting for.
   std::string complaint();

@@ -69,5 +69,19 @@ TEST(Voters, StudyIsNotAtRestWhileARanksDiskStillHangs) {
       "a failover", [&] { return solver.counted(); }, 10s);
 }
 
+// Likewise: it struck just as a rank that had found damage was starting again.
+TEST(Voters, StudyIsNotAtRestWhileAFailedRankIsAboutToRestart) {
+  SimulatedStudy study({});
+  RankMachine& failing = study.ranks[0];
+  study.complete_runs(0, 2);
+  failing.disk().failing_syncs = true;
+  study.complete_runs(2, 3);
+  study.await("it to exit", [&] { return !failing.node().running(); });
+  failing.disk().failing_syncs = false;
+
+  study.await_rest();
+  EXPECT_TRUE(failing.node().running());
+}
+
 }  // namespace
 }  // namespace quorra::simulated
