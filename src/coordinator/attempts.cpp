@@ -12,9 +12,6 @@ namespace {
 constexpr uint32_t kRetryMilliseconds = 250;
 // Solvers speak once a second.
 constexpr Duration kOutOfTouch = 3s;
-// After an outage nobody is fenced for this long, however little of its time was left. A solver may
-// lose 2.5 s on a coordinator that has gone before it tries the next.
-constexpr Duration kTimeToReconnect = 5s;
 constexpr Duration kTimerPeriod = 1s;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;

@@ -128,6 +128,7 @@ void Leader::govern() {
     epochs_.settle();
     placement_.step(epochs_.proposal().has_value());
     arbiters_.step();
+    record_silent_ranks();
     if (reign_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
     std::vector<RankName> busy = epochs_.unprepared();
     stragglers_.step({.runs = !attempts_.sealed().empty(),
@@ -155,6 +156,12 @@ void Leader::enlist_newcomers() {
       sequencer_.submit(rank.hello);
     }
   }
+}
+
+void Leader::record_silent_ranks() {
+  if (reign_.ledger.head().term != reign_.term || !sequencer_.is_decided(timers_ticket_)) return;
+  for (SilenceTimer& timer : roster_.timers_to_record())
+    timers_ticket_ = sequencer_.submit(std::move(timer));
 }
 
 void Leader::direct_ranks(bool always) {

@@ -36,6 +36,7 @@ class Leader {
   void step();
   void govern();
   void enlist_newcomers();
+  void record_silent_ranks();
   void direct_ranks(bool always);
   void send_heartbeats();
   void yield_if_isolated();
@@ -59,6 +60,7 @@ class Leader {
   bool resigned_ = false;
   bool founding_ = false;
   uint64_t sequence_ = 0;
+  Sequencer::Ticket timers_ticket_ = 0;
   uint64_t ticks_ = 0;
   Time last_tick_;
   Time last_in_company_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kHeartbeat = 500ms;
 // A process that was killed is often back, with its files, within this time.
 constexpr Duration kRestartGrace = 1s;
+constexpr Duration kRecordingStep = 4s;
 
 }  // namespace
 
@@ -43,6 +44,7 @@ void Roster::receive(VisitorId visitor, const wire::Hello& hello) {
   }
   rank.hello = hello.rank;
   rank.visitor = visitor;
+  rank.earlier_silence.reset();
   rank.last_heard = reign_.now();
   rank.ledger_sent.reset();
   rank.directive_sent.clear();
@@ -76,11 +78,10 @@ void Roster::forgive_silence() {
 void Roster::refresh() {
   const Time now = reign_.now();
   for (const auto& [name, member] : reign_.decided().members()) {
-    if (const auto [found, is_new] = views_.try_emplace(name); is_new) {
-      found->second.hello.card = member.card;
-      found->second.give_up_at =
-          since_ + reign_.config.rank_timeout / 2;  // the rest passed in the election
-    }
+    const auto [found, is_new] = views_.try_emplace(name);
+    if (is_new) found->second.hello.card = member.card;
+    if (is_new || (found->second.earlier_silence && reign_.ledger.head().term != reign_.term))
+      await_first_word(found->second, member);
   }
   for (auto& [name, rank] : views_) {
     if (rank.visitor != 0 && now - rank.last_heard > reign_.config.rank_timeout) {
@@ -101,6 +102,26 @@ void Roster::refresh() {
     }
   }
   note_the_quiet();
+}
+
+// At least half of its time is taken to have passed in the election, or under earlier leaders.
+void Roster::await_first_word(RankView& rank, const Member& member) {
+  const Duration timeout = reign_.config.rank_timeout;
+  rank.earlier_silence = member.silent_ms * 1ms;
+  const Duration left = std::max(kTimeToReconnect, timeout - *rank.earlier_silence);
+  rank.give_up_at = since_ + std::min(left, timeout / 2);
+}
+
+std::vector<SilenceTimer> Roster::timers_to_record() const {
+  std::vector<SilenceTimer> timers;
+  for (const auto& [name, member] : reign_.decided().members()) {
+    const RankView& rank = at(name);
+    if (rank.down()) continue;
+    const Time since = rank.earlier_silence ? since_ - *rank.earlier_silence : rank.last_heard;
+    const uint32_t silent_ms = (reign_.now() - since) / kRecordingStep * (kRecordingStep / 1ms);
+    if (silent_ms != member.silent_ms) timers.push_back({name, silent_ms});
+  }
+  return timers;
 }
 
 void Roster::note_the_quiet() {

@@ -21,10 +21,11 @@ struct RankView {
   wire::Report report;    // the last one
   State state = State::kAbsent;
   Time last_heard;
-  Time give_up_at;        // when absent becomes down
-  Time suspected_until;   // treated as down until then, although it answers
-  std::string suspicion;  // why
-  bool quiet = false;     // not down, but it has missed heartbeats, and may soon be
+  std::optional<Duration> earlier_silence;  // under earlier leaders, until this one hears it
+  Time give_up_at;                          // when absent becomes down
+  Time suspected_until;                     // treated as down until then, although it answers
+  std::string suspicion;                    // why
+  bool quiet = false;  // not down, but it has missed heartbeats, and may soon be
   bool slow = false;
   bool blocking = false;  // slow, and nothing has been committed since that was found
   bool enlisted = false;
@@ -52,6 +53,9 @@ class Roster {
   void refresh();
   // Silence does not count while this process was not running.
   void forgive_silence();
+
+  // What the ledger should now be told of silent ranks, for the next leader's sake.
+  std::vector<SilenceTimer> timers_to_record() const;
 
   void announce_term();
   void send_entries();
@@ -82,6 +86,7 @@ class Roster {
   uint64_t record_room() const;
 
  private:
+  void await_first_word(RankView& rank, const Member& member);
   void note_the_quiet();
   void disconnect(RankView& rank, Duration grace);
 

@@ -130,8 +130,15 @@ struct CopyTimer {
   QUORRA_FIELDS(rank, idle_ms, doubts_source)
 };
 
+// Likewise, how long a rank has been silent.
+struct SilenceTimer {
+  RankName rank;
+  uint32_t silent_ms = 0;
+  QUORRA_FIELDS(rank, silent_ms)
+};
+
 using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon,
-                               Amend, Appoint, AttemptTimers, CopyTimer>;
+                               Amend, Appoint, AttemptTimers, CopyTimer, SilenceTimer>;
 
 struct Entry {
   Term term = 0;

@@ -64,6 +64,7 @@ void LedgerState::apply(const Enlist& enlist) {
   member.card = enlist.card;
   member.incarnation = enlist.incarnation;
   member.enlisted_at = index_;
+  member.silent_ms = 0;
   member.copying = {enlist.card.name};
 }
 
@@ -211,6 +212,10 @@ void LedgerState::apply(const AttemptTimers& timers) {
 
 void LedgerState::apply(const CopyTimer& timer) {
   if (members_.contains(timer.rank)) members_[timer.rank].copying = timer;
+}
+
+void LedgerState::apply(const SilenceTimer& timer) {
+  if (members_.contains(timer.rank)) members_[timer.rank].silent_ms = timer.silent_ms;
 }
 
 Attempt& LedgerState::open_attempt(RunId run) {

@@ -33,7 +33,8 @@ struct Member {
   uint64_t incarnation = 0;
   uint64_t enlisted_at = 0;  // the index of the entry that introduced that process
   bool draining = false;
-  CopyTimer copying;  // the last for that process
+  uint32_t silent_ms = 0;  // from the last SilenceTimer for that process
+  CopyTimer copying;       // the last for that process
 };
 
 struct EpochRecord {
@@ -103,6 +104,7 @@ class LedgerState {
   void apply(const Appoint& appoint);
   void apply(const AttemptTimers& timers);
   void apply(const CopyTimer& timer);
+  void apply(const SilenceTimer& timer);
 
   std::string why_refused(const Admit& admit) const;
   void hold_to_one_mesh(const Attempt& attempt, const MeshFingerprint& mesh);

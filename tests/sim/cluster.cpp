@@ -82,6 +82,7 @@ void CoordinatorMachine::start() {
          .layout = cluster_.layout,
          .replicas = shape.replicas,
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
+         .rank_timeout = shape.rank_timeout,
          .silence_timeout = shape.silence_timeout,
          .step_timeout = shape.step_timeout});
     coordinator_ = coordinator.get();

@@ -23,6 +23,7 @@ struct Shape {
   uint64_t record_bytes = 1 << 30;  // each rank's budget
   double checkpoint_log_ratio = 0.5;
   bool witnessed = true;  // or else the witness knows only that the study has begun
+  Duration rank_timeout = 3s;
   Duration silence_timeout = 8s;
   Duration step_timeout = 1h;
 

@@ -122,6 +122,19 @@ TEST(Timers, FinishedRunIsNotBlamedForCommitsThatOutagesKeepUndoing) {
   EXPECT_TRUE(study.finish(finished).counted);
 }
 
+TEST(Timers, RankWithALongTimeoutIsGivenUpThoughTheLeaderKeepsChanging) {
+  SimulatedStudy study({.rank_timeout = 60s});
+  study.complete_runs(0, 1);
+  study.ranks[0].cut_power();
+  Solver& waiting = study.launch(1);
+  for (int change = 0; change < 4; ++change) {
+    EXPECT_TRUE(change >= 2 || !waiting.outcome());
+    restart_leader(study);
+    study.world.run_for(20s);
+  }
+  EXPECT_TRUE(waiting.counted());
+}
+
 TEST(Timers, SlowRunsAddLittleToTheLedger) {
   SimulatedStudy study({});
   const auto entries = [&] { return study.leader()->health().published; };
