@@ -13,6 +13,8 @@ two, and then whichever part you mean to change.
 
 - [The commit protocol](commit-protocol.md): which steps proved unnecessary, and what the rest cost.
 - [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
+- [Changing the voters](changing-voters.md): why the leader first asks for a sign of life.
+- [Timers that outlast outages](timers-across-outages.md): finding dead runs while leaders keep failing.
 - [Failover](failover.md): where its seconds went, and why one rank received every lost copy.
 - [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
 - [Links](links.md): what receiving a byte costs, and whom to let in.
@@ -36,6 +38,7 @@ two, and then whichever part you mean to change.
 ## Running a study
 
 - [Supervision](supervision.md): who restarts what, and how hosts find each other.
+- [When a drain is over](drain.md): what must have left a machine before it is switched off.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.
 - [Pacing](pacing.md): spacing out starts, so that runs do not all finish together.

@@ -183,7 +183,11 @@ const std::map<std::string_view, void (*)(const json&)> kChecks = {
     {"/v1/accuracy", check_accuracy},
     {"/v1/attempts", check_news},
     {"/v1/claims", [](const json& answer) { check_attempts(answer, "granted"); }},
-    {"/v1/drain", [](const json& answer) { whole(answer, "shards"); }},
+    {"/v1/drain",
+     [](const json& answer) {
+       whole(answer, "shards");
+       flag(answer, "votes");
+     }},
     {"/v1/leader", [](const json& answer) { flag(answer, "leading"); }},
     {"/v1/runs", check_runs},
     {"/v1/settings", check_settings},

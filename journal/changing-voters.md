@@ -1,0 +1,40 @@
+# Changing the voters only after a sign of life
+
+**The problem.** Two seeds failed at ace7833. In 730021672, with three replicas, a holder was
+cut off and the leader gave its place to a spare that had been destroyed 1.4 s before. A rank counts as quiet only
+after 1.5 s. The holder came back, and five ranks were up, but the `Place` had made the dead spare one of three
+voters, and nothing after it could be published. The study waited for `--replace`.
+
+`Appoint` already had a rule against this, that a new arbiter must have been heard within 100 ms. `Place` had none.
+Looking for the rest of the class showed that adding a voter is not the only way to come to depend on a dead rank.
+Dismissing an arbiter that is down does it too, if a holder has just gone silent: two of three becomes two of two.
+A scenario written from that reasoning failed on the old code.
+
+**The options.** Only the last was built.
+
+- *Give `Place` the 100 ms rule.* It misses the dismissal. It also misses a spare that is alive at the `Place`, and
+  dies during the long wait for the missing holder.
+- *Let publication skip voters that were decided but never published.* That would undo the mistake afterwards. But it
+  changes the argument for safety, and a rank that died a moment later would be needed all the same.
+- *Require that a decisive set was heard within 100 ms.* Ranks report every 500 ms, each at its own phase, so a
+  large, busy study might never have a majority inside one window.
+- *Ask, and count those that are heard afterwards.* One rule for both operations, in `VoterCheck`. It costs a round
+  trip before each change of voters, and replaced the 100 ms rule. The voters also stay as they are while too few are
+  left to publish, since a change then gains nothing.
+
+A rank that dies between its answer and the publication is still needed, if the voters have no slack. That is
+the same as dying just after, and is the limit that [protocol.md](../docs/protocol.md) states.
+
+## The other seed was the test's fault
+
+In 730014722 the simulation's last fault, which must be borne within 10 s, killed one rank of three. Another was
+still inside a disk job that had begun in a slow spell. The faults ended at 20.0 s, the last one struck at 24.7 s, and
+the disk answered at 34.9 s. `await_rest` had returned because all disks agreed, having been given nothing new.
+It now also waits for such jobs. With that change alone, on the unchanged system, the seed passed.
+
+Appending an entry and waiting for every rank to mark it would have worked too. It was not chosen, because a fresh entry
+could hide a rank that tidies up only when prodded.
+
+Fresh seeds then found a second hole in `await_rest`. It passed over ranks that were not running, so it returned
+during the second in which a rank that had found damage was waiting to restart. The last fault struck before that rank
+was enlisted again. `await_rest` now waits for the restart as well.
