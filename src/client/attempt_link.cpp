@@ -14,7 +14,8 @@ AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, Admit
                   LeaderLink::IfUnreachable::kComplain);
 }
 
-void AttemptLink::seal() {
+void AttemptLink::seal(std::vector<uint32_t> rounded_fields) {
+  progress_.rounded_fields = std::move(rounded_fields);
   progress_.sealed = true;
   report();
 }

@@ -24,7 +24,7 @@ class AttemptLink {
   // Every rank of the run has handed over this many slabs.
   void advance(uint32_t slabs_sent) { progress_.slabs_sent = slabs_sent; }
   // Every rank has handed over every slab: the attempt may be committed.
-  void seal();
+  void seal(std::vector<uint32_t> rounded_fields = {});
   // Asks for a fence, even before admission. The outcome still decides.
   void abandon(std::string reason, bool counts = true);
 

@@ -52,6 +52,7 @@ void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
   }
   if (progress.sealed && !watch.sealed_at) {
     watch.sealed_at = watch.last_progress = reign_.now();
+    watch.rounded_fields = progress.rounded_fields;
     sealed_.push_back(found->first);
     ++seals_seen_;
     reign_.changed();
@@ -276,6 +277,17 @@ void Attempts::discount(Duration outage) {
 
 void Attempts::broadcast(const wire::Message& message) {
   for (const auto& [visitor, caller] : callers_) reign_.visitors.send_if_idle(visitor, message);
+}
+
+std::vector<uint32_t> Attempts::rounded_fields(const std::vector<Token>& tokens) const {
+  std::vector<uint32_t> fields;
+  for (uint32_t field = 0; field < reign_.config.layout.fields.size(); ++field) {
+    const auto rounded = [&](Token token) {
+      return std::ranges::count(watches_.at(token).rounded_fields, field) > 0;
+    };
+    if (std::ranges::any_of(tokens, rounded)) fields.push_back(field);
+  }
+  return fields;
 }
 
 void Attempts::rotate_sealed(size_t count) {

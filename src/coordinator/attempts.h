@@ -32,6 +32,8 @@ class Attempts {
   const std::vector<Token>& sealed() const { return sealed_; }
   // The first `count` go to the back, so that attempts which have stalled hold up no others.
   void rotate_sealed(size_t count);
+  // Of any of these sealed attempts, ascending.
+  std::vector<uint32_t> rounded_fields(const std::vector<Token>& tokens) const;
   bool in_touch(Token token) const;
   // One of its senders is alive, and has lately been unable to reach a rank.
   bool complaining(Token token) const;
@@ -56,6 +58,7 @@ class Attempts {
     Time complaining_until;
     uint32_t slabs_sent = 0;
     std::optional<Time> sealed_at;
+    std::vector<uint32_t> rounded_fields;
     bool fencing = false;
   };
 

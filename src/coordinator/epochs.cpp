@@ -152,9 +152,10 @@ void Epochs::propose_if_ready() {
   if (worth_waiting(batch.size())) return wake_.request();
   ready_since_.reset();
   batch.resize(std::min(batch.size(), batch_limit()));
-  proposal_ = {{ledger.epoch() + 1, reign_.loop.random() | 1, std::move(batch)},
-               ledger.placement_version(),
-               most_record_bytes()};
+  proposal_ = {
+      {ledger.epoch() + 1, reign_.loop.random() | 1, batch, attempts_.rounded_fields(batch)},
+      ledger.placement_version(),
+      most_record_bytes()};
   proposed_at_ = now;
 }
 

@@ -34,7 +34,7 @@ struct PercentileAccuracy {
 struct AccuracySummary {
   bool guaranteed = true;  // false for the compact estimator, whose bounds are only its extremes
   uint64_t series = 0;     // how many were examined
-  // Those that vary, but by so few float32 steps that the field needs precision = "float64".
+  // Those that were rounded to so few floats that their bounds are wide, and float64 would help.
   uint64_t unresolved_series = 0;
   uint64_t broken_intervals = 0;                // among the kept series; anything but 0 is a bug
   std::vector<PercentileAccuracy> percentiles;  // the study's, in order

@@ -127,10 +127,11 @@ class SlabEstimator final : public Estimator {
     return after.subspan(start + old_bytes, new_bytes);
   }
 
-  static std::vector<Probe<Real>> probes_for(std::span<const Statistic> statistics, uint32_t runs) {
+  static std::vector<Probe<Real>> probes_for(std::span<const Statistic> statistics, uint32_t runs,
+                                             bool rounded) {
     std::vector<Probe<Real>> probes;
     for (const Statistic& statistic : statistics)
-      probes.emplace_back(statistic, std::max(runs, 1u));
+      probes.emplace_back(statistic, std::max(runs, 1u), rounded);
     return probes;
   }
 
@@ -158,7 +159,7 @@ class SlabEstimator final : public Estimator {
     const size_t start = out.size();
     out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
 
-    const auto probes = probes_for(question.statistics, state.runs);
+    const auto probes = probes_for(question.statistics, state.runs, question.rounded);
     std::vector<TileReading<Real>> readings(probes.size());
     const Buffer scratch = Buffer::allocate(stride > 1 ? tile_bytes_ : 0);
     for (size_t done = 0, taken; done < count; done += taken) {
@@ -213,7 +214,7 @@ class SlabEstimator final : public Estimator {
     statistics.push_back({Statistic::Kind::kMinimum});
     statistics.push_back({Statistic::Kind::kMaximum});
     if (state.runs > 0) {
-      const auto probes = probes_for(statistics, state.runs);
+      const auto probes = probes_for(statistics, state.runs, question.rounded);
       tally_bounds(state, probes, question.stride, summary);
       tally_measured(state, probes, summary);
     }
@@ -232,8 +233,9 @@ class SlabEstimator final : public Estimator {
       summary.series += cells;
       for (size_t lane = 0; lane < cells; ++lane) {
         const auto low = to_key(minimum[lane]), high = to_key(maximum[lane]);
+        const bool may_vary = low < high || (state.runs > 1 && probes[0].blurs(low));
         summary.unresolved_series +=
-            sizeof(Real) == 4 && low < high && high < low + kFewestStepsToResolve;
+            probes[0].rounded && may_vary && high < low + kFewestStepsToResolve;
         for (size_t i = 0; i < summary.percentiles.size(); ++i) {
           summary.percentiles[i].bound.add(readings[i][size_t(Plane::kRankErrorBound)][lane]);
         }

@@ -66,14 +66,16 @@ struct MapQuestion {
   uint64_t first_cell = 0;
   uint64_t end_cell = 0;
   uint32_t stride = 1;
-  QUORRA_FIELDS(statistics, planes, first_cell, end_cell, stride)
+  bool rounded = false;  // narrow() has changed some of the field's values, so bounds allow for it
+  QUORRA_FIELDS(statistics, planes, first_cell, end_cell, stride, rounded)
 };
 
 // Answered with an encoded AccuracySummary: bounds from every `stride`-th tile, and the real error
 // of the series that keep their values.
 struct AccuracyQuestion {
   uint32_t stride = 1;
-  QUORRA_FIELDS(stride)
+  bool rounded = false;  // as in MapQuestion
+  QUORRA_FIELDS(stride, rounded)
 };
 
 // Answered with an encoded std::vector<KeptSeries>, of those in [first_cell, end_cell).

@@ -31,15 +31,17 @@ Reading<Real> exceedance_reading(Real guess, Real fewest, Real most, Real runs) 
 // While a series still holds all of its values.
 template <class Real>
 Reading<Real> read_sorted(std::span<const KeyOf<Real>> sorted, const Probe<Real>& probe) {
+  const auto up_to = [&](auto key) -> Real {
+    return std::ranges::upper_bound(sorted, key) - sorted.begin();
+  };
   if (probe.kind == Statistic::Kind::kExceedance) {
-    const auto up_to = [&](auto key) -> Real {
-      return std::ranges::upper_bound(sorted, key) - sorted.begin();
-    };
     const Real most = up_to(probe.threshold);
     return exceedance_reading(most, up_to(probe.surely_not_above), most, probe.runs);
   }
   const auto key = sorted[size_t(probe.target) - 1];
-  return interval_reading<Real>(key, key, key, 0);
+  const bool blurred = probe.kind == Statistic::Kind::kPercentile && probe.blurs(key);
+  return interval_reading<Real>(key, key, key,
+                                blurred ? probe.bound(up_to(key - 1), up_to(key)) : 0);
 }
 
 // Keys, ranks and bounds all ascend. The first marker is just below the minimum, with rank 0, and
@@ -75,6 +77,19 @@ class MarkerList {
 
   static Key key_at(const Window<Real>& gap, Real rank) {
     return is_open(gap.a, gap.b) && rank < gap.b.rank ? Curve<Real>(gap).key_at(rank) : gap.b.key;
+  }
+
+  // Bounds on the count of values up to any key.
+  Real fewest_up_to(Key key) const {
+    Real fewest = 0;
+    for (const auto& marker : markers_) fewest = marker.key <= key ? marker.low : fewest;
+    return fewest;
+  }
+  Real most_up_to(Key key) const {
+    Real most = markers_.back().high;
+    for (const auto& marker : markers_)
+      most = marker.key < key ? most : std::min(most, marker.high);
+    return most;
   }
 
   // An estimate, and the markers that bound its rank.
@@ -115,11 +130,11 @@ class MarkerList {
     auto [estimate, a, b] = snaps ? snapped(gap, probe) : Placed{key_at(gap, target), gap.a, gap.b};
     estimate = std::clamp(estimate, lower, upper);
 
-    const Real fewest_up_to = estimate >= b.key ? b.low : a.low;
-    const Real most_below = estimate <= a.key + 1 ? a.high : b.high;
-    const Real ranks = std::max(probe.position_up - fewest_up_to, most_below - probe.position_down);
-    return interval_reading<Real>(estimate, lower, upper,
-                                  std::max<Real>(ranks, 0) * (kRoundUp<Real> / probe.runs));
+    const Real bound = probe.blurs(estimate)
+                           ? probe.bound(fewest_up_to(estimate - 1), most_up_to(estimate))
+                           : probe.bound(estimate >= b.key ? b.low : a.low,
+                                         estimate <= a.key + 1 ? a.high : b.high);
+    return interval_reading<Real>(estimate, lower, upper, bound);
   }
 
   Reading<Real> exceedance(const Probe<Real>& probe) const {
@@ -128,8 +143,7 @@ class MarkerList {
         window(std::ranges::count_if(markers_, [&](const auto& m) { return m.key < threshold; }));
     const bool inside = gap.a.key < threshold && threshold < gap.b.key;
     const Real guess = inside ? Curve<Real>(gap).rank_at(threshold) : gap.b.rank;
-    const Real fewest = gap.b.key <= probe.surely_not_above ? gap.b.low : gap.a.low;
-    return exceedance_reading(guess, fewest, gap.b.high, probe.runs);
+    return exceedance_reading(guess, fewest_up_to(probe.surely_not_above), gap.b.high, probe.runs);
   }
 
   std::span<const Marker<Real>> markers_;

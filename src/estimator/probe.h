@@ -26,8 +26,9 @@ constexpr Real kRoundUp = 1 + 0x1p-20;
 
 template <class Real>
 struct Probe {
-  // `runs` is at least 1.
-  Probe(const Statistic& statistic, uint32_t run_count) : kind(statistic.kind), runs(run_count) {
+  // `runs` is at least 1. `was_rounded` is as in MapQuestion.
+  Probe(const Statistic& statistic, uint32_t run_count, bool was_rounded = false)
+      : kind(statistic.kind), runs(run_count), rounded(kNarrowed<Real> && was_rounded) {
     if (kind == Statistic::Kind::kPercentile) {
       target = target_rank(statistic.argument, run_count);
       const double position = statistic.argument * run_count / 100;
@@ -39,13 +40,37 @@ struct Probe {
       const double value = std::clamp(statistic.argument, -kLargest, kLargest);
       threshold = to_key<Real>(kNarrowed<Real> ? narrow(value) : value);
       surely_not_above = threshold - (kNarrowed<Real> && threshold != 0);
+      if (rounded) allow_for_round_number(value);
     } else {
       target = kind == Statistic::Kind::kMinimum ? 1 : runs;
     }
   }
 
+  // narrow() keeps values in order, except that it takes a round number past those that lie between
+  // it and its float. A threshold among them may have values on either side at two floats.
+  void allow_for_round_number(double value) {
+    const auto nearest = static_cast<float>(value);
+    const double number = nearest_round_number(nearest);
+    if (!is_round(nearest) || number == nearest) return;
+    if (value < std::min<double>(number, nearest) || value > std::max<double>(number, nearest)) {
+      return;
+    }
+    threshold = to_key(nearest) + (number > nearest);
+    surely_not_above = threshold - 2;
+  }
+
+  // Whether the runs that have this key may have sent values on either side of it.
+  bool blurs(KeyOf<Real> key) const { return rounded && !is_round(to_value<Real>(key)); }
+
+  // The bound for an estimate with at least `fewest` values up to it, and `most` below it.
+  Real bound(Real fewest, Real most) const {
+    return std::max({position_up - fewest, most - position_down, Real(0)}) *
+           (kRoundUp<Real> / runs);
+  }
+
   Statistic::Kind kind;
   Real runs;
+  bool rounded;
   Real target = 0;  // the rank of the exact answer, except for exceedance
   // For a percentile: percentile / 100 * runs, rounded both ways.
   Real position_down = 0, position_up = 0;

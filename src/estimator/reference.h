@@ -15,20 +15,22 @@ class Reference {
   explicit Reference(EstimatorSpec spec) : spec_(std::move(spec)), rules_(spec_) {}
 
   // What a study must serve for `cell` at `step`, bit for bit, given its values in manifest order.
-  // One reading for each statistic.
+  // One reading for each statistic. `rounded` is as in MapQuestion.
   std::vector<Reading<Real>> read(uint64_t cell, uint32_t step, std::span<const Real> values,
-                                  std::span<const Statistic> statistics) const {
+                                  std::span<const Statistic> statistics,
+                                  bool rounded = false) const {
     const uint32_t phase = phase_of(cell, step);
     return spec_.kind == EstimatorKind::kCompact
-               ? read<CompactSeries<Real>>(CompactRules<Real>(spec_), phase, values, statistics)
-               : read<BracketedSeries<Real>>(rules_, phase, values, statistics);
+               ? read<CompactSeries<Real>>(CompactRules<Real>(spec_), phase, values, statistics,
+                                           rounded)
+               : read<BracketedSeries<Real>>(rules_, phase, values, statistics, rounded);
   }
 
  private:
   template <class Series>
   static std::vector<Reading<Real>> read(const Series::Model& model, uint32_t phase,
                                          std::span<const Real> values,
-                                         std::span<const Statistic> statistics) {
+                                         std::span<const Statistic> statistics, bool rounded) {
     std::vector<KeyOf<Real>> state(model.words());
     Series series(model, state, phase);
     uint32_t runs = 0;
@@ -40,7 +42,7 @@ class Reference {
     std::vector<Reading<Real>> readings;
     for (const Statistic& statistic : statistics) {
       readings.push_back(runs == 0 ? Reading<Real>{kNone, kNone, kNone, kNone}
-                                   : series.read({statistic, runs}, runs));
+                                   : series.read({statistic, runs, rounded}, runs));
     }
     return readings;
   }

@@ -86,7 +86,9 @@ struct Commit {
   Epoch epoch = 0;
   ProposalId proposal = 0;
   std::vector<Token> tokens;
-  QUORRA_FIELDS(epoch, proposal, tokens)
+  // The float32 fields to which one of them sent a value that is not a float.
+  std::vector<uint32_t> rounded_fields;
+  QUORRA_FIELDS(epoch, proposal, tokens, rounded_fields)
 };
 
 // An attempt that has been fenced no longer counts against max_attempts.

@@ -188,7 +188,16 @@ void LedgerState::apply(const Commit& commit) {
     manifest_.push_back(attempt.run);
     end(attempt, Attempt::State::kCommitted);
   }
+  for (const uint32_t field : commit.rounded_fields) first_rounded_.emplace(field, commit.epoch);
   epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size()), index_});
+}
+
+std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
+  std::set<uint32_t> fields;
+  for (const auto& [field, first] : first_rounded_) {
+    if (first <= epoch) fields.insert(field);
+  }
+  return fields;
 }
 
 void LedgerState::apply(const Pardon& pardon) {

@@ -61,6 +61,9 @@ class LedgerState {
   }
   std::span<const RunId> manifest(Epoch epoch) const { return {manifest_.data(), at(epoch).runs}; }
 
+  // The fields in which some run of that manifest had a value rounded.
+  std::set<uint32_t> rounded_fields(Epoch epoch) const;
+
   RunState state_of(RunId run) const;
   // In order: the last is number size().
   std::span<const Attempt> attempts_at(RunId run) const;
@@ -115,6 +118,7 @@ class LedgerState {
   Settings settings_;
   std::vector<EpochRecord> epochs_{1};
   std::vector<RunId> manifest_;
+  std::map<uint32_t, Epoch> first_rounded_;  // by field
   std::map<RunId, std::vector<Attempt>> attempts_;
   std::map<Token, std::pair<RunId, uint32_t>> admitted_;
   std::map<Token, Attempt> refused_;

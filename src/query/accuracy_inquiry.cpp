@@ -32,8 +32,9 @@ void add_warnings(const std::string& field, const AccuracySummary& summary, Json
   }
   if (summary.unresolved_series > 0) {
     warnings.push_back(fmt::format(
-        "float32 cannot resolve the spread of {} in {} of the {} series examined, so their "
-        "percentiles are coarse. Give the field precision = \"float64\" in the next study.",
+        "float32 cannot tell the runs' values of {} apart in {} of the {} series examined. Their "
+        "bounds allow for that, and may be wide; the measured errors do not. For tighter bounds, "
+        "give the field precision = \"float64\" in the next study.",
         field, summary.unresolved_series, summary.series));
   }
   if (summary.broken_intervals > 0) {
@@ -65,8 +66,9 @@ class AccuracyInquiry final : public Inquiry {
         const uint32_t step = slab % layout_.steps;
         if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {
           fields_.push_back(layout_.field_of(slab));
-          parts.push_back(
-              {.shard = shard, .field = fields_.back(), .question = AccuracyQuestion{stride_}});
+          const AccuracyQuestion question = {stride_,
+                                             snapshot.rounded_fields.contains(fields_.back())};
+          parts.push_back({.shard = shard, .field = fields_.back(), .question = question});
         }
         parts.back().steps.push_back(step);
       }

@@ -72,7 +72,8 @@ Snapshot Gateway::snapshot(const Call& call, const LedgerState& ledger, Duration
   return {epoch,
           ledger.at(epoch).proposal,
           {manifest.begin(), manifest.end()},
-          epoch + 1 >= ledger.epoch()};
+          epoch + 1 >= ledger.epoch(),
+          ledger.rounded_fields(epoch)};
 }
 
 void Gateway::inquire(const CallPtr& call, MakeInquiry make) {

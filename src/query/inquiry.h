@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "query/call.h"
 #include "query/gatherer.h"
 
@@ -11,6 +13,7 @@ struct Snapshot {
   ProposalId proposal = 0;
   std::vector<RunId> manifest;
   bool recent = false;  // ranks may still have it in memory
+  std::set<uint32_t> rounded_fields;
 
   // The members that tell an answer's reader what it reflects.
   Json describe(bool with_manifest) const {

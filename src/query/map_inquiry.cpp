@@ -82,7 +82,9 @@ class MapInquiry final : public Inquiry {
     values_ = std::ranges::copy(head, body_.data()).out;
 
     std::vector<wire::Read> parts;
-    for (const Patch& patch : cut_into_patches()) plan_patch(patch, parts);
+    for (const Patch& patch : cut_into_patches()) {
+      plan_patch(patch, snapshot.rounded_fields.contains(field_), parts);
+    }
     return parts;
   }
 
@@ -130,10 +132,14 @@ class MapInquiry final : public Inquiry {
     return patches;
   }
 
-  void plan_patch(const Patch& patch, std::vector<wire::Read>& parts) {
+  void plan_patch(const Patch& patch, bool rounded, std::vector<wire::Read>& parts) {
     const Range& row = patch.row;
-    const MapQuestion question = {selection_.statistics, selection_.planes, row.first,
-                                  row.at(row.count - 1) + 1, static_cast<uint32_t>(row.stride)};
+    const MapQuestion question = {selection_.statistics,
+                                  selection_.planes,
+                                  row.first,
+                                  row.at(row.count - 1) + 1,
+                                  static_cast<uint32_t>(row.stride),
+                                  rounded};
     const size_t bytes = patch.cells() * cell_bytes();
     const size_t at_once = std::clamp<size_t>(kPartBytes / bytes, 1, kMostStepsInPart);
     for (size_t step = 0; step < selection_.steps.size(); step += at_once) {

@@ -76,8 +76,8 @@ void Courier::attach(const Admit& attempt) {
   });
 }
 
-void Courier::seal() {
-  post([this] { links_->attempt.value().seal(); });
+void Courier::seal(std::vector<uint32_t> rounded_fields) {
+  post([this, rounded_fields] { links_->attempt.value().seal(rounded_fields); });
 }
 
 void Courier::start_sending(const wire::Routes& routes, Sender::Options options) {

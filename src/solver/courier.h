@@ -27,7 +27,7 @@ class Courier {
 
   // For the first rank. Attaching again does nothing.
   void attach(const Admit& attempt);
-  void seal();
+  void seal(std::vector<uint32_t> rounded_fields);
 
   // For senders. See Sender and Outbox. Unless the attempt is pinned, the kernel may read the
   // values even after this object has gone: they must come from a SlabStore that outlives it.

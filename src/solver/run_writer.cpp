@@ -104,6 +104,7 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
     wait_for_room();
     SlabIndex slab = 0;
     Buffer block;
+    bool rounds = false;
     const auto is_float = [&] { return layout().value_bytes_of(slab) == sizeof(float); };
     const Result failure = failure_of([&] {
       if (courier_) check_not_refused(*courier_);
@@ -111,8 +112,9 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
       check_length(slab, values, count);
       block = store_->take(layout().value_bytes_of(slab));
       is_float() ? pack<float>(slab, values, block) : pack<double>(slab, values, block);
+      rounds = is_float() && newly_rounds(slab, values);
     });
-    agree_on_call(failure, slab);
+    if (!agree_on_call(failure, slab, !rounds)) rounded_fields_.push_back(layout().field_of(slab));
     is_float() ? shuffle_->complete(values_in<float>(block))
                : shuffle_->complete(values_in<double>(block));
     schedule_->note_sent(slab);
@@ -176,9 +178,20 @@ void RunWriter::pack(SlabIndex slab, const From* values, const Buffer& block) {
                   std::isnan(bad->value) ? "NaN" : "infinite"));
 }
 
-void RunWriter::agree_on_call(const Result& failure, int64_t call) {
-  const Group::Agreement agreement = group_.agree(failure, call);
-  if (agreement.lowest_call == agreement.highest_call) return;
+template <class Value>
+bool RunWriter::newly_rounds(SlabIndex slab, const Value* values) const {
+  if constexpr (std::is_same_v<Value, float>) {
+    return false;
+  } else {
+    if (std::ranges::count(rounded_fields_, layout().field_of(slab))) return false;
+    const DefaultArithmetic arithmetic;
+    return !are_floats(values, value_count_);
+  }
+}
+
+bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
+  const Group::Agreement agreement = group_.agree(failure, call, claim);
+  if (agreement.lowest_call == agreement.highest_call) return agreement.ready;
   const auto describe = [this](int64_t one) {
     return one == kFinishCall ? "called finish"
                               : "sent " + schedule_->describe(static_cast<SlabIndex>(one));
@@ -198,7 +211,7 @@ RunWriter::Result RunWriter::finish() {
     Epoch epoch = 0;
     const Result failure = failure_of([&] {
       if (!first()) return;
-      courier_->seal();
+      courier_->seal(rounded_fields_);
       Vigil(*courier_, terms_, options_).until([&](const Courier::News& news) {
         if (news.outcome) epoch = news.outcome->epoch;
         return false;

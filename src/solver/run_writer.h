@@ -44,7 +44,10 @@ class RunWriter {
   void check_mesh(std::span<const int64_t> cell_ids);
   void get_admitted();
   void wait_for_room();
-  void agree_on_call(const Result& failure, int64_t call);
+  // Returns whether `claim` holds on every rank.
+  bool agree_on_call(const Result& failure, int64_t call, bool claim = true);
+  template <class Value>
+  bool newly_rounds(SlabIndex slab, const Value* values) const;
   template <class To, class From>
   void pack(SlabIndex slab, const From* values, const Buffer& block);
   void check_length(SlabIndex slab, const void* values, size_t count) const;
@@ -59,6 +62,7 @@ class RunWriter {
   uint32_t attempt_ = 0;
   Epoch epoch_ = 0;
   size_t value_count_ = 0;
+  std::vector<uint32_t> rounded_fields_;  // as in wire::Progress
   Result ended_;
   std::optional<Blocks> blocks_;
   std::optional<Schedule> schedule_;

@@ -70,7 +70,9 @@ struct RetryLater {
 struct Progress {
   uint32_t slabs_sent = 0;
   bool sealed = false;  // every rank of the run has handed over every step of every field
-  QUORRA_FIELDS(slabs_sent, sealed)
+  // Once sealed: the float32 fields to which the run sent a value that is not a float.
+  std::vector<uint32_t> rounded_fields;
+  QUORRA_FIELDS(slabs_sent, sealed, rounded_fields)
 };
 
 // Asks for the attempt to be fenced. May follow Attach at once. The Outcome still decides.

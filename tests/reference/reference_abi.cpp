@@ -11,6 +11,7 @@ struct Request {
   uint32_t planned_runs;
   uint32_t runs;
   uint64_t seed;
+  uint64_t rounded;
   uint64_t series;
   uint64_t percentile_count;
   uint64_t statistic_count;
@@ -52,8 +53,8 @@ void read_each_series(const Request& request) {
       const double sent = request.values[series * request.runs + run];
       values[run] = sizeof(Real) == 4 ? narrow(sent) : sent;
     }
-    const auto readings =
-        reference.read(request.cells[series], request.steps[series], values, statistics);
+    const auto readings = reference.read(request.cells[series], request.steps[series], values,
+                                         statistics, request.rounded);
     out = std::copy(readings.begin(), readings.end(), out);
   }
 }

@@ -23,7 +23,10 @@ Array = NDArray[Any]
 class _Request(ctypes.Structure):
     _fields_ = [
         *((name, ctypes.c_uint32) for name in ("kind", "precision", "planned_runs", "runs")),
-        *((name, ctypes.c_uint64) for name in ("seed", "series", "percentiles", "statistics")),
+        *(
+            (name, ctypes.c_uint64)
+            for name in ("seed", "rounded", "series", "percentiles", "statistics")
+        ),
         ("arrays", ctypes.c_void_p * 7),
     ]
 
@@ -45,14 +48,18 @@ def reference_readings(
     precision: str = "float32",
     planned_runs: Optional[int] = None,
     seed: int = 0,
+    rounded: Optional[bool] = None,
 ) -> Array:
     """Returns [plane, statistic, series]: estimate, lower, upper and rank error bound.
 
     `values` is [run, series] in manifest order, as the solver sent them. `cells` and `steps` name
     each series, and broadcast. A statistic is a name from STATISTICS and its argument. The other
-    arguments are the study's; `planned_runs` defaults to the number of runs given.
+    arguments are the study's; `planned_runs` defaults to the number of runs given. `rounded` says
+    whether any value of the whole field was not a float; by default, whether any of these is not.
     """
     table = np.asarray(values)
+    if rounded is None:
+        rounded = precision == "float32" and bool(np.any(table != table.astype(np.float32)))
     runs, series = table.shape
     all_cells = np.broadcast_to(np.asarray(cells, np.uint64), series)
     all_steps = np.broadcast_to(np.asarray(steps, np.uint32), series)
@@ -74,6 +81,7 @@ def reference_readings(
             runs if planned_runs is None else planned_runs,
             runs,
             seed,
+            rounded,
             len(readings[part]),
             len(percentiles),
             len(statistics),

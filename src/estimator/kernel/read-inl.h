@@ -74,17 +74,52 @@ class StripReader {
     return {estimate, lower, upper, max(estimate - lower, upper - estimate) * kRoundUp<Real>};
   }
 
+  static HWY_INLINE Reals bound(const Probe<Real>& probe, Reals fewest, Reals most) {
+    const Reals ranks = max(Reals(probe.position_up) - fewest, most - probe.position_down);
+    return max(ranks, 0) * (kRoundUp<Real> / probe.runs);
+  }
+
+  // `exact` or `blurred`, as Probe::blurs() says of each estimate. Few series' differ.
+  static HWY_INLINE Reals choose_bound(const Probe<Real>& probe, Keys estimate, Reals exact,
+                                       Reals blurred) {
+    Key keys[kLanes<Key>];
+    estimate.store(keys);
+    uint32_t blurs = 0;
+    for (uint32_t lanes = (exact != blurred).bits(); lanes != 0; lanes &= lanes - 1) {
+      const int lane = std::countr_zero(lanes);
+      blurs |= probe.blurs(keys[lane]) << lane;
+    }
+    return pick(Bools::from_bits(blurs), blurred, exact);
+  }
+
   static HWY_INLINE Planes read_sorted(const Keys* sorted, const Probe<Real>& probe) {
-    if (probe.kind != kExceedance) {
-      const Keys key = sorted[size_t(probe.target) - 1];
-      return interval(key, key, key, 0);
+    const auto up_to = [&](Keys limit) HWY_ATTR {
+      Keys count = 0;
+      for (const Keys& key : std::span(sorted, probe.runs)) count = plus(count, key <= limit);
+      return convert<Real>(count);
+    };
+    if (probe.kind == kExceedance) {
+      const Reals most = up_to(probe.threshold);
+      return shares(most, up_to(probe.surely_not_above), most, probe.runs);
     }
-    Keys fewest = 0, most = 0;
-    for (const Keys& key : std::span(sorted, probe.runs)) {
-      fewest = plus(fewest, key <= probe.surely_not_above);
-      most = plus(most, key <= probe.threshold);
+    const Keys key = sorted[size_t(probe.target) - 1];
+    if (probe.kind != kPercentile || !probe.rounded) return interval(key, key, key, 0);
+    return interval(key, key, key,
+                    choose_bound(probe, key, 0, bound(probe, up_to(key - 1), up_to(key))));
+  }
+
+  static HWY_INLINE Reals fewest_up_to(const List& list, Keys key) {
+    Reals fewest = 0;
+    for (const auto& marker : list.markers) fewest = pick(marker.key > key, fewest, marker.low);
+    return fewest;
+  }
+
+  static HWY_INLINE Reals most_up_to(const List& list, Keys key) {
+    Reals most = list.markers[kTop].high;
+    for (const auto& marker : list.markers) {
+      most = pick(marker.key < key, most, min(most, marker.high));
     }
-    return shares(convert<Real>(most), convert<Real>(fewest), convert<Real>(most), probe.runs);
+    return most;
   }
 
   static HWY_NOINLINE void snap(const List& list, const Probe<Real>& probe, Keys& estimate,
@@ -126,12 +161,13 @@ class StripReader {
       snap(list, probe, estimate, a, b);
     estimate = clamp(estimate, below_lower + 1, upper);
 
-    const Reals fewest_up_to = pick(estimate < b.key, a.low, b.low);
-    const Reals most_below = pick(estimate > a.key + 1, b.high, a.high);
-    const Reals ranks =
-        max(Reals(probe.position_up) - fewest_up_to, most_below - probe.position_down);
+    const Reals exact = bound(probe, pick(estimate < b.key, a.low, b.low),
+                              pick(estimate > a.key + 1, b.high, a.high));
+    if (!probe.rounded) return interval(estimate, below_lower + 1, upper, exact);
+    const Reals blurred =
+        bound(probe, fewest_up_to(list, estimate - 1), most_up_to(list, estimate));
     return interval(estimate, below_lower + 1, upper,
-                    max(ranks, 0) * (kRoundUp<Real> / probe.runs));
+                    choose_bound(probe, estimate, exact, blurred));
   }
 
   static HWY_INLINE Planes exceedance(const List& list, const Probe<Real>& probe) {
@@ -142,8 +178,7 @@ class StripReader {
     gap.a = pick(index > kTop, gap.b, gap.a), gap.b = pick(index == 0, gap.a, gap.b);
     const Bools inside = (gap.a.key < threshold) & (threshold < gap.b.key);
     return shares(pick(inside, Curve<Real>(gap).rank_at(threshold), gap.b.rank),
-                  pick(gap.b.key > probe.surely_not_above, gap.a.low, gap.b.low), gap.b.high,
-                  probe.runs);
+                  fewest_up_to(list, probe.surely_not_above), gap.b.high, probe.runs);
   }
 };
 

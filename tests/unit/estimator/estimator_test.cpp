@@ -34,13 +34,13 @@ Runs<float> normal_runs(size_t runs, size_t cells) {
 }
 
 // With every cell a gauge, so that the summary's measured errors cover them all.
-AccuracySummary accuracy_on(const Runs<float>& all, EstimatorSpec spec = {}) {
+AccuracySummary accuracy_on(const Runs<float>& all, EstimatorSpec spec = {}, bool rounded = false) {
   spec.planned_runs = all.size();
   spec.gauges.resize(all[0].size());
   std::iota(spec.gauges.begin(), spec.gauges.end(), 0);
   FoldedSlab<float> slab(spec, {.cells = uint32_t(all[0].size())});
   slab.fold_all(all, all.size() / 4);
-  return decode<AccuracySummary>(slab.answer(AccuracyQuestion{}));
+  return decode<AccuracySummary>(slab.answer(AccuracyQuestion{.rounded = rounded}));
 }
 
 void expect_errors_within(const AccuracySummary& summary, double mean, double worst, double bound) {
@@ -184,10 +184,13 @@ TEST(Accuracy, TheCompactFormIsCloseButPromisesNothing) {
 }
 
 TEST(Accuracy, CountsSeriesWhoseSpreadFloat32CannotResolve) {
-  const auto around = [](float spread) {
-    return accuracy_on(drawn_runs(100, 20, [=](size_t, float z) { return 101325 + spread * z; }))
-        .unresolved_series;
+  const auto around = [](double spread, bool rounded = true, double centre = 101325) {
+    const auto sent = [=](size_t, float z) { return narrow(centre + spread * z); };
+    return accuracy_on(drawn_runs(100, 20, sent), {}, rounded).unresolved_series;
   };
+  EXPECT_EQ(around(0.05, /*rounded=*/false), 0);
+  EXPECT_EQ(around(1e-6), 20);
+  EXPECT_EQ(around(1e-6, true, 101325.3), 20);
   EXPECT_EQ(around(0), 0);
   EXPECT_EQ(around(0.05), 20);
   EXPECT_EQ(around(50), 0);

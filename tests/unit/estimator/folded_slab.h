@@ -59,10 +59,11 @@ class FoldedSlab {
   }
 
   // As [cell][statistic].
-  std::vector<std::vector<Reading<Real>>> read(const std::vector<Statistic>& statistics) const {
+  std::vector<std::vector<Reading<Real>>> read(const std::vector<Statistic>& statistics,
+                                               bool rounded = false) const {
     using enum Plane;
-    const Bytes maps = answer(
-        MapQuestion{statistics, {kEstimate, kLower, kUpper, kRankErrorBound}, 0, UINT64_MAX});
+    const Bytes maps = answer(MapQuestion{
+        statistics, {kEstimate, kLower, kUpper, kRankErrorBound}, 0, UINT64_MAX, 1, rounded});
     std::vector readings(slab_.cells, std::vector<Reading<Real>>(statistics.size()));
     for (size_t i = 0; i < maps.size() / sizeof(Real); ++i) {
       const size_t map = i / slab_.cells;

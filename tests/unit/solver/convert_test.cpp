@@ -41,6 +41,47 @@ TEST(Convert, GivesTheBitsOfNarrow) {
   }
 }
 
+TEST(Convert, GivesARoundNumbersFloatToNothingElse) {
+  for (const double number :
+       {1e-6, 0.01, 0.1, -0.125, 1.0, 273.15, 1e3, 101325.0, 1e6, 999'999e3}) {
+    const auto own = static_cast<float>(number);
+    EXPECT_EQ(narrow(number), own);
+    EXPECT_EQ(narrow(own), own);
+    for (const double value : {number, double{own}, number * (1 + 1e-15), number * (1 - 1e-15),
+                               own * (1 + 2e-8), own * (1 - 2e-8)}) {
+      EXPECT_EQ(narrow(value) == own, value == number || value == own) << value;
+      expect_converted<double, float>(value, true);
+    }
+  }
+  expect_converted<double, float>(1e9 - 1, true);
+}
+
+TEST(Convert, MissesNoRoundNumberInAnyRange) {
+  std::vector<double> in;
+  for (const auto [below, per_thousand] : kRoundRanges) {
+    for (double k = 1; k * 1e3 / per_thousand <= below; ++k) {
+      // Each among plain values, so that no neighbour draws attention to it.
+      in.push_back(k * 1e3 / per_thousand * (1 + 1e-12));
+      in.insert(in.end(), 15, 1.2345);
+    }
+    std::vector<float> out(in.size());
+    ASSERT_TRUE(convert(in.data(), out.data(), in.size()));
+    for (size_t i = 0; i < in.size(); i += 16) ASSERT_EQ(out[i], narrow(in[i])) << in[i];
+    in.clear();
+  }
+}
+
+TEST(Convert, NoticesOneValueThatIsNotAFloat) {
+  std::vector<double> values(kCount, 0.1f);
+  values[7] = NAN;  // as in a ghost cell
+  EXPECT_TRUE(are_floats(values.data(), kCount));
+  for (double& value : values) {
+    const double kept = std::exchange(value, 0.1);
+    EXPECT_FALSE(are_floats(values.data(), kCount));
+    value = kept;
+  }
+}
+
 TEST(Convert, RejectsWhatTheFieldCannotHold) {
   for (const double value : {Limits::quiet_NaN(), Limits::infinity(), -Limits::infinity()}) {
     expect_converted<double, float>(value, false);

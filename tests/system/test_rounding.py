@@ -1,0 +1,71 @@
+"""docs/accuracy.md: a float32 field's bounds are true of the values as sent."""
+
+import numpy as np
+import xarray
+
+import quorra
+from support.cluster import MakeCluster
+from support.reference import PERCENTILES, Array, exact_quantiles
+from support.viewer import Viewer
+
+RUNS, CELLS = 80, 1000
+ATOMS = {0: 0.0, 1: 0.1, 2: 101325.0, 3: 273.15}
+# A few cells among many. All but the first fall within one float.
+CLUSTERS = {500: (101325, 0.01), 501: (101325, 1e-4), 502: (101325.3, 1e-4), 503: (0.1, 1e-12)}
+
+
+def pressures() -> Array:
+    """[run, cell]"""
+    noise = np.random.default_rng(3).standard_normal((RUNS, CELLS))
+    sent = 1000 * noise
+    sent[:, list(ATOMS)] = list(ATOMS.values())
+    for cell, (centre, spread) in CLUSTERS.items():
+        sent[:, cell] = centre + spread * noise[:, cell]
+    return sent
+
+
+def rank_errors(sent: Array, estimates: Array) -> Array:
+    level = np.array(PERCENTILES)[:, None] / 100
+    below, up_to = (sent[:, None] < estimates).mean(0), (sent[:, None] <= estimates).mean(0)
+    return np.maximum(below - level, level - up_to)
+
+
+def test_bounds_hold_for_values_that_float32_cannot_tell_apart(make_cluster: MakeCluster) -> None:
+    fields = dict.fromkeys(["doubles", "floats", "widened", "at_last"], {"units": "Pa"})
+    cluster = make_cluster({"steps": 1, "fields": fields, "runs": {"count": RUNS}}).up()
+    sent = pressures()
+    floats = sent.astype(np.float32)
+    for number in range(RUNS):
+        if number == RUNS - 1:
+            earlier = quorra.open(cluster.dir)
+        with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=number) as run:
+            run.send("doubles", 0, sent[number])
+            run.send("floats", 0, floats[number])
+            run.send("widened", 0, floats[number].astype(float))
+            run.send("at_last", 0, (sent if number == RUNS - 1 else floats)[number])
+    xarray.testing.assert_equal(earlier.at_last_rank_error, earlier.floats_rank_error)
+    cluster.kill_everything()
+    cluster.up()
+
+    maps = quorra.open(cluster.dir).load().isel(step=0)
+    bounds, varying = maps.doubles_rank_error.values, slice(len(ATOMS), None)
+    assert np.all((rank_errors(sent, maps.doubles.values) <= bounds + 1e-6)[:, varying])
+    exact = exact_quantiles(sent)
+    assert np.all((maps.doubles_lower.values <= exact) & (exact <= maps.doubles_upper.values))
+    assert not bounds[:, list(ATOMS)].any()
+    assert np.median(bounds) < 2 * np.median(maps.floats_rank_error)
+    assert np.all(maps.doubles[:, list(ATOMS)] == floats[0, list(ATOMS)])
+
+    # Where a solver computes in float32, runs that share a float really are equal.
+    xarray.testing.assert_equal(maps.floats_rank_error, maps.widened_rank_error)
+    assert not maps.floats_rank_error[:, 502].any() and maps.at_last_rank_error[:, 502].all()
+
+    report = Viewer(cluster).json("/v1/accuracy")
+    assert report["fields"]["doubles"]["unresolved_series"] == len(CLUSTERS)
+    assert report["fields"]["floats"]["unresolved_series"] == 0
+    worst = [row["bound"]["worst"] for row in report["fields"]["doubles"]["percentiles"]]
+    np.testing.assert_allclose(worst, bounds.max(axis=1), rtol=1e-6)
+    assert any("doubles" in warning and "float64" in warning for warning in report["warnings"])
+    cluster.quorra("export")
+    with xarray.open_dataset(cluster.dir / "maps.nc") as saved:
+        xarray.testing.assert_equal(saved.isel(step=0), maps)
