@@ -48,6 +48,8 @@ two, and then whichever part you mean to change.
 
 - [Serving maps](serving-maps.md): large answers from one epoch, while runs keep arriving.
 - [Reading results](reading-results.md): Python, stopped studies, exports and meshes.
+- [Long lists](long-lists.md): how readers of the list of runs deposed a large study's leader.
+- [Rounding](rounding.md): making a float32 field's bound true of the doubles that were sent.
 - [The live page](live-page.md): drawing 8 million cells without a GPU.
 
 ## Knowing that it works

@@ -15,6 +15,7 @@ int export_study(StudyDirectory directory, ExportOptions options, bool if_stale)
   const Exported done = export_with_progress(directory, read_study(directory), options);
   fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
              done.runs, readable_bytes(done.bytes));
+  if (!done.warning.empty()) fmt::print(stderr, "warning: {}\n", done.warning);
   return 0;
 }
 

@@ -99,12 +99,12 @@ std::optional<Mesh> load_mesh(const Study& study, bool needed) try {
   return std::nullopt;
 }
 
-ParameterTable parameters_of(const std::vector<RunId>& manifest, const Study& study,
+ParameterTable parameters_of(const std::vector<RunId>& runs, const Study& study,
                              uint32_t planned_runs) {
-  const uint32_t count = manifest.empty() ? 0 : std::ranges::max(manifest) + 1;
+  const uint32_t count = runs.empty() ? 0 : std::ranges::max(runs) + 1;
   const ParameterTable all = draw_parameters(study.design, planned_runs, count);
   ParameterTable table = {all.names};
-  for (const RunId run : manifest) table.rows.push_back(all.rows[run]);
+  for (const RunId run : runs) table.rows.push_back(all.rows[run]);
   return table;
 }
 
@@ -249,6 +249,9 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
   contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);
+  snapshot.at("planned_runs").get_to(contents.planned_runs);
+  snapshot.at("failed").get_to(contents.failed);
+  contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
 
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
   calm_hdf5();
@@ -260,7 +263,8 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
   draft.publish();
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
-  return {contents.epoch, contents.manifest.size(), fs::file_size(arrays)};
+  return {contents.epoch, contents.manifest.size(), fs::file_size(arrays),
+          failure_warning(contents)};
 }
 
 }  // namespace
@@ -284,9 +288,9 @@ Exported export_maps(const StudyDirectory& directory, const Study& study,
                   options.file.string(), error.what()));
 }
 
-std::optional<Epoch> epoch_in_maps_file(const StudyDirectory& directory) {
+std::optional<Standing> standing_in_maps_file(const StudyDirectory& directory) {
   calm_hdf5();
-  return netcdf_epoch(maps_file(directory), directory.id());
+  return netcdf_standing(maps_file(directory), directory.id());
 }
 
 }  // namespace quorra

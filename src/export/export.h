@@ -22,6 +22,7 @@ struct Exported {
   Epoch epoch = 0;
   size_t runs = 0;
   uint64_t bytes = 0;
+  std::string warning;  // empty unless runs have failed
 };
 
 // Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file
@@ -33,7 +34,14 @@ Exported export_maps(const StudyDirectory& directory, const Study& study,
 inline std::filesystem::path maps_file(const StudyDirectory& directory) {
   return directory.path() / "maps.nc";
 }
-// The epoch in that file, if it was exported from this study with every field and percentile.
-std::optional<Epoch> epoch_in_maps_file(const StudyDirectory& directory);
+
+// How far a study had got. Runs can fail, or be added, without a new epoch.
+struct Standing {
+  Epoch epoch = 0;
+  uint32_t planned_runs = 0;
+  std::vector<RunId> failed;  // ascending
+};
+// That in maps_file(), if it was exported from this study with every field and percentile.
+std::optional<Standing> standing_in_maps_file(const StudyDirectory& directory);
 
 }  // namespace quorra

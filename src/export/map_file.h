@@ -1,11 +1,14 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
 
 #include "design/table.h"
+#include "export/export.h"
 #include "mesh/mesh.h"
 #include "study/study.h"
 
@@ -57,6 +60,9 @@ struct Contents {
   Epoch epoch = 0;
   std::vector<RunId> manifest;
   ParameterTable parameters;  // with a row for each run in the manifest, in its order
+  uint32_t planned_runs = 0;
+  std::vector<RunId> failed;
+  ParameterTable failed_parameters;  // likewise
   std::optional<Mesh> mesh;
   std::string study_id;  // empty unless the file has all of the study's fields and percentiles
 
@@ -67,6 +73,15 @@ struct Contents {
                                                   : 1;
   }
 };
+
+// For whoever has only the file. Empty if no run has failed.
+inline std::string failure_warning(const Contents& contents) {
+  if (contents.failed.empty()) return "";
+  return fmt::format(
+      "{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases the "
+      "percentiles if failure depends on the parameters.",
+      contents.failed.size(), contents.planned_runs);
+}
 
 // Some steps of some cells of one field.
 struct Block {
@@ -90,7 +105,8 @@ class MapFile {
 // The contents outlive the file.
 std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);
 // Nothing if the file is missing, or has another study_id.
-std::optional<Epoch> netcdf_epoch(const std::filesystem::path& path, const std::string& study_id);
+std::optional<Standing> netcdf_standing(const std::filesystem::path& path,
+                                        const std::string& study_id);
 // The arrays of an XDMF time series; and its text, given their file's name.
 std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);

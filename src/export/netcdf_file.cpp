@@ -31,7 +31,9 @@ class NetcdfFile final : public MapFile {
     put_identity(contents);
     put_axes(contents);
     put_positions(contents);
-    put_runs(contents);
+    put_runs("", "run id, in commit order", "run", contents.manifest, contents.parameters);
+    put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
+             contents.failed, contents.failed_parameters);
     for (const FieldSpec& field : contents.fields) define_maps(field, contents);
   }
 
@@ -81,7 +83,7 @@ class NetcdfFile final : public MapFile {
 
   void put_identity(const Contents& contents) {
     const Study& study = contents.study;
-    const long long epoch = contents.epoch;
+    const long long epoch = contents.epoch, planned_runs = contents.planned_runs;
     put_text(NC_GLOBAL, "Conventions", "CF-1.9");
     put_text(NC_GLOBAL, "title", study.name);
     put_text(NC_GLOBAL, "source", "Quorra");
@@ -93,6 +95,8 @@ class NetcdfFile final : public MapFile {
                  : "The exact percentile p of n runs, their ceil(p n / 100)-th smallest value, is "
                    "guaranteed to lie between the lower and upper bounds.");
     check(nc_put_att_longlong(id_, NC_GLOBAL, "epoch", NC_INT64, 1, &epoch));
+    check(nc_put_att_longlong(id_, NC_GLOBAL, "planned_runs", NC_INT64, 1, &planned_runs));
+    put_text(NC_GLOBAL, "warning", failure_warning(contents));
     if (study.mesh && study.mesh->is_grid()) {
       const std::vector<long long> shape(study.mesh->shape.begin(), study.mesh->shape.end());
       check(
@@ -133,16 +137,16 @@ class NetcdfFile final : public MapFile {
     }
   }
 
-  void put_runs(const Contents& contents) {
-    const size_t runs = contents.manifest.size();
-    fill(define_axis("run", runs, NC_INT64, "run id, in commit order"), runs,
-         [&](size_t i) { return contents.manifest[i]; });
-    const ParameterTable& table = contents.parameters;
+  void put_runs(const std::string& prefix, const char* meaning, const char* noun,
+                const std::vector<RunId>& ids, const ParameterTable& table) {
+    const size_t runs = ids.size();
+    fill(define_axis(prefix + "run", runs, NC_INT64, meaning), runs,
+         [&](size_t i) { return ids[i]; });
     for (size_t column = 0; column < table.names.size(); ++column) {
       const auto numbers = table.numbers(column);
       const int variable =
-          define("parameter_" + table.names[column], numbers ? NC_DOUBLE : NC_STRING, {"run"},
-                 table.names[column] + " of each run");
+          define(prefix + "parameter_" + table.names[column], numbers ? NC_DOUBLE : NC_STRING,
+                 {prefix + "run"}, table.names[column] + " of each " + noun);
       if (numbers) {
         fill(variable, runs, [&](size_t i) { return (*numbers)[i]; });
       } else {
@@ -184,7 +188,8 @@ std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path,
   return file;
 }
 
-std::optional<Epoch> netcdf_epoch(const std::filesystem::path& path, const std::string& study_id) {
+std::optional<Standing> netcdf_standing(const std::filesystem::path& path,
+                                        const std::string& study_id) {
   int file = 0;
   if (nc_open(path.c_str(), NC_NOWRITE, &file) != NC_NOERR) return std::nullopt;
   const auto has = [file](const char* name, size_t length) {
@@ -192,12 +197,28 @@ std::optional<Epoch> netcdf_epoch(const std::filesystem::path& path, const std::
     return nc_inq_attlen(file, NC_GLOBAL, name, &found) == NC_NOERR && found == length;
   };
   std::string id(study_id.size(), ' ');
-  Epoch epoch = 0;
-  const bool ours = has("study_id", id.size()) && has("epoch", 1) &&
+  const auto get = [&](const char* name, uint32_t& number) {
+    return has(name, 1) && nc_get_att_uint(file, NC_GLOBAL, name, &number) == NC_NOERR;
+  };
+  Standing standing;
+  const auto get_failed = [&] {
+    int dimension = 0, variable = 0;
+    size_t first = 0, count = 0;
+    if (nc_inq_dimid(file, "failed_run", &dimension) != NC_NOERR ||
+        nc_inq_dimlen(file, dimension, &count) != NC_NOERR || count > standing.planned_runs ||
+        nc_inq_varid(file, "failed_run", &variable) != NC_NOERR) {
+      return false;
+    }
+    standing.failed.resize(count);
+    return count == 0 ||
+           nc_get_vara_uint(file, variable, &first, &count, standing.failed.data()) == NC_NOERR;
+  };
+  const bool ours = has("study_id", id.size()) &&
                     nc_get_att_text(file, NC_GLOBAL, "study_id", id.data()) == NC_NOERR &&
-                    nc_get_att_uint(file, NC_GLOBAL, "epoch", &epoch) == NC_NOERR && id == study_id;
+                    id == study_id && get("epoch", standing.epoch) &&
+                    get("planned_runs", standing.planned_runs) && get_failed();
   nc_close(file);
-  return ours ? std::optional(epoch) : std::nullopt;
+  return ours ? std::optional(standing) : std::nullopt;
 }
 
 }  // namespace quorra

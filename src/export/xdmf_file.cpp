@@ -125,8 +125,9 @@ class XdmfArrays final : public MapFile {
         shape_(map_shape(contents)),
         file_(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT)) {
     Handle::check(H5Pset_create_intermediate_group(with_groups_, true));
-    put("run", H5T_NATIVE_UINT32, {contents.manifest.size()}, contents.manifest.data());
-    put_parameters(contents.parameters);
+    put("planned_runs", H5T_NATIVE_UINT32, {}, &contents.planned_runs);
+    put_runs("", contents.manifest, contents.parameters);
+    put_runs("failed_", contents.failed, contents.failed_parameters);
     if (const auto& mesh = contents.mesh) {
       const std::vector<int64_t> topology = topology_of(*mesh);
       put("mesh/topology", H5T_NATIVE_INT64, {topology.size()}, topology.data());
@@ -167,11 +168,13 @@ class XdmfArrays final : public MapFile {
     Handle::check(H5Dclose(dataset.release()));
   }
 
-  void put_parameters(const ParameterTable& table) {
+  void put_runs(const std::string& prefix, const std::vector<RunId>& ids,
+                const ParameterTable& table) {
+    put(prefix + "run", H5T_NATIVE_UINT32, {ids.size()}, ids.data());
     const Handle text_type = H5Tcopy(H5T_C_S1);
     Handle::check(H5Tset_size(text_type, H5T_VARIABLE));
     for (size_t column = 0; column < table.names.size(); ++column) {
-      const std::string name = "parameter_" + table.names[column];
+      const std::string name = prefix + "parameter_" + table.names[column];
       if (const auto numbers = table.numbers(column)) {
         put(name, H5T_NATIVE_DOUBLE, {numbers->size()}, numbers->data());
       } else {
@@ -242,9 +245,13 @@ std::string xdmf_text(const Contents& contents, const std::string& arrays_file) 
   const Study& study = contents.study;
   pugi::xml_document document;
   const pugi::xml_node domain = add(add(document, "Xdmf", {{"Version", "3.0"}}), "Domain", {});
-  add(domain, "Information", {{"Name", "epoch"}, {"Value", std::to_string(contents.epoch)}});
-  add(domain, "Information",
-      {{"Name", "runs"}, {"Value", std::to_string(contents.manifest.size())}});
+  const auto inform = [&](const char* name, const auto& value) {
+    add(domain, "Information", {{"Name", name}, {"Value", fmt::to_string(value)}});
+  };
+  inform("epoch", contents.epoch);
+  inform("runs", contents.manifest.size());
+  inform("planned_runs", contents.planned_runs);
+  if (!contents.failed.empty()) inform("warning", failure_warning(contents));
   pugi::xml_node series =
       add(domain, "Grid",
           {{"Name", study.name}, {"GridType", "Collection"}, {"CollectionType", "Temporal"}});

@@ -143,6 +143,12 @@ void check_snapshot(const json& snapshot) {
             "manifest", "a list of different runs");
   }
   require(whole(snapshot, "runs") == runs.size(), "runs", "the length of its manifest");
+  const uint64_t planned = whole(snapshot, "planned_runs", kMostRuns);
+  for (const json& run : list(snapshot, "failed")) {
+    require(run.is_number_unsigned() && run.get<uint64_t>() < planned &&
+                runs.insert(run.get<uint64_t>()).second,
+            "failed", "a list of other planned runs");
+  }
 }
 
 void check_accuracy(const json& accuracy) {

@@ -21,6 +21,14 @@ bool is_running(const StudyDirectory& directory) try {
   return false;
 }
 
+std::vector<RunId> failed_runs(const LedgerState& ledger) {
+  std::vector<RunId> failed;
+  for (RunId run = 0; run < ledger.settings().run_count; ++run) {
+    if (ledger.state_of(run) == RunState::kFailed) failed.push_back(run);
+  }
+  return failed;
+}
+
 }  // namespace
 
 std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
@@ -34,7 +42,7 @@ std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
 // A later epoch would have been marked by a quorum of the newest ledger's voters, which
 // includes a holder.
 bool maps_file_is_current(const StudyDirectory& directory) {
-  const std::optional<Epoch> exported = epoch_in_maps_file(directory);
+  const std::optional<Standing> exported = standing_in_maps_file(directory);
   const std::optional<uint64_t> witness = FileWitness(directory, "").read();
   if (!exported || !witness) return false;
   const StudyRoster roster(directory);
@@ -45,13 +53,15 @@ bool maps_file_is_current(const StudyDirectory& directory) {
     if (duty.role != Role::kRank || !marks) continue;
     Ledger ledger(directory.layout().shards());
     MarkFile::read(bytes_of(*marks), directory.identity().study_id, duty.name, ledger);
-    if (ledger.decided().epoch() > *exported) return false;
+    if (ledger.decided().epoch() > exported->epoch) return false;
     if (ledger.head().index > 0) seen.insert(duty.name);
     if (ledger.head().index > newest.head().index) newest = std::move(ledger);
   }
   const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
   return !seen.empty() && newest.head().index >= *witness &&
-         std::ranges::all_of(newest.decided().loads(), was_seen);
+         std::ranges::all_of(newest.decided().loads(), was_seen) &&
+         exported->planned_runs == newest.decided().settings().run_count &&
+         exported->failed == failed_runs(newest.decided());
 }
 
 Exported export_with_progress(const StudyDirectory& directory, const Study& study,

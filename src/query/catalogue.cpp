@@ -54,6 +54,7 @@ uint32_t Catalogue::field_named(const std::string& name) const {
 
 Json Catalogue::describe() const {
   Json description = {{"name", study.name},
+                      {"study_id", study_id},
                       {"cells", layout.cells},
                       {"steps", layout.steps},
                       {"percentiles", layout.estimator.percentiles},
@@ -83,6 +84,14 @@ std::shared_ptr<const ParameterTable> Catalogue::parameters(uint32_t runs) const
         draw_parameters(study.design, layout.estimator.planned_runs, runs));
   }
   return parameters_;
+}
+
+std::shared_ptr<const std::vector<RunId>> Catalogue::order(uint32_t runs) const {
+  const std::lock_guard lock(order_mutex_);
+  if (!order_ || order_->size() != runs) {
+    order_ = std::make_shared<std::vector<RunId>>(launch_order(layout.estimator.seed, runs));
+  }
+  return order_;
 }
 
 std::shared_ptr<const Buffer> Catalogue::mesh() const {

@@ -11,10 +11,14 @@ namespace quorra::query {
 // What the study's file says, in the forms that answers need. Thread-safe.
 class Catalogue {
  public:
-  Catalogue(Study study, Layout layout) : study(std::move(study)), layout(std::move(layout)) {}
+  Catalogue(Study study, Layout layout, std::string study_id = {})
+      : study(std::move(study)), layout(std::move(layout)), study_id(std::move(study_id)) {}
 
   // Throws a 404 that lists the fields.
   uint32_t field_named(const std::string& name) const;
+
+  // launch_order(), which is worked out once for each count.
+  std::shared_ptr<const std::vector<RunId>> order(uint32_t runs) const;
 
   // These may take a second when first called, so keep them off the loops.
   Json describe() const;
@@ -25,10 +29,13 @@ class Catalogue {
 
   const Study study;
   const Layout layout;
+  const std::string study_id;
 
  private:
   mutable std::mutex parameters_mutex_;
   mutable std::shared_ptr<const ParameterTable> parameters_;
+  mutable std::mutex order_mutex_;
+  mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;
   mutable std::shared_ptr<const Buffer> mesh_;
 };

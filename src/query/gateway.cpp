@@ -29,6 +29,7 @@ Gateway::Gateway(const Catalogue& catalogue, const Credentials& credentials, Loo
                  Coordinator& coordinator, Task reclaim)
     : catalogue(catalogue),
       timeline(credentials.study_id),
+      long_lists(*this, coordinator_loop, reclaim),
       coordinator_loop_(coordinator_loop),
       coordinator_(coordinator),
       network_(loop_, credentials),

@@ -6,6 +6,7 @@
 #include "query/answers.h"
 #include "query/catalogue.h"
 #include "query/ledger_json.h"
+#include "query/long_lists.h"
 
 namespace quorra::query {
 
@@ -39,10 +40,12 @@ class Gateway {
 
   Health health() const { return coordinator_.health(); }
   Json count_runs(const LedgerState& ledger) { return tally_.count(ledger, health()); }
+  std::vector<RunId> failed_runs(const LedgerState& ledger) { return tally_.failed(ledger); }
   const Answers::Counts& answer_counts() const { return answers_.counts(); }
 
   const Catalogue& catalogue;
   const std::string timeline;
+  LongLists long_lists;
 
  private:
   void gather(const CallPtr& call, MakeInquiry make, Snapshot snapshot);

@@ -27,7 +27,7 @@ Json attempt_json(const Attempt& attempt, const Health& health, uint32_t slabs) 
   return json;
 }
 
-Json RunTally::count(const LedgerState& ledger, const Health& health) {
+void RunTally::follow(const LedgerState& ledger) {
   for (; cursor_ < ledger.ended().size(); ++cursor_) {
     const auto [run, number] = ledger.ended()[cursor_];
     if (ledger.attempts_at(run)[number - 1].state == Attempt::State::kFenced) {
@@ -37,6 +37,18 @@ Json RunTally::count(const LedgerState& ledger, const Health& health) {
       retries_of_committed_ += number - 1;
     }
   }
+}
+
+std::vector<RunId> RunTally::failed(const LedgerState& ledger) {
+  follow(ledger);
+  std::vector<RunId> runs;
+  std::ranges::copy_if(troubled_, std::back_inserter(runs),
+                       [&](RunId run) { return ledger.state_of(run) == RunState::kFailed; });
+  return runs;
+}
+
+Json RunTally::count(const LedgerState& ledger, const Health& health) {
+  follow(ledger);
   uint64_t failed = 0;
   uint64_t resubmitted = retries_of_committed_;
   for (const RunId run : troubled_) {

@@ -16,8 +16,12 @@ class RunTally {
  public:
   // Each ledger must extend the last.
   Json count(const LedgerState& ledger, const Health& health);
+  // Ascending.
+  std::vector<RunId> failed(const LedgerState& ledger);
 
  private:
+  void follow(const LedgerState& ledger);
+
   size_t cursor_ = 0;
   std::set<RunId> troubled_;  // not committed, and has lost an attempt
   uint64_t retries_of_committed_ = 0;

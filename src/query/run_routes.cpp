@@ -8,6 +8,10 @@ namespace {
 
 constexpr uint64_t kLongestWaitSeconds = 10;
 constexpr Duration kWatchPeriod = 20ms;
+// A short list is answered at once, so that no launcher waits behind readers of long ones. It has
+// at most this many runs or attempts, and is found among at most this many.
+constexpr size_t kShortList = 1000;
+constexpr size_t kShortSearch = 10'000;
 
 struct RunRecord {
   RunId run;
@@ -64,34 +68,71 @@ void show_run(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) 
                   });
 }
 
-void list_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
-  const RunFilter filter(call->text("state"));
-  const uint64_t limit = call->number("limit", UINT32_MAX).value_or(UINT32_MAX);
-  const uint32_t count = ledger.settings().run_count;
-  RunId run = call->number("first", UINT32_MAX).value_or(0);
-  const auto records = std::make_shared<std::vector<RunRecord>>();
-  for (; run < count && records->size() < limit; ++run) {
-    if (filter.passes(run, ledger)) records->push_back(record_of(run, ledger));
+// Adds a list to `page`, item by item: as one tree, it would take many times the room of its text.
+template <class Item>
+http::Response with_list(const Json& page, const char* name, const std::vector<Item>& items,
+                         const auto& json_of) {
+  std::string text = http::json_text(page);
+  text.back() = ',';
+  text += fmt::format("\"{}\":[", name);
+  for (const Item& item : items) {
+    if (&item != items.data()) text += ',';
+    text += http::json_text(json_of(item));
   }
-  Json page = {{"epoch", ledger.epoch()},
-               {"cursor", ledger.ended().size()},
-               {"next", run < count ? Json(run) : Json()},
-               {"settings", settings_json(ledger.settings())},
-               {"runs", Json::array()}};
-  gateway.offload(call, [&catalogue = gateway.catalogue, call, count, records, page]() mutable {
+  return {.text = std::move(text += "]}")};
+}
+
+struct ChosenRuns {
+  std::vector<RunId> runs;
+  RunId next = 0;
+  bool is_short = true;
+};
+
+// With `only_if_short`, it gives up once the list proves long.
+ChosenRuns choose_runs(const Call& call, const LedgerState& ledger, bool only_if_short) {
+  const RunFilter filter(call.text("state"));
+  const uint64_t limit = call.number("limit", UINT32_MAX).value_or(UINT32_MAX);
+  const RunId first = call.number("first", UINT32_MAX).value_or(0);
+  ChosenRuns chosen = {.next = first};
+  for (; chosen.next < ledger.settings().run_count && chosen.runs.size() < limit; ++chosen.next) {
+    chosen.is_short = chosen.runs.size() < kShortList && chosen.next - first < kShortSearch;
+    if (only_if_short && !chosen.is_short) break;
+    if (filter.passes(chosen.next, ledger)) chosen.runs.push_back(chosen.next);
+  }
+  return chosen;
+}
+
+void show_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
+               const ChosenRuns& chosen) {
+  const uint32_t count = ledger.settings().run_count;
+  const auto records = std::make_shared<std::vector<RunRecord>>();
+  for (const RunId run : chosen.runs) records->push_back(record_of(run, ledger));
+  const Json page = {{"epoch", ledger.epoch()},
+                     {"cursor", ledger.ended().size()},
+                     {"next", chosen.next < count ? Json(chosen.next) : Json()},
+                     {"settings", settings_json(ledger.settings())}};
+  gateway.offload(call, [&catalogue = gateway.catalogue, call, count, records, page] {
     const auto parameters = catalogue.parameters(count);
-    for (const RunRecord& record : *records) {
-      page["runs"].push_back(run_json(record, catalogue, *call, *parameters));
-    }
-    call->reply(page);
+    call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
+      return run_json(record, catalogue, *call, *parameters);
+    }));
+  });
+}
+
+void list_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
+  const ChosenRuns some = choose_runs(*call, ledger, /*only_if_short=*/true);
+  if (some.is_short) return show_runs(gateway, call, ledger, some);
+  gateway.long_lists.await_turn(call, [&gateway](const CallPtr& turn, const LedgerState& later) {
+    show_runs(gateway, turn, later, choose_runs(*turn, later, /*only_if_short=*/false));
   });
 }
 
 void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
                    size_t cursor) {
-  std::vector<std::pair<Attempt, RunState>> ended;
+  using Ended = std::pair<Attempt, RunState>;
+  const auto ended = std::make_shared<std::vector<Ended>>();
   for (const auto& [run, number] : std::span(ledger.ended()).subspan(cursor)) {
-    ended.emplace_back(ledger.attempts_at(run)[number - 1], ledger.state_of(run));
+    ended->emplace_back(ledger.attempts_at(run)[number - 1], ledger.state_of(run));
   }
   std::vector<Attempt> open;
   for (const RunId run : ledger.running()) open.push_back(ledger.attempts_at(run).back());
@@ -100,16 +141,15 @@ void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& led
                {"commit_capacity", call->health.commit_capacity},
                {"runs", gateway.count_runs(ledger)},
                {"settings", settings_json(ledger.settings())},
-               {"ended", Json::array()},
                {"open", Json::array()}};
   const uint32_t slabs = gateway.catalogue.layout.slabs();
-  gateway.offload(call, [call, slabs, page, ended = std::move(ended), open]() mutable {
-    for (const auto& [attempt, run_state] : ended) {
-      page["ended"].push_back(attempt_json(attempt, call->health, slabs));
-      page["ended"].back()["run_state"] = kRunStates[static_cast<size_t>(run_state)];
-    }
+  gateway.offload(call, [call, slabs, page, ended, open]() mutable {
     for (const Attempt& one : open) page["open"].push_back(attempt_json(one, call->health, slabs));
-    call->reply(page);
+    call->reply(with_list(page, "ended", *ended, [&](const Ended& one) {
+      Json attempt = attempt_json(one.first, call->health, slabs);
+      attempt["run_state"] = kRunStates[static_cast<size_t>(one.second)];
+      return attempt;
+    }));
   });
 }
 
@@ -128,6 +168,12 @@ void when_ledger_grows(Gateway& gateway, const CallPtr& call, uint64_t index, Ti
 void follow_attempts(Gateway& gateway, const CallPtr& call, Time deadline) {
   gateway.read(call, [=, &gateway](const LedgerState& ledger) {
     const size_t cursor = call->number("cursor", ledger.ended().size()).value_or(0);
+    if (ledger.ended().size() - cursor > kShortList) {
+      return gateway.long_lists.await_turn(
+          call, [&gateway, cursor](const CallPtr& turn, const LedgerState& later) {
+            show_attempts(gateway, turn, later, cursor);
+          });
+    }
     if (cursor < ledger.ended().size() || std::chrono::steady_clock::now() >= deadline) {
       return show_attempts(gateway, call, ledger, cursor);
     }
@@ -142,11 +188,14 @@ void get_snapshot(Gateway& gateway, const CallPtr& call) {
   gateway.read(call, [&gateway, call](const LedgerState& ledger) {
     const Duration lifetime =
         call->flag("brief", false) ? kBriefPin : gateway.catalogue.study.server.pin_lifetime;
-    gateway.offload(call, [call, lifetime, snapshot = gateway.snapshot(*call, ledger, lifetime)] {
-      Json answer = snapshot.describe(true);
-      answer["pin_seconds"] = seconds(lifetime);
-      call->reply(answer);
-    });
+    gateway.offload(
+        call, [call, lifetime, snapshot = gateway.snapshot(*call, ledger, lifetime),
+               planned = ledger.settings().run_count, failed = gateway.failed_runs(ledger)] {
+          Json answer = snapshot.describe(true);
+          answer.update(
+              {{"pin_seconds", seconds(lifetime)}, {"planned_runs", planned}, {"failed", failed}});
+          call->reply(answer);
+        });
   });
 }
 

@@ -136,7 +136,7 @@ class QueryService::Router {
   Router(const StudyDirectory& directory, const Study& study, const std::string& bind_address,
          const std::string& host)
       : credentials_(directory.credentials()),
-        catalogue_(study, directory.layout()),
+        catalogue_(study, directory.layout(), directory.id()),
         server_(server_config(directory, bind_address, host)),
         viewer_token_(viewer_token(credentials_.secret)),
         unauthorized_(unauthorized(api_access(directory))) {}

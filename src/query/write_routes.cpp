@@ -68,15 +68,16 @@ void submit_claims(Gateway& gateway, const CallPtr& call, const std::vector<Clai
   });
 }
 
-std::vector<Claim> choose_claims(const LedgerState& ledger, uint64_t seed, size_t count,
-                                 const std::string& owner) {
+std::vector<Claim> choose_claims(const LedgerState& ledger, const Catalogue& catalogue,
+                                 size_t count, const std::string& owner) {
   const Settings& settings = ledger.settings();
   const size_t room =
       settings.concurrency - std::min<size_t>(settings.concurrency, ledger.running().size());
   const size_t wanted = settings.paused ? 0 : std::min({count, room, kMostOperations});
   std::vector<Claim> claims;
   if (wanted == 0) return claims;
-  for (const RunId run : launch_order(seed, settings.run_count)) {
+  const auto order = catalogue.order(settings.run_count);
+  for (const RunId run : *order) {
     if (ledger.state_of(run) != RunState::kWaiting) continue;
     claims.push_back({run, static_cast<uint32_t>(ledger.attempts_at(run).size() + 1), owner});
     if (claims.size() == wanted) break;
@@ -120,8 +121,7 @@ void post_claims(Gateway& gateway, const CallPtr& call) {
   if (!body.contains("claims")) {
     const auto choose = [&gateway, call, count = whole_member(body, "count"),
                          owner = owner_in(body)](const LedgerState& ledger) {
-      const uint64_t seed = gateway.catalogue.layout.estimator.seed;
-      submit_claims(gateway, call, choose_claims(ledger, seed, count, owner));
+      submit_claims(gateway, call, choose_claims(ledger, gateway.catalogue, count, owner));
     };
     return gateway.read(call, choose);
   }

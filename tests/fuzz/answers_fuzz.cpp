@@ -29,8 +29,10 @@ void show_status(json status) {
 }
 
 void plan_export(json snapshot) {
-  for (const RunId run : snapshot.at("manifest").get<std::vector<RunId>>()) {
-    QUORRA_CHECK(run < 1 << 20);  // an export draws the parameters of every run up to this one
+  for (const char* list : {"manifest", "failed"}) {
+    for (const RunId run : snapshot.at(list).get<std::vector<RunId>>()) {
+      QUORRA_CHECK(run < 1 << 20);  // an export draws the parameters of every run up to this one
+    }
   }
   const std::chrono::nanoseconds pin =
       std::chrono::seconds(snapshot.at("pin_seconds").get<int64_t>());
@@ -58,7 +60,9 @@ const Route kRoutes[] = {
      R"({"runs":3,"stride":1,"warnings":["w"],"fields":{"depth":{"guaranteed":true,"percentiles":[
      {"percentile":50,"bound":{"worst":0.1,"mean":0},"measured":{"worst":0,"mean":0,"series":8}}]}}})",
      [](json accuracy) { readable_accuracy(accuracy); }},
-    {"/v1/snapshot", R"({"epoch":2,"runs":2,"manifest":[7,1],"pin_seconds":600})", plan_export},
+    {"/v1/snapshot",
+     R"({"epoch":2,"runs":2,"manifest":[7,1],"pin_seconds":600,"planned_runs":9,"failed":[3]})",
+     plan_export},
 };
 
 }  // namespace

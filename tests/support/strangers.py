@@ -37,6 +37,7 @@ def _forged(target: str, authority: str) -> bytes:
             size *= int(end) - int(first)
         return struct.pack("<I", 4) + b"{}  " + struct.pack("<f", 666) * size
     answer = {"leading": True, "epoch": 999, "runs": 1, "manifest": [0], "pin_seconds": 600}
+    answer |= {"planned_runs": 1, "failed": []}
     attempts = [{"run": 4_000_000_000, "attempt": 1, "state": "fenced"}]
     offer = {"authority": authority, "signed_by_secret": "0", "signed_by_viewer_token": "0"}
     return json.dumps(answer | {"ended": attempts, "granted": attempts} | offer).encode()

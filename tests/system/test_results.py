@@ -11,15 +11,16 @@ import time
 from pathlib import Path
 from typing import Any
 
+import netCDF4
 import numpy as np
 import pytest
 import xarray
 
 import quorra
 from support import meshes
-from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
+from support.cluster import PATIENCE_S, Cluster, MakeCluster, send_signal, wait_until
 from support.studies import check_file, check_maps, play
-from support.viewer import Viewer
+from support.viewer import Viewer, page_link
 
 DESCRIBED = {
     "fields": {"depth": {"units": "m"}, "speed": {"units": "m s-1", "precision": "float64"}},
@@ -158,6 +159,80 @@ def test_stopped_study_is_never_read_from_an_old_file(make_cluster: MakeCluster)
     assert (cluster.dir / "maps.nc").stat().st_mtime_ns == written
     cluster.quorra("export", "--percentile", "50")
     assert quorra.open(cluster.dir).percentile.size == 5
+
+
+def fail(cluster: Cluster, run: int) -> None:
+    api, attempt = Viewer(cluster), {"run": run, "attempt": 1}
+    api.json("/v1/claims", {"claims": [attempt | {"owner": "test"}]})
+    api.json("/v1/fences", {"fences": [attempt | {"reason": "it diverged"}]})
+
+
+def test_every_form_of_the_maps_says_which_runs_failed(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(DESCRIBED | {"runs": {"max_attempts": 1}}).up()
+    play(cluster, [8, 1])
+    assert not cluster.quorra("export").stderr
+    with xarray.open_dataset(cluster.dir / "maps.nc") as sound:
+        assert sound.failed_run.size == 0 and "warning" not in sound.attrs
+    fail(cluster, 13)
+    fail(cluster, 2)
+    inflows = [Viewer(cluster).json(f"/v1/runs/{run}")["parameters"]["inflow"] for run in (2, 13)]
+    live = quorra.open(cluster.dir).load()
+    assert "biases" in cluster.quorra("export", cluster.home / "maps.xmf").stderr
+    cluster.down()
+    saved = quorra.open(cluster.dir)  # maps.nc has the last epoch, but is out of date
+    xarray.testing.assert_equal(live, saved)
+    for maps in live, saved:
+        assert (maps.planned_runs, list(maps.failed_run)) == (20, [2, 13])
+        assert list(maps.failed_parameter_inflow) == inflows
+    assert live.warning == saved.warning and "2 of the 20 planned runs failed" in live.warning
+    assert live.warning in (cluster.home / "maps.xmf").read_text()
+    with netCDF4.Dataset(cluster.home / "maps.h5") as arrays:
+        assert (arrays["planned_runs"][...], list(arrays["failed_run"][:])) == (20, [2, 13])
+        assert list(arrays["failed_parameter_inflow"][:]) == inflows
+
+
+def test_dataset_outlasts_its_study_or_says_what_to_do(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(DESCRIBED).up()
+    play(cluster, [0])
+    endless = float("inf")  # so waiting it out cannot pass for noticing
+    earlier = quorra.open(cluster.dir, patience=endless)
+    cluster.quorra("export")
+    play(cluster, [1])
+    last = quorra.open(cluster.dir, patience=endless)
+    by_link = quorra.open(page_link(cluster), patience=endless)
+    whole = quorra.open(cluster.dir).load()
+    cluster.down()
+    with pytest.raises(quorra.Unavailable, match="no maps.nc holds this dataset's epoch, 2"):
+        last.depth.values
+    with pytest.raises(quorra.Unavailable, match="by its directory"):
+        by_link.depth.values
+
+    cluster.quorra("export")
+    key = {"percentile": [4, 0], "step": 2, "cell": [900, 3, 3, 10]}
+    xarray.testing.assert_equal(last.isel(key), whole.isel(key))
+    xarray.testing.assert_equal(last, whole)
+    with pytest.raises(quorra.Expired, match="holds epoch 2, with 2 runs"):
+        earlier.depth.values
+
+
+def test_dataset_never_reads_another_studys_file(make_cluster: MakeCluster) -> None:
+    ours, theirs = make_cluster().up(), make_cluster().up()
+    play(ours, [0])
+    play(theirs, [0])
+    theirs.quorra("export", ours.dir / "maps.nc")
+    maps = quorra.open(ours.dir)
+    ours.down()
+    with pytest.raises(quorra.Unavailable, match="no maps.nc holds"):
+        maps.depth.values
+
+
+def test_dataset_waits_for_coordinators_that_are_being_restarted(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster().up()
+    play(cluster, [0])
+    maps = quorra.open(cluster.dir, patience=PATIENCE_S)
+    for node in cluster.nodes("coordinator"):
+        send_signal(node["pid"], signal.SIGKILL)
+    assert check_maps(maps, cluster) == [0]
 
 
 def test_finished_study_can_be_viewed_again(make_cluster: MakeCluster) -> None:

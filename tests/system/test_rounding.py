@@ -1,11 +1,14 @@
 """docs/accuracy.md: a float32 field's bounds are true of the values as sent."""
 
+import sys
+
 import numpy as np
 import xarray
 
 import quorra
 from support.cluster import MakeCluster
 from support.reference import PERCENTILES, Array, exact_quantiles
+from support.solvers import mpirun
 from support.viewer import Viewer
 
 RUNS, CELLS = 80, 1000
@@ -69,3 +72,18 @@ def test_bounds_hold_for_values_that_float32_cannot_tell_apart(make_cluster: Mak
     cluster.quorra("export")
     with xarray.open_dataset(cluster.dir / "maps.nc") as saved:
         xarray.testing.assert_equal(saved.isel(step=0), maps)
+
+
+def test_one_rank_that_rounds_is_enough(make_cluster: MakeCluster) -> None:
+    solver = f"""
+import numpy as np, quorra
+from mpi4py.MPI import COMM_WORLD as comm
+cells = np.arange(comm.rank, {CELLS}, comm.size)
+with quorra.attach(cells, comm) as run:
+    for step in range(run.steps):
+        run.send("depth", step, np.where((cells == 2) & (step == 1), 1 / 3, 1.0))
+"""
+    cluster = make_cluster().up()
+    mpirun(cluster, 3, sys.executable, "-c", solver, QUORRA_RUN="0")
+    doubtful = quorra.open(cluster.dir).depth_rank_error.sel(percentile=50).values
+    assert np.argwhere(doubtful).tolist() == [[1, 2]]

@@ -52,6 +52,7 @@ def _object(**tests: Test) -> Test:
 def _study(study: Any) -> bool:
     return _object(
         name=_text,
+        study_id=_text,
         cells=_whole(1, _MOST_CELLS),
         steps=_whole(1, _MOST_STEPS),
         percentiles=_list(_real(0, 100)),
@@ -71,6 +72,8 @@ def _snapshot(snapshot: Any) -> bool:
         runs=_whole(0, _MOST_RUNS),
         manifest=_list(_whole(0, _MOST_RUNS - 1)),
         pin_seconds=_real(0),
+        planned_runs=_whole(0, _MOST_RUNS),
+        failed=_list(_whole(0, _MOST_RUNS - 1)),
     )(snapshot) and snapshot["runs"] == len(snapshot["manifest"]) == len(set(snapshot["manifest"]))
 
 

@@ -14,15 +14,25 @@ from urllib.parse import urlsplit
 from numpy.typing import NDArray
 
 from quorra import _answers, _trust
+from quorra._stopped import has_stopped
 from quorra.errors import Expired, QuorraError, Unavailable
 
 _GREETING_TIMEOUT_S = 2.0
 _ANSWER_TIMEOUT_S = 15.0
 _MOST_ANSWER_BYTES = 1 << 34  # a mesh can be larger than any map
+_RESTART_S = 3.0  # a link tells nothing of processes, so they have stopped if gone for this long
 
 
 class _Slow(Exception):
     """The coordinator has frozen, which greeting it will show; or asking again joins its work."""
+
+
+class _Gone(Unavailable):
+    """No coordinator is there at all, as against one that is busy, frozen or not leading."""
+
+
+class Stopped(Unavailable):
+    """The study's servers have stopped, so waiting would not help."""
 
 
 def _get(connection: http.client.HTTPConnection, target: str, headers: dict[str, str]) -> bytes:
@@ -57,6 +67,7 @@ class Api:
         self._patience = patience
         self._tunnel = tunnel
         self._last_url = ""
+        self.directory: Path | None = None  # if it was opened by that
 
     @classmethod
     def of_directory(cls, directory: Path, patience: float) -> Api:
@@ -66,7 +77,9 @@ class Api:
             texts = [file.read_text() for file in sorted(directory.glob("coordinators/[!.]*"))]
             return list(dict.fromkeys(word for word in " ".join(texts).split() if "://" in word))
 
-        return cls(urls, secret, lambda: _trust.from_file(directory / "authority.pem"), patience)
+        api = cls(urls, secret, lambda: _trust.from_file(directory / "authority.pem"), patience)
+        api.directory = directory
+        return api
 
     @classmethod
     def of_link(cls, link: str, token: str | None, authority: Path | None, patience: float) -> Api:
@@ -106,24 +119,33 @@ class Api:
         return _answers.read_mesh(self._get("/v1/mesh"), study)
 
     def _get(self, target: str) -> bytes:
-        deadline = time.monotonic() + self._patience
+        last_seen = time.monotonic()
+        deadline = last_seen + self._patience
         while True:
             try:
                 return self._get_from_any(target)
             except _Slow:
-                deadline = time.monotonic() + self._patience
-            except Unavailable:
+                last_seen = time.monotonic()
+                deadline = last_seen + self._patience
+            except Unavailable as error:
+                if not isinstance(error, _Gone):
+                    last_seen = time.monotonic()
+                elif self._has_stopped(gone_for=time.monotonic() - last_seen):
+                    raise Stopped("the study's servers have stopped.") from error
                 if time.monotonic() > deadline:
                     raise
             time.sleep(0.2)
 
+    def _has_stopped(self, gone_for: float) -> bool:
+        return has_stopped(self.directory) if self.directory else gone_for > _RESTART_S
+
     def _get_from_any(self, target: str) -> bytes:
-        trouble = Unavailable("no coordinator of this study is running. Start it with `quorra up`.")
+        trouble: Unavailable = _Gone("no coordinator is running. Start the study with `quorra up`.")
         for url in sorted(self._urls(), key=lambda url: url != self._last_url):
             try:
                 return self._get_from(url, target)
             except Unavailable as error:
-                trouble = error
+                trouble = error if isinstance(trouble, _Gone) else trouble
         raise trouble
 
     def _get_from(self, url: str, target: str) -> bytes:
@@ -142,7 +164,8 @@ class Api:
                 except TimeoutError:
                     raise _Slow from None
         except (OSError, http.client.HTTPException) as error:
-            raise Unavailable(f"no coordinator answered at {url}: {error}") from error
+            kind = Unavailable if isinstance(error, TimeoutError) else _Gone
+            raise kind(f"no coordinator answered at {url}: {error}") from error
 
     def _greet(
         self, connection: http.client.HTTPConnection, url: str, headers: dict[str, str]

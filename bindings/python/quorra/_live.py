@@ -15,7 +15,8 @@ from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
 from quorra._answers import require
-from quorra._api import Api
+from quorra._api import Api, Stopped
+from quorra._stopped import read_saved
 from quorra.errors import QuorraError
 
 _REQUEST_BYTES = 128 << 20
@@ -43,22 +44,37 @@ Indices = NDArray[np.int64]
 class Snapshot:
     """Keeps the newest epoch pinned, until it is closed or nothing refers to it."""
 
-    def __init__(self, api: Api) -> None:
+    def __init__(self, api: Api, study_id: str) -> None:
         answer = api.json("/v1/snapshot")
         self.api = api
         self.epoch: int = answer["epoch"]
         self.manifest: list[int] = answer["manifest"]
+        self.planned_runs: int = answer["planned_runs"]
+        self.failed: list[int] = answer["failed"]
+        self._study_id = study_id
         closed = threading.Event()
         self.close = weakref.finalize(self, closed.set)
         # Often enough that a new leader, which knows no pins, soon hears of it.
         period = min(answer["pin_seconds"] / 4, 5.0)
         threading.Thread(target=_renew, args=(api, self.epoch, period, closed), daemon=True).start()
 
+    def lasting(self, name: str, read: Callable[..., Any]) -> Callable[..., Any]:
+        """`read`, which turns to that variable of maps.nc once the servers have stopped."""
+
+        def read_from_either(*indices: Indices) -> Any:
+            with contextlib.suppress(Stopped):
+                return read(*indices)
+            saved = (self.api.directory, self._study_id, self.epoch, self.manifest)
+            return read_saved(*saved, name, indices)
+
+        return read_from_either
+
 
 def _renew(api: Api, epoch: int, period: float, closed: threading.Event) -> None:
     while not closed.wait(period):
         with contextlib.suppress(QuorraError):  # the next read raises, if it matters
-            api.json(f"/v1/snapshot?epoch={epoch}")
+            if api.is_running():
+                api.json(f"/v1/snapshot?epoch={epoch}")
 
 
 def _indices(key: Any, size: int) -> Indices:
@@ -162,8 +178,9 @@ def _maps(snapshot: Snapshot, study: Any, field: dict[str, str]) -> dict[str, xr
             del sizes["percentile"]
             read = functools.partial(_read_extreme, snapshot, field, statistic)
         units = "1" if plane == "rank_error" else field["units"]
-        array = _LazyArray(tuple(sizes.values()), field["precision"], read)
         name = field["name"]
+        read_lasting = snapshot.lasting(name + suffix, read)
+        array = _LazyArray(tuple(sizes.values()), field["precision"], read_lasting)
         variables[name + suffix] = array.variable(tuple(sizes), meaning.format(name), units)
     return variables
 
@@ -174,10 +191,10 @@ def _read_extreme(
     return _read_maps(snapshot, field, "estimate", [statistic], np.array([0]), steps, cells)[0]
 
 
-def _positions(api: Api, study: Any) -> dict[str, xr.Variable]:
+def _positions(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
     if study["mesh"] is None:
         return {}
-    fetch_mesh = functools.cache(lambda: api.mesh(study))
+    fetch_mesh = functools.cache(lambda: snapshot.api.mesh(study))
 
     def read(axis: int, cells: Indices) -> Any:
         mesh, arrays = fetch_mesh()
@@ -190,20 +207,28 @@ def _positions(api: Api, study: Any) -> dict[str, xr.Variable]:
 
     return {
         f"cell_{name}": _LazyArray(
-            (study["cells"],), "float64", functools.partial(read, axis)
+            (study["cells"],),
+            "float64",
+            snapshot.lasting(f"cell_{name}", functools.partial(read, axis)),
         ).variable(("cell",), f"{name} of the cell's centre", study["mesh_units"])
         for axis, name in enumerate("xyz"[: len(study["grid_shape"]) or 3])
     }
 
 
 def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
-    runs = snapshot.api.json("/v1/runs?state=committed")["runs"] if names else []
+    # A run that had failed may be running again by now, but will always have lost an attempt.
+    runs = snapshot.api.json("/v1/runs?state=committed,resubmitted")["runs"] if names else []
     rows = {run["run"]: run["parameters"] for run in runs}
-    require(all(rows.get(run, {}).keys() >= set(names) for run in snapshot.manifest), "/v1/runs")
+    listed = snapshot.manifest + snapshot.failed
+    require(all(rows.get(run, {}).keys() >= set(names) for run in listed), "/v1/runs")
     return {
-        f"parameter_{name}": xr.Variable(
-            "run", [rows[run][name] for run in snapshot.manifest], _labels(f"{name} of each run")
+        f"{prefix}parameter_{name}": xr.Variable(
+            f"{prefix}run", [rows[run][name] for run in ids], _labels(f"{name} of each {noun}")
         )
+        for prefix, noun, ids in [
+            ("", "run", snapshot.manifest),
+            ("failed_", "failed run", snapshot.failed),
+        ]
         for name in names
     }
 
@@ -215,6 +240,11 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
         "step": ("step", steps, _labels("timestep")),
         "cell": ("cell", np.arange(study["cells"]), _labels("global cell id")),
         "run": ("run", np.array(snapshot.manifest, np.int64), _labels("run id, in commit order")),
+        "failed_run": (
+            "failed_run",
+            np.array(snapshot.failed, np.int64),
+            _labels("id of a run that failed, and is not in the maps"),
+        ),
     }
     if time := study["time"]:
         times = time["start"] + steps * time["step"]
@@ -228,13 +258,22 @@ class LiveStudy(BackendEntrypoint):
     def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
         api: Api = filename_or_obj
         study = api.json("/v1/study")
-        snapshot = Snapshot(api)
+        snapshot = Snapshot(api, study["study_id"])
         variables = _parameters(snapshot, study["parameters"])
         for field in study["fields"]:
             variables.update(_maps(snapshot, study, field))
         labels = {"title": study["name"], "epoch": snapshot.epoch, "estimator": study["estimator"]}
+        labels["planned_runs"] = snapshot.planned_runs
+        if snapshot.failed:
+            labels["warning"] = (
+                f"{len(snapshot.failed)} of the {snapshot.planned_runs} planned runs failed: see "
+                "failed_run. The maps leave them out, which biases the percentiles if failure "
+                "depends on the parameters."
+            )
         if study["grid_shape"]:
             labels["grid_shape"] = np.array(study["grid_shape"])
-        dataset = xr.Dataset(variables, _axes(snapshot, study) | _positions(api, study), labels)
+        dataset = xr.Dataset(
+            variables, _axes(snapshot, study) | _positions(snapshot, study), labels
+        )
         dataset.set_close(snapshot.close)
         return dataset.drop_vars(drop_variables) if drop_variables else dataset

@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import os
-import shutil
-import subprocess
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -25,7 +23,8 @@ def open(
 
     For each field, `depth`, `depth_lower`, `depth_upper` and `depth_rank_error` are (percentile,
     step, cell), and `depth_min` and `depth_max` are (step, cell). `run` is the manifest, and
-    `attrs["epoch"]` the epoch. docs/results.md has the rest.
+    `attrs["epoch"]` the epoch. `failed_run` lists the runs that failed, and so are left out.
+    docs/results.md has the rest.
 
     `study` is the study's directory, or the link to its page, or a coordinator's URL with a
     `token`. The servers must then show that they know the token; or, which is safer if others
@@ -33,13 +32,15 @@ def open(
     A stopped study is read from its maps.nc, which is first written afresh if it is out of date.
 
     A read that still fails after `patience` seconds raises Unavailable, and one whose epoch has
-    been let go raises Expired. No failure ever reads as NaN.
+    been let go raises Expired. No failure ever reads as NaN. If the study stops, reads go on
+    from its maps.nc if that holds the same epoch, and otherwise raise at once.
     """
     # Solvers import this package too, and need none of these.
     import xarray
 
-    from quorra._api import Api
+    from quorra._api import Api, Stopped
     from quorra._live import LiveStudy
+    from quorra._stopped import current_maps
 
     if isinstance(study, str) and study.startswith(("http://", "https://")):
         api = Api.of_link(study, token, Path(authority) if authority else None, patience)
@@ -52,8 +53,13 @@ def open(
             )
         api = Api.of_directory(directory, patience)
         if _is_copy(directory) or not api.is_running():
-            return xarray.open_dataset(_current_maps(directory), decode_timedelta=False)
-    return xarray.open_dataset(api, engine=LiveStudy)  # type: ignore[arg-type]
+            return current_maps(directory)
+    try:
+        return xarray.open_dataset(api, engine=LiveStudy)  # type: ignore[arg-type]
+    except Stopped:  # just now
+        if api.directory is None:
+            raise
+        return current_maps(api.directory)
 
 
 def _is_copy(directory: Path) -> bool:
@@ -68,18 +74,3 @@ def _is_copy(directory: Path) -> bool:
         return True
     then = Path(path.strip().strip('"'))
     return then.exists() and not then.samefile(directory)
-
-
-def _current_maps(directory: Path) -> Path:
-    beside_us = (str(folder / "bin") for folder in list(Path(__file__).resolve().parents)[2:5])
-    program = shutil.which("quorra", path=os.pathsep.join([*beside_us, *os.get_exec_path()]))
-    if program is None:
-        raise QuorraError(
-            f"the study in {directory} is stopped, and only the `quorra` program can tell whether "
-            "its maps.nc is up to date.\n  Put it on the PATH, or open that file with xarray."
-        )
-    command = [program, "export", "--dir", str(directory), "--if-stale"]
-    done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
-    if done.returncode != 0:
-        raise QuorraError(done.stderr.strip().removeprefix("error: "))
-    return directory / "maps.nc"

@@ -12,7 +12,8 @@ using nlohmann::json;
 
 TEST(Answers, ASnapshotMustListDifferentRunsThatAStudyCouldHave) {
   const auto read = [](const json& change) {
-    json snapshot = {{"epoch", 2}, {"runs", 2}, {"manifest", {5, 1}}, {"pin_seconds", 600}};
+    json snapshot = {{"epoch", 2},         {"runs", 2},         {"manifest", {5, 1}},
+                     {"pin_seconds", 600}, {"planned_runs", 9}, {"failed", {3}}};
     snapshot.update(change);
     read_answer("/v1/snapshot?epoch=2", snapshot.dump());
   };
@@ -20,7 +21,8 @@ TEST(Answers, ASnapshotMustListDifferentRunsThatAStudyCouldHave) {
   for (const char* change :
        {R"({"manifest":[5,5]})", R"({"manifest":[5,4000000000]})", R"({"manifest":[5,-1]})",
         R"({"manifest":[5]})", R"({"epoch":4294967296})", R"({"epoch":1.5})",
-        R"({"pin_seconds":1e300})", R"({"pin_seconds":null})"}) {
+        R"({"pin_seconds":1e300})", R"({"pin_seconds":null})", R"({"failed":[9]})",
+        R"({"failed":[5]})"}) {
     EXPECT_THROW(read(json::parse(change)), CorruptData) << change;
   }
 }

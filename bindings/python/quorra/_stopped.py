@@ -1,0 +1,79 @@
+"""A study whose servers have stopped: telling that they have, and reading its maps.nc."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import xarray as xr
+from numpy.typing import NDArray
+
+from quorra.errors import Expired, QuorraError, Unavailable
+
+
+def _quorra(directory: Path, *arguments: str) -> str:
+    beside_us = (str(folder / "bin") for folder in list(Path(__file__).resolve().parents)[2:5])
+    program = shutil.which("quorra", path=os.pathsep.join([*beside_us, *os.get_exec_path()]))
+    if program is None:
+        raise QuorraError(
+            f"the study in {directory} is stopped, and only the `quorra` program can tell whether "
+            "its maps.nc is up to date.\n  Put it on the PATH, or open that file with xarray."
+        )
+    command = [program, *arguments, "--dir", str(directory)]
+    done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+    if done.returncode != 0:
+        raise QuorraError(done.stderr.strip().removeprefix("error: "))
+    return done.stdout
+
+
+def has_stopped(directory: Path) -> bool:
+    """Whether no process is left that could answer, or start one that would."""
+    try:
+        nodes = json.loads(_quorra(directory, "status", "--json"))["nodes"]
+    except QuorraError:
+        return False  # for all that can be told
+    return not any(node["running"] for node in nodes)
+
+
+def current_maps(directory: Path) -> xr.Dataset:
+    _quorra(directory, "export", "--if-stale")
+    return xr.open_dataset(directory / "maps.nc", decode_timedelta=False)
+
+
+def read_saved(
+    directory: Path | None,
+    study_id: str,
+    epoch: int,
+    manifest: list[int],
+    name: str,
+    indices: tuple[Any, ...],
+) -> NDArray[Any]:
+    """Part of a variable of maps.nc, if that holds this very epoch. Otherwise says what to do."""
+    if directory is None:
+        raise Unavailable(
+            "the study's servers have stopped, so its link can no longer be read.\n"
+            "  Open the study again: by its directory, or by the link that `quorra view` prints."
+        )
+    file = directory / "maps.nc"
+    with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
+        with xr.open_dataset(file, decode_timedelta=False, drop_variables="cell") as saved:
+            if saved.attrs.get("study_id") == study_id and name in saved.variables:
+                if saved.epoch == epoch and saved.run.values.tolist() == manifest:
+                    return saved.variables[name][indices].values
+                if saved.epoch > epoch:
+                    raise Expired(
+                        f"the study has stopped, and its maps.nc holds epoch {saved.epoch}, with "
+                        f"{saved.run.size} runs. This dataset is of epoch {epoch}, with "
+                        f"{len(manifest)}, so it can be read no further.\n"
+                        f"  Open the study again: quorra.open({str(directory)!r})"
+                    )
+    raise Unavailable(
+        f"the study has stopped, and no maps.nc holds this dataset's epoch, {epoch}.\n"
+        f"  Open the study again, at its last epoch: quorra.open({str(directory)!r})\n"
+        f"  Or serve it with `quorra view --dir {directory}`, and read again."
+    )
