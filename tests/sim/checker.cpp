@@ -45,10 +45,13 @@ Checker::Checker(Cluster& cluster) : cluster_(cluster) {
 void Checker::overhear(const Node& from, ByteView head) {
   static const auto kOutcome = encode(wire::Message(wire::Outcome{})).front();
   static const auto kReport = encode(wire::Message(wire::Report{})).front();
+  static const auto kDirective = encode(wire::Message(wire::Directive{})).front();
   if (head.empty()) return;
   if (head.front() == kOutcome && from.address().starts_with("coordinator")) {
     const auto outcome = decode<wire::Outcome>(head.subspan(1));
     if (outcome.counted) check_durable(outcome.epoch);
+  } else if (head.front() == kDirective && from.address().starts_with("coordinator")) {
+    published_ = std::max(published_, decode<wire::Directive>(head.subspan(1)).published.index);
   } else if (head.front() == kReport && from.address().starts_with("rank")) {
     check_report(from, decode<wire::Report>(head.subspan(1)));
   }

@@ -38,6 +38,8 @@ class Checker {
   void told(Token token, const wire::Outcome& outcome);
 
   Floor floor() const { return {index_, acknowledged_, told_.size()}; }
+  // The last entry that a leader has shown to anyone, or has told a rank that it published.
+  uint64_t published() const { return std::max(index_, published_); }
   void shown(const LedgerState& ledger, const Floor& floor);
   // The one question that readers ask of a shard.
   MapQuestion question(ShardId shard) const;
@@ -77,6 +79,7 @@ class Checker {
   std::vector<Token> manifest_;
   std::vector<EpochRecord> epochs_{1};
   uint64_t index_ = 0;
+  uint64_t published_ = 0;
   Epoch acknowledged_ = 0;
   std::set<RankName> harmed_;
   std::map<RankName, std::pair<uint64_t, Time>> last_harm_;  // to which process, and when

@@ -109,7 +109,7 @@ bool may_stop(SimulatedStudy& study, const Violation& violation) {
     return false;
   }
   const Autopsy disks(study, Autopsy::Scope::kPresent);
-  const std::set<RankName> missing = disks.missing(study.checker.floor().index);
+  const std::set<RankName> missing = disks.missing(study.checker.published());
   return std::ranges::any_of(study.ranks, [&](const RankMachine& rank) {
     return missing.contains(rank.name()) && study.complaint().find(rank.dir()) != std::string::npos;
   });

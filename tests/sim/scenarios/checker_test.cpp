@@ -54,6 +54,21 @@ TEST(Checker, StopIsExcusedOnlyOnceReplicasVotersAreBlank) {
   EXPECT_TRUE(stop_is_excused(study));
 }
 
+TEST(Checker, EntryCountsAsPublishedThoughNoClientOrLaterEntryHasSaidSo) {
+  SimulatedStudy study({.coordinators = 1});
+  study.await("the founding", [&] { return study.checker.published() > 0; });
+  study.etcd.set_available(false);
+  study.world.run_for(5s);
+  for (const size_t lost : {1, 2}) {
+    study.checker.harm(study.ranks[lost]);
+    study.ranks[lost].swap_disk({});
+  }
+  study.start_all();
+  study.etcd.set_available(true);
+  EXPECT_EQ(study.checker.floor().index, 0);
+  EXPECT_TRUE(stop_is_excused(study));
+}
+
 TEST(Checker, DestroyedRankThatOnlyEtcdCallsAVoterExcusesNoStop) {
   SimulatedStudy study({.ranks = 2, .replicas = 1, .coordinators = 1, .shards = 1});
   study.complete_runs(0, 1);

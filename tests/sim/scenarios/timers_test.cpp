@@ -97,29 +97,33 @@ TEST_P(RepeatedOutages, SilenceIsForgottenOnceTheSolverIsHeard) {
   EXPECT_TRUE(study.finish(fitful).counted);
 }
 
-TEST_P(RepeatedOutages, SolverWhoseTimeIsNearlyUpMayStillFindTheLeaderAfterwards) {
+INSTANTIATE_TEST_SUITE_P(, RepeatedOutages, testing::ValuesIn(kOutages),
+                         [](const auto& info) { return info.param.name; });
+
+TEST(Timers, SolverWhoseTimeIsNearlyUpMayStillFindTheNextLeader) {
+  SimulatedStudy study({.silence_timeout = 30s});
   Solver& cut_off = study.start_run(0, 1);
   study.fabric.isolate(cut_off.node().address());
-  serve_and_fail(26s);
-  study.world.run_for(2s);
+  study.world.run_for(29s);
+  restart_leader(study);
+  study.world.run_for(3s);
   study.fabric.heal();
   EXPECT_TRUE(study.finish(cut_off).counted);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RepeatedOutages, testing::ValuesIn(kOutages),
-                         [](const auto& info) { return info.param.name; });
-
 TEST(Timers, FinishedRunIsNotBlamedForCommitsThatOutagesKeepUndoing) {
-  SimulatedStudy study({.ranks = 2, .silence_timeout = 3s, .step_timeout = 30s});
-  Solver& finished = study.start_run(0, 1);
-  study.fabric.cut(finished.node().address(), study.ranks[0].node().address());
-  finished.go_on();
-  for (int outage = 0; outage < 5; ++outage) {
-    study.world.run_for(20s);
-    restart_leader(study);
+  for (const Outage& outage : kOutages) {
+    SimulatedStudy study({.ranks = 2, .silence_timeout = 3s, .step_timeout = 30s});
+    Solver& finished = study.start_run(0, 1);
+    study.fabric.cut(finished.node().address(), study.ranks[0].node().address());
+    finished.go_on();
+    for (int repeat = 0; repeat < 5; ++repeat) {
+      study.world.run_for(20s);
+      outage.inflict(study);
+    }
+    study.fabric.heal();
+    EXPECT_TRUE(study.finish(finished).counted) << outage.name;
   }
-  study.fabric.heal();
-  EXPECT_TRUE(study.finish(finished).counted);
 }
 
 TEST(Timers, RankWithALongTimeoutIsGivenUpThoughTheLeaderKeepsChanging) {
