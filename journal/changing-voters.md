@@ -38,3 +38,7 @@ could hide a rank that tidies up only when prodded.
 Fresh seeds then found a second hole in `await_rest`. It passed over ranks that were not running, so it returned
 during the second in which a rank that had found damage was waiting to restart. The last fault struck before that rank
 was enlisted again. `await_rest` now waits for the restart as well.
+
+One more failure was the checker's. Two of three disks were lost just after the founding had been published, and the study
+rightly stopped. No client had read that entry and no later one recorded it, so the checker took it for unpublished. It now
+also overhears what leaders tell the ranks. These two were the only failures in 110,000 fresh seeds.

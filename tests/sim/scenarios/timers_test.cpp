@@ -115,7 +115,9 @@ TEST(Timers, FinishedRunIsNotBlamedForCommitsThatOutagesKeepUndoing) {
   for (const Outage& outage : kOutages) {
     SimulatedStudy study({.ranks = 2, .silence_timeout = 3s, .step_timeout = 30s});
     Solver& finished = study.start_run(0, 1);
-    study.fabric.cut(finished.node().address(), study.ranks[0].node().address());
+    for (const RankMachine& rank : study.ranks) {
+      study.fabric.cut(finished.node().address(), rank.node().address());
+    }
     finished.go_on();
     for (int repeat = 0; repeat < 5; ++repeat) {
       study.world.run_for(20s);
