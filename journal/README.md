@@ -47,6 +47,7 @@ two, and then whichever part you mean to change.
 ## Reading the maps
 
 - [Serving maps](serving-maps.md): large answers from one epoch, while runs keep arriving.
+- [Trusting a coordinator](trusting-coordinators.md): why every client speaks TLS, what that costs, and why libcurl.
 - [Reading results](reading-results.md): Python, stopped studies, exports and meshes.
 - [Long lists](long-lists.md): how readers of the list of runs deposed a large study's leader.
 - [Rounding](rounding.md): making a float32 field's bound true of the doubles that were sent.

@@ -1,6 +1,7 @@
 #include "http/socket.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 
 #include <asio/connect.hpp>
 #include <asio/ssl/stream.hpp>
@@ -31,6 +32,7 @@ struct Socket::Streams {
   std::optional<asio::ssl::stream<tcp::socket&>> tls;
   char start[3];
   Buffer inbox;
+  bool corked = false;
   bool abandoned = false;
 };
 
@@ -98,6 +100,11 @@ void Socket::read(size_t most, std::function<void(ByteView)> received) {
 }
 
 void Socket::write(ByteView bytes, std::shared_ptr<const void> owner, Moved moved) {
+  // TLS writes one record at a time. Until the last, the kernel may gather them into large packets.
+  const int cork = streams_->tls && bytes.size() > SSL3_RT_MAX_PLAIN_LENGTH;
+  if (std::exchange(streams_->corked, cork) != cork) {
+    setsockopt(streams_->plain.native_handle(), IPPROTO_TCP, TCP_CORK, &cork, sizeof cork);
+  }
   streams_->on_top([&](auto& stream) {
     stream.async_write_some(asio::buffer(bytes.data(), bytes.size()),
                             [streams = streams_, owner, moved](std::error_code error, size_t size) {
