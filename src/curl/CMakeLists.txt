@@ -1,1 +1,1 @@
-quorra_module(curl quorra_base CURL::libcurl)
+quorra_module(curl quorra_os CURL::libcurl)

@@ -13,13 +13,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMostBodyBytes = 1 << 30;
 
-CURL* new_handle() {
-  static const CURLcode kInitialised = curl_global_init(CURL_GLOBAL_DEFAULT);
-  CURL* handle = curl_easy_init();
-  QUORRA_CHECK(kInitialised == CURLE_OK && handle != nullptr);
-  return handle;
-}
-
 // An option that did not take might be the one that keeps strangers out.
 void set(CURL* handle, CURLoption option, auto value) {
   QUORRA_CHECK(curl_easy_setopt(handle, option, value) == CURLE_OK);
@@ -32,12 +25,23 @@ void set_pem(CURL* handle, CURLoption option, std::string pem) {
 
 }  // namespace
 
-Transfer::Transfer(const Tls& tls) : handle_(new_handle()), problem_(CURL_ERROR_SIZE, '\0') {
+void Transfer::initialise() {
+  static const CURLcode kOutcome = curl_global_init(CURL_GLOBAL_DEFAULT);
+  QUORRA_CHECK(kOutcome == CURLE_OK);
+}
+
+Transfer::Transfer(const Tls& tls)
+    : handle_((initialise(), curl_easy_init())), problem_(CURL_ERROR_SIZE, '\0') {
   set(handle_, CURLOPT_PROTOCOLS_STR, "http,https");
   set(handle_, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set(handle_, CURLOPT_PROXY, "");
   set(handle_, CURLOPT_NOSIGNAL, 1L);
   set(handle_, CURLOPT_QUICK_EXIT, 1L);  // giving up does not wait for a name lookup that hangs
+  set(handle_, CURLOPT_DNS_CACHE_TIMEOUT, 0L);  // hosts move
+  // An idle connection to a host that has vanished is noticed, and so is not reused.
+  set(handle_, CURLOPT_TCP_KEEPALIVE, 1L);
+  set(handle_, CURLOPT_TCP_KEEPIDLE, 30L);
+  set(handle_, CURLOPT_TCP_KEEPINTVL, 3L);
   set(handle_, CURLOPT_ERRORBUFFER, problem_.data());
   set(handle_, CURLOPT_WRITEFUNCTION, on_body);
   set(handle_, CURLOPT_WRITEDATA, this);

@@ -45,6 +45,9 @@ class Transfer {
   Response perform(Request request, GiveUp give_up);
 
  private:
+  friend class Client;
+
+  static void initialise();
   void prepare(Request request);
   Response finish(int code);
 

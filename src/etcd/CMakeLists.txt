@@ -1,1 +1,1 @@
-quorra_module(etcd quorra_os nlohmann_json::nlohmann_json spdlog::spdlog http_parser)
+quorra_module(etcd quorra_curl nlohmann_json::nlohmann_json spdlog::spdlog)

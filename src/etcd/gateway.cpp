@@ -3,6 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "os/certificates.h"
 
 namespace quorra {
 namespace {
@@ -12,13 +16,31 @@ constexpr Duration kPause = 25ms;
 // A repeatable call leaves a silent member sooner, so that a lease can be renewed through another.
 constexpr Duration kFirstTryLimit = 1s;
 constexpr Duration kTryLimit = 3s;
-constexpr size_t kMostIdle = 4;
 
-TlsClientContext tls_for(const EtcdOptions& options) {
+std::string read_pem(const std::string& file) {
+  if (file.empty()) return "";
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  if (text.view().find("-----BEGIN ") != std::string_view::npos) return text.str();
+  throw UserError(fmt::format(
+      "cannot use {} for TLS.\n  No connection can be made without it.\n  Check that it is a "
+      "readable PEM file.",
+      file));
+}
+
+curl::Tls tls_for(const EtcdOptions& options) {
   if (const auto& external = options.external) {
-    return {external->ca_file, external->certificate_file, external->key_file};
+    return {read_pem(external->ca_file), read_pem(external->certificate_file),
+            read_pem(external->key_file)};
   }
-  return TlsClientContext(issue_certificate(options.credentials, kEtcdPurpose, {}));
+  const Certificate own = issue_certificate(options.credentials, kEtcdPurpose, {});
+  return {own.authority, own.certificate, own.private_key};
+}
+
+// The endpoint less any path.
+std::string origin_of(const std::string& endpoint) {
+  const size_t mark = endpoint.find("://");
+  return endpoint.substr(0, endpoint.find('/', mark == endpoint.npos ? 0 : mark + 3));
 }
 
 bool mentions(const std::string& message, std::string_view words) {
@@ -28,7 +50,7 @@ bool mentions(const std::string& message, std::string_view words) {
 }  // namespace
 
 Gateway::Gateway(OsLoop& loop, EtcdOptions options)
-    : loop_(loop), options_(std::move(options)), tls_(tls_for(options_)) {}
+    : loop_(loop), options_(std::move(options)), client_(loop, tls_for(options_)) {}
 
 void Gateway::start(Request request, std::function<void(const Json*)> done) {
   const auto call = calls_.emplace(calls_.end());
@@ -39,29 +61,34 @@ void Gateway::start(Request request, std::function<void(const Json*)> done) {
 }
 
 void Gateway::try_once(CallRef call) {
-  call->connection = take_connection();
-  if (!call->connection) return retry_later(call, "no member's address is known");
+  call->endpoint = choose_endpoint();
+  if (call->endpoint.empty()) return retry_later(call, "no member's address is known");
 
   const bool early = call->last_start - loop_.now() > kTryFor - kFirstTryLimit;
   loop_.after(call->request.repeatable && early ? kFirstTryLimit : kTryLimit,
               call->this_try.emplace().guard(
-                  [this, call] { fail_over(call, call->connection->has_sent(), "no answer"); }));
-  const auto done = [this, call](std::optional<HttpResponse> response, const std::string& problem) {
-    response ? on_response(call, *response)
-             : fail_over(call, call->connection->has_sent(), problem);
-  };
-  // With this, a member that has no leader refuses at once, instead of holding the request.
-  std::string headers = "Grpc-Metadata-Hasleader: true\r\n";
-  if (!token_.empty()) headers += "Authorization: " + token_ + "\r\n";
+                  [this, call] { fail_over(call, call->http->has_sent(), "no answer"); }));
+  // With the second header, a member that has no leader refuses at once, instead of holding on.
+  curl::Request request = {
+      .url = origin_of(call->endpoint) + "/v3/",
+      .headers = {"Content-Type: application/json", "Grpc-Metadata-Hasleader: true"}};
+  if (!token_.empty()) request.headers.push_back("Authorization: " + token_);
   call->logging_in = token_.empty() && options_.external && !options_.external->user.empty();
   if (call->logging_in) {
-    const Json login{{"name", options_.external->user}, {"password", options_.external->password}};
-    return call->connection->post("/v3/auth/authenticate", headers, login.dump(), done);
+    request.url += "auth/authenticate";
+    request.body =
+        Json{{"name", options_.external->user}, {"password", options_.external->password}}.dump();
+  } else {
+    request.url += call->request.method;
+    request.body = call->request.body.dump();
   }
-  call->connection->post("/v3/" + call->request.method, headers, call->request.body.dump(), done);
+  call->http.emplace(client_, std::move(request), [this, call](const curl::Response& response) {
+    response.status != 0 ? on_response(call, response)
+                         : fail_over(call, call->http->has_sent(), response.problem);
+  });
 }
 
-void Gateway::on_response(CallRef call, const HttpResponse& response) {
+void Gateway::on_response(CallRef call, const curl::Response& response) {
   Json reply;
   std::string error;
   try {
@@ -74,7 +101,6 @@ void Gateway::on_response(CallRef call, const HttpResponse& response) {
     return fail_over(call, true, fmt::format("HTTP {}: {}", response.status, corrupt.what()));
   }
   if (response.status != 200 || !error.empty()) return on_refusal(call, response.status, error);
-  if (idle_.size() < kMostIdle) idle_.push_back(std::move(call->connection));
   call->logging_in ? retry_later(call, "logging in took too long") : finish(call, &reply);
 }
 
@@ -89,7 +115,7 @@ void Gateway::on_refusal(CallRef call, int status, const std::string& message) {
 }
 
 void Gateway::fail_over(CallRef call, bool may_have_acted, const std::string& problem) {
-  const std::string url = call->connection->url();
+  const std::string url = call->endpoint;
   if (url == endpoint_) endpoint_failed_ = true;
   if (may_have_acted && !call->request.repeatable && !call->logging_in) {
     return give_up(call, url + ": " + problem);
@@ -99,7 +125,7 @@ void Gateway::fail_over(CallRef call, bool may_have_acted, const std::string& pr
 
 void Gateway::retry_later(CallRef call, const std::string& problem) {
   if (loop_.now() >= call->last_start) return give_up(call, problem);
-  call->connection.reset();
+  call->http.reset();
   loop_.after(kPause, call->this_try.emplace().guard([this, call] { try_once(call); }));
 }
 
@@ -117,23 +143,17 @@ void Gateway::finish(CallRef call, const Json* reply) {
   done(reply);
 }
 
-std::unique_ptr<HttpConnection> Gateway::take_connection() {
+std::string Gateway::choose_endpoint() {
   if (endpoint_failed_) {
     std::vector<std::string> endpoints = options_.endpoints();
     std::erase(endpoints, "");
-    if (endpoints.empty()) return nullptr;
+    if (endpoints.empty()) return "";
     std::ranges::sort(endpoints);
     const auto next = std::ranges::upper_bound(endpoints, endpoint_);
     endpoint_ = next == endpoints.end() ? endpoints.front() : *next;
     endpoint_failed_ = false;
   }
-  for (; !idle_.empty(); idle_.pop_back()) {
-    if (idle_.back()->url() != endpoint_ || !idle_.back()->reusable()) continue;
-    auto connection = std::move(idle_.back());
-    idle_.pop_back();
-    return connection;
-  }
-  return std::make_unique<HttpConnection>(loop_, endpoint_, tls_);
+  return endpoint_;
 }
 
 }  // namespace quorra

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <list>
-#include <memory>
 #include <optional>
 
 #include "base/errors.h"
+#include "curl/client.h"
 #include "etcd/etcd_store.h"
 #include "etcd/gateway_json.h"
-#include "etcd/http_connection.h"
 
 namespace quorra {
 
@@ -47,29 +46,30 @@ class Gateway {
     std::function<void(const Json*)> done;
     Time last_start;  // no try begins after this
     bool logging_in = false;
-    std::unique_ptr<HttpConnection> connection;
+    std::string endpoint;  // of this try
+    std::optional<curl::Client::Call> http;
     std::optional<Lifetime> this_try;
   };
   using CallRef = std::list<Call>::iterator;
 
   void start(Request request, std::function<void(const Json*)> done);
   void try_once(CallRef call);
-  void on_response(CallRef call, const HttpResponse& response);
+  void on_response(CallRef call, const curl::Response& response);
   void on_refusal(CallRef call, int status, const std::string& message);
   void fail_over(CallRef call, bool may_have_acted, const std::string& problem);
   void retry_later(CallRef call, const std::string& problem);
   void give_up(CallRef call, const std::string& problem);
   void finish(CallRef call, const Json* reply);
-  std::unique_ptr<HttpConnection> take_connection();
+  // Empty if none is known.
+  std::string choose_endpoint();
 
   OsLoop& loop_;
   const EtcdOptions options_;
-  const TlsClientContext tls_;
+  curl::Client client_;
   std::string endpoint_;
   bool endpoint_failed_ = true;
   std::string token_;
   std::string logged_problem_;
-  std::vector<std::unique_ptr<HttpConnection>> idle_;
   std::list<Call> calls_;
 };
 

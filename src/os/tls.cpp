@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/ssl.h>
 
 #include <cstring>
@@ -22,9 +21,9 @@ std::string openssl_problem() {
   return reason ? reason : "unknown error";
 }
 
-std::shared_ptr<SSL_CTX> new_context(int oldest_version) {
+std::shared_ptr<SSL_CTX> new_context() {
   std::shared_ptr context = own(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX_set_min_proto_version(context.get(), oldest_version);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
@@ -36,37 +35,7 @@ std::shared_ptr<SSL_CTX> new_context(int oldest_version) {
   return context;
 }
 
-auto from_pem(auto parse, auto release, const std::string& pem) {
-  const auto memory = own(BIO_new_mem_buf(pem.data(), pem.size()), BIO_free_all);
-  return own(parse(memory.get(), nullptr, nullptr, nullptr), release);
-}
-
 }  // namespace
-
-TlsClientContext::TlsClientContext(const Certificate& certificate)
-    : context_(new_context(TLS1_2_VERSION)) {
-  const auto authority = from_pem(PEM_read_bio_X509, X509_free, certificate.authority);
-  const auto mine = from_pem(PEM_read_bio_X509, X509_free, certificate.certificate);
-  const auto key = from_pem(PEM_read_bio_PrivateKey, EVP_PKEY_free, certificate.private_key);
-  QUORRA_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context_.get()), authority.get()));
-  QUORRA_CHECK(SSL_CTX_use_cert_and_key(context_.get(), mine.get(), key.get(), nullptr, 1));
-}
-
-TlsClientContext::TlsClientContext(const std::string& ca_file, const std::string& certificate_file,
-                                   const std::string& key_file)
-    : context_(new_context(TLS1_2_VERSION)) {
-  const auto load = [this](const std::string& file, auto use, auto... arguments) {
-    if (file.empty() || use(context_.get(), file.c_str(), arguments...) == 1) return;
-    throw UserError(
-        fmt::format("cannot use {} for TLS: {}.\n  No connection can be made without it.\n  Check "
-                    "that it is a readable PEM file, and that the key matches the certificate.",
-                    file, openssl_problem()));
-  };
-  if (ca_file.empty()) SSL_CTX_set_default_verify_paths(context_.get());
-  load(ca_file, SSL_CTX_load_verify_file);
-  load(certificate_file, SSL_CTX_use_certificate_chain_file);
-  load(key_file, SSL_CTX_use_PrivateKey_file, SSL_FILETYPE_PEM);
-}
 
 // OpenSSL's way into a TlsStream. Its own socket layer would raise SIGPIPE.
 struct TlsStream::Callbacks {
@@ -84,7 +53,7 @@ struct TlsStream::Callbacks {
 
   static SSL_CTX* shared_key_context() {
     static SSL_CTX* const context = [] {
-      const auto made = new_context(TLS1_3_VERSION);
+      const auto made = new_context();
       SSL_CTX_set_ciphersuites(made.get(), "TLS_AES_128_GCM_SHA256");
       SSL_CTX_set_psk_server_callback(made.get(), give_key);
       SSL_CTX_set_psk_client_callback(made.get(), give_name_and_key);
@@ -133,28 +102,17 @@ struct TlsStream::Callbacks {
   }
 };
 
-TlsStream::TlsStream(Stream& wire, SSL_CTX* context) : wire_(wire), session_(SSL_new(context)) {
+TlsStream::TlsStream(Stream& wire, const Digest& key, bool is_client)
+    : wire_(wire), session_(SSL_new(Callbacks::shared_key_context())), key_(key) {
   BIO* transport = BIO_new(Callbacks::transport());
   QUORRA_CHECK(session_ && transport);
   BIO_set_data(transport, this);
   BIO_set_init(transport, 1);
   SSL_set_bio(session_, transport, transport);
   SSL_set_app_data(session_, this);
-}
-
-TlsStream::TlsStream(Stream& wire, const Digest& key, bool is_client)
-    : TlsStream(wire, Callbacks::shared_key_context()) {
-  key_ = key;
   // The server has no certificate, so it can go on only with the shared key.
   if (!is_client) SSL_set_verify(session_, SSL_VERIFY_NONE, nullptr);
   is_client ? SSL_set_connect_state(session_) : SSL_set_accept_state(session_);
-}
-
-TlsStream::TlsStream(Stream& wire, const TlsClientContext& context, const std::string& host)
-    : TlsStream(wire, context.context_.get()) {
-  if (!SSL_set1_host(session_, host.c_str())) throw NetworkError("TLS: bad host name");
-  if (!Address{host}.is_numeric()) SSL_set_tlsext_host_name(session_, host.c_str());
-  SSL_set_connect_state(session_);
 }
 
 TlsStream::~TlsStream() { SSL_free(session_); }

@@ -3,26 +3,12 @@
 #include <memory>
 #include <string>
 
-#include "os/certificates.h"
+#include "os/credentials.h"
 #include "os/socket.h"
 
-struct ssl_ctx_st;
 struct ssl_st;
 
 namespace quorra {
-
-// Whom a client trusts, and how it proves itself.
-class TlsClientContext {
- public:
-  explicit TlsClientContext(const Certificate& certificate);
-  // From PEM files, any of which may be "". Throws UserError.
-  TlsClientContext(const std::string& ca_file, const std::string& certificate_file,
-                   const std::string& key_file);
-
- private:
-  friend class TlsStream;
-  std::shared_ptr<ssl_ctx_st> context_;
-};
 
 // TLS over another stream, which must outlive it. It reads ahead, so wait for the socket only
 // after a read has come up short.
@@ -30,8 +16,6 @@ class TlsStream final : public Stream {
  public:
   // TLS 1.3 between two that share `key`.
   TlsStream(Stream& wire, const Digest& key, bool is_client);
-  // A client that wants a certificate for `host`.
-  TlsStream(Stream& wire, const TlsClientContext& context, const std::string& host);
   ~TlsStream() override;
 
   // Advances the TLS handshake. False: call again when the socket is readable (or, if flush() is
@@ -43,7 +27,6 @@ class TlsStream final : public Stream {
 
  private:
   struct Callbacks;
-  TlsStream(Stream& wire, ssl_ctx_st* context);
   size_t read_some(MutableBytes out);
   // Throws, unless OpenSSL's last call failed only for want of input.
   void expect_would_block();

@@ -3,9 +3,12 @@
 
 #include <csignal>
 #include <fstream>
+#include <sstream>
 
 #include "etcd/child_process.h"
 #include "etcd/gateway.h"
+#include "os/address.h"
+#include "os/certificates.h"
 #include "unit/etcd/keepers.h"
 
 namespace quorra {
@@ -29,12 +32,17 @@ class EtcdStore : public Keepers {
     return "";
   }
 
-  bool answers(const std::string& url, const TlsClientContext& tls) {
-    HttpConnection connection(loop, url, tls);
+  std::string file_in_flag(const std::string& name) {
+    return (std::ostringstream() << std::ifstream(flag(name)).rdbuf()).str();
+  }
+
+  bool answers(const std::string& url, const curl::Tls& tls) {
+    curl::Client client(loop, tls);
     std::optional<bool> answered;
-    connection.post("/version", "", "", [&](auto response, auto) {
-      answered = response && response->status == 405;  // It wants a GET.
-    });
+    const curl::Client::Call call(client, {.url = url + "/version", .body = ""},
+                                  [&](auto response) {
+                                    answered = response.status == 405;  // It wants a GET.
+                                  });
     EXPECT_TRUE(run_until(loop, [&] { return answered.has_value(); }));
     return answered.value();
   }
@@ -74,16 +82,29 @@ TEST_F(EtcdStore, ALeasedKeyGoesWhenRenewalsStop) {
 }
 
 TEST_F(EtcdStore, NeitherPortAnswersWithoutTheSecret) {
-  const Certificate member = issue_certificate(credentials, kEtcdPurpose, {});
-  Certificate forged = issue_certificate({"study", "guess"}, kEtcdPurpose, {});
-  forged.authority = member.authority;
+  const Certificate real = issue_certificate(credentials, kEtcdPurpose, {});
+  const Certificate forged = issue_certificate({"study", "guess"}, kEtcdPurpose, {});
+  const curl::Tls member = {real.authority, real.certificate, real.private_key};
   for (const std::string& url : {flag("--listen-client-urls"), flag("--listen-peer-urls")}) {
-    EXPECT_TRUE(answers(url, TlsClientContext(member))) << url;
-    EXPECT_FALSE(answers(url, TlsClientContext(forged))) << url;
-    EXPECT_FALSE(answers(url, TlsClientContext(flag("--trusted-ca-file"), "", ""))) << url;
-    EXPECT_FALSE(answers("http" + url.substr(5), TlsClientContext(member))) << url;
-    EXPECT_FALSE(answers(url, TlsClientContext("", flag("--cert-file"), flag("--key-file"))));
+    EXPECT_TRUE(answers(url, member)) << url;
+    EXPECT_FALSE(answers(url, {real.authority, forged.certificate, forged.private_key})) << url;
+    EXPECT_FALSE(answers(url, {file_in_flag("--trusted-ca-file")})) << url;
+    EXPECT_FALSE(answers("http" + url.substr(5), member)) << url;
+    EXPECT_FALSE(answers(url, {"", file_in_flag("--cert-file"), file_in_flag("--key-file")}));
   }
+}
+
+TEST_F(EtcdStore, CanBeReachedAsAnExternalOneWithCertificatesFromFiles) {
+  const auto with = [&](const std::string& key_file) {
+    const ExternalEtcd files = {.ca_file = flag("--trusted-ca-file"),
+                                .certificate_file = flag("--cert-file"),
+                                .key_file = key_file};
+    const std::vector urls = {flag("--listen-client-urls") + "/"};
+    return make_etcd_store(loop, {credentials, [urls] { return urls; }, files});
+  };
+  put("k", "v");
+  EXPECT_EQ(everything(with(flag("--key-file")).get()), (Values{{"k", "v"}}));
+  EXPECT_THROW(with("/no/such/file"), UserError);
 }
 
 using ExternalStore = Keepers;
