@@ -9,8 +9,10 @@ import struct
 import subprocess
 import threading
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Callable, Iterator, Optional
 from urllib.parse import parse_qs, urlsplit
+
+from support.cluster import wait_until
 
 # Deals with one connection, and adds whatever it can read to the list.
 Trick = Callable[[socket.socket, list[bytes]], None]
@@ -94,7 +96,13 @@ class Stranger:
     @contextlib.contextmanager
     def at(self, url: str) -> Iterator[str]:
         """Listens at `url`, whose port may be 0. Yields the URL that it got."""
-        with socket.create_server(("127.0.0.1", urlsplit(url).port or 0)) as listener:
+
+        def take_port() -> Optional[socket.socket]:
+            with contextlib.suppress(OSError):  # a dying process frees its lock before its port
+                return socket.create_server(("127.0.0.1", urlsplit(url).port or 0))
+            return None
+
+        with wait_until(take_port, f"{url} to be free") as listener:
             threading.Thread(target=self._accept, args=(listener,), daemon=True).start()
             try:
                 yield f"http://127.0.0.1:{listener.getsockname()[1]}"
