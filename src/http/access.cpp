@@ -13,7 +13,9 @@ ApiAccess api_access(const StudyDirectory& directory) {
       issue_certificate(directory.credentials(), http::kTlsPurpose, {}).authority;
   const std::filesystem::path file = directory.path() / "authority.pem";
   try {
-    if (!same_key(read_file(file).value_or(""), authority)) replace_file(file, authority);
+    const bool is_ours = !directory.is_copy() && !directory.is_replaced();
+    if (is_ours && !same_key(read_file(file).value_or(""), authority))
+      replace_file(file, authority);
   } catch (const UserError&) {
     // The disk is full or read-only. That must not stop us, who do not need the file.
   }

@@ -1,8 +1,10 @@
 """Clients believe only their own study's coordinators, and not all that those say."""
 
 import contextlib
+import filecmp
 import json
 import random
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -117,6 +119,13 @@ def test_authority_left_by_another_study_is_replaced(
     cluster.down()
     other_authority(tmp_path)[0].replace(cluster.dir / "authority.pem")
     assert Api.of_directory(cluster.up().dir, patience=0).is_running()
+
+
+def test_authority_in_a_backup_is_left_alone(study: Cluster, tmp_path: Path) -> None:
+    with Cluster(tmp_path) as backup:
+        shutil.copytree(study.dir, backup.dir, ignore=shutil.ignore_patterns("nodes"))
+        assert not backup.status()["serving"]
+        assert filecmp.cmp(backup.dir / "authority.pem", study.dir / "authority.pem", shallow=False)
 
 
 def places_in(value: Any) -> Iterator[tuple[Any, Any]]:
