@@ -77,3 +77,10 @@ libcurl has one habit that is unsafe here. If a connection that it has reused cl
 it sends the request again, even a POST. An etcd transaction could then take effect and be reported as
 refused. `curl::Transfer` aborts a second sending, and its test fails without that. A read that etcd
 confirms takes 6 to 7 ms with either client, on that busy machine.
+
+## Under load
+
+A study of 600 runs, 16 at once, had its leader killed six times, and each time a stranger held the port
+for 6 s, forging, passing bytes on or saying nothing. Meanwhile three Python readers and an export asked
+without pause. All 369 reads and 136 exports matched the reference estimator bit for bit, and none failed.
+The strangers took 557 connections and saw no credential.
