@@ -47,3 +47,15 @@ Legacy `.vtk` is the easier to parse, but OpenFOAM splits polyhedra when it writ
 are no longer the solver's. `.vtu` keeps them, and is what `foamToVTK`, ParaView and meshio write by
 default. Linking VTK for it would have outweighed the rest of the program; the reader is about 300
 lines on pugixml and zlib, and is tested on files from VTK's own writer in five encodings.
+
+## When the study ends under a dataset
+
+A live dataset took stopped servers for a change of leader: a read waited out its 30 s, and then failed, though `maps.nc` often
+held the same epoch. Now, when no coordinator is there at all, it asks `quorra status` whether any process is left. If none is, it reads the file,
+provided that the study, the epoch and the manifest all match. That read took 0.08 s.
+
+We did not have it export afresh, as opening a stopped study does. That can take minutes, only to find another epoch. Nor does it go by
+silence alone, which would give up on coordinators that are being restarted; a link has nothing else to go by, and waits 3 s.
+
+Recording failed runs in the file showed that its epoch no longer proves it current, since a run can fail without a new one.
+So the proof now also compares the planned count and the failed runs with the ranks' ledger.

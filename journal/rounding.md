@@ -50,9 +50,13 @@ on either side of it.
   marker's counts would then be exact for the doubles. We did not try it: it moves half of all values, and the estimator's snapping would have to change.
 - **A constant that is not round,** such as 1/3, gets the widest bound. That is true, since its float is above every run, but unhelpful.
 - **Narrowing is slower.** The first version tested for round numbers among the doubles, and took 1.2 ns a value in
-  the cache where plain narrowing took 0.3; inlined, it took 1.0. We had guessed 0.25 more. Looking among the floats, twice as many at a time, takes 0.6
-  against 0.29. Where many values are at or near round numbers it takes 1.3 to 2.1. From memory, the figures were 1.5 to 1.6 against 1.2 to 1.4 in one trial, and
-  0.6 to 1.6 against 0.7 to 1.1 in the next. The machine was busy.
+  the cache where plain narrowing took 0.3; inlined, it took 1.0. We had guessed 0.25 more. Looking among the floats, twice as many at a time, takes 0.65
+  against 0.2. Near 101,325 it took 1.1 to 1.3 while that look allowed a margin, and takes 0.8 now that it is exact. A field that is all one round number takes 1.7 to 2.0.
+  Prefetching the next batch gained nothing.
+
+  A Python solver's whole CPU time, for 5 million doubles a run, went from 2.4-2.6 ns a value to 3.1-3.4 on lognormal data, and to 3.3-3.8 near 101,325
+  (medians of 20 runs, in three alternated trials, on a machine whose cores were all busy). That is about 1 s of one core for a run of Lockgate,
+  but a third of the client's cost, and more than we wanted. Solvers that send floats, and float64 fields, pay nothing.
 
 ## A trap
 

@@ -73,12 +73,16 @@ HWY_INLINE void narrow_vector(const double* in, float* out) {
 template <Stores kStores>
 void store_narrowed(const double* in, float* nearest, float* out, size_t count) {
   const hn::ScalableTag<float> floats;
+  const auto one = hn::Set(floats, 1), thousand = hn::Set(floats, 1e3);
   for (size_t i = 0; i < count; i += hn::Lanes(floats)) {
     auto values = hn::LoadU(floats, nearest + i);
     const auto sizes = hn::Abs(values);
-    const auto scaled = hn::Mul(sizes, round_numbers_per_unit(floats, sizes));
-    const auto distance = hn::AbsDiff(scaled, hn::Round(scaled));
-    if (!hn::AllFalse(floats, hn::Lt(distance, hn::Mul(scaled, hn::Set(floats, 0x1.8p-23f))))) {
+    const auto per_unit = round_numbers_per_unit(floats, sizes);
+    const auto whole = hn::Round(hn::Mul(sizes, per_unit));
+    // is_round(), but for zero. A thousandth is not a float, so that range multiplies.
+    const auto number = hn::IfThenElse(hn::Lt(per_unit, one), hn::Mul(whole, thousand),
+                                       hn::Div(hn::Max(whole, one), per_unit));
+    if (!hn::AllFalse(floats, hn::Eq(number, sizes))) {
       for (size_t j = i; j < i + hn::Lanes(floats); j += hn::Lanes(hn::ScalableTag<double>())) {
         narrow_vector(in + j, nearest + j);
       }
