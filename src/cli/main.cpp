@@ -1,8 +1,10 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "os/descriptor_limit.h"
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);  // a peer that hangs up is an error code, not the end
+  quorra::raise_descriptor_limit();
   return quorra::Command::main(argc, argv);
 }

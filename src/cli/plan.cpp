@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "base/readable.h"
 #include "cli/command.h"
 #include "config/study_file.h"
+#include "os/descriptor_limit.h"
 #include "plan/forecast.h"
 #include "report/table.h"
 
@@ -19,28 +22,6 @@ struct Options {
   double run_time_s = 300;
   bool as_json = false;
 };
-
-// As in `mpirun -n 64` or `srun --ntasks 64`.
-uint32_t solver_ranks_in(const std::vector<std::string>& command) {
-  for (size_t i = 1; i + 1 < command.size(); ++i) {
-    if (command[i] != "-n" && command[i] != "-np" && command[i] != "--ntasks") continue;
-    return std::max(1, std::atoi(command[i + 1].c_str()));
-  }
-  return 1;
-}
-
-// A sender has a flow to each rank that holds part of its block.
-uint32_t flows_of_run(const Layout& layout, uint32_t senders) {
-  uint32_t flows = 0;
-  for (uint32_t sender = 0; sender < senders; ++sender) {
-    const ShardRange block = layout.block(sender, senders);
-    for (uint32_t rank = 0; rank < layout.home_ranks; ++rank) {
-      const ShardRange home = layout.block(rank, layout.home_ranks);
-      flows += std::max(block.first, home.first) < std::min(block.end, home.end);
-    }
-  }
-  return flows;
-}
 
 std::string why_not_here(const Study& study, const Needs& needs) {
   const Machine machine = this_machine(".");
@@ -70,6 +51,7 @@ json plan_of(const Study& study, const Options& options) {
   const auto most_memory = [&](uint32_t among) {
     return memory_of_rank(study, needs, among, staging, threads).process;
   };
+  const std::vector<uint32_t> flows = flows_of_run(layout, solver_ranks);
   json errors = json::array();
   for (const PercentileAccuracy& one : forecast_accuracy(layout.estimator, study.runs.count)) {
     const bool guaranteed = layout.estimator.kind != EstimatorKind::kCompact;
@@ -89,7 +71,8 @@ json plan_of(const Study& study, const Options& options) {
           {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
           {"solver_ranks", solver_ranks},
           {"solver_rank_memory_bytes", needs.run / senders},
-          {"flows", uint64_t{flows_of_run(layout, senders)} * at_once},
+          {"flows", std::accumulate(flows.begin(), flows.end(), uint64_t{0}) * at_once},
+          {"descriptors", descriptors_needed(study, layout, solver_ranks)},
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
           {"why_not_on_this_machine", why_not_here(study, needs)}};
@@ -119,7 +102,8 @@ void print_plan(const Study& study, const Options& options, const json& plan) {
                {"  the same, while a rank is out", size("rank_failover_memory_bytes"), ""},
                each_and_all("  disk, with replicas", "rank_disk_bytes"),
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
-               {"  flows", "", shown(plan["flows"])}}));
+               {"  flows", "", shown(plan["flows"])},
+               {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));
   fmt::print(
       "Solver ranks, {} to a run (--solver-ranks)\n  each keeps up to {} until the "
       "run is acknowledged\n",
@@ -139,6 +123,7 @@ void print_plan(const Study& study, const Options& options, const json& plan) {
              aligned(errors, "  "));
   const std::string problem = plan["why_not_on_this_machine"];
   fmt::print("On this machine alone, {}\n", problem.empty() ? "it fits." : problem);
+  fmt::print("{}", descriptor_warning(plan["descriptors"], descriptor_limit()));
 }
 
 Command::Action define(CLI::App& app) {

@@ -2,13 +2,19 @@
 
 namespace quorra {
 
-AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, Admit attempt,
+AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire::Attach attach,
                          Handlers handlers)
     : loop_(loop),
-      attempt_(attempt),
+      network_(network),
+      contacts_(contacts),
+      attach_(attach),
       handlers_(std::move(handlers)),
       heartbeat_(loop, 1s, [this] { report(); }) {
-  leader_.emplace(loop, network, contacts,
+  call();
+}
+
+void AttemptLink::call() {
+  leader_.emplace(loop_, network_, contacts_,
                   LeaderLink::Handlers{[this] { introduce(); },
                                        [this](wire::Message& message) { receive(message); }},
                   LeaderLink::IfUnreachable::kComplain);
@@ -22,20 +28,31 @@ void AttemptLink::seal(std::vector<uint32_t> rounded_fields) {
 
 void AttemptLink::abandon(std::string reason, bool counts) {
   if (abandon_) return;
-  abandon_ = {attempt_.token, std::move(reason), counts};
+  abandon_ = {attach_.attempt.token, std::move(reason), counts};
   if (leader_) leader_->send(*abandon_);
 }
 
 void AttemptLink::introduce() {
   ++introductions_;
   if (!leader_) return;
-  leader_->send(wire::Attach{attempt_});
+  leader_->send(attach_);
   if (abandon_) leader_->send(*abandon_);
   report();
 }
 
 void AttemptLink::report() {
   if (leader_ && admitted_ && !abandon_) leader_->send(progress_);
+}
+
+void AttemptLink::wait(const wire::RetryLater& retry) {
+  const Duration delay = std::chrono::milliseconds(retry.delay_ms);
+  if (retry.hang_up && !admitted_ && !abandon_) {
+    loop_.after(jittered(loop_, delay), lifetime_.guard([this] { call(); }));
+    return leader_.reset();
+  }
+  loop_.after(delay, lifetime_.guard([this, answered = introductions_] {
+    if (answered == introductions_) introduce();
+  }));
 }
 
 void AttemptLink::receive(wire::Message& message) {
@@ -48,10 +65,7 @@ void AttemptLink::receive(wire::Message& message) {
   } else if (const auto* routes = std::get_if<wire::Routes>(&message)) {
     if (admitted_) handlers.on_routes(*routes);
   } else if (const auto* retry = std::get_if<wire::RetryLater>(&message)) {
-    loop_.after(std::chrono::milliseconds(retry->delay_ms),
-                lifetime_.guard([this, answered = introductions_] {
-                  if (answered == introductions_) introduce();
-                }));
+    wait(*retry);
   } else if (const auto* outcome = std::get_if<wire::Outcome>(&message)) {
     leader_.reset();
     handlers.on_outcome(*outcome);

@@ -19,7 +19,8 @@ class AttemptLink {
     std::function<void(const wire::Outcome&)> on_outcome;
   };
 
-  AttemptLink(Loop& loop, Network& network, Contacts& contacts, Admit attempt, Handlers handlers);
+  AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire::Attach attach,
+              Handlers handlers);
 
   // Every rank of the run has handed over this many slabs.
   void advance(uint32_t slabs_sent) { progress_.slabs_sent = slabs_sent; }
@@ -32,18 +33,22 @@ class AttemptLink {
   std::string trouble() const { return leader_ ? leader_->trouble() : std::string(); }
 
  private:
+  void call();
+  void wait(const wire::RetryLater& retry);
   void introduce();
   void receive(wire::Message& message);
   void report();
 
   Loop& loop_;
-  const Admit attempt_;
+  Network& network_;
+  Contacts& contacts_;
+  const wire::Attach attach_;
   const Handlers handlers_;
   bool admitted_ = false;
   wire::Progress progress_;
   std::optional<wire::Abandon> abandon_;
   uint64_t introductions_ = 0;
-  std::optional<LeaderLink> leader_;  // until the outcome
+  std::optional<LeaderLink> leader_;  // until the outcome, unless it was told to hang up
   Ticker heartbeat_;
   Lifetime lifetime_;
 };

@@ -4,18 +4,22 @@
 
 #include <algorithm>
 
+#include "study/descriptors.h"
 #include "wire/routes.h"
 
 namespace quorra {
 namespace {
 
 constexpr uint32_t kRetryMilliseconds = 250;
+constexpr uint32_t kCallAgainMilliseconds = 1000;
+constexpr Duration kBetweenWarnings = 10min;
 // Solvers speak once a second.
 constexpr Duration kOutOfTouch = 3s;
 constexpr Duration kTimerPeriod = 1s;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;
 constexpr size_t kLongestReason = 4000;
+constexpr char kNoDescriptors[] = "the servers have no file descriptors to spare";
 
 uint32_t whole_milliseconds(Duration span) { return std::min<int64_t>(span / 1ms, UINT32_MAX); }
 
@@ -23,12 +27,58 @@ uint32_t whole_milliseconds(Duration span) { return std::min<int64_t>(span / 1ms
 
 void Attempts::receive(VisitorId visitor, const wire::Attach& attach) {
   if (attach.attempt.token == 0) throw CorruptData("an attempt without a token");
+  if (attach.senders == 0 || attach.senders > reign_.config.layout.shards()) {
+    throw CorruptData("an attempt with an impossible number of senders");
+  }
+  if (!has_descriptor_for(visitor, attach.attempt.token)) {
+    warn_of_descriptors(reign_.config.card.name);
+    return reign_.visitors.send(visitor,
+                                wire::RetryLater{kCallAgainMilliseconds, kNoDescriptors, true});
+  }
   Caller& caller = callers_[visitor];
   if (caller.token != attach.attempt.token) {
     caller = {.token = attach.attempt.token, .first_asked = reign_.now()};
   }
   caller.request = attach.attempt;
+  caller.senders = attach.senders;
   reign_.changed();
+}
+
+// Live attempts have theirs set aside, even if they have yet to find this leader. Solvers that only
+// wait must not crowd them out, nor the ranks.
+bool Attempts::has_descriptor_for(VisitorId visitor, Token token) const {
+  const LedgerState& ledger = reign_.decided();
+  const size_t most =
+      most_attempts_of_coordinator(reign_.config.descriptor_limit, roster_.views().size());
+  if (callers_.size() + ledger.running().size() < most || callers_.contains(visitor) ||
+      ledger.find(token)) {
+    return true;
+  }
+  const size_t live = std::ranges::count_if(
+      ledger.running(), [&](RunId run) { return ledger.attempts_at(run).back().token != 0; });
+  const size_t waiting = std::ranges::count_if(
+      callers_, [&](const auto& caller) { return !ledger.find(caller.second.token); });
+  return live + waiting < most;
+}
+
+LinkRoom& Attempts::link_room() {
+  if (link_room_) return *link_room_;
+  link_room_.emplace(reign_, roster_);
+  for (const auto& [visitor, caller] : callers_) {
+    if (watches_.contains(caller.token) || admitting_.contains(caller.token)) {
+      link_room_->take(caller.senders);
+    }
+  }
+  return *link_room_;
+}
+
+void Attempts::warn_of_descriptors(const std::string& node) {
+  if (reign_.now() < next_warning_) return;
+  next_warning_ = reign_.now() + kBetweenWarnings;
+  spdlog::warn(
+      "{} has too few file descriptors, so new runs wait for others to end. Raise `ulimit -Hn` "
+      "where it is started; `quorra plan` says how far",
+      node);
 }
 
 void Attempts::receive(VisitorId visitor, const wire::Abandon& abandon) {
@@ -96,6 +146,7 @@ void Attempts::follow_ledger() {
 
 void Attempts::step() {
   follow_ledger();
+  link_room_.reset();
   for (auto it = callers_.begin(); it != callers_.end();) {
     it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
   }
@@ -134,6 +185,7 @@ void Attempts::consider(VisitorId visitor, Caller& caller) {
     reign_.visitors.send(visitor, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
     return;
   }
+  link_room().take(caller.senders);
   admitting_[caller.token] = *caller.request;
   sequencer_.submit(*caller.request);
 }
@@ -200,6 +252,10 @@ std::string Attempts::why_wait(const Caller& caller) {
   }
   if (request.pinned && !may_pin()) {
     return "this run is too big for its solver to keep, and the servers have no room for it yet";
+  }
+  if (const std::optional<RankName> rank = link_room().full_rank(caller.senders)) {
+    warn_of_descriptors(*rank);
+    return kNoDescriptors;
   }
   return {};
 }

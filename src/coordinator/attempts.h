@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/link_room.h"
 #include "coordinator/sequencer.h"
 
 namespace quorra {
@@ -46,6 +47,7 @@ class Attempts {
   struct Caller {
     Token token = 0;
     std::optional<Admit> request;  // until it has been answered
+    uint32_t senders = 0;
     Time first_asked;
     std::optional<wire::Abandon> abandon;  // until it has been submitted
   };
@@ -62,6 +64,9 @@ class Attempts {
     bool fencing = false;
   };
 
+  bool has_descriptor_for(VisitorId visitor, Token token) const;
+  LinkRoom& link_room();
+  void warn_of_descriptors(const std::string& node);
   void follow_ledger();
   // Returns whether the caller has been told its outcome.
   bool serve(VisitorId visitor, Caller& caller);
@@ -89,6 +94,8 @@ class Attempts {
   Time in_order_since_ = began_;
   Time timers_recorded_at_;
   Sequencer::Ticket timers_ticket_ = 0;
+  std::optional<LinkRoom> link_room_;  // in this step
+  Time next_warning_;
   uint64_t seals_seen_ = 0;
   uint64_t followed_index_ = 0;
 };

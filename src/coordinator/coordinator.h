@@ -25,6 +25,7 @@ struct CoordinatorConfig {
   Duration rank_timeout = 3s;      // a rank that is silent for this long loses its shards
   Duration silence_timeout = 30s;  // an attempt whose process is silent for this long is fenced
   Duration step_timeout = 1h;      // as is one that is alive but sends nothing for this long
+  size_t descriptor_limit = SIZE_MAX;
 };
 
 struct RankHealth {

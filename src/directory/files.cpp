@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "os/descriptor.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -26,7 +27,7 @@ namespace fs = std::filesystem;
 }
 
 void sync_name_of(const fs::path& path) {
-  const int folder = ::open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+  const int folder = open_file(fs::absolute(path).parent_path().c_str(), O_RDONLY);
   if (folder < 0) return;
   ::fsync(folder);
   ::close(folder);
@@ -51,7 +52,7 @@ void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
   const fs::path folder = fs::absolute(path).parent_path();
   const fs::path draft =
       folder / fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
-  const Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  const Descriptor file(open_file(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode));
   if (!file) fail("write", path, errno);
   const bool done = write_all(file.get(), contents(file.get())) &&
                     (!sync || ::fsync(file.get()) == 0) &&
@@ -85,7 +86,7 @@ bool make_folder(const fs::path& folder) {
 }
 
 std::optional<std::string> read_file(const fs::path& path) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int descriptor = open_file(path.c_str(), O_RDONLY);
   if (descriptor < 0) return std::nullopt;
   std::string contents;
   char block[16384];
@@ -102,7 +103,7 @@ std::optional<std::string> read_file(const fs::path& path) {
 std::map<std::string, std::string> read_folder(const fs::path& folder) {
   std::map<std::string, std::string> files;
   std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+  for (fs::directory_iterator entry = open_folder(folder, error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (name.starts_with('.')) continue;
@@ -129,7 +130,7 @@ void replace_hint(const fs::path& path, std::string_view contents) {
 
 FileLock::FileLock(const fs::path& path) : path_(path) {
   make_folder_of(path);
-  descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640);
+  descriptor_ = open_file(path.c_str(), O_RDWR | O_CREAT, 0640);
   if (descriptor_ < 0) fail("open", path, errno);
 }
 
@@ -176,8 +177,8 @@ std::optional<int> FileLock::holder(const fs::path& path) {
   for (const auto& [descriptor, held] : held_by_descriptor) {
     if (held == path) return ::getpid();
   }
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return std::nullopt;
+  const int descriptor = open_file(path.c_str(), O_RDONLY);
+  if (descriptor < 0) return lacks_descriptors(errno) ? std::optional(0) : std::nullopt;
   struct flock range = whole_file();
   const bool held = ::fcntl(descriptor, F_GETLK, &range) == 0 && range.l_type != F_UNLCK;
   ::close(descriptor);

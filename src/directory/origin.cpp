@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "directory/files.h"
 #include "os/descriptor.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -52,7 +53,7 @@ Origin observe(int file, const fs::path& study_path) {
 // What the file says, and what is so. Nothing if it is missing or damaged.
 std::optional<std::pair<Origin, Origin>> recorded_and_observed(const fs::path& study_path) {
   for (int tries = 1;; ++tries) {
-    const Descriptor file(::open((study_path / kOriginFile).c_str(), O_RDONLY | O_CLOEXEC));
+    const Descriptor file(open_file((study_path / kOriginFile).c_str(), O_RDONLY));
     if (!file && errno == ENOENT) return std::nullopt;
     char text[2 * PATH_MAX];
     const ssize_t size = file ? TEMP_FAILURE_RETRY(::read(file.get(), text, sizeof text)) : -1;

@@ -10,6 +10,7 @@
 #include "directory/files.h"
 #include "os/accounts.h"
 #include "os/descriptor.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -20,8 +21,9 @@ constexpr char kGroupFile[] = "group";
 constexpr std::string_view kGroupHeading = "This study is open to the group ";
 // Those that Quorra reads or writes through. The user may keep other files beside them.
 constexpr const char* kStudyEntries[] = {
-    "secret", "identity", "study.toml", "design.csv", "coordinators", "witness", "launcher",
-    "runs",   "roster",   "locks",      "logs",       "nodes",        "origin",  "restored-from"};
+    "secret",       "identity", "study.toml", "design.csv", "authority.pem",
+    "coordinators", "witness",  "launcher",   "runs",       "roster",
+    "locks",        "logs",     "nodes",      "origin",     "restored-from"};
 constexpr int kMostLinks = 40;  // as in the kernel
 
 std::optional<struct stat> status_of(const fs::path& path) {
@@ -184,7 +186,7 @@ void Trust::check_entry(const fs::path& entry) const {
 
 void Trust::check_entries(const fs::path& folder) const {
   std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+  for (fs::directory_iterator entry = open_folder(folder, error), end; !error && entry != end;
        entry.increment(error)) {
     check_entry(entry->path());
   }

@@ -12,6 +12,7 @@
 
 #include "os/argv.h"
 #include "os/descriptor.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -61,7 +62,7 @@ std::filesystem::path find_program(const std::string& program) {
 ChildProcess::ChildProcess(const std::vector<std::string>& command,
                            const std::vector<std::string>& environment,
                            const std::filesystem::path& log) {
-  const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  const Descriptor output(open_file(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
   std::vector<char*> words = argv_of(command), variables = argv_of(environment);
   const pid_t parent = getpid();
   const pid_t child = fork();

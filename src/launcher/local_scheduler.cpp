@@ -11,6 +11,7 @@
 
 #include "directory/files.h"
 #include "launcher/process.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -143,7 +144,11 @@ std::map<JobId, std::vector<pid_t>> LocalScheduler::find_members() {
   }
   std::map<JobId, std::vector<pid_t>> members;
   std::set<Process> strangers;
-  const std::unique_ptr<DIR, int (*)(DIR*)> proc(::opendir("/proc"), ::closedir);
+  std::unique_ptr<DIR, int (*)(DIR*)> proc(nullptr, ::closedir);
+  open_patiently([&] {
+    proc.reset(::opendir("/proc"));
+    return proc != nullptr;
+  });
   if (!proc) throw std::system_error(errno, std::generic_category(), "cannot list /proc");
   while (const dirent* entry = ::readdir(proc.get())) {
     const pid_t pid = std::atoi(entry->d_name);

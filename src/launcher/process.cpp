@@ -15,6 +15,7 @@
 
 #include "directory/files.h"
 #include "os/argv.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 
@@ -67,8 +68,12 @@ pid_t spawn(const JobSpec& spec) {
                              POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   pid_t pid = 0;
-  const int error = ::posix_spawnp(&pid, spec.command.front().c_str(), &actions, &attributes,
+  int error = 0;
+  open_patiently([&] {
+    errno = error = ::posix_spawnp(&pid, spec.command.front().c_str(), &actions, &attributes,
                                    argv_of(spec.command).data(), argv_of(variables).data());
+    return error == 0;
+  });
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), spec.command.front());
@@ -84,7 +89,10 @@ std::string describe_exit(int wait_status) {
 ToolResult run_tool(const std::vector<std::string>& command, const Environment& environment,
                     std::chrono::seconds limit) {
   // A file in memory never fills up as a pipe does, so it can be read after the tool has ended.
-  const int output = ::memfd_create("output", MFD_CLOEXEC);
+  int output = -1;
+  if (!open_patiently([&] { return (output = ::memfd_create("output", MFD_CLOEXEC)) >= 0; })) {
+    return {false, std::strerror(errno)};
+  }
   const std::string output_path = fmt::format("/proc/self/fd/{}", output);
   ToolResult result;
   try {
@@ -98,7 +106,8 @@ ToolResult run_tool(const std::vector<std::string>& command, const Environment& 
     result = {status == 0, read_file(output_path).value_or("")};
     if (WIFSIGNALED(status)) result.output += command.front() + " did not answer in time";
   } catch (const std::system_error& error) {
-    result.output = fmt::format("cannot run {}", error.what());
+    const bool passing = lacks_descriptors(error.code().value());
+    result.output = fmt::format("cannot {} {}", passing ? "yet start" : "run", error.what());
   }
   ::close(output);
   result.output.erase(result.output.find_last_not_of('\n') + 1);

@@ -10,6 +10,7 @@
 #include "directory/files.h"
 #include "directory/trust.h"
 #include "launcher/process.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -104,8 +105,9 @@ JobSpec WorkDirs::prepare(JobId id) try {
   spec.environment["QUORRA_CLAIM"] = std::to_string(id.attempt);
   return spec;
 } catch (const fs::filesystem_error& error) {
-  throw StartRefused(fmt::format("its work directory could not be prepared: {}", error.what()),
-                     error.code() != std::errc::no_space_on_device);
+  throw StartRefused(
+      fmt::format("its work directory could not be prepared: {}", error.what()),
+      error.code() != std::errc::no_space_on_device && !lacks_descriptors(error.code().value()));
 } catch (const UserError& error) {
   throw StartRefused(error.what(), true);
 }

@@ -1,6 +1,5 @@
 // Puts each role's protocol logic on the real loop, network and disk.
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include "directory/witness.h"
@@ -9,6 +8,7 @@
 #include "http/access.h"
 #include "launcher/node.h"
 #include "node/node.h"
+#include "os/descriptor_limit.h"
 #include "os/os_disk.h"
 #include "plan/plan.h"
 #include "query/service.h"
@@ -45,6 +45,7 @@ void be_rank(Node& node) {
                                 .staging_bytes = staging,
                                 .record_bytes = memory.records,
                                 .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
+                                .descriptor_limit = descriptor_limit(),
                                 .on_exit = [&](const std::string& failure) {
                                   ending = failure;
                                   loop.stop();
@@ -94,7 +95,8 @@ void be_coordinator(Node& node) {
        .settings = {study.runs.count, study.runs.concurrency, study.runs.max_attempts},
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
-       .step_timeout = study.runs.step_timeout});
+       .step_timeout = study.runs.step_timeout,
+       .descriptor_limit = descriptor_limit()});
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator);
   node.announce(card);
@@ -142,19 +144,10 @@ void be_launcher(Node& node) {
   run_launcher(node.directory(), node.study(), api_access(node.directory()), catch_stop_signals());
 }
 
-// A rank has a socket for each sender of each run in flight.
-void raise_descriptor_limit() {
-  if (rlimit limit; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
-}
-
 }  // namespace
 
 void run_node(const std::filesystem::path& study_path, const std::string& name) {
   catch_stop_signals();
-  raise_descriptor_limit();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
   const StudyDirectory directory(study_path);
   directory.require_original();
@@ -167,6 +160,7 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   try {
     constexpr void (*kRoles[])(Node&) = {be_launcher, be_coordinator, be_rank, be_etcd_member,
                                          be_supervisor};
+    check_descriptor_limit(descriptor_limit());
     Node node(directory, name);
     kRoles[static_cast<size_t>(node.duty().role)](node);
   } catch (const std::exception& error) {

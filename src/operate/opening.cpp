@@ -11,6 +11,7 @@
 #include "mesh/mesh.h"
 #include "mesh/study_fingerprint.h"
 #include "operate/restore.h"
+#include "os/descriptor_limit.h"
 #include "plan/plan.h"
 #include "roster/site.h"
 #include "roster/staffing.h"
@@ -157,6 +158,11 @@ void check_room(const StudyDirectory& directory, const StudyRoster& roster, cons
   const uint32_t all = active(roster, Role::kRank).size() + more;
   check_memory(study, needs_of(study, directory.layout()), this_machine(directory.path()),
                {here, std::max(all, study.server.ranks)});
+  check_descriptor_limit(descriptor_limit());
+  if (here == 0) return;
+  const size_t needed =
+      descriptors_needed(study, directory.layout(), solver_ranks_in(study.runs.command));
+  fmt::print(stderr, "{}", descriptor_warning(needed, descriptor_limit()));
 }
 
 }  // namespace quorra

@@ -36,7 +36,8 @@ std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const St
 // Creates and checks the folder for the data of the site, which is this machine.
 void prepare_data_dir(const StudyDirectory& directory, const Site& site);
 
-// Refuses if the site, which is this machine, cannot hold its ranks and `more`.
+// Refuses if the site, which is this machine, cannot hold its ranks and `more`. Warns if it has too
+// few descriptors for them.
 void check_room(const StudyDirectory& directory, const StudyRoster& roster, const Study& study,
                 const Site& site, uint32_t more);
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "os/descriptor_limit.h"
 #include "os/os_file.h"
 
 namespace quorra {
@@ -34,7 +35,8 @@ class OsDisk final : public Disk {
   std::vector<std::string> list() const override {
     std::vector<std::string> names;
     std::error_code error;
-    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+    for (fs::directory_iterator entry = open_folder(path_, error), end; entry != end;
+         entry.increment(error)) {
       std::error_code vanished;
       if (entry->is_regular_file(vanished)) names.push_back(entry->path().filename());
     }
@@ -69,7 +71,7 @@ class OsDisk final : public Disk {
  private:
   std::shared_ptr<File> open_with(const std::string& name, int flags) {
     const fs::path path = path_ / name;
-    Descriptor file(openat(directory_.get(), name.c_str(), flags | O_RDWR | O_CLOEXEC, 0600));
+    Descriptor file(open_file_at(directory_.get(), name.c_str(), flags | O_RDWR, 0600));
     if (file) return make_os_file(std::move(file), path);
     if (errno == ENOENT && flags == 0) throw CorruptData(path.string() + " is missing");
     throw_disk_error("open", path, errno);
@@ -80,7 +82,7 @@ class OsDisk final : public Disk {
 };
 
 Descriptor open_directory(const fs::path& path) {
-  return Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return Descriptor(open_file(path.c_str(), O_RDONLY | O_DIRECTORY));
 }
 
 // Syncs each new name, or a power cut could take the directory with all that was synced in it.

@@ -11,6 +11,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -193,7 +194,9 @@ std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path) 
 }
 
 void throw_disk_error(std::string_view action, const std::filesystem::path& path, int code) {
-  throw DiskError(fmt::format("cannot {} {}: {}", action, path.string(), error_text(code)));
+  const char* remedy = lacks_descriptors(code) ? ". The disk may be sound: raise `ulimit -Hn`" : "";
+  throw DiskError(
+      fmt::format("cannot {} {}: {}{}", action, path.string(), error_text(code), remedy));
 }
 
 }  // namespace quorra

@@ -1,6 +1,6 @@
 #include "os/os_network.h"
 
-#include <sys/resource.h>
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -8,7 +8,9 @@
 #include <list>
 
 #include "base/errors.h"
+#include "os/descriptor_limit.h"
 #include "os/tcp_link.h"
+#include "study/descriptors.h"
 
 namespace quorra {
 namespace {
@@ -18,11 +20,7 @@ constexpr int kAcceptsPerTurn = 32;
 constexpr Duration kGrace = 250ms;
 constexpr Duration kPause = 20ms;
 
-size_t most_strangers() {
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  return std::clamp<size_t>(descriptors.rlim_cur / 4, 1, 4096);
-}
+size_t most_strangers() { return std::clamp<size_t>(descriptor_limit() / 4, 1, 4096); }
 
 // Accepts connections, and holds them as strangers until they have proved themselves.
 class Listener {
@@ -52,6 +50,7 @@ class Listener {
   void accept_some() {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
       if (strangers_.size() >= most_strangers_ && !evict_oldest()) return pause();
+      if (!has_descriptor_for_caller() && !evict_oldest()) return pause();
       Descriptor caller(
           accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (caller) {
@@ -63,6 +62,13 @@ class Listener {
       }
     }
     await_callers();
+  }
+
+  // The kernel hands out the lowest number that is free.
+  bool has_descriptor_for_caller() {
+    const Descriptor next(fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0));
+    const size_t limit = descriptor_limit();
+    return next && next.get() + std::min(kSpareDescriptors, limit / 4) < limit;
   }
 
   void pause() {

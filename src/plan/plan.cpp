@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/readable.h"
+#include "study/descriptors.h"
 
 namespace quorra {
 namespace {
@@ -118,6 +119,62 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
       (states + staged + records) * (1 + kBufferRounding) + kTransferBytes + kLeastBufferSlack;
   return {uint64_t(records), uint64_t(buffers),
           uint64_t(buffers + kProgramBytes + threads * kThreadBytes)};
+}
+
+uint32_t solver_ranks_in(const std::vector<std::string>& command) {
+  for (size_t i = 1; i + 1 < command.size(); ++i) {
+    if (command[i] != "-n" && command[i] != "-np" && command[i] != "--ntasks") continue;
+    return std::max(1, std::atoi(command[i + 1].c_str()));
+  }
+  return 1;
+}
+
+// A sender has a flow to each rank that holds part of its block.
+std::vector<uint32_t> flows_of_run(const Layout& layout, uint32_t solver_ranks) {
+  const uint32_t senders = layout.senders(solver_ranks);
+  std::vector<uint32_t> flows(layout.home_ranks);
+  for (uint32_t sender = 0; sender < senders; ++sender) {
+    const ShardRange block = layout.block(sender, senders);
+    for (uint32_t rank = 0; rank < layout.home_ranks; ++rank) {
+      const ShardRange home = layout.block(rank, layout.home_ranks);
+      flows[rank] += std::max(block.first, home.first) < std::min(block.end, home.end);
+    }
+  }
+  return flows;
+}
+
+size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t solver_ranks) {
+  const size_t runs = std::min(study.runs.concurrency, study.runs.count);
+  const size_t ranks = study.server.ranks;
+  // A rank that inherits shards may also inherit all of their senders.
+  const size_t flows = std::min(2 * std::ranges::max(flows_of_run(layout, solver_ranks)),
+                                layout.senders(solver_ranks));
+  const size_t shards = std::min<size_t>(
+      layout.shards(),
+      std::ceil(double(layout.shards()) * study.server.replicas / std::max<size_t>(ranks - 1, 1)));
+  size_t limit = kFewestDescriptors;
+  while (most_senders_of_rank(limit, ranks, kFilesPerShard * shards) < runs * flows ||
+         most_attempts_of_coordinator(limit, ranks) < runs) {
+    limit += kSpareDescriptors;
+  }
+  return limit;
+}
+
+std::string descriptor_warning(size_t needed, size_t limit) {
+  if (limit >= needed) return "";
+  return fmt::format(
+      "warning: a server may need {0} file descriptors, and the limit here is {1}.\n  Runs will "
+      "wait their turn if the servers are short of them. Have `ulimit -Hn` raised to {0}, or lower "
+      "runs.concurrency.\n",
+      needed, limit);
+}
+
+void check_descriptor_limit(size_t limit) {
+  if (limit >= kFewestDescriptors) return;
+  throw UserError(
+      fmt::format("a process may have only {} file descriptors here, and a node needs at least {}."
+                  "\n  It was not started. Have `ulimit -Hn` raised; `quorra plan` says how far.",
+                  limit, kFewestDescriptors));
 }
 
 void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share) {

@@ -48,9 +48,20 @@ struct RankMemory {
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
                           unsigned threads);
 
+// As in `mpirun -n 64` or `srun --ntasks 64`; otherwise 1.
+uint32_t solver_ranks_in(const std::vector<std::string>& command);
+// How many links one run has to each of the study's first ranks.
+std::vector<uint32_t> flows_of_run(const Layout& layout, uint32_t solver_ranks);
+
+// The least `ulimit -n` with which no run waits for descriptors, even while a rank is out.
+size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t solver_ranks);
+// What to tell the user if `limit` is less than that; otherwise empty.
+std::string descriptor_warning(size_t needed, size_t limit);
+
 // Each throws a UserError that names the settings to change.
 void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share);
 void check_disk(const Needs& needs, const Machine& machine, Share share);
+void check_descriptor_limit(size_t limit);
 void check_run_count(const Layout& layout, uint32_t runs);
 
 }  // namespace quorra

@@ -7,8 +7,10 @@
 #include "http/server.h"
 #include "http/text.h"
 #include "http/tokens.h"
+#include "os/descriptor_limit.h"
 #include "query/page.h"
 #include "query/routes.h"
+#include "study/descriptors.h"
 
 namespace quorra {
 namespace {
@@ -114,7 +116,8 @@ http::ServerConfig server_config(const StudyDirectory& directory, const std::str
           .headers = {{"Access-Control-Allow-Origin", "*"},
                       {"Cache-Control", "no-store"},
                       {"Referrer-Policy", "no-referrer"},
-                      {"X-Content-Type-Options", "nosniff"}}};
+                      {"X-Content-Type-Options", "nosniff"}},
+          .most_connections = most_http_connections(descriptor_limit())};
 }
 
 // A client that has only a token learns from this which authority to trust, before it sends that.

@@ -58,12 +58,45 @@ Staging::Demand Intake::demand(bool folded) const {
   return demand;
 }
 
-void Intake::reconcile(bool folded) {
+// The leader admits no more attempts than there are descriptors for, but a rank that inherits
+// shards inherits their senders too. If each rank kept whoever came first, no attempt might have
+// all its links. So all keep the same attempts, those that are staged first. The others' senders
+// call again.
+void Intake::shed_senders(size_t most) {
+  const size_t slack =
+      std::min<size_t>(most / 16, 32);  // for attempts that have ended, and are about to hang up
+  if (senders_.size() <= most || senders_.size() - most <= slack) return;
+  std::map<Token, std::vector<VisitorId>> links;
+  for (const auto& [visitor, sender] : senders_) links[sender.offer.token].push_back(visitor);
+
+  std::vector<Token> order = pinned_;
+  if (const Commit* proposal = context_.proposal()) {
+    std::ranges::copy(proposal->tokens, std::back_inserter(order));
+  }
+  std::ranges::copy(context_.directive.sealed, std::back_inserter(order));
+  std::ranges::copy(live_, std::back_inserter(order));
+  size_t kept = 0;
+  for (const Token token : order) {
+    const auto found = links.find(token);
+    if (found == links.end()) continue;
+    if (kept > 0 && kept + found->second.size() > most) break;
+    kept += links.extract(found).mapped().size();
+  }
+  for (const auto& [token, visitors] : links) {
+    for (const VisitorId visitor : visitors) {
+      visitors_.dismiss(visitor);
+      senders_.erase(visitor);
+    }
+  }
+}
+
+void Intake::reconcile(bool folded, size_t most_senders) {
   std::vector<ShardId> primaries;
   for (ShardId shard = 0; shard < context_.decided().shards(); ++shard) {
     if (context_.is_primary(shard)) primaries.push_back(shard);
   }
   follow_ledger();
+  shed_senders(most_senders);
   staging_.allot(std::move(primaries), demand(folded));
 
   std::optional<wire::Message> routes;

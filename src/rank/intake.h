@@ -20,7 +20,7 @@ class Intake {
   void receive(VisitorId visitor, const wire::Values& values, const Buffer& bulk);
   void forget(VisitorId visitor);
   // `folded`: every primary shard has folded the present proposal.
-  void reconcile(bool folded);
+  void reconcile(bool folded, size_t most_senders);
   void heartbeat();
 
   const Staging& staging() const { return staging_; }
@@ -36,6 +36,7 @@ class Intake {
 
   void follow_ledger();
   Staging::Demand demand(bool folded) const;
+  void shed_senders(size_t most);
   void update_grant(VisitorId visitor, Sender& sender);
 
   RankContext& context_;

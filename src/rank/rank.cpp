@@ -10,6 +10,7 @@
 #include "rank/reads.h"
 #include "rank/supplier.h"
 #include "rank/upkeep.h"
+#include "study/descriptors.h"
 
 namespace quorra {
 namespace {
@@ -148,7 +149,7 @@ class RankNode : public Rank {
     if (problem_.empty()) {
       take_up_and_drop_shards();
       for (auto& [id, shard] : shards_) shard.reconcile();
-      intake_.reconcile(has_folded());
+      intake_.reconcile(has_folded(), most_senders());
       prepare();
       supplier_.reconcile();
       fetcher_.reconcile();
@@ -184,6 +185,15 @@ class RankNode : public Rank {
              return pin < ledger.epoch() && pin <= shard.stored() &&
                     shard.store()->recipe(ledger, pin);
            });
+  }
+
+  size_t most_senders() const {
+    size_t files = 0;
+    for (const auto& [id, shard] : shards_) {
+      files += std::max(kFilesPerShard, shard.store()->file_count());
+    }
+    return most_senders_of_rank(context_.config.descriptor_limit, context_.decided().loads().size(),
+                                files);
   }
 
   bool has_folded() const {
@@ -245,6 +255,7 @@ class RankNode : public Rank {
                         .vouched = is_vouched(),
                         .refused = refused_,
                         .record_budget = context_.config.record_bytes,
+                        .most_senders = most_senders(),
                         .unreachable = fetcher_.unreachable(),
                         .problem = problem_};
     for (const auto& [id, shard] : shards_) {

@@ -21,6 +21,7 @@ struct RankConfig {
   uint64_t record_bytes = 0;   // for an epoch's records, its own and others'; likewise
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = 2;
+  size_t descriptor_limit = SIZE_MAX;
   // Called once, when the rank has nothing more to do and its process should end. `failure` is
   // empty if the rank has been drained; otherwise the process should be started again later.
   std::function<void(const std::string& failure)> on_exit;

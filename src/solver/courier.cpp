@@ -52,7 +52,7 @@ Courier::~Courier() {
   changed_.wait(lock, [this] { return closed_; });
 }
 
-void Courier::attach(const Admit& attempt) {
+void Courier::attach(const wire::Attach& attempt) {
   AttemptLink::Handlers handlers;
   handlers.on_admitted = [this](const wire::Admitted& admitted) {
     publish([&](News& news) { news.admitted = admitted; });

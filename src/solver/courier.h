@@ -26,7 +26,7 @@ class Courier {
   ~Courier();
 
   // For the first rank. Attaching again does nothing.
-  void attach(const Admit& attempt);
+  void attach(const wire::Attach& attempt);
   void seal(std::vector<uint32_t> rounded_fields);
 
   // For senders. See Sender and Outbox. Unless the attempt is pinned, the kernel may read the

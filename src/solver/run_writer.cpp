@@ -82,7 +82,7 @@ void RunWriter::get_admitted() {
   wire::Admitted admitted;
   group_.agree(failure_of([&] {
     if (!first()) return;
-    courier_->attach(terms_.attempt);
+    courier_->attach({terms_.attempt, layout().senders(group_.size())});
     Vigil(*courier_, terms_, options_).until([&](const Courier::News& news) {
       if (news.admitted) admitted = *news.admitted;
       return news.admitted.has_value();
@@ -237,7 +237,7 @@ void RunWriter::report(const std::string& reason) {
   if (terms_.dir.empty()) return;
   failure_of([&] {
     if (!courier_) courier_.emplace(StudyDirectory(terms_.dir));
-    if (first()) courier_->attach(terms_.attempt);
+    if (first()) courier_->attach({terms_.attempt, layout().senders(group_.size())});
     courier_->abandon({terms_.attempt.token, reason});
     courier_->wait(kReportTimeout,
                    [](const Courier::News& news) { return news.outcome.has_value(); });

@@ -156,6 +156,11 @@ uint64_t ShardStore::log_bytes_after(Epoch epoch) const {
   return bytes;
 }
 
+size_t ShardStore::file_count() const {
+  const std::lock_guard lock(mutex_);
+  return files_.size();
+}
+
 uint64_t ShardStore::total_bytes() const {
   const std::lock_guard lock(mutex_);
   uint64_t bytes = 0;

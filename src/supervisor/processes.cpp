@@ -14,6 +14,7 @@
 #include "directory/files.h"
 #include "directory/trust.h"
 #include "os/argv.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -54,8 +55,8 @@ std::string shell_quoted(const std::vector<std::string>& words) {
 // Returns the pid. Throws UserError.
 int spawn_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
   make_folder(log.parent_path());
-  int output = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0644);
-  if (output < 0) output = ::open("/dev/null", O_WRONLY | O_CLOEXEC);  // a full disk stops no node
+  int output = open_file(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644);
+  if (output < 0) output = open_file("/dev/null", O_WRONLY);  // a full disk stops no node
 
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
@@ -69,7 +70,11 @@ int spawn_detached(const std::vector<std::string>& words, const std::filesystem:
 
   const std::vector<char*> argv = argv_of(words);
   pid_t pid = 0;
-  const int error = posix_spawnp(&pid, argv[0], &files, &attributes, argv.data(), environ);
+  int error = 0;
+  open_patiently([&] {
+    errno = error = posix_spawnp(&pid, argv[0], &files, &attributes, argv.data(), environ);
+    return error == 0;
+  });
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   ::close(output);

@@ -37,7 +37,8 @@ struct Coordinators {
 // Opens every link. Answered by Admitted, RetryLater or Outcome; a token's Outcome never changes.
 struct Attach {
   Admit attempt;
-  QUORRA_FIELDS(attempt)
+  uint32_t senders = 1;  // each will have a link to the primaries of its block of shards
+  QUORRA_FIELDS(attempt, senders)
 };
 
 struct Route {
@@ -59,11 +60,12 @@ struct Admitted {
   QUORRA_FIELDS(attempt, routes)
 };
 
-// Send Attach again after this long, on the same link.
+// Send Attach again after this long.
 struct RetryLater {
   uint32_t delay_ms = 0;
   std::string reason;
-  QUORRA_FIELDS(delay_ms, reason)
+  bool hang_up = false;  // meanwhile, since the leader has no descriptor for a waiting solver
+  QUORRA_FIELDS(delay_ms, reason, hang_up)
 };
 
 // Once admitted: after each Attach, once a second, and at once on sealing.
@@ -235,13 +237,15 @@ struct Report {
   ProposalId folded = 0;     // its primary shards have this proposal's record, synced
   ProposalId prepared = 0;   // every shard that it holds has this proposal's record, synced
   ProposalId refused = 0;
-  uint64_t record_budget = 0;         // its memory for one epoch's records, of all its shards
-  uint64_t record_bytes_per_run = 0;  // the most in any primary shard's last fold; 0 before any
+  uint64_t record_budget = 0;            // its memory for one epoch's records, of all its shards
+  uint64_t record_bytes_per_run = 0;     // the most in any primary shard's last fold; 0 before any
+  std::optional<uint64_t> most_senders;  // links from solvers, for which it has descriptors
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
   QUORRA_FIELDS(promised, roll_call, sequence, head, marked, vouched, holdings, whole, folded,
-                prepared, refused, record_budget, record_bytes_per_run, unreachable, problem, stats)
+                prepared, refused, record_budget, record_bytes_per_run, most_senders, unreachable,
+                problem, stats)
 };
 
 // The rank computes on the ballast, syncs it to its disk, and sends the message back without it.

@@ -26,6 +26,7 @@ void RankMachine::start() {
                          .staging_bytes = cluster_.shape.staging_bytes(),
                          .record_bytes = cluster_.shape.record_bytes,
                          .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
+                         .descriptor_limit = cluster_.shape.rank_descriptors,
                          .on_exit = [this](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {
       stop(error.what());
@@ -84,7 +85,8 @@ void CoordinatorMachine::start() {
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
          .rank_timeout = shape.rank_timeout,
          .silence_timeout = shape.silence_timeout,
-         .step_timeout = shape.step_timeout});
+         .step_timeout = shape.step_timeout,
+         .descriptor_limit = shape.coordinator_descriptors});
     coordinator_ = coordinator.get();
     return coordinator;
   });

@@ -26,6 +26,8 @@ struct Shape {
   Duration rank_timeout = 3s;
   Duration silence_timeout = 8s;
   Duration step_timeout = 1h;
+  size_t rank_descriptors = SIZE_MAX;
+  size_t coordinator_descriptors = SIZE_MAX;
 
   Layout layout() const;
   uint64_t staging_bytes() const;

@@ -30,7 +30,8 @@ Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
   checker.started(token_, run);
   if (options.pinned) checker.excuse(token_);
   link_.emplace(
-      node_, node_, cluster.contacts, Admit{run, token_, options.claim, options.pinned},
+      node_, node_, cluster.contacts,
+      wire::Attach{{run, token_, options.claim, options.pinned}, options_.senders},
       AttemptLink::Handlers{[this](const wire::Admitted& admitted) { begin(admitted.routes); },
                             [this](const wire::Routes& routes) { senders_.front().follow(routes); },
                             [this](const wire::Outcome& outcome) { end(outcome); }});

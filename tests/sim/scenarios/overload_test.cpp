@@ -3,6 +3,7 @@
 
 #include "sim/simulated_study.h"
 #include "store/bundle.h"
+#include "study/descriptors.h"
 
 namespace quorra::simulated {
 namespace {
@@ -29,6 +30,70 @@ TEST(Overload, PinnedRunThatFailoversLeaveNoRoomForIsRunAgainWithoutAStrike) {
                [](const LedgerState& ledger) { EXPECT_FALSE(ledger.attempts_at(1)[0].counts); });
   EXPECT_TRUE(study.finish(first).counted);
   EXPECT_TRUE(study.finish(study.launch(1, {.pinned = true})).counted);
+}
+
+// Returns the most links from solvers that any rank had meanwhile.
+uint64_t finish_all(SimulatedStudy& study) {
+  uint64_t most = 0;
+  study.await(
+      "every outcome",
+      [&] {
+        for (const RankHealth& rank :
+             study.leader() ? study.leader()->health().ranks : std::vector<RankHealth>()) {
+          most = std::max(most, rank.stats.senders);
+        }
+        return std::ranges::all_of(study.solvers, [](auto& one) { return !!one.outcome(); });
+      },
+      300s);
+  for (const Solver& solver : study.solvers) EXPECT_TRUE(solver.counted());
+  return most;
+}
+
+size_t admitted(const SimulatedStudy& study) {
+  return std::ranges::count_if(study.solvers, &Solver::admitted);
+}
+
+// Each of three ranks holds four of the six shards, and has descriptors for this many senders.
+constexpr size_t rank_descriptors(size_t senders) {
+  return kReservedDescriptors + 2 * 3 + 4 * kFilesPerShard + senders;
+}
+
+TEST(Overload, RunsAreAdmittedOnlyWhileEveryRankHasDescriptorsForTheirLinks) {
+  SimulatedStudy study({.runs = 20, .rank_descriptors = rank_descriptors(10)});
+  for (RunId run = 0; run < 20; ++run) study.launch(run, {.senders = 6, .stop_after_steps = 1});
+  study.world.run_for(20s);
+  EXPECT_EQ(admitted(study), 5);
+
+  for (Solver& solver : study.solvers) solver.go_on();
+  EXPECT_LE(finish_all(study), 10);
+}
+
+TEST(Overload, RanksThatInheritMoreSendersThanTheyHaveDescriptorsForStillFinishEveryRun) {
+  SimulatedStudy study({.runs = 20, .rank_descriptors = rank_descriptors(30)});
+  for (RunId run = 0; run < 20; ++run) study.launch(run, {.senders = 6, .stop_after_steps = 1});
+  study.world.run_for(20s);
+  ASSERT_EQ(admitted(study), 15);
+
+  study.ranks[2].destroy();  // the others now hold every shard, which leaves room for 8 senders
+  study.world.run_for(20s);
+  for (Solver& solver : study.solvers) solver.go_on();
+  for (const RankHealth& rank : study.leader()->health().ranks) {
+    if (rank.card.name == "rank-2") continue;
+    EXPECT_LE(rank.stats.senders, 8);
+  }
+  finish_all(study);
+}
+
+TEST(Overload, SolversThatTheLeaderHasNoDescriptorsForCallAgainLater) {
+  SimulatedStudy study({.runs = 50, .coordinator_descriptors = kFewestDescriptors});
+  study.await_rest();
+  for (RunId run = 0; run < 50; ++run) study.launch(run, {.stop_after_steps = 1});
+  study.world.run_for(20s);
+  EXPECT_EQ(admitted(study), most_attempts_of_coordinator(kFewestDescriptors, 3));
+
+  study.leader()->node().kill();
+  for (Solver& solver : study.solvers) solver.go_on();
+  finish_all(study);
 }
 
 TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAPinnedOne) {

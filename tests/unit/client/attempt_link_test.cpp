@@ -29,7 +29,7 @@ struct Attempting : testing::Test {
   AttemptLink link{solver,
                    solver,
                    contacts,
-                   {.run = 3, .token = 7},
+                   {{.run = 3, .token = 7}},
                    {[this](const wire::Admitted&) { events.push_back("admitted"); },
                     [this](const wire::Routes&) { events.push_back("routes"); },
                     [this](const wire::Outcome&) { events.push_back("outcome"); }}};

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/roster.h"
+
+namespace quorra {
+
+// How many more links from solvers each rank has descriptors for. An attempt needs links to every
+// primary, so it is given all of them or none. Good for one step of the leader.
+class LinkRoom {
+ public:
+  LinkRoom(const Reign& reign, const Roster& roster) : reign_(reign), roster_(roster) {}
+
+  // A rank without room for an attempt with so many senders, if there is one. The first attempt
+  // always fits.
+  std::optional<RankName> full_rank(uint32_t senders);
+  void take(uint32_t senders);
+
+ private:
+  using Links = std::map<RankName, uint64_t>;
+  const Links& links_of(uint32_t senders);
+
+  const Reign& reign_;
+  const Roster& roster_;
+  std::map<uint32_t, Links> by_senders_;
+  Links taken_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,37 @@
+// The limit on a process's file descriptors, and what to do on reaching it.
+#pragma once
+
+#include <cerrno>
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <thread>
+
+namespace quorra {
+
+size_t descriptor_limit();
+// As far as the hard limit allows.
+void raise_descriptor_limit();
+
+// Whether the error says that the process, or the machine, has no descriptor free just now.
+inline bool lacks_descriptors(int error) { return error == EMFILE || error == ENFILE; }
+
+// Calls `open`, which returns false and sets errno if it fails. A lack of descriptors says nothing
+// about the file, and usually passes, so it is waited out for half a minute.
+template <class Open>
+bool open_patiently(Open open) {
+  using namespace std::chrono_literals;
+  for (auto waited = 0ms; !open(); waited += 10ms) {
+    if (!lacks_descriptors(errno) || waited >= 30s) return false;
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
+}
+
+// The usual calls, made patient. The descriptors are closed on exec.
+int open_file_at(int folder, const char* name, int flags, int mode = 0);
+int open_file(const char* path, int flags, int mode = 0);
+std::filesystem::directory_iterator open_folder(const std::filesystem::path& path,
+                                                std::error_code& error);
+
+}  // namespace quorra
