@@ -124,6 +124,10 @@ QUORRA_API void quorra_abandon(quorra_run* run, const char* reason);
 /* Frees the handle, which may be NULL, first abandoning the attempt unless it is over. */
 QUORRA_API void quorra_detach(quorra_run* run);
 
+/* QUORRA_BAD_INPUT if other users could change the study's directory, so that nothing in it should
+ * be believed. For programs that read it themselves: quorra_attach makes the same check. */
+QUORRA_API quorra_status quorra_check_directory(const char* dir);
+
 /* Explains this thread's last failed call. Valid until its next one. */
 QUORRA_API const char* quorra_error(void);
 

@@ -1,5 +1,6 @@
 #include <quorra/quorra.h>
 
+#include "directory/trust.h"
 #include "solver/run_writer.h"
 
 struct quorra_run : quorra::RunWriter {
@@ -78,6 +79,16 @@ void quorra_abandon(quorra_run* run, const char* reason) {
 void quorra_detach(quorra_run* run) {
   quorra_abandon(run, "it detached before it had finished");
   Free()(run);
+}
+
+quorra_status quorra_check_directory(const char* dir) try {
+  if (dir && quorra::check_study_directory(dir)) return QUORRA_OK;
+  last_error = "there is no such directory.";
+  return QUORRA_BAD_INPUT;
+} catch (const std::exception& error) {
+  last_message = error.what();
+  last_error = last_message.c_str();
+  return QUORRA_BAD_INPUT;
 }
 
 const char* quorra_error(void) { return last_error; }

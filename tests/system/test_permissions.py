@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Iterator
 
 import pytest
+import quorra
 
 from support.cluster import PATIENCE_S, QUORRA, Argument, Cluster
 from support.studies import check_file, solver, synthetic_study
@@ -69,7 +70,7 @@ def test_under_any_umask_a_new_study_is_private_and_nothing_in_it_is_writable_by
         assert [path for path in top.rglob("*") if path.stat().st_mode & 0o022] == []
 
 
-def test_every_command_and_the_solver_refuse_a_directory_that_others_can_write(make_cluster):
+def test_every_command_and_library_refuses_a_directory_that_others_can_write(make_cluster):
     cluster = make_cluster(synthetic_study(2)).up()
     commands = [["up", cluster.study_file], ["run", cluster.study_file], ["invite", "x"]]
     commands += [["drain", "rank-0"], ["node", "--name", "rank-0"]]
@@ -80,6 +81,8 @@ def test_every_command_and_the_solver_refuse_a_directory_that_others_can_write(m
     try:
         messages = [refusal(cluster, *command) for command in commands]
         sent = subprocess.run(solver(), env=environment, capture_output=True, text=True)
+        with pytest.raises(quorra.QuorraError, match="chmod go-w"):
+            quorra.open(cluster.dir)
     finally:
         cluster.dir.chmod(0o700)
 

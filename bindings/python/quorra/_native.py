@@ -52,6 +52,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "finish": (c_int, [c_void_p]),
     "abandon": (None, [c_void_p, c_char_p]),
     "detach": (None, [c_void_p]),
+    "check_directory": (c_int, [c_char_p]),
     "error": (c_char_p, []),
     "run_id": (c_int64, [c_void_p]),
     "attempt": (c_int64, [c_void_p]),
@@ -64,13 +65,13 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
 
 @functools.cache
 def library() -> ctypes.CDLL:
-    """The copy inside this package, or else the system's. Only solvers need it."""
+    """The copy inside this package, or else the system's."""
     bundled = Path(__file__).with_name("libquorra.so")
     try:
         loaded = ctypes.CDLL(str(bundled) if bundled.exists() else "libquorra.so.0")
     except OSError as error:
         raise QuorraError(
-            f"libquorra cannot be loaded, so no run can attach: {error}. "
+            f"libquorra cannot be loaded, so no study's directory can be used: {error}. "
             "Run scripts/build, and put build/python on PYTHONPATH."
         ) from error
     for name, (result, arguments) in _SIGNATURES.items():

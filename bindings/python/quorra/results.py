@@ -6,6 +6,7 @@ import os
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from quorra._native import library
 from quorra.errors import QuorraError
 
 if TYPE_CHECKING:
@@ -51,6 +52,8 @@ def open(
                 f"{directory} holds no study that you may read.\n"
                 "  Give the --dir of one of yours. For an exported file, use xarray.open_dataset."
             )
+        if library().quorra_check_directory(bytes(directory)):
+            raise QuorraError(library().quorra_error().decode(errors="replace"))
         api = Api.of_directory(directory, patience)
         if _is_copy(directory) or not api.is_running():
             return current_maps(directory)
