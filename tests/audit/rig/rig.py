@@ -71,7 +71,7 @@ class Rig:
     # ---- Hosts and nodes ----
 
     def add_host(self, *options: Argument) -> Host:
-        host = self._new_host()
+        host = self.new_host()
         self._join(host, *(options or ("--ranks", self.ranks_per_host)))
         self.hosts.append(host)
         return host
@@ -177,7 +177,7 @@ class Rig:
 
     # ---- Beginning and end ----
 
-    def _new_host(self) -> Host:
+    def new_host(self) -> Host:
         self._host_count += 1
         namespace = self._network.add() if self._network else None
         home = self.home / f"host{self._host_count}"
@@ -193,8 +193,8 @@ class Rig:
     def _start(self) -> None:
         if self._network:
             self._cleanup.callback(self._network.close)
-        self.clients = self._new_host()
-        self.hosts.append(self._new_host())
+        self.clients = self.new_host()
+        self.hosts.append(self.new_host())
         self.hosts[0].up(*self.hosts[0].site, "--ranks", self.ranks_per_host, "--no-wait")
         while len(self.hosts) * self.ranks_per_host < self._study["server"]["ranks"]:
             self.add_host()

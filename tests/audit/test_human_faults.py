@@ -1,0 +1,26 @@
+"""Mistakes and strangers under load, with the checker judging what clients saw."""
+
+from pathlib import Path
+
+import pytest
+
+from audit.checker.promises import violations
+from audit.rig import human_faults
+from audit.rig.faults import faults_in
+from audit.rig.layouts import LAYOUTS
+from audit.rig.stranger import why_no_stranger
+
+FAULTS = faults_in(human_faults)
+pytestmark = pytest.mark.timeout(900)
+
+
+@pytest.mark.parametrize("who", ["operator", "stranger"])
+def test_every_promise_is_kept_whatever_people_do(tmp_path: Path, who: str) -> None:
+    if who == "stranger" and why_no_stranger():
+        pytest.skip(why_no_stranger())
+    rig = LAYOUTS["six"].rig(tmp_path, 1, {}, rate=4)
+    with rig.playing():
+        for name, fault in FAULTS.items():
+            if name.startswith("stranger") == (who == "stranger"):
+                fault.play(rig)
+    assert not violations(rig.history()), f"the study and its record are in {tmp_path}"
