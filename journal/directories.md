@@ -1,0 +1,39 @@
+# Whose directory it is
+
+**The problem.** `quorra up` accepted a directory of mode 777 that belonged to another user. The roster there holds the
+study file, and the study file holds the command that the launcher runs. So that user could run anything as the
+victim. Only the secret's own mode was checked, and new folders took whatever the umask gave them.
+
+**The rule** is the one that OpenSSH applies to `authorized_keys`: every step of the path belongs to the user or to
+root, and nobody else can write it. Checking the resolved path is not enough, since a link in a writable folder can be
+pointed elsewhere. So the path is followed one step at a time, as the kernel does it. A path that does not exist is not
+taken for safe either: in `/tmp` anyone may create it a moment later. It is created first, and then checked again.
+
+These options were weighed, and not built.
+
+| Option | Why not |
+|---|---|
+| Mend the mode of a directory that others could write | They may have put something there already. |
+| Excuse whatever lies under a private folder | That folder's mode may have been wider earlier, and may be again. |
+| Trust the group that a directory names, if the user is in it | Any member of `users` could make such a directory. |
+| Give every `open` and `mkdir` its own mode | NetCDF, the standard streams and the solvers create files too. One umask for the program covers them all. |
+| Let a group's members start servers | Files and processes would have several owners, who cannot signal or replace each other's. |
+
+**Groups.** Project folders on clusters are often writable by a group, so a bare refusal would shut many users out.
+Trust has to come from the one who is at risk. It is therefore either `QUORRA_GROUP` in their own environment, or a
+file that they own in a directory that they own, which `--group` writes. There is no read-only membership, because
+whoever reads the secret can change the roster through the supervisors.
+
+A default access control list overrides the umask, so a new directory drops those that it inherits.
+
+## A host that comes back
+
+`quorra server` added a rank whenever the host was already serving, and `--ranks 4` added four. A boot script repeats
+its options too, so mending the bare command would have left the same trap. The counts now say what the host should
+have been given, and only `--add-ranks` adds. Drained nodes still count, or the next boot would undo the drain.
+
+A fresh machine under a dead host's name started that host's ranks, empty. The protocol bears that as a lost disk, but
+nobody had decided to spend one. Comparing `/etc/machine-id` was considered. Cloned images share it, stateless nodes
+change it at each boot, and it would miss a disk that failed to mount. So the data decides: if the folder *above* a
+rank's directory is missing too, the command stops and names `--replace`. The price is that a host whose `--data-dir`
+is emptied at each boot needs that option.
