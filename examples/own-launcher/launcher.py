@@ -36,6 +36,7 @@ class Study:
         direct = urllib.request.ProxyHandler({})
         self.opener = urllib.request.build_opener(direct, urllib.request.HTTPSHandler(context=tls))
         self.last_url = ""
+        self.bookmark = ""  # the latest, so that no leader is followed who is behind it
 
     def urls(self) -> list[str]:
         files = (self.directory / "coordinators").glob("[!.]*")
@@ -45,6 +46,8 @@ class Study:
     def call(self, target: str, body: Optional[Json] = None) -> Json:
         """Asks each coordinator in turn, for as long as the study has no answer."""
         data = None if body is None else json.dumps(body).encode()
+        if self.bookmark:
+            target += ("&" if "?" in target else "?") + "bookmark=" + self.bookmark
         while True:
             for url in self.urls():
                 secure = url.replace("http://", "https://")  # every coordinator speaks both
@@ -53,7 +56,9 @@ class Study:
                 try:
                     with self.opener.open(request, timeout=20) as answer:
                         self.last_url = url
-                        return json.load(answer)
+                        result = json.load(answer)
+                        self.bookmark = result.get("bookmark", self.bookmark)
+                        return result
                 except urllib.error.HTTPError as error:
                     if error.code not in (421, 503):
                         sys.exit(f"error: {target}: {error.read().decode()}")

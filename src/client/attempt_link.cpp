@@ -35,7 +35,7 @@ void AttemptLink::abandon(std::string reason, bool counts) {
 void AttemptLink::introduce() {
   ++introductions_;
   if (!leader_) return;
-  leader_->send(attach_);
+  leader_->send(wire::Attach{attach_.attempt, attach_.senders, leader_->seen()});
   if (abandon_) leader_->send(*abandon_);
   report();
 }

@@ -41,6 +41,7 @@ void Attempts::receive(VisitorId visitor, const wire::Attach& attach) {
   }
   caller.request = attach.attempt;
   caller.senders = attach.senders;
+  caller.seen = attach.seen;
   reign_.changed();
 }
 
@@ -90,7 +91,7 @@ void Attempts::receive(VisitorId visitor, const wire::Abandon& abandon) {
 
 void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
   const auto caller = callers_.find(visitor);
-  if (caller == callers_.end()) return;
+  if (caller == callers_.end() || !reign_.ledger.extends(caller->second.seen)) return;
   const auto found = watches_.find(caller->second.token);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
@@ -153,6 +154,10 @@ void Attempts::step() {
 }
 
 bool Attempts::serve(VisitorId visitor, Caller& caller) {
+  if (!reign_.ledger.extends(caller.seen)) {
+    reign_.visitors.send(visitor, wire::Behind{});
+    return true;
+  }
   const auto watch = watches_.find(caller.token);
   if (watch == watches_.end()) {
     const Attempt* ended = reign_.published().find(caller.token);
@@ -170,8 +175,9 @@ bool Attempts::serve(VisitorId visitor, Caller& caller) {
   if (std::exchange(caller.request, std::nullopt)) {
     watch->second.visitor = visitor;
     watch->second.last_heard = watch->second.silent_since = reign_.now();
-    reign_.visitors.send(visitor, wire::Admitted{reign_.decided().find(caller.token)->number,
-                                                 routes_of(reign_.decided())});
+    reign_.visitors.send(visitor,
+                         wire::Admitted{reign_.decided().find(caller.token)->number,
+                                        routes_of(reign_.decided()), reign_.published_head()});
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
     fence(caller.token, std::move(abandon->reason), abandon->counts);

@@ -46,6 +46,7 @@ class Attempts {
   // One channel from a solver.
   struct Caller {
     Token token = 0;
+    Head seen;
     std::optional<Admit> request;  // until it has been answered
     uint32_t senders = 0;
     Time first_asked;

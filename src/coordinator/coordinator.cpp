@@ -32,10 +32,16 @@ class CoordinatorNode : public Coordinator {
     if (leader_) leader_->pin(epoch, lifetime);
   }
 
+  std::optional<Head> published_head(uint64_t index) const override {
+    return leader_ ? leader_->published_head(index) : std::nullopt;
+  }
+
   void step_down() override { election_.resign(1h); }
 
   Health health() const override {
-    Health health{.leader = election_.leader(), .coordinators = election_.coordinators()};
+    Health health{.leader = election_.leader(),
+                  .coordinators = election_.coordinators(),
+                  .published = published_};
     if (leader_) {
       leader_->describe(health);
     } else if (!election_.in_touch()) {

@@ -26,6 +26,7 @@ struct CoordinatorConfig {
   Duration silence_timeout = 30s;  // an attempt whose process is silent for this long is fenced
   Duration step_timeout = 1h;      // as is one that is alive but sends nothing for this long
   size_t descriptor_limit = SIZE_MAX;
+  uint32_t earlier_timelines = 0;  // how many times the study has been restored
 };
 
 struct RankHealth {
@@ -44,10 +45,10 @@ struct Health {
   std::string waiting_for;  // why answers or commits are held up, and the remedy; or empty
   std::optional<NodeCard> leader;
   std::vector<NodeCard> coordinators;
+  uint64_t published = 0;  // the published ledger's index; for a standby, the highest it has seen
   // The rest is known only when leading.
   bool serving = false;
   Term term = 0;
-  uint64_t published = 0;  // the published ledger's index
   Epoch epoch = 0;
   uint32_t committed = 0;
   bool fully_replicated = false;
@@ -76,6 +77,8 @@ class Coordinator {
   // the disk that they hold; reads of an epoch that has been let go fail with Answer::kGone.
   // Those that would last longest are let go last.
   virtual void pin(Epoch epoch, Duration lifetime) = 0;
+  // Names the published ledger up to that index. Nothing if it is shorter, or if another leads.
+  virtual std::optional<Head> published_head(uint64_t index) const = 0;
   // Before a planned stop: lets another lead without waiting for the lease to lapse, if the loop
   // runs for a moment longer.
   virtual void step_down() = 0;

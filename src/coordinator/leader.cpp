@@ -169,7 +169,7 @@ void Leader::direct_ranks(bool always) {
   wire::Directive directive{
       .term = reign_.term,
       .sequence = sequence_,
-      .published = reign_.ledger.head_at(reign_.published().index()),
+      .published = reign_.published_head(),
       .proposal = epochs_.proposal(),
       .sealed = {sealed.begin(),
                  sealed.begin() + std::min<ptrdiff_t>(kMostSealedListed, std::ssize(sealed))},
@@ -183,6 +183,7 @@ void Leader::direct_ranks(bool always) {
 
 void Leader::send_heartbeats() {
   wire::Coordinators list{{reign_.config.card.address}};
+  if (reign_.serving()) list.published = reign_.published_head();
   for (const NodeCard& card : election_.coordinators()) {
     if (card.address != list.addresses.front()) list.addresses.push_back(card.address);
   }
@@ -259,6 +260,10 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
                                                   : State::kCatchingUp;
   if (reign_.now() < rank.suspected_until) health.problem = rank.suspicion;
   return health;
+}
+
+std::optional<Head> Leader::published_head(uint64_t index) const {
+  return index <= published_index() ? std::optional(reign_.ledger.head_at(index)) : std::nullopt;
 }
 
 void Leader::describe(Health& health) const {

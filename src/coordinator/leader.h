@@ -27,6 +27,7 @@ class Leader {
   void pin(Epoch epoch, Duration lifetime) { readers_.pin(epoch, lifetime); }
   void describe(Health& health) const;
   uint64_t published_index() const { return reign_.published().index(); }
+  std::optional<Head> published_head(uint64_t index) const;
 
  private:
   bool founded() const { return !reign_.decided().loads().empty(); }

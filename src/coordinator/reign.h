@@ -24,8 +24,9 @@ struct Reign {
   Time now() const { return loop.now(); }
   const LedgerState& decided() const { return ledger.decided(); }
   const LedgerState& published() const { return ledger.published(); }
+  const Head& published_head() const { return ledger.head_at(published().index()); }
   // Once an entry of this term is published, so is all that any earlier leader published.
-  bool serving() const { return term != 0 && ledger.head_at(published().index()).term == term; }
+  bool serving() const { return term != 0 && published_head().term == term; }
 };
 
 }  // namespace quorra

@@ -7,12 +7,20 @@
 #include "coordinator/describe.h"
 
 namespace quorra {
+namespace {
+
+// A restored study's terms begin above all of the timeline that it left, so that a rank which was
+// not restored can never seem to have the newest ledger.
+constexpr Term kTermsPerTimeline = Term{1} << 52;
+
+}  // namespace
 
 Takeover::Takeover(Reign& reign, Roster& roster, EtcdLedger& etcd, std::optional<uint64_t> witness)
     : reign_(reign), roster_(roster), etcd_(etcd), witness_(witness) {
   etcd_.load(reign_.ledger, [this] {
     stage_ = Stage::kCanvassing;
-    outbid(reign_.ledger.head().term);
+    outbid(
+        std::max(reign_.ledger.head().term, reign_.config.earlier_timelines * kTermsPerTimeline));
     reign_.changed();
   });
 }

@@ -167,13 +167,13 @@ std::string StudyDirectory::new_secret() {
 }
 
 // If this is cut short, the directory is still a copy.
-void StudyDirectory::begin_timeline(const std::string& secret,
-                                    const std::vector<std::string>& earlier) const {
+void StudyDirectory::begin_timeline(const Lineage& lineage) const {
   fs::remove(path_ / "origin");
   fs::remove(path_ / "authority.pem");
-  replace_file(path_ / kEarlierTimelinesFile, fmt::format("{}\n", fmt::join(earlier, "\n")));
+  replace_file(path_ / kEarlierTimelinesFile,
+               fmt::format("{}\n", fmt::join(lineage.earlier_timelines, "\n")));
   const auto mode = static_cast<int>(fs::status(path_ / "secret").permissions());  // for a group
-  replace_file(path_ / "secret", secret + "\n", mode);
+  replace_file(path_ / "secret", lineage.secret + "\n", mode);
   record_origin(path_);
 }
 

@@ -44,6 +44,12 @@ struct Identity {
   QUORRA_FIELDS(study_id, name, home, layout, tls, client_memory)
 };
 
+// A timeline, and those that it was copied or restored from.
+struct Lineage {
+  std::string secret;
+  std::vector<std::string> earlier_timelines;
+};
+
 // Names the timeline that has this secret, and reveals nothing of it.
 std::string timeline_of(const std::string& secret);
 
@@ -63,9 +69,9 @@ class StudyDirectory {
   void store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const;
 
   static std::string new_secret();
-  // Makes the directory an original, with this secret. Open it again afterwards. Its nodes may take
-  // over the data that those of the `earlier` timelines left outside it.
-  void begin_timeline(const std::string& secret, const std::vector<std::string>& earlier) const;
+  // Makes the directory an original, of this timeline. Open it again afterwards. Its nodes may take
+  // over the data that those of the earlier timelines left outside it.
+  void begin_timeline(const Lineage& lineage) const;
   std::vector<std::string> earlier_timelines() const;
   // For a copy, that of its original.
   std::string timeline_on_disk() const;

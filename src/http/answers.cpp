@@ -184,6 +184,12 @@ void check_news(const json& news) {
   check_attempts(news, "open");
 }
 
+// It goes into the client's next request.
+void check_bookmark(const std::string& bookmark) {
+  require(bookmark.size() == 32 && bookmark.find_first_not_of("0123456789abcdef") == bookmark.npos,
+          "bookmark", "32 hexadecimal digits");
+}
+
 // Of the other routes, Quorra's clients read nothing.
 const std::map<std::string_view, void (*)(const json&)> kChecks = {
     {"/v1/accuracy", check_accuracy},
@@ -205,6 +211,7 @@ const std::map<std::string_view, void (*)(const json&)> kChecks = {
 
 json read_answer(std::string_view target, std::string_view body) {
   json answer = parse_object(body);
+  if (answer.contains("bookmark")) check_bookmark(text(answer, "bookmark"));
   const auto check = kChecks.find(cut(target, '?').first);
   if (check != kChecks.end()) check->second(answer);
   return answer;

@@ -29,6 +29,12 @@ std::string over_tls(std::string_view url) {
   return fmt::format("https://{}", url.substr(url.rfind('/') + 1));
 }
 
+std::string with_bookmark(const std::string& target, const std::string& bookmark) {
+  if (bookmark.empty()) return target;
+  return fmt::format("{}{}bookmark={}", target, target.find('?') == target.npos ? '?' : '&',
+                     bookmark);
+}
+
 nlohmann::json decoded(const std::string& target, const std::string& body) try {
   return http::read_answer(target, body);
 } catch (const CorruptData& fault) {
@@ -54,14 +60,20 @@ ApiClient::ApiClient(ApiAccess access, std::chrono::milliseconds patience,
 }
 
 nlohmann::json ApiClient::get(const std::string& target) {
-  return decoded(target, call(target, nullptr));
+  return read(target, call(target, nullptr));
 }
 
 nlohmann::json ApiClient::post(const std::string& target, const nlohmann::json& body) {
-  return decoded(target, call(target, &body));
+  return read(target, call(target, &body));
 }
 
 std::string ApiClient::get_bytes(const std::string& target) { return call(target, nullptr); }
+
+nlohmann::json ApiClient::read(const std::string& target, const std::string& body) {
+  nlohmann::json answer = decoded(target, body);
+  bookmark_ = std::max(bookmark_, answer.value("bookmark", ""));
+  return answer;
+}
 
 std::string ApiClient::call(const std::string& target, const nlohmann::json* body) {
   call_began_ = Clock::now();
@@ -71,7 +83,7 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
     const Clock::time_point asked = Clock::now();
     try {
       if (!leads_) find_leader();
-      return ask(url_, target, body, kAnswerTimeout);
+      return ask(url_, with_bookmark(target, bookmark_), body, kAnswerTimeout);
     } catch (const ApiError& error) {
       if (!error.temporary()) throw;
       // Either it has frozen, which greeting it will show, or asking again joins its work.

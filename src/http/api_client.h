@@ -33,7 +33,8 @@ class ApiError : public std::runtime_error {
   int status;
 };
 
-// Finds the leader, and follows it when it changes. Calls block. Not thread-safe.
+// Finds the leader, and follows it when it changes, but not to one that is behind what it has seen.
+// Calls block. Not thread-safe.
 //
 // Every connection is TLS, whatever the URL says, and nothing is sent on it until the other end has
 // shown a certificate from the study's authority. JSON answers have passed http::read_answer().
@@ -61,6 +62,7 @@ class ApiClient {
   std::string call(const std::string& target, const nlohmann::json* body);
   std::string ask(const std::string& url, const std::string& target, const nlohmann::json* body,
                   Clock::duration longest_silence);
+  nlohmann::json read(const std::string& target, const std::string& body);
   bool out_of_time() const;
   void find_leader();
 
@@ -70,6 +72,7 @@ class ApiClient {
   curl::Transfer transfer_;
   Clock::time_point call_began_;
   std::string url_;
+  std::string bookmark_;  // the latest
   bool leads_ = false;
 };
 

@@ -157,9 +157,10 @@ void Connection::ask_upstream() {
   enter(Phase::kWaiting, kHandshakePatience);
   const Request& request = parser_->request();
   const auto text = std::make_shared<std::string>(fmt::format(
-      "{} {}?{} HTTP/1.1\r\nHost: quorra\r\nAuthorization: Bearer {}\r\nVia: 1.1 quorra\r\n"
+      "{} {}?{}{}{} HTTP/1.1\r\nHost: quorra\r\nAuthorization: Bearer {}\r\nVia: 1.1 quorra\r\n"
       "{}: {}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
-      request.method, percent_encoded(request.path), request.query, response_.upstream.bearer,
+      request.method, percent_encoded(request.path), request.query,
+      request.query.empty() ? "" : "&", response_.upstream.parameter, response_.upstream.bearer,
       kUrlHeader, response_.upstream.url, request.body.size(), request.body));
   upstream_ = owner_.new_socket();
   upstream_->connect(response_.upstream.url, [this, text](bool opened) {

@@ -32,8 +32,9 @@ struct Request {
 // Where to pass a request on to. That is always over TLS, to a server with the same authority.
 struct Upstream {
   std::string url;
-  std::string bearer;   // our own credential: the caller's is never passed on
-  Duration patience{};  // for the first byte of its answer
+  std::string bearer;     // our own credential: the caller's is never passed on
+  Duration patience{};    // for the first byte of its answer
+  std::string parameter;  // NAME=VALUE, to add to the request's
 };
 
 // The body is `text`, and then `bulk`.

@@ -96,7 +96,8 @@ void be_coordinator(Node& node) {
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
        .step_timeout = study.runs.step_timeout,
-       .descriptor_limit = descriptor_limit()});
+       .descriptor_limit = descriptor_limit(),
+       .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size())});
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator);
   node.announce(card);

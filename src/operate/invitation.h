@@ -13,11 +13,6 @@ void write_invitation(const StudyDirectory& directory, const std::filesystem::pa
 // Makes `path` a directory of the study, or brings the one that is there up to date.
 void accept_invitation(const std::filesystem::path& file, const std::filesystem::path& path);
 
-struct Lineage {
-  std::string secret;
-  std::vector<std::string> earlier_timelines;
-};
-
 // The timeline that the file invites to. Refuses unless that is the backup's, or descends from it.
 Lineage lineage_to_join(const std::filesystem::path& file, const StudyDirectory& backup);
 

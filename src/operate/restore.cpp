@@ -93,12 +93,18 @@ void forget_processes(const StudyDirectory& directory) {
   fs::remove_all(directory.path() / "coordinators");
 }
 
+Lineage new_lineage(const StudyDirectory& directory) {
+  Lineage lineage{StudyDirectory::new_secret(), directory.earlier_timelines()};
+  lineage.earlier_timelines.push_back(directory.timeline_on_disk());
+  return lineage;
+}
+
 void make_self_contained(const StudyDirectory& directory) {
   const bool original_is_here = original_of(directory.path()).has_value();
   forget_processes(directory);
   StudyRoster roster(directory);
   move_all_nodes_inside(roster, !original_is_here);
-  directory.begin_timeline(StudyDirectory::new_secret(), {});
+  directory.begin_timeline(new_lineage(directory));
 }
 
 void check_data_is_not_the_originals(const StudyDirectory& backup, const RestoreOptions& options) {
@@ -151,16 +157,14 @@ void restore(const StudyDirectory& backup, const RestoreOptions& options) {
   if (options.invitation.empty() && ranks_outside(before).empty()) {
     return make_self_contained(backup);
   }
-  std::vector<std::string> lineage = backup.earlier_timelines();
-  lineage.push_back(backup.timeline_on_disk());
-  Lineage next{StudyDirectory::new_secret(), lineage};
-  if (!options.invitation.empty()) next = lineage_to_join(options.invitation, backup);
+  const Lineage next = options.invitation.empty() ? new_lineage(backup)
+                                                  : lineage_to_join(options.invitation, backup);
   check_data_is_not_the_originals(backup, options);
 
   forget_processes(backup);
   StudyRoster roster(backup);
   if (!options.data_dir.empty()) repoint_data(roster, options.data_dir);
-  backup.begin_timeline(next.secret, next.earlier_timelines);
+  backup.begin_timeline(next);
   if (!options.invitation.empty()) return accept_invitation(options.invitation, backup.path());
   // Kept, since a start tells by it that a rank has had data, and must not begin empty.
   for (const Duty& duty : before.duties()) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "query/bookmark.h"
+
 namespace quorra::query {
 namespace {
 
@@ -11,7 +13,8 @@ constexpr Duration kLongestWait = 10s;  // for room to gather
 // Requests with the same one get the same body at the same epoch.
 std::string question_of(const http::Request& request) {
   Json question = {request.path, request.parameters};
-  question[1].erase("epoch");
+  for (const char* name : {"epoch", kBookmarkParameter, kStandbysParameter})
+    question[1].erase(name);
   return http::json_text(question);
 }
 
@@ -46,6 +49,7 @@ Gateway::~Gateway() {
 Coordinator::Reader Gateway::reader(const CallPtr& call, LedgerStep step, Task otherwise) {
   return lifetime_.guard([=, this](const LedgerState* ledger) {
     call->attempt([&] {
+      if (ledger) check_not_behind(*call, coordinator_);
       if (ledger) return step(*ledger);
       if (otherwise) return otherwise();
       throw unavailable(health());
@@ -59,7 +63,12 @@ void Gateway::read(const CallPtr& call, LedgerStep step, Task otherwise) {
 
 void Gateway::submit(const CallPtr& call, std::vector<Operation> operations, LedgerStep step) {
   if (operations.empty()) return read(call, std::move(step));
+  if (health().serving) check_not_behind(*call, coordinator_);  // otherwise nothing is appended
   coordinator_.submit(std::move(operations), reader(call, std::move(step), {}));
+}
+
+std::string Gateway::bookmark(const LedgerState& ledger) const {
+  return bookmark_of(coordinator_.published_head(ledger.index()).value());
 }
 
 Snapshot Gateway::snapshot(const Call& call, const LedgerState& ledger, Duration pin_lifetime) {

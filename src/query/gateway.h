@@ -28,6 +28,8 @@ class Gateway {
   // `otherwise`, if given, runs in place of the 503.
   void read(const CallPtr& call, LedgerStep step, Task otherwise = {});
   void submit(const CallPtr& call, std::vector<Operation> operations, LedgerStep step);
+  // For an answer that is made from this ledger.
+  std::string bookmark(const LedgerState& ledger) const;
   // Of the epoch that the call names, or else the newest. Pins it.
   Snapshot snapshot(const Call& call, const LedgerState& ledger, Duration pin_lifetime);
   // Answers the call by gathering from the ranks.

@@ -137,6 +137,7 @@ void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& led
   std::vector<Attempt> open;
   for (const RunId run : ledger.running()) open.push_back(ledger.attempts_at(run).back());
   Json page = {{"cursor", ledger.ended().size()},
+               {"bookmark", gateway.bookmark(ledger)},
                {"epoch", ledger.epoch()},
                {"commit_capacity", call->health.commit_capacity},
                {"runs", gateway.count_runs(ledger)},
@@ -189,11 +190,11 @@ void get_snapshot(Gateway& gateway, const CallPtr& call) {
     const Duration lifetime =
         call->flag("brief", false) ? kBriefPin : gateway.catalogue.study.server.pin_lifetime;
     gateway.offload(
-        call, [call, lifetime, snapshot = gateway.snapshot(*call, ledger, lifetime),
+        call, [call, lifetime, bookmark = gateway.bookmark(ledger), snapshot = gateway.snapshot(*call, ledger, lifetime),
                planned = ledger.settings().run_count, failed = gateway.failed_runs(ledger)] {
           Json answer = snapshot.describe(true);
           answer.update(
-              {{"pin_seconds", seconds(lifetime)}, {"planned_runs", planned}, {"failed", failed}});
+              {{"bookmark", bookmark}, {"pin_seconds", seconds(lifetime)}, {"planned_runs", planned}, {"failed", failed}});
           call->reply(answer);
         });
   });

@@ -8,6 +8,7 @@
 #include "http/text.h"
 #include "http/tokens.h"
 #include "os/descriptor_limit.h"
+#include "query/bookmark.h"
 #include "query/page.h"
 #include "query/routes.h"
 #include "study/descriptors.h"
@@ -90,6 +91,7 @@ const Route& route_of(const http::Request& request) {
     throw http::Error(405, fmt::format("{} takes only {}.", request.path, route->method));
   }
   for (const auto& [name, value] : request.parameters) {
+    if (name == kBookmarkParameter || name == kStandbysParameter) continue;
     if (route->parameters.empty()) throw http::Error(400, request.path + " takes no parameters.");
     parse_choice(name, "parameter", route->parameters);
   }
@@ -196,7 +198,8 @@ class QueryService::Router {
     if (call.request.may_relay) {
       response.upstream = {health.leader->url,
                            route.method == "GET" ? viewer_token_ : credentials_.secret,
-                           is_status ? kStatusPatience : kRelayPatience};
+                           is_status ? kStatusPatience : kRelayPatience,
+                           fmt::format("{}={}", kStandbysParameter, health.published)};
     }
     call.reply(std::move(response));
   }

@@ -163,6 +163,7 @@ void get_status(Gateway& gateway, const CallPtr& call) {
     if (ledger) {
       status.update({{"serving", true},
                      {"waiting_for", health.waiting_for},
+                     {"bookmark", gateway.bookmark(*ledger)},
                      {"epoch", ledger->epoch()},
                      {"committed", ledger->at(ledger->epoch()).runs},
                      {"runs", gateway.count_runs(*ledger)},

@@ -48,8 +48,10 @@ std::string why_refused(const Claim& claim, const LedgerState& ledger) {
 void submit_claims(Gateway& gateway, const CallPtr& call, const std::vector<Claim>& claims) {
   gateway.submit(call, {claims.begin(), claims.end()}, [=, &gateway](const LedgerState& ledger) {
     const Catalogue& catalogue = gateway.catalogue;
-    Json answer = {
-        {"timeline", gateway.timeline}, {"granted", Json::array()}, {"refused", Json::array()}};
+    Json answer = {{"timeline", gateway.timeline},
+                   {"bookmark", gateway.bookmark(ledger)},
+                   {"granted", Json::array()},
+                   {"refused", Json::array()}};
     for (const Claim& claim : claims) {
       const Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
       if (attempt && attempt->open() && attempt->owner == claim.owner) {

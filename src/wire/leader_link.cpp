@@ -48,6 +48,10 @@ void LeaderLink::hear_of(const Address& leader, bool first_hand) {
   hang_up("another leads");
 }
 
+void LeaderLink::note(const Head& published) {
+  if (published.index > seen_.index) seen_ = published;
+}
+
 void LeaderLink::dial() {
   address_ = std::exchange(suggested_, {});
   if (address_.empty()) {
@@ -66,12 +70,17 @@ void LeaderLink::receive(wire::Message& message) {
     suggested_ = redirect->leader;
     return hang_up("it does not lead");
   }
+  ticks_without_leader_ = 0;  // even one that is behind is no cause for complaint to the standbys
+  scout_.reset();
+  if (std::holds_alternative<wire::Behind>(message)) {
+    return hang_up("it is behind what this run has seen, as if the study had been rolled back");
+  }
   failures_ = 0;
   turn_ = 0;
   trouble_.clear();
-  ticks_without_leader_ = 0;
-  scout_.reset();
+  if (const auto* admitted = std::get_if<wire::Admitted>(&message)) note(admitted->published);
   if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
+    note(list->published);
     if (std::exchange(learnt_, list->addresses) != list->addresses) contacts_.learn(learnt_);
     return;
   }

@@ -38,10 +38,13 @@ class LeaderLink {
   void send(const wire::Message& message);
   // Why the last channel ended; empty once a leader has spoken on the present one.
   const std::string& trouble() const { return trouble_; }
+  // The furthest that any leader has said is published.
+  const Head& seen() const { return seen_; }
 
  private:
   void watch();
   void hear_of(const Address& leader, bool first_hand);
+  void note(const Head& published);
   void dial();
   void receive(wire::Message& message);
   void hang_up(const std::string& reason);
@@ -57,6 +60,7 @@ class LeaderLink {
   uint32_t ticks_without_leader_ = 0;
   std::optional<Scout> scout_;
   std::vector<Address> learnt_;
+  Head seen_;
   uint64_t turn_ = 0;
   uint32_t failures_ = 0;
   std::string trouble_ = "no coordinator has answered yet";

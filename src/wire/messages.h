@@ -29,16 +29,25 @@ struct WhoLeads {
 // Sent by the leader to solvers and ranks, about once a second. The leader comes first.
 struct Coordinators {
   std::vector<Address> addresses;
-  QUORRA_FIELDS(addresses)
+  Head published;  // all zeros until the leader serves
+  QUORRA_FIELDS(addresses, published)
+};
+
+// The leader's ledger lacks an entry that the caller has seen published. It has been deposed, or
+// every disk of the study has been rolled back.
+struct Behind {
+  QUORRA_FIELDS()
 };
 
 // ---- A run's first rank and the leader ----
 
-// Opens every link. Answered by Admitted, RetryLater or Outcome; a token's Outcome never changes.
+// Opens every link. Answered by Admitted, RetryLater, Behind or Outcome; a token's Outcome never
+// changes.
 struct Attach {
   Admit attempt;
   uint32_t senders = 1;  // each will have a link to the primaries of its block of shards
-  QUORRA_FIELDS(attempt, senders)
+  Head seen;  // the furthest that any leader has told this solver is published
+  QUORRA_FIELDS(attempt, senders, seen)
 };
 
 struct Route {
@@ -57,7 +66,8 @@ struct Routes {
 struct Admitted {
   uint32_t attempt = 0;
   Routes routes;
-  QUORRA_FIELDS(attempt, routes)
+  Head published;
+  QUORRA_FIELDS(attempt, routes, published)
 };
 
 // Send Attach again after this long.
@@ -333,9 +343,10 @@ struct Answer {
   QUORRA_FIELDS(id, status, reason, sizes)
 };
 
-using Message = std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress,
-                             Abandon, Outcome, GetRoutes, Offer, Grant, Values, Alive, Hello, Lead,
-                             GetEntries, Entries, Directive, Report, Record, GetRecord,
-                             GetCheckpoint, CheckpointPart, NotHeld, Read, Answer, Probe, WhoLeads>;
+using Message =
+    std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress, Abandon,
+                 Outcome, GetRoutes, Offer, Grant, Values, Alive, Hello, Lead, GetEntries, Entries,
+                 Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart, NotHeld, Read,
+                 Answer, Probe, WhoLeads, Behind>;
 
 }  // namespace quorra::wire

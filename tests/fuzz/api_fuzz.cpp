@@ -31,6 +31,9 @@ class EagerCoordinator final : public Coordinator {
     read(std::move(reader));
   }
   void pin(Epoch, Duration) override {}
+  std::optional<Head> published_head(uint64_t index) const override {
+    return index <= ledger_.head().index ? std::optional(ledger_.head_at(index)) : std::nullopt;
+  }
   void step_down() override {}
   Health health() const override { return {}; }
 

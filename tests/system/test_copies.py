@@ -11,6 +11,7 @@ from typing import Iterator
 
 import pytest
 
+from support.browser import Browser
 from support.cluster import (
     PATIENCE_S,
     ROOT,
@@ -23,6 +24,7 @@ from support.cluster import (
 from support.launched import job_processes, release, runs_of, script_solver, wait_until_holding
 from support.slurm import Slurm
 from support.studies import check_live, play, synthetic_study
+from support.viewer import Viewer, page_link
 
 RUNS = 20
 ENDLESS = 5000
@@ -262,6 +264,91 @@ def test_the_backups_of_several_hosts_are_viewed_in_one_directory(make_cluster):
             copy(rank, archive.dir / "nodes" / rank.name)
     with viewing(archive):
         assert (check_live(archive), check_live(first)) == ([0, 1], [0, 1, 2])
+
+
+def roll_back_unnoticed(cluster: Cluster, backup: Path, survivors: list[int]) -> None:
+    """As a file system does when it returns to a snapshot. The survivors are frozen meanwhile."""
+    others = set(cluster.processes()) - set(survivors)
+    for pid in [*survivors, *others]:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        for pid in others:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not others & set(cluster.processes()), "the nodes to die")
+        for name in ("nodes", "witness"):
+            put_back(backup / name, cluster.dir / name)
+        cluster.quorra("server", "--no-wait")
+        cluster.wait_for_committed(0)
+    finally:
+        for pid in survivors:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_no_viewer_or_standby_follows_a_study_that_has_been_rolled_back(make_cluster, tmp_path):
+    import quorra
+
+    cluster = make_cluster(synthetic_study(RUNS, changes={"mesh": {"shape": [50, 20]}}))
+    copy(stopped_after(cluster, [0], "--host", private_network() + "1").dir, tmp_path / "backup")
+    play(cluster.up(), range(1, 12))
+    maps = quorra.open(cluster.dir, patience=1)
+    standby = next(node for node in cluster.nodes() if node["state"] == "standby")
+    shown = int(cluster.status()["bookmark"][:16], 16)
+    witness = cluster.dir / "witness" / standby["name"]
+    wait_until(lambda: int(witness.read_text()) >= shown, "the standby to hear of it")
+
+    with Browser(tmp_path) as page:
+        page.open(page_link(cluster))
+        page.wait_for_caption("12 runs")
+        roll_back_unnoticed(cluster, tmp_path / "backup", [standby["pid"]])
+
+        def standby_refuses() -> bool:
+            return b"is behind" in Viewer(cluster, standby["url"]).request("/v1/snapshot")[1]
+
+        wait_until(standby_refuses, "the standby to refuse")
+        play(cluster, range(19, 0, -1))  # now it has as many epochs, but of other runs
+        page.wait_for_text("warning", "is behind")
+        assert "12 runs" in page.caption
+    with pytest.raises(quorra.Unavailable, match="is behind"):
+        maps["depth"].load()
+
+
+def test_no_launcher_or_solver_follows_a_study_that_has_been_rolled_back(make_cluster):
+    cluster = make_cluster({"runs": {"count": 3, "concurrency": 1}})
+    script_solver(cluster, "hold()")
+    copy(stopped_after(cluster, []).dir, cluster.home / "backup")
+    cluster.environment["QUORRA_PATIENCE_S"] = "3"
+    run = cluster.up().start_run()
+    wait_until_holding(cluster, 1)
+    survivors = [run.pid, *cluster.processes("launcher"), *job_processes(cluster)]
+    roll_back_unnoticed(cluster, cluster.home / "backup", survivors)
+
+    release(cluster)
+    (solver_log,) = cluster.dir.glob("runs/*/*/solver.log")
+    wait_until(lambda: "OutcomeUnknown" in solver_log.read_text(), "the solver to give up")
+    wait_until(lambda: "is behind" in (cluster.home / "run.log").read_text(), "the remedy")
+    assert [run["attempts"] for run in runs_of(cluster)] == [[], [], []]
+
+
+def test_a_rank_that_missed_the_restore_cannot_bring_the_old_timeline_back(make_cluster):
+    cluster = make_cluster(synthetic_study(RUNS, changes={"server": {"ranks": 4}}))
+    copy(stopped_after(cluster, [0]).dir, cluster.home / "backup")
+    for run in (1, 2, 3):  # each start has a higher term
+        stopped_after(cluster, [run])
+    put_back(cluster.home / "backup", cluster.dir)
+    cluster.quorra("restore")
+    play(cluster.up(), [4])
+
+    with cluster.held_down("rank-3") as directory:
+        put_back(cluster.dir.with_suffix(".old") / "nodes" / "rank-3", directory)
+    log = cluster.dir / "logs" / "rank-3.log"
+    wait_until(lambda: "reaches epoch 4" in log.read_text(), "the rank to read its ledger")
+    play(cluster, [5])
+    cluster.down()
+    play(cluster.up("--no-wait"), [6])
+    assert check_live(cluster) == [0, 4, 5, 6]
+    with cluster.held_down("rank-3") as directory:
+        shutil.rmtree(directory)
+    cluster.wait_until_healthy()
 
 
 # Waits before it attaches, and then sends the number that it was given.

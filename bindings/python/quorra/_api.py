@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import http.client
+import re
 import ssl
 import time
 from pathlib import Path
@@ -68,6 +69,7 @@ class Api:
         self._tunnel = tunnel
         self._last_url = ""
         self.directory: Path | None = None  # if it was opened by that
+        self._bookmark = ""  # the latest, so that no leader is followed who is behind it
 
     @classmethod
     def of_directory(cls, directory: Path, patience: float) -> Api:
@@ -109,7 +111,11 @@ class Api:
         return True
 
     def json(self, target: str) -> Any:
-        return _answers.read_json(target, self._get(target))
+        answer = _answers.read_json(target, self._get(target))
+        bookmark = str(answer.get("bookmark", ""))
+        _answers.require(bool(re.fullmatch("([0-9a-f]{32})?", bookmark)), target)
+        self._bookmark = max(self._bookmark, bookmark)
+        return answer
 
     def maps(self, target: str, **expected: Any) -> NDArray[Any]:
         """The values, as [statistic, plane, step, cell]. `expected` is part of their header."""
@@ -121,6 +127,8 @@ class Api:
     def _get(self, target: str) -> bytes:
         last_seen = time.monotonic()
         deadline = last_seen + self._patience
+        if self._bookmark:
+            target += ("&" if "?" in target else "?") + "bookmark=" + self._bookmark
         while True:
             try:
                 return self._get_from_any(target)

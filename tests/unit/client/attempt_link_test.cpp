@@ -60,6 +60,19 @@ TEST_F(Attempting, NewLeaderLearnsOfTheSealAndGivesTheOutcome) {
   EXPECT_EQ(first.links + second.links, 2);
 }
 
+TEST_F(Attempting, TellsEachLeaderTheFurthestThatItHasSeenPublished) {
+  tell(first, wire::Admitted{.attempt = 1, .published = {5, 1, 55}});
+  tell(first, wire::Coordinators{{"first"}, {9, 1, 99}});
+  tell(first, wire::Coordinators{{"first"}, {}});
+  tell(first, wire::Redirect{"second"});
+  const auto attaches = second.take<wire::Attach>();
+  ASSERT_THAT(attaches, SizeIs(1));
+  EXPECT_EQ(attaches[0].first.seen, (Head{9, 1, 99}));
+
+  tell(second, wire::Behind{});
+  EXPECT_THAT(link.trouble(), testing::HasSubstr("behind"));
+}
+
 TEST_F(Attempting, NewLeaderLearnsWhyItWasAbandoned) {
   link.abandon("cell 5 is missing");
   tell(first, wire::Redirect{"second"});

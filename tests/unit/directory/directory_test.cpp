@@ -78,7 +78,7 @@ TEST_F(Directory, IsTheSameWhenRenamedButASnapshotIfTheOriginalIsStillThere) {
 
 TEST_F(Directory, AnOldCoordinatorLeavesTheWitnessOfARestoredStudyAlone) {
   FileWitness old(created_, "a");
-  created_.begin_timeline(StudyDirectory::new_secret(), {});
+  created_.begin_timeline({StudyDirectory::new_secret()});
   old.raise(10);
   EXPECT_EQ(old.read(), 0);
 }

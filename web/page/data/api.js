@@ -30,6 +30,7 @@ export function unframe(buffer) {
 export class Api {
   #origins = [location.origin]; // the one in use comes first
   #inUse = new AbortController();
+  #bookmark = ""; // the latest, so that no leader is followed who is behind it
 
   // The page's link at a coordinator.
   linkAt(origin) {
@@ -48,14 +49,18 @@ export class Api {
   }
 
   async bytes(route, parameters = {}, signal = AbortSignal.timeout(PATIENCE_MS)) {
-    const url = `${this.linkAt(this.#origins[0])}v1/${route}?${new URLSearchParams(parameters)}`;
+    const query = new URLSearchParams(parameters);
+    if (this.#bookmark) query.set("bookmark", this.#bookmark);
+    const url = `${this.linkAt(this.#origins[0])}v1/${route}?${query}`;
     const response = await fetch(url, { signal: AbortSignal.any([signal, this.#inUse.signal]) });
     if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
     return response.arrayBuffer();
   }
 
   async json(...request) {
-    return JSON.parse(new TextDecoder().decode(await this.bytes(...request)));
+    const answer = JSON.parse(new TextDecoder().decode(await this.bytes(...request)));
+    if (answer.bookmark > this.#bookmark) this.#bookmark = answer.bookmark;
+    return answer;
   }
 
   // The answer's JSON, its size in `bytes`, and `layers`: one array for each statistic and plane.
