@@ -22,10 +22,14 @@ void Marks::promise(Term term) {
 }
 
 void Marks::receive(const Excerpt& excerpt) {
-  if (!context_.ledger.merge(excerpt)) {
+  if (context_.ledger.merge(excerpt)) return write_if_behind();
+  if (!context_.ledger.extends(excerpt.after)) {
     throw CorruptData("the leader's entries do not fit this rank's ledger");
   }
-  write_if_behind();
+  // Were it only to hang up and call again, the leader would wait for it for ever.
+  context_.fail(
+      "it has seen entries published that the leader lacks, so the study has been restored or "
+      "rolled back without it. If that was meant, empty its directory");
 }
 
 void Marks::check_disk() {

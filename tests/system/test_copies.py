@@ -340,8 +340,7 @@ def test_a_rank_that_missed_the_restore_cannot_bring_the_old_timeline_back(make_
 
     with cluster.held_down("rank-3") as directory:
         put_back(cluster.dir.with_suffix(".old") / "nodes" / "rank-3", directory)
-    log = cluster.dir / "logs" / "rank-3.log"
-    wait_until(lambda: "reaches epoch 4" in log.read_text(), "the rank to read its ledger")
+    wait_until(lambda: "restored" in cluster.node("rank-3")["problem"], "the rank to say why")
     play(cluster, [5])
     cluster.down()
     play(cluster.up("--no-wait"), [6])
