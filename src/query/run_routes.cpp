@@ -189,14 +189,17 @@ void get_snapshot(Gateway& gateway, const CallPtr& call) {
   gateway.read(call, [&gateway, call](const LedgerState& ledger) {
     const Duration lifetime =
         call->flag("brief", false) ? kBriefPin : gateway.catalogue.study.server.pin_lifetime;
-    gateway.offload(
-        call, [call, lifetime, bookmark = gateway.bookmark(ledger), snapshot = gateway.snapshot(*call, ledger, lifetime),
-               planned = ledger.settings().run_count, failed = gateway.failed_runs(ledger)] {
-          Json answer = snapshot.describe(true);
-          answer.update(
-              {{"bookmark", bookmark}, {"pin_seconds", seconds(lifetime)}, {"planned_runs", planned}, {"failed", failed}});
-          call->reply(answer);
-        });
+    gateway.offload(call,
+                    [call, lifetime, bookmark = gateway.bookmark(ledger),
+                     snapshot = gateway.snapshot(*call, ledger, lifetime),
+                     planned = ledger.settings().run_count, failed = gateway.failed_runs(ledger)] {
+                      Json answer = snapshot.describe(true);
+                      answer.update({{"bookmark", bookmark},
+                                     {"pin_seconds", seconds(lifetime)},
+                                     {"planned_runs", planned},
+                                     {"failed", failed}});
+                      call->reply(answer);
+                    });
   });
 }
 

@@ -46,7 +46,7 @@ struct Behind {
 struct Attach {
   Admit attempt;
   uint32_t senders = 1;  // each will have a link to the primaries of its block of shards
-  Head seen;  // the furthest that any leader has told this solver is published
+  Head seen;             // the furthest that any leader has told this solver is published
   QUORRA_FIELDS(attempt, senders, seen)
 };
 
