@@ -23,6 +23,8 @@ reverted, and the disks must now show what is missing. We sorted the 123 stops t
 - **Wrong guess: that the synced bytes are the ones to look at.** In seed 6650 a drained rank had rightly deleted
   its copy before the new holder was destroyed. The deletion was not synced, so the copy seemed to be there. This
   check now looks at the files that a restart would find.
+- **Wrong guess: that any `replicas` blank voters are too many.** Two of five cannot have been all who marked an
+  entry, and the study does go on without them. The blank voters must now be a quorum. No seed had needed more.
 
 With the new rule, 32,399 of the first 32,400 seeds pass. Seed 31519 fails with the old rule too, and no disk is lost
 in it. Two of its solvers each happen to compute for over 100 s, and take turns at one staging slot, so the study

@@ -88,7 +88,7 @@ std::set<RankName> Autopsy::missing(uint64_t published) const {
     for (const RankName& voter : electorate.voters) {
       if (heads_.at(voter).index == 0) blank.insert(voter);
     }
-    if (blank.size() >= std::min<size_t>(replicas_, electorate.voters.size())) names.merge(blank);
+    if (blank.size() >= electorate.quorum(replicas_)) names.merge(blank);
   }
   return names;
 }

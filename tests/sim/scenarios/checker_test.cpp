@@ -54,6 +54,32 @@ TEST(Checker, StopIsExcusedOnlyOnceReplicasVotersAreBlank) {
   EXPECT_TRUE(stop_is_excused(study));
 }
 
+// Two of five cannot have been all who marked an entry, so the other three are enough.
+TEST(Checker, BlankVotersExcuseNoStopUnlessTheyAreAQuorum) {
+  SimulatedStudy study({.ranks = 5, .shards = 5});
+  study.complete_runs(0, 1);
+  std::set<RankName> sharing;  // a shard with rank 0
+  study.submit({}, [&](const LedgerState& ledger) {
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+      if (!ledger.holds(study.ranks[0].name(), shard)) continue;
+      sharing.insert(ledger.holders(shard).begin(), ledger.holders(shard).end());
+    }
+  });
+  const auto apart = std::ranges::find_if(
+      study.ranks, [&](const RankMachine& rank) { return !sharing.contains(rank.name()); });
+  ASSERT_NE(apart, study.ranks.end());
+  study.cut_all_power();
+  study.coordinators[0].start();
+  for (RankMachine* lost : {&study.ranks[0], &*apart}) {
+    study.checker.harm(*lost);
+    lost->swap_disk({});
+  }
+  EXPECT_FALSE(stop_is_excused(study));
+
+  study.start_all();
+  study.complete_runs(2, 3);
+}
+
 TEST(Checker, EntryCountsAsPublishedThoughNoClientOrLaterEntryHasSaidSo) {
   SimulatedStudy study({.coordinators = 1});
   study.await("the founding", [&] { return study.checker.published() > 0; });
