@@ -50,10 +50,14 @@ def short_study(home: Path, runs: list[str]) -> Cluster:
 
 def endings(cluster: Cluster) -> list[str]:
     """Runs the study, and returns why each run failed, or "" if it counts."""
-    cluster.run(check=False)
+    result = cluster.run(check=False)
     cluster.up()
     last = [attempts_at(cluster, run)[-1] for run in range(cluster.study["runs"]["count"])]
-    return ["" if attempt["state"] == "committed" else attempt["reason"] for attempt in last]
+    reasons = ["" if attempt["state"] == "committed" else attempt["reason"] for attempt in last]
+    assert (result.returncode != 0) == any(reasons)
+    for reason in reasons:
+        assert reason.partition("\n")[0] in result.stdout + result.stderr
+    return reasons
 
 
 def controls(old: str, new: str) -> str:
