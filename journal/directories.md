@@ -29,8 +29,9 @@ A default access control list overrides the umask, so a new directory drops thos
 ## A host that comes back
 
 `quorra server` added a rank whenever the host was already serving, and `--ranks 4` added four. A boot script repeats
-its options too, so mending the bare command would have left the same trap. The counts now say what the host should
-have been given, and only `--add-ranks` adds. Drained nodes still count, or the next boot would undo the drain.
+its options too, so mending the bare command would have left the same trap. We first made the counts totals, with a
+new option to add. But scripts that grow a study with `--ranks 1` then silently stopped doing so, and our own audit had four.
+So a count still adds to a serving host, and a host that has stopped, as at every boot, only gets its own nodes back.
 
 A fresh machine under a dead host's name started that host's ranks, empty. The protocol bears that as a lost disk, but
 nobody had decided to spend one. Comparing `/etc/machine-id` was considered. Cloned images share it, stateless nodes

@@ -19,8 +19,7 @@ struct Options {
   std::string invitation;
   Site site;
   std::string group;
-  std::map<Role, uint32_t> counts;  // that the host should have been given
-  uint32_t more_ranks = 0;
+  std::map<Role, uint32_t> counts;
   std::vector<std::string> to_replace;
   bool no_wait = false;
   bool foreground = false;
@@ -38,22 +37,19 @@ void check_reachable(const StudyRoster& roster, const Site& site) {
                   coordinators.front().site.host, site.host));
 }
 
-// Without --add-ranks, the same command adds nothing the second time. Nodes that have been drained
-// still count, or a boot script would bring them back.
+// A new host brings one node of each role, unless counts say otherwise. A serving host grows only
+// by a count. A stopped one just gets its own nodes back, so that it may join and boot by the same
+// command.
 std::map<Role, uint32_t> additions(const StudyRoster& roster, const Site& site,
                                    const Options& options) {
-  const bool is_new = active(roster, Role::kSupervisor, site.host).empty();
   std::map<Role, uint32_t> to_add = options.counts;
-  if (is_new) {
-    to_add.try_emplace(Role::kRank, options.to_replace.empty() && options.more_ranks == 0);
+  if (active(roster, Role::kSupervisor, site.host).empty()) {
+    to_add.try_emplace(Role::kRank, options.to_replace.empty());
     to_add.try_emplace(Role::kCoordinator, 1);
     to_add.try_emplace(Role::kEtcd, 1);
-  } else {
-    for (const Duty& duty : roster.duties()) {
-      if (duty.site.host == site.host && to_add[duty.role] > 0) --to_add[duty.role];
-    }
+  } else if (!local_pid(roster, supervisor_name(site.host))) {
+    to_add.clear();
   }
-  to_add[Role::kRank] += options.more_ranks;
   return to_add;
 }
 
@@ -62,11 +58,15 @@ Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& o
   const Site site = local_site(roster, options.site);
   check_reachable(roster, site);
   check_not_another_machine(roster, site.host, options.to_replace);
-  const std::map<Role, uint32_t> to_add = additions(roster, site, options);
+  std::map<Role, uint32_t> to_add = additions(roster, site, options);
+  if (to_add.empty() && !options.counts.empty()) {
+    fmt::print("Starting the nodes that {} had. To add more, repeat this once it is serving.\n",
+               site.host);
+  }
   const size_t arriving = std::ranges::count_if(options.to_replace, [&](const std::string& name) {
     return roster.duty(name).value_or(Duty{}).site.host != site.host;
   });
-  check_room(directory, roster, read_study(directory), site, to_add.at(Role::kRank) + arriving);
+  check_room(directory, roster, read_study(directory), site, to_add[Role::kRank] + arriving);
   for (const std::string& name : options.to_replace) check_replaceable(roster, name);
   prepare_data_dir(directory, site);
   if (!options.group.empty()) open_to_group(directory.path(), options.group);
@@ -80,10 +80,6 @@ Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& o
     for (uint32_t i = 0; i < count; ++i) {
       fmt::print("Added {}\n", add_node(roster, role, site, true));
     }
-  }
-  if (options.counts.contains(Role::kRank) && options.counts.at(Role::kRank) > 0 &&
-      to_add.at(Role::kRank) == 0) {
-    fmt::print("{} has been given that many ranks already. --add-ranks adds more.\n", site.host);
   }
   if (roster.tenure().kind == Tenure::Kind::kDown) roster.set(Tenure{Tenure::Kind::kUp});
   return site;
@@ -141,15 +137,12 @@ Command::Action define(CLI::App& app) {
   add_group_option(app, options->group);
   const auto add_count = [&](const std::string& name, Role role, const std::string& what) {
     app.add_option_function<uint32_t>(
-           name, [=](uint32_t count) { options->counts[role] = count; },
-           "Bring this host up to so many " + what)
+           name, [=](uint32_t count) { options->counts[role] = count; }, "Add so many " + what)
         ->check(CLI::Range(0, 1024));
   };
   add_count("--ranks", Role::kRank, "ranks; 1 on a new host");
   add_count("--coordinators", Role::kCoordinator, "coordinators; 1 on a new host");
   add_count("--etcd", Role::kEtcd, "etcd members; 1 on a new host");
-  app.add_option("--add-ranks", options->more_ranks, "Add this many ranks, each time it is given")
-      ->check(CLI::Range(0, 1024));
   app.add_option("--replace", options->to_replace,
                  "Ranks whose machines are gone for good: start them here, empty");
   app.add_flag("--no-wait", options->no_wait, "Return before the nodes are ready");

@@ -111,7 +111,7 @@ def test_a_data_dir_that_a_stranger_made_is_refused(
     """Its owner could take away or exchange every rank's files."""
     study, data = make_cluster(), tmp_path / "data"
     if made != "before the study":
-        study.up().quorra("server", "--data-dir", data, "--add-ranks", 1)
+        study.up().quorra("server", "--data-dir", data, "--ranks", 1)
         study.down()
         shutil.rmtree(data)
     stranger_runs("mkdir", "-m777", data)
@@ -125,7 +125,7 @@ def test_a_folder_that_a_stranger_made_in_the_data_dir_is_not_used(
     """With `--data-dir /tmp`, they see its name, and make it again after a reboot."""
     study = make_cluster().up()
     before = set(tmp_path.iterdir())
-    study.quorra("server", "--data-dir", tmp_path, "--add-ranks", 1)
+    study.quorra("server", "--data-dir", tmp_path, "--ranks", 1)
     study.down()
     (folder,) = set(tmp_path.iterdir()) - before
     shutil.rmtree(folder)

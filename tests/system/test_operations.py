@@ -187,18 +187,18 @@ def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
         assert not any(node["running"] for node in cluster.nodes() if node["host"] == "127.0.0.2")
 
 
-def test_a_boot_script_may_be_repeated_and_only_add_ranks_adds_to_a_host(make_cluster):
+def test_a_boot_script_may_be_repeated_and_only_a_count_grows_a_serving_host(make_cluster):
     cluster = make_cluster().up()
-    boot = ("server", "--host", "127.0.0.2", "--ranks", 2, "--coordinators", 1)
+    join = ("server", "--host", "127.0.0.2", "--ranks", 2, "--coordinators", 1)
     for _ in range(2):
+        cluster.quorra(*join)
         cluster.quorra("server")
-        cluster.quorra(*boot)
+        cluster.quorra("server", "--host", "127.0.0.2")
         assert hosts_of(cluster, "rank") == ["127.0.0.1"] * 2 + ["127.0.0.2"] * 2
+        cluster.quorra("down", "--host", "127.0.0.2")
 
-    cluster.quorra("drain", "rank-127.0.0.2-1")
-    assert "--add-ranks" in cluster.quorra(*boot).stdout
-    assert hosts_of(cluster, "rank").count("127.0.0.2") == 1
-    cluster.quorra("server", "--host", "127.0.0.2", "--add-ranks", 2)
+    assert "To add more" in cluster.quorra(*join).stdout
+    cluster.quorra("server", "--host", "127.0.0.2", "--ranks", 1)
     assert hosts_of(cluster, "rank").count("127.0.0.2") == 3
 
 

@@ -87,7 +87,7 @@ def new_rank_cannot_stand_in(rig: Rig) -> Iterator[None]:
     home = others(rig, rank.host)[0]
     survivor = rig.any("rank", home)
     with rank.down(), stalled(rig, rank.name, "--replace"):
-        home.quorra("server", *home.site, "--add-ranks", 1, "--no-wait")
+        home.quorra("server", *home.site, "--ranks", 1, "--no-wait")
         time.sleep(VIEWER_TIMEOUT_S)
     yield
     rig.await_health()
