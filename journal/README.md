@@ -54,6 +54,7 @@ two, and then whichever part you mean to change.
 - [Reading results](reading-results.md): Python, stopped studies, exports and meshes.
 - [Long lists](long-lists.md): how readers of the list of runs deposed a large study's leader.
 - [Rounding](rounding.md): making a float32 field's bound true of the doubles that were sent.
+- [What the maps were made from](current-maps.md): when `maps.nc` is current, and keeping strangers out of exports.
 - [The live page](live-page.md): drawing 8 million cells without a GPU.
 
 ## Knowing that it works

@@ -259,25 +259,31 @@ These failed on ace7833 and pass on 9d9f15e: commands in a copy reached the runn
 its `--data-dir`; a study moved aside as it ran kept a new one at its path from starting; a stranger's `--data-dir`,
 folder, link or invitation was accepted, and their study was sent runs; and with umask 0 the roster was writable by all.
 
-These still failed on 9d9f15e, or later. The test of each joins the suite with its mend.
+These failed on 9d9f15e too, and have since been mended, except for the page that is left open.
+[What the maps were made from](current-maps.md) has the decisions.
 
 | What is done | What happened |
 |---|---|
 | A stranger puts a link at the temporary name of an export, in a folder like `/tmp`. | The export overwrote the owner's file that the link named. The kernel's `fs.protected_symlinks` was off. |
 | `quorra.open` is given a path where a stranger now runs a study. | It opened their study, although the solver's library refused it. |
-| A study whose `nodes/` is a link to another disk is copied, and the copy is started. | The copy's run entered the original's manifest. |
 | A backup is copied over its study, which then reaches the same epoch again. | `quorra.open` showed the `maps.nc` from before the restore, with a run that no longer counted. |
 | A project is moved, and another mesh takes the old path. | The maps had the other mesh's coordinates. |
 | `[mesh]` is corrected, and the study is started and stopped. | `quorra.open` showed the old geometry. |
+| `quorra run` writes to a file that others can read, as under `sbatch`. | The file had the viewer token. A page that is left open gives it away too, as security.md says. |
+| A stranger locks a readable `maps.nc`. | `quorra.open` failed with "HDF error". |
+| A stranger's process has a job's environment. | The launcher, running as root, killed it. |
+
+These still failed on 9d9f15e, or later. The test of each joins the suite with its mend.
+
+| What is done | What happened |
+|---|---|
+| A study whose `nodes/` is a link to another disk is copied, and the copy is started. | The copy's run entered the original's manifest. |
 | `quorra export` or `up` is given on a machine that shares the directory but cannot reach the servers. | It waited, failed, and stopped the running study. |
 | `nodes/` and `witness/` of a finished study are deleted. | `quorra export` and `quorra.open` waited without end, between two messages. |
 | `locks/` is cleaned away under a running study. | `quorra up` started a second process for a rank, on the same data. |
 | A running study is moved, and at once started at its new path. | In one trial of four since the mends began, on 138849c, the old nodes stopped and `quorra up` waited two minutes without starting new ones. |
 | An invitation is used after its study has gone. | `quorra server` waited for etcd, and did not mention the invitation. |
 | Two ranks' directories are swapped. | In two trials of three, `quorra up --timeout 10` was still waiting after 120 s. It did name the remedy. |
-| `quorra run` writes to a file that others can read, as under `sbatch`. | The file had the viewer token. A page that is left open gives it away too, as security.md says. |
-| A stranger locks a readable `maps.nc`. | `quorra.open` failed with "HDF error". |
-| A stranger's process has a job's environment. | The launcher, running as root, killed it. |
 
 Five first versions of these tests were wrong. They expected that a stopped study refuses a drain; that `quorra up`
 gives up on a full disk, where it rightly waits and says why; that Slurm lets a job be requeued, which Quorra forbids; that a

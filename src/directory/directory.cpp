@@ -91,6 +91,11 @@ fs::path resolved(const fs::path& path) {
   return Trust(path).check(path) ? fs::canonical(path) : fs::absolute(path);
 }
 
+// By its name, a host can tell that its copy is of a mesh that has since been replaced.
+fs::path mesh_copy(const fs::path& path, ByteView encoded_fingerprint) {
+  return path / "meshes" / fmt::format("{:016x}.vtu", checksum(encoded_fingerprint));
+}
+
 Identity revised(Identity identity, const Study& study) {
   identity.home = study.home;
   identity.client_memory = study.runs.client_memory;
@@ -153,6 +158,19 @@ std::optional<MeshFingerprint> StudyDirectory::mesh_fingerprint() const {
         "{} is damaged, so no run's mesh can be checked. Start the study again, which rewrites it.",
         file.string()));
   }
+}
+
+void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fingerprint) const {
+  const fs::path copy = mesh_copy(path_, encode(fingerprint));
+  if (file == copy) return;
+  const std::string contents = must_read(file);
+  if (read_file(copy) != contents) replace_file(copy, contents);
+}
+
+fs::path StudyDirectory::mesh_file(const MeshSpec& mesh) const {
+  const fs::path copy = mesh_copy(path_, bytes_of(read_file(path_ / "fingerprint").value_or("")));
+  std::error_code error;
+  return fs::exists(copy, error) ? copy : mesh.file;
 }
 
 void StudyDirectory::revise(const Study& study) {

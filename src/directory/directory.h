@@ -8,6 +8,7 @@
 //   design.csv       likewise the table of parameters that it names, if any
 //   group            if the study has been opened to a group, its name (see trust.h)
 //   fingerprint      of the study's [mesh], if it has one: a MeshFingerprint, encoded
+//   meshes/          a copy of the file that [mesh] names, called after that fingerprint
 //   coordinators/    a file for each: its address, then its HTTP URL, on one line (see contacts.h)
 //   witness/         see witness.h
 //   launcher/        see launcher/ending.h
@@ -67,6 +68,8 @@ class StudyDirectory {
   // The part of that which a host with a copy of the directory needs.
   void store_texts(const std::string& study, const std::string& table) const;
   void store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const;
+  // Keeps a copy of a mesh's file, which has this fingerprint.
+  void store_mesh(const std::filesystem::path& file, const MeshFingerprint& fingerprint) const;
 
   static std::string new_secret();
   // Makes the directory an original, of this timeline. Open it again afterwards. Its nodes may take
@@ -97,6 +100,9 @@ class StudyDirectory {
   std::filesystem::path table_file() const { return path_ / "design.csv"; }
   std::string study_text() const;
   std::optional<MeshFingerprint> mesh_fingerprint() const;
+  // The copy of the mesh that the study was last started with. A host that has none gets the file
+  // that `mesh` names.
+  std::filesystem::path mesh_file(const MeshSpec& mesh) const;
   std::filesystem::path log_file(const std::string& node) const {
     return path_ / "logs" / (node + ".log");
   }

@@ -21,9 +21,9 @@ constexpr char kGroupFile[] = "group";
 constexpr std::string_view kGroupHeading = "This study is open to the group ";
 // Those that Quorra reads or writes through. The user may keep other files beside them.
 constexpr const char* kStudyEntries[] = {
-    "secret",       "identity", "study.toml", "design.csv", "authority.pem",
-    "coordinators", "witness",  "launcher",   "runs",       "roster",
-    "locks",        "logs",     "nodes",      "origin",     "restored-from"};
+    "secret",  "identity", "study.toml",    "design.csv", "authority.pem", "coordinators",
+    "witness", "launcher", "runs",          "roster",     "locks",         "logs",
+    "nodes",   "origin",   "restored-from", "meshes"};
 constexpr int kMostLinks = 40;  // as in the kernel
 
 std::optional<struct stat> status_of(const fs::path& path) {

@@ -5,6 +5,7 @@
 #include <hdf5.h>
 
 #include <mutex>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "http/access.h"
 #include "http/answers.h"
 #include "os/descriptor.h"
+#include "os/descriptor_limit.h"
 
 namespace quorra {
 namespace {
@@ -27,6 +29,10 @@ constexpr size_t kFetchers = 8;
 constexpr size_t kPlanes = 4;
 constexpr auto kPatience = 2min;  // longer than a failover
 
+// HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
+// lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
+void disable_hdf5_locks() { ::setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1); }
+
 // After a failed write, HDF5 prints its call stack, and then crashes while tidying up at exit.
 // Call this on each thread before its first use, which includes using NetCDF.
 void calm_hdf5() {
@@ -34,23 +40,30 @@ void calm_hdf5() {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
 }
 
-// A file that has its final name only once it is whole, and is otherwise removed.
+// A file that has its final name only once it is whole, and is otherwise removed. Others may be
+// able to write in its folder, so it is created afresh, and then never opened by its name.
 class Draft {
  public:
   explicit Draft(const fs::path& file)
-      : path(fmt::format("{}.{}.partial", file.string(), getpid())), final_(file) {}
-  ~Draft() { unlink(path.c_str()); }
+      : name_(fmt::format("{}.{:08x}.partial", file.string(), std::random_device()())),
+        final_(file),
+        file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0666)) {
+    if (!file_) throw std::runtime_error(error_text());
+  }
+  ~Draft() { unlink(name_.c_str()); }
+
+  // For libraries that take only a path.
+  fs::path path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
 
   void publish() const {
-    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file || fsync(file.get()) != 0) throw std::runtime_error(error_text());
-    fs::rename(path, final_);
+    if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());
+    fs::rename(name_, final_);
   }
 
-  const fs::path path;
-
  private:
-  fs::path final_;
+  const fs::path name_;
+  const fs::path final_;
+  const Descriptor file_;
 };
 
 std::vector<FieldSpec> choose_fields(const Study& study, const std::vector<std::string>& names) {
@@ -89,9 +102,10 @@ size_t first_of(Statistic::Kind kind, const Contents& contents) {
              : contents.percentiles.size() + static_cast<size_t>(kind) - 1;
 }
 
-std::optional<Mesh> load_mesh(const Study& study, bool needed) try {
+std::optional<Mesh> load_mesh(const StudyDirectory& directory, const Study& study,
+                              bool needed) try {
   if (!study.mesh || study.mesh->is_grid()) return std::nullopt;
-  return read_mesh(study.mesh->file, study.cells);
+  return read_mesh(directory.mesh_file(*study.mesh), study.cells);
 } catch (const UserError& error) {
   if (needed) throw;
   fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
@@ -233,6 +247,19 @@ class Transfer {
   std::exception_ptr failure_;
 };
 
+// Of all that decides what a full export holds, apart from the epoch.
+std::string digest_of_sources(const StudyDirectory& directory, const Study& study,
+                              const Standing& standing) {
+  const bool has_file = study.mesh && !study.mesh->is_grid();
+  const std::string mesh = has_file ? read_file(directory.mesh_file(*study.mesh)).value_or("") : "";
+  Bytes sources = encode(standing);
+  for (const std::string& text : {directory.id(), study.text, study.table_text}) {
+    Encoder(sources).put(text);
+  }
+  Encoder(sources).put(checksum(bytes_of(mesh)));
+  return fmt::format("{:016x}", checksum(sources));
+}
+
 Exported write_files(const StudyDirectory& directory, const Study& study,
                      const ExportOptions& options, bool as_xdmf) {
   Contents contents = {.study = study,
@@ -240,9 +267,8 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles
                                                                   : ascending(options.percentiles),
                        .thresholds = ascending(options.thresholds),
-                       .mesh = load_mesh(study, as_xdmf)};
+                       .mesh = load_mesh(directory, study, as_xdmf)};
   check_room(options.file, map_bytes(contents));
-  if (options.fields.empty() && options.percentiles.empty()) contents.study_id = directory.id();
   const ApiAccess access = api_access(directory);
   const Layout& layout = directory.layout();
   const nlohmann::json snapshot = ApiClient(access, kPatience).get("/v1/snapshot");
@@ -252,11 +278,18 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("failed").get_to(contents.failed);
   contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
+  if (options.fields.empty() && options.percentiles.empty()) {
+    contents.study_id = directory.id();
+    contents.made_from =
+        digest_of_sources(directory, study, {contents.planned_runs, contents.failed});
+    contents.bookmark = snapshot.value("bookmark", "");
+  }
 
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
+  disable_hdf5_locks();
   calm_hdf5();
   const Draft draft(arrays);
-  const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path, contents);
+  const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path(), contents);
   Transfer(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
       .run(access);
   file->close();
@@ -288,9 +321,11 @@ Exported export_maps(const StudyDirectory& directory, const Study& study,
                   options.file.string(), error.what()));
 }
 
-std::optional<Standing> standing_in_maps_file(const StudyDirectory& directory) {
+std::string bookmark_in_maps_file(const StudyDirectory& directory, const Study& study,
+                                  const Standing& standing) {
+  disable_hdf5_locks();
   calm_hdf5();
-  return netcdf_standing(maps_file(directory), directory.id());
+  return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, standing));
 }
 
 }  // namespace quorra

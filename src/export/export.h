@@ -35,13 +35,15 @@ inline std::filesystem::path maps_file(const StudyDirectory& directory) {
   return directory.path() / "maps.nc";
 }
 
-// How far a study had got. Runs can fail, or be added, without a new epoch.
+// Runs can fail, or be added, without a new epoch.
 struct Standing {
-  Epoch epoch = 0;
   uint32_t planned_runs = 0;
   std::vector<RunId> failed;  // ascending
+  QUORRA_FIELDS(planned_runs, failed)
 };
-// That in maps_file(), if it was exported from this study with every field and percentile.
-std::optional<Standing> standing_in_maps_file(const StudyDirectory& directory);
+// The point of the ledger at which maps_file() was exported. Empty unless it has every field and
+// percentile, and was made from this very standing, study file, table and mesh.
+std::string bookmark_in_maps_file(const StudyDirectory& directory, const Study& study,
+                                  const Standing& standing);
 
 }  // namespace quorra

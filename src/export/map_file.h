@@ -64,7 +64,10 @@ struct Contents {
   std::vector<RunId> failed;
   ParameterTable failed_parameters;  // likewise
   std::optional<Mesh> mesh;
-  std::string study_id;  // empty unless the file has all of the study's fields and percentiles
+  // These are empty unless the file has all of the study's fields and percentiles.
+  std::string study_id;
+  std::string made_from;  // a digest of all but the epoch
+  std::string bookmark;
 
   // How many maps of this kind a field has at each step.
   size_t count(Statistic::Kind kind) const {
@@ -104,9 +107,8 @@ class MapFile {
 
 // The contents outlive the file.
 std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);
-// Nothing if the file is missing, or has another study_id.
-std::optional<Standing> netcdf_standing(const std::filesystem::path& path,
-                                        const std::string& study_id);
+// Empty if the file is missing, or was made from something else.
+std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from);
 // The arrays of an XDMF time series; and its text, given their file's name.
 std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);

@@ -88,6 +88,8 @@ class NetcdfFile final : public MapFile {
     put_text(NC_GLOBAL, "title", study.name);
     put_text(NC_GLOBAL, "source", "Quorra");
     put_text(NC_GLOBAL, "study_id", contents.study_id);
+    put_text(NC_GLOBAL, "made_from", contents.made_from);
+    put_text(NC_GLOBAL, "bookmark", contents.bookmark);
     put_text(NC_GLOBAL, "estimator", name_of(study.estimator.kind));
     put_text(NC_GLOBAL, "comment",
              study.estimator.kind == EstimatorKind::kCompact
@@ -188,37 +190,18 @@ std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path,
   return file;
 }
 
-std::optional<Standing> netcdf_standing(const std::filesystem::path& path,
-                                        const std::string& study_id) {
+std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from) {
   int file = 0;
-  if (nc_open(path.c_str(), NC_NOWRITE, &file) != NC_NOERR) return std::nullopt;
-  const auto has = [file](const char* name, size_t length) {
-    size_t found = 0;
-    return nc_inq_attlen(file, NC_GLOBAL, name, &found) == NC_NOERR && found == length;
+  if (nc_open(path.c_str(), NC_NOWRITE, &file) != NC_NOERR) return "";
+  const auto attribute = [file](const char* name) {
+    size_t length = 0;
+    nc_inq_attlen(file, NC_GLOBAL, name, &length);
+    std::string text(length, ' ');
+    return nc_get_att_text(file, NC_GLOBAL, name, text.data()) == NC_NOERR ? text : "";
   };
-  std::string id(study_id.size(), ' ');
-  const auto get = [&](const char* name, uint32_t& number) {
-    return has(name, 1) && nc_get_att_uint(file, NC_GLOBAL, name, &number) == NC_NOERR;
-  };
-  Standing standing;
-  const auto get_failed = [&] {
-    int dimension = 0, variable = 0;
-    size_t first = 0, count = 0;
-    if (nc_inq_dimid(file, "failed_run", &dimension) != NC_NOERR ||
-        nc_inq_dimlen(file, dimension, &count) != NC_NOERR || count > standing.planned_runs ||
-        nc_inq_varid(file, "failed_run", &variable) != NC_NOERR) {
-      return false;
-    }
-    standing.failed.resize(count);
-    return count == 0 ||
-           nc_get_vara_uint(file, variable, &first, &count, standing.failed.data()) == NC_NOERR;
-  };
-  const bool ours = has("study_id", id.size()) &&
-                    nc_get_att_text(file, NC_GLOBAL, "study_id", id.data()) == NC_NOERR &&
-                    id == study_id && get("epoch", standing.epoch) &&
-                    get("planned_runs", standing.planned_runs) && get_failed();
+  const std::string bookmark = attribute("made_from") == made_from ? attribute("bookmark") : "";
   nc_close(file);
-  return ours ? std::optional(standing) : std::nullopt;
+  return bookmark;
 }
 
 }  // namespace quorra

@@ -40,6 +40,12 @@ bool is_alive(pid_t pid) {
   return name_end != stat.npos && stat[name_end + 2] != 'Z';
 }
 
+// By its real user, since anyone can start a program that runs as root.
+bool is_this_users(pid_t pid) {
+  return proc_file(pid, "status").find(fmt::format("\nUid:\t{}\t", ::getuid())) !=
+         std::string::npos;
+}
+
 // Those that one of `pids` leads, or that were known and still have one of them. Only while a
 // session has a process is its id sure not to be reused.
 std::set<pid_t> sessions_of(const std::vector<pid_t>& pids, const std::set<pid_t>& known) {
@@ -160,6 +166,8 @@ std::map<JobId, std::vector<pid_t>> LocalScheduler::find_members() {
       strangers.insert(process);
     } else if (const std::string environment = proc_file(pid, "environ");
                const std::optional<JobId> id = mark_in(environment)) {
+      // Root can read, and signal, the processes of a stranger who has copied the mark.
+      if (!is_this_users(pid)) continue;
       members[*id].push_back(pid);
     } else if (!environment.empty() || session == 0) {  // it is empty for a moment during exec
       strangers.insert(process);

@@ -29,13 +29,15 @@ Study last_started(const StudyDirectory& directory, const StudyRoster& roster) {
 }
 
 // A study that has begun must start without its mesh's file, which this host may not have.
-std::optional<MeshFingerprint> current_fingerprint(const Study& study, const StudyRoster& roster) {
+std::optional<MeshFingerprint> take_mesh(const StudyDirectory& directory, const Study& study,
+                                         const StudyRoster& roster) {
   if (!study.mesh) return std::nullopt;
   try {
-    return fingerprint_of(*study.mesh, study.cells);
+    const MeshFingerprint fingerprint = fingerprint_of(*study.mesh, study.cells);
+    if (!study.mesh->is_grid()) directory.store_mesh(study.mesh->file, fingerprint);
+    return fingerprint;
   } catch (const UserError& error) {
-    spdlog::warn("{}\n  Until then, runs are checked against the mesh as it last was.",
-                 error.what());
+    spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
     return roster.study_texts().value_or(StudyTexts()).mesh;
   }
 }
@@ -138,7 +140,7 @@ std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const St
   }
   check_room(directory, roster, study, here, 0);
   directory.revise(study);
-  const std::optional<MeshFingerprint> mesh = current_fingerprint(study, roster);
+  const std::optional<MeshFingerprint> mesh = take_mesh(directory, study, roster);
   roster.set(StudyTexts{study.text, study.table_text, mesh});
   directory.store_mesh_fingerprint(mesh);
 

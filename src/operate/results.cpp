@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include "base/readable.h"
+#include "config/study_file.h"
 #include "directory/witness.h"
 #include "env/loop.h"
 #include "http/access.h"
+#include "query/bookmark.h"
 #include "report/progress.h"
 #include "store/mark_file.h"
 
@@ -29,6 +31,15 @@ std::vector<RunId> failed_runs(const LedgerState& ledger) {
   return failed;
 }
 
+// An epoch's number is not enough: a study that goes back to a backup reaches it again.
+bool is_in_newest_epoch(const std::string& bookmark, const Ledger& ledger) {
+  const LedgerState& state = ledger.decided();
+  for (uint64_t index = state.at(state.epoch()).index; index <= ledger.head().index; ++index) {
+    if (query::bookmark_of(ledger.head_at(index)) == bookmark) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
@@ -42,26 +53,28 @@ std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
 // A later epoch would have been marked by a quorum of the newest ledger's voters, which
 // includes a holder.
 bool maps_file_is_current(const StudyDirectory& directory) {
-  const std::optional<Standing> exported = standing_in_maps_file(directory);
   const std::optional<uint64_t> witness = FileWitness(directory, "").read();
-  if (!exported || !witness) return false;
+  if (!witness) return false;
   const StudyRoster roster(directory);
   Ledger newest(directory.layout().shards());
   std::set<RankName> seen;
+  Epoch highest = 0;
   for (const Duty& duty : roster.duties()) {
     const std::optional<std::string> marks = read_file(roster.data_dir(duty) / MarkFile::kName);
     if (duty.role != Role::kRank || !marks) continue;
     Ledger ledger(directory.layout().shards());
     MarkFile::read(bytes_of(*marks), directory.identity().study_id, duty.name, ledger);
-    if (ledger.decided().epoch() > exported->epoch) return false;
+    highest = std::max(highest, ledger.decided().epoch());
     if (ledger.head().index > 0) seen.insert(duty.name);
     if (ledger.head().index > newest.head().index) newest = std::move(ledger);
   }
   const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
-  return !seen.empty() && newest.head().index >= *witness &&
-         std::ranges::all_of(newest.decided().loads(), was_seen) &&
-         exported->planned_runs == newest.decided().settings().run_count &&
-         exported->failed == failed_runs(newest.decided());
+  const LedgerState& state = newest.decided();
+  const Standing standing{state.settings().run_count, failed_runs(state)};
+  return !seen.empty() && newest.head().index >= *witness && state.epoch() == highest &&
+         std::ranges::all_of(state.loads(), was_seen) &&
+         is_in_newest_epoch(bookmark_in_maps_file(directory, read_study(directory), standing),
+                            newest);
 }
 
 Exported export_with_progress(const StudyDirectory& directory, const Study& study,

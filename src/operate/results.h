@@ -10,7 +10,8 @@ namespace quorra {
 // A copy becomes a study of its own, which `directory` then is.
 std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory);
 
-// Whether the ranks' own files prove that a stopped study's maps.nc has its newest epoch.
+// Whether the ranks' own files prove that a stopped study's maps.nc has its newest epoch, and
+// an export would write the same again.
 bool maps_file_is_current(const StudyDirectory& directory);
 
 // export_maps(), with a progress bar, and giving up at Ctrl-C.

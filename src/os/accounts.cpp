@@ -6,6 +6,7 @@
 #include <linux/posix_acl_xattr.h>
 #include <pwd.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -46,6 +47,15 @@ bool is_unmapped(uint64_t id, const char* map_file) {
     if (id >= first && id < first + count) return false;
   }
   return map.is_open();
+}
+
+// `access` is S_IROTH or S_IXOTH. A group's bits also bound what an access control list grants.
+bool is_open_to_others(const std::filesystem::path& path, const struct stat& status,
+                       mode_t access) {
+  if (status.st_uid != geteuid() && status.st_uid != 0) return true;
+  if (status.st_mode & access) return true;
+  return (status.st_mode & access << 3) && (!is_private_group(status.st_gid, geteuid()) ||
+                                            getxattr(path.c_str(), kAccessList, nullptr, 0) > 0);
 }
 
 }  // namespace
@@ -108,6 +118,21 @@ Writers writers_of(const std::filesystem::path& path, const struct stat& status)
     if (tag == ACL_GROUP_OBJ) writers.groups.push_back(status.st_gid);
   }
   return writers;
+}
+
+bool others_can_read(int descriptor) {
+  struct stat status;
+  if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0)
+    return false;
+  std::error_code error;
+  std::filesystem::path path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
+  if (!is_open_to_others(path, status, S_IROTH)) return false;
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    if (stat(path.c_str(), &status) == 0 && !is_open_to_others(path, status, S_IXOTH)) return false;
+  }
+  return true;
 }
 
 void drop_access_lists(const std::filesystem::path& folder) {

@@ -33,6 +33,9 @@ struct Writers {
 };
 Writers writers_of(const std::filesystem::path& path, const struct stat& status);
 
+// Whether an open file is a regular one that another user may be able to reach and read.
+bool others_can_read(int descriptor);
+
 // Drops a folder's access control lists, so that its mode and the umask alone decide.
 void drop_access_lists(const std::filesystem::path& folder);
 

@@ -1,6 +1,7 @@
 #include "report/status.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -9,6 +10,7 @@
 #include "directory/files.h"
 #include "http/access.h"
 #include "http/tokens.h"
+#include "os/accounts.h"
 #include "report/table.h"
 #include "roster/gossip.h"
 #include "roster/staffing.h"
@@ -81,6 +83,9 @@ json StatusReader::ask_coordinators() {
 }
 
 std::string StatusReader::page() {
+  if (others_can_read(STDOUT_FILENO)) {
+    return "the link that `quorra status` prints in a terminal (other users can read this file)";
+  }
   if (api_.url().empty()) ask_coordinators();
   return api_.url().empty() ? "" : page_link(api_.url(), directory_.secret());
 }

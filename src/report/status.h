@@ -20,7 +20,8 @@ class StatusReader {
   nlohmann::json read();
   // The same, less what the roster adds.
   nlohmann::json ask_coordinators();
-  // The link to the live page; empty if no coordinator answers.
+  // The link to the live page, for printing; empty if no coordinator answers. It holds a token, so
+  // if other users can read standard output, this says how to get the link instead.
   std::string page();
 
  private:

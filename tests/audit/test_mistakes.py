@@ -10,8 +10,9 @@ import shlex
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Any, Mapping
+from typing import Any, Iterable, Mapping
 
+import numpy as np
 import pytest
 import xarray
 
@@ -32,6 +33,25 @@ TABLE = {"design": {"table": "cases.csv"}}
 def write_table(cluster: Cluster, first: int) -> None:
     rows = "".join(f"{first + run}\n" for run in range(20))
     (cluster.home / "cases.csv").write_text("inflow\n" + rows)
+
+
+def write_mesh(cluster: Cluster, left: int) -> None:
+    """A row of unit squares."""
+
+    def array(attributes: str, numbers: Iterable[int]) -> str:
+        return f'<DataArray {attributes} format="ascii">{" ".join(map(str, numbers))}</DataArray>'
+
+    points = [number for x in range(1001) for y in (0, 1) for number in (left + x, y, 0)]
+    corners = [2 * cell + corner for cell in range(1000) for corner in (0, 2, 3, 1)]
+    cells = {"connectivity": corners, "offsets": list(range(4, 4001, 4)), "types": [9] * 1000}
+    (cluster.home / "mesh.vtu").write_text(
+        '<VTKFile type="UnstructuredGrid"><UnstructuredGrid>'
+        + '<Piece NumberOfPoints="2002" NumberOfCells="1000"><Points>'
+        + array('type="Float64" NumberOfComponents="3"', points)
+        + "</Points><Cells>"
+        + "".join(array(f'type="Int64" Name="{name}"', each) for name, each in cells.items())
+        + "</Cells></Piece></UnstructuredGrid></VTKFile>"
+    )
 
 
 # ---- Two studies ----
@@ -284,6 +304,20 @@ def test_a_different_data_dir_on_resuming_costs_no_run(
     assert_holds(study, [0, 1], "--data-dir", tmp_path / "other")
 
 
+def test_maps_from_before_a_restore_are_not_shown_after_it(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    """The backup is copied over the study, which leaves its maps.nc. The epochs then coincide."""
+    study = stopped_with(make_cluster(), [0])
+    subprocess.run(["cp", "-a", study.dir, tmp_path / "backup"], check=True)
+    stopped_with(study, [1]).quorra("export")
+    subprocess.run(["cp", "-aT", tmp_path / "backup", study.dir], check=True)
+    if starts(study):
+        play(study, [2])
+        study.down()
+        assert check_live(study) in ([0, 2], [0, 1, 2])
+
+
 @pytest.mark.parametrize("lost", ["logs", "runs", "launcher", "witness"])
 def test_a_study_finishes_though_a_folder_is_cleaned_away(
     make_cluster: MakeCluster, lost: str
@@ -353,6 +387,16 @@ def test_an_edit_to_the_directorys_own_study_file_never_changes_parameters(
         assert quorra.open(study.dir)["parameter_inflow"].values.tolist() == sent
 
 
+def test_maps_follow_a_corrected_mesh_and_time(make_cluster: MakeCluster) -> None:
+    study = make_cluster({"mesh": {"shape": [50, 20]}, "time": {"step": 1}})
+    stopped_with(study, [0, 1]).quorra("export")
+    study.revise({"mesh": {"shape": [20, 50]}, "time": {"step": 5}})
+    study.up().down()
+    maps = quorra.open(study.dir)
+    assert list(maps.grid_shape) == [20, 50]
+    assert np.diff(maps["time"].values).tolist() == [5, 5, 5]
+
+
 def test_a_finished_study_run_again_writes_its_corrected_mesh(make_cluster: MakeCluster) -> None:
     study = make_cluster(synthetic_study(2, changes={"mesh": {"shape": [50, 20]}}))
     study.run()
@@ -382,6 +426,16 @@ def test_a_project_that_is_moved_keeps_its_table(make_cluster: MakeCluster, tmp_
     write_table(study, 500)
     maps = quorra.open(tmp_path / "moved" / "study")
     assert maps["parameter_inflow"].values.tolist() == [100, 101]
+
+
+def test_a_project_that_is_moved_keeps_its_mesh(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    """Another project then takes its place, with a mesh of as many cells."""
+    study = make_cluster({"mesh": {"file": "mesh.vtu"}})
+    write_mesh(study, 0)
+    stopped_with(study, [0, 1]).home.rename(tmp_path / "moved")
+    study.home.mkdir()
+    write_mesh(study, 5000)
+    assert quorra.open(tmp_path / "moved" / "study")["cell_x"].values[0] == 0.5
 
 
 @pytest.mark.parametrize("server", [{"ranks": 1, "replicas": 1}, {"ranks": 3, "replicas": 3}])

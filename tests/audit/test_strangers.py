@@ -6,6 +6,7 @@ nothing.
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -14,9 +15,11 @@ from typing import Any, Iterator
 
 import pytest
 
+import quorra
 from audit.rig.host import with_etcd
 from audit.rig.operator import accepts, starts, stopped_with
 from audit.rig.stranger import (
+    AS_STRANGER,
     ports_of,
     stranger_does,
     stranger_runs,
@@ -24,12 +27,13 @@ from audit.rig.stranger import (
 )
 from support.cluster import PATIENCE_S, QUORRA, Cluster, MakeCluster, wait_until
 from support.launched import (
+    job_processes,
     manifest_of,
     script_solver,
     wait_until_holding,
 )
 from support.slurm import Slurm
-from support.studies import check_file, play, synthetic_study
+from support.studies import check_file, check_live, play, synthetic_study
 from support.viewer import page_link
 
 
@@ -81,6 +85,29 @@ def test_no_file_or_command_line_gives_a_credential_away(
         assert not leaked(wanted, loot())
 
 
+def test_a_batch_jobs_output_gives_no_credential_away(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    """launcher.md has `quorra run` in sbatch, whose slurm-N.out everyone can read."""
+    study = make_cluster(synthetic_study(2)).up()
+    assert study.start_run().wait(PATIENCE_S) == 0
+    output = stranger_runs("cat", study.home / "run.log")
+    assert not leaked(credentials(study), output.encode())
+
+
+@pytest.mark.parametrize("private", ["the file", "its folder"])
+def test_output_that_only_its_owner_can_read_has_the_link(
+    make_cluster: MakeCluster, private: str
+) -> None:
+    study = make_cluster().up()
+    log = study.home / "output" / "status.txt"
+    log.parent.mkdir()
+    with log.open("w") as output:
+        (log if private == "the file" else log.parent).chmod(0o700)
+        subprocess.run(study.command("status"), stdout=output, check=True)
+    assert "/view/" in log.read_text()
+
+
 def test_a_secret_that_others_can_read_is_not_used_as_it_is(make_cluster: MakeCluster) -> None:
     """As after `chmod -R a+rX`, to share the maps."""
     study = stopped_with(make_cluster(), [0])
@@ -102,6 +129,35 @@ def test_an_invitation_is_not_written_into_a_strangers_file(
     stranger_runs("ln", *(["-s"] if planted == "link" else []), trap, tmp_path / "invitation")
     accepts(study, "invite", tmp_path / "invitation")
     assert not trap.read_bytes()
+
+
+@pytest.mark.parametrize("command", ["invite i", "export e.nc", "export e.xmf"])
+def test_no_file_is_written_through_a_strangers_link(
+    make_cluster: MakeCluster, tmp_path: Path, command: str
+) -> None:
+    """The stranger watches which names one command uses, and puts links where the next will."""
+    study, shared = make_cluster().up("--host", "127.0.0.2"), tmp_path / "shared"
+    play(study, [0])
+    precious = study.home / "precious"
+    precious.write_text("a thesis")
+    shared.mkdir()
+    shared.chmod(0o1777)
+    verb, name = command.split()
+
+    with stranger_does("watch", shared) as loot:
+        study.quorra(verb, shared / name)
+        wait_until(lambda: name in loot().decode().split(), "the stranger to see the file")
+        names = set(loot().decode().split()[1:])
+    for file in shared.iterdir():
+        file.unlink()
+
+    # The shell waits, so that the stranger can guess what its process id will be.
+    waiting = ["sh", "-c", 'read go; exec "$@"', "sh", *study.command(verb, shared / name)]
+    with subprocess.Popen(waiting, stdin=subprocess.PIPE) as process:
+        for guess in names | {re.sub(r"\d{3,}", str(process.pid), seen) for seen in names}:
+            stranger_runs("ln", "-s", precious, shared / guess)
+        process.communicate(b"\n", PATIENCE_S)
+    assert precious.read_bytes() == b"a thesis"
 
 
 @pytest.mark.parametrize("made", ["before the study", "after a reboot has emptied /tmp"])
@@ -175,6 +231,21 @@ def study_of_the_stranger(home: Path, directory: Path, *options: str) -> Iterato
         stranger_runs(*program, "down", "--dir", directory)
 
 
+def test_a_strangers_study_at_an_old_path_gets_no_run_and_shows_no_map(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    """The victim's study was cleaned away, but jobs and scripts still name its directory."""
+    study = make_cluster()
+    study.dir = tmp_path / "cleaned"
+    with study_of_the_stranger(study.home, study.dir):
+        stranger_runs("chmod", "-R", "a+rX", study.dir)
+        with pytest.raises(subprocess.CalledProcessError):
+            play(study, [0])
+        with pytest.raises(quorra.QuorraError):
+            quorra.open(study.dir)
+        assert not accepts(study, "export", study.home / "maps.nc")
+
+
 def test_an_invitation_that_a_stranger_owns_is_refused(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
@@ -200,6 +271,25 @@ def test_locks_on_whatever_can_be_read_stop_nothing(
         for name in ("shared.nc", "shared.xmf"):
             study.quorra("export", tmp_path / name)
     assert sorted(check_file(study, planned_runs=4)) == list(range(8))
+
+
+def test_a_lock_on_the_maps_does_not_keep_their_owner_out(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    study = opened(stopped_with(make_cluster(), [0, 1]))
+    study.quorra("export")
+    with stranger_does("lock", tmp_path):
+        assert check_live(study) == [0, 1]
+
+
+def test_maps_that_are_current_are_not_written_again_because_of_a_lock(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    study = opened(stopped_with(make_cluster(), [0, 1]))
+    study.quorra("export")
+    study.up().down()
+    with stranger_does("lock", tmp_path):
+        assert study.quorra("export", "--if-stale").stdout == ""
 
 
 # ---- Ports ----
@@ -239,6 +329,27 @@ def test_held_connections_stop_nothing_at_the_usual_limit_on_files(
 
 
 # ---- Imitating jobs ----
+
+
+def test_a_process_that_imitates_a_job_is_neither_adopted_nor_killed(
+    make_cluster: MakeCluster,
+) -> None:
+    study = make_cluster({"runs": {"count": 1}})
+    script_solver(study, "attempt == 1 and hold()")
+    run = study.start_run()
+    wait_until_holding(study, 1)
+    (job,) = job_processes(study)
+    words = Path(f"/proc/{job}/environ").read_text().split("\0")
+    mark = dict(word.split("=", 1) for word in words if word.startswith("QUORRA"))
+    with subprocess.Popen([*AS_STRANGER, "sleep", "600"], env=mark, process_group=0) as imitation:
+        try:
+            study.kill("launcher")
+            os.kill(job, 9)
+            assert run.wait(PATIENCE_S) == 0
+            assert imitation.poll() is None
+        finally:
+            imitation.kill()
+    assert manifest_of(study) == [0]
 
 
 def test_a_slurm_job_with_the_studys_name_is_neither_adopted_nor_cancelled(

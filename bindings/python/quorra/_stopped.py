@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import mmap
 import os
 import shutil
 import subprocess
@@ -40,9 +41,26 @@ def has_stopped(directory: Path) -> bool:
     return not any(node["running"] for node in nodes)
 
 
+def _open_maps(file: Path, **options: Any) -> xr.Dataset:
+    """HDF5 will not open a file that is locked, as anyone who can read it may arrange.
+
+    Nothing ever writes into a maps.nc, so it is then read through a memory map, which takes no
+    lock. That is the second choice only because such a dataset cannot be pickled.
+    """
+    try:
+        return xr.open_dataset(file, decode_timedelta=False, **options)
+    except OSError:
+        import netCDF4
+
+        with file.open("rb") as opened:
+            memory = mmap.mmap(opened.fileno(), 0, access=mmap.ACCESS_READ)
+        store = xr.backends.NetCDF4DataStore(netCDF4.Dataset(file.name, memory=memory))
+        return xr.open_dataset(store, decode_timedelta=False, **options)
+
+
 def current_maps(directory: Path) -> xr.Dataset:
     _quorra(directory, "export", "--if-stale")
-    return xr.open_dataset(directory / "maps.nc", decode_timedelta=False)
+    return _open_maps(directory / "maps.nc")
 
 
 def read_saved(
@@ -61,7 +79,7 @@ def read_saved(
         )
     file = directory / "maps.nc"
     with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
-        with xr.open_dataset(file, decode_timedelta=False, drop_variables="cell") as saved:
+        with _open_maps(file, drop_variables="cell") as saved:
             if saved.attrs.get("study_id") == study_id and name in saved.variables:
                 if saved.epoch == epoch and saved.run.values.tolist() == manifest:
                     return saved.variables[name][indices].values

@@ -4,10 +4,12 @@ This is run as text, by a user who may be unable to read the checkout. It import
 """
 
 import contextlib
+import ctypes
 import fcntl
 import os
 import resource
 import socket
+import struct
 import sys
 import threading
 import time
@@ -94,6 +96,18 @@ def read(*folders: str) -> None:
                     seen.add(hash(content))
                     tell(content)
         time.sleep(0.05)
+
+
+def watch(folder: str) -> None:
+    """Tells the name of each file that appears in the folder, however briefly."""
+    libc = ctypes.CDLL(None)
+    events, created_or_moved_in = libc.inotify_init(), 0x180
+    libc.inotify_add_watch(events, folder.encode(), created_or_moved_in)
+    tell(b"begun")
+    with open(events, "rb") as stream:
+        while True:
+            *_, length = struct.unpack("iIII", stream.read(16))
+            tell(stream.read(length).rstrip(b"\0"))
 
 
 if __name__ == "__main__":

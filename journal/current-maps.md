@@ -1,0 +1,41 @@
+# What the maps were made from
+
+[The audit](audit.md#mistakes-and-strangers) made `quorra.open` show a wrong map in three ways, and a stranger interfere with
+exports, output and jobs in four. Nothing here was chosen by measurement.
+
+## When maps.nc is current
+
+It had been current if its epoch's number, planned runs and failed runs agreed with the ranks' ledgers. But a study that
+goes back to a backup reaches the same number with other runs, and the geometry was not compared at all.
+
+- Comparing manifests would have passed the audit's test. It misses a run that is done again after the restore and
+  gives other values.
+- A running digest of the committed attempts' tokens, in the ledger's state and in `/v1/snapshot`, was half written
+  when bookmarks arrived. A bookmark already names a point of the hash-chained ledger, so that digest was dropped.
+
+The file now records the bookmark of its snapshot, which must lie in the newest epoch of the ranks' ledger. It need not be
+the ledger's head, which moves at every start. One digest, `made_from`, covers everything else. It takes the study file's
+whole text, and not the keys that matter to an export, so that no new key can be forgotten. The price is a needless export
+after a comment has been edited, and a read of the mesh's file whenever a stopped study is opened.
+
+## The mesh
+
+A moved project read whatever was at its mesh's old path. The study now keeps a copy, as it does of the table of
+parameters. The table travels to other hosts in the roster, but a mesh is too large for that, so one host's copy could
+outlive a correction made on another. The copy is therefore named after the mesh's fingerprint, which does travel. Older copies are
+kept, because a running coordinator reads its mesh only when it is first asked for it.
+
+## Strangers
+
+- **An export's draft** was named by the process id, and NetCDF and HDF5 open it with truncation. It is now created
+  exclusively, and they are given `/proc/self/fd/N`. A random name alone would do in `/tmp`, but not in a shared
+  folder without the sticky bit, where the draft can be swapped for a link once it is seen.
+- **HDF5's locks** protect nothing here, since a finished file is never written again. `quorra` turns them off through
+  the environment. Python cannot rely on that, because the user's program may have loaded HDF5 already, so it falls back on a memory map.
+- **The link** is withheld only from a regular file that others can read, in folders that they can enter. Scripts that read
+  it from a pipe or a private log still work.
+- **A job's mark** counts only in a process whose real user is the launcher's. The owner of `/proc/PID` would not do: it is
+  root for a stranger's set-user-id program.
+- **A page that is left open was not mended.** It sends its token in the clear before it can know who listens. A token that
+  changed at each start would pass the audit's test, but would end every saved link at each restart, and would not help when a stranger
+  takes one coordinator's port while the study runs. It stays a [stated limit](../docs/security.md#the-http-api).
