@@ -289,10 +289,12 @@ def test_unstructured_mesh_in_any_encoding_reaches_every_tool(
     np.testing.assert_allclose(quorra.open(cluster.dir).cell_x, centres)
     for encoding in meshes.ENCODINGS:
         shutil.copy(tmp_path / f"{encoding}.vtu", mesh)
-        cluster.quorra("export")
+        cluster.up().quorra("export")
+        assert mesh.read_bytes() in [copy.read_bytes() for copy in cluster.dir.glob("meshes/*")]
         with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
             np.testing.assert_allclose(maps.cell_x, centres, err_msg=encoding)
 
-    mesh.write_bytes(mesh.read_bytes()[:-900])
+    for copy in cluster.dir.glob("meshes/*"):
+        copy.write_bytes(copy.read_bytes()[:-900])
     assert "cannot use the mesh" in cluster.quorra("export", "x.xmf", check=False).stderr
     assert "without the cells' positions" in cluster.quorra("export").stderr
