@@ -27,8 +27,23 @@ Json = dict[str, Any]
 AttemptId = tuple[int, int]
 
 
+def is_original(directory: Path) -> bool:
+    """A copy has its original's secret and addresses. See docs/backups.md for `origin`."""
+    try:
+        with open(directory / "origin") as origin:
+            inode, _, folder_inode, _, path = origin.read().split(maxsplit=4)
+            inodes = os.fstat(origin.fileno()).st_ino, directory.stat().st_ino
+        then = Path(path.strip().strip('"'))  # a snapshot keeps the inodes, at another path
+        in_place = not then.exists() or then.samefile(directory)
+        return in_place and inodes == (int(inode), int(folder_inode))
+    except (FileNotFoundError, ValueError):
+        return False
+
+
 class Study:
     def __init__(self, directory: Path) -> None:
+        if not is_original(directory):
+            sys.exit(f"error: {directory} is a copy, or no study. Start it with `quorra up` first.")
         self.directory = directory.resolve()
         self.headers = {"Authorization": "Bearer " + (directory / "secret").read_text().strip()}
         # A stranger may have taken a dead coordinator's port, so trust only the study's authority.

@@ -54,10 +54,11 @@ std::map<Role, uint32_t> additions(const StudyRoster& roster, const Site& site,
 }
 
 Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& options) {
-  gossip_once(directory, roster);
+  std::set<std::string> answering = gossip_once(directory, roster);
   const Site site = local_site(roster, options.site);
   check_reachable(roster, site);
   check_not_another_machine(roster, site.host, options.to_replace);
+  take_charge_of(directory, roster, site.host, answering);
   std::map<Role, uint32_t> to_add = additions(roster, site, options);
   if (to_add.empty() && !options.counts.empty()) {
     fmt::print("Starting the nodes that {} had. To add more, repeat this once it is serving.\n",

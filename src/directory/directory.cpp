@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/random.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <iterator>
@@ -216,6 +217,13 @@ bool StudyDirectory::is_replaced() const try {
   return is_original(path_) ? read_secret(path_) != secret_ : !is_copy_;
 } catch (const std::runtime_error&) {
   return false;
+}
+
+std::optional<fs::path> StudyDirectory::place_outside(const fs::path& entry) const {
+  std::error_code error;
+  const fs::path place = fs::weakly_canonical(entry, error);
+  const bool within = std::ranges::mismatch(path_, place).in1 == path_.end();
+  return error || within ? std::nullopt : std::optional(place);
 }
 
 std::string StudyDirectory::id() const { return fmt::format("{:016x}", identity_.study_id); }

@@ -88,6 +88,8 @@ class StudyDirectory {
 
   // Absolute.
   const std::filesystem::path& path() const { return path_; }
+  // Where `entry` really is, with its links followed, if that is not within this directory.
+  std::optional<std::filesystem::path> place_outside(const std::filesystem::path& entry) const;
   const Identity& identity() const { return identity_; }
   const Layout& layout() const { return identity_.layout; }
   // The study's id, which all its timelines share, as 16 hexadecimal digits.

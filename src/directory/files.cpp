@@ -68,6 +68,14 @@ void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
 std::mutex held_mutex;
 std::map<int, fs::path> held_by_descriptor;
 
+// The caller has held_mutex.
+std::optional<int> descriptor_holding(const fs::path& path) {
+  for (const auto& [descriptor, held] : held_by_descriptor) {
+    if (held == path) return descriptor;
+  }
+  return std::nullopt;
+}
+
 struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 }
@@ -172,11 +180,33 @@ FileLock FileLock::take(const fs::path& path) {
   return lock;
 }
 
+bool FileLock::is_lost(const fs::path& path) {
+  const std::lock_guard guard(held_mutex);
+  const std::optional<int> descriptor = descriptor_holding(path);
+  if (!descriptor) return false;
+  struct stat named, held;
+  if (::stat(path.c_str(), &named) != 0) return errno == ENOENT;
+  if (::fstat(*descriptor, &held) != 0) return errno == ESTALE;
+  return named.st_ino != held.st_ino;
+}
+
+bool FileLock::retake(const fs::path& path) {
+  std::optional<int> descriptor;
+  {
+    // The new file takes over the old descriptor, which some FileLock may still own.
+    const FileLock fresh(path);
+    const std::lock_guard guard(held_mutex);
+    descriptor = descriptor_holding(path);
+    if (!descriptor) return false;
+    if (::dup3(fresh.descriptor_, *descriptor, O_CLOEXEC) < 0) fail("lock", path, errno);
+  }
+  struct flock range = whole_file();
+  return TEMP_FAILURE_RETRY(::fcntl(*descriptor, F_SETLK, &range)) == 0;
+}
+
 std::optional<int> FileLock::holder(const fs::path& path) {
   const std::lock_guard guard(held_mutex);
-  for (const auto& [descriptor, held] : held_by_descriptor) {
-    if (held == path) return ::getpid();
-  }
+  if (descriptor_holding(path)) return ::getpid();
   const int descriptor = open_file(path.c_str(), O_RDONLY);
   if (descriptor < 0) return lacks_descriptors(errno) ? std::optional(0) : std::nullopt;
   struct flock range = whole_file();

@@ -44,6 +44,12 @@ class FileLock {
   // The holder's process id, which is 0 if it cannot be seen from here; nothing if there is none.
   static std::optional<int> holder(const std::filesystem::path& path);
 
+  // Whether this process took the lock, and its file has since been deleted or replaced. Others
+  // then see the lock as free.
+  static bool is_lost(const std::filesystem::path& path);
+  // Takes a lost lock again. False if another process has it now. Throws UserError.
+  static bool retake(const std::filesystem::path& path);
+
   FileLock(FileLock&& other) noexcept;
   FileLock& operator=(FileLock other) noexcept;
   ~FileLock();

@@ -43,11 +43,12 @@ Node::Node(const StudyDirectory& directory, const std::string& name)
 
 // Data outside the study's directory is named by every copy of that, so it says whose it is.
 void Node::take_data_dir() {
-  if (duty_.site.data_dir.empty() || (duty_.role != Role::kRank && duty_.role != Role::kEtcd)) {
-    return;
-  }
-  std::optional<FileLock> lock = FileLock::try_take(data_dir_.string() + ".lock");
-  const std::string owner_file = data_dir_.string() + ".timeline";
+  if (duty_.role != Role::kRank && duty_.role != Role::kEtcd) return;
+  const std::optional<std::filesystem::path> linked = directory_.place_outside(data_dir_);
+  if (duty_.site.data_dir.empty() && !linked) return;
+  const std::string place = linked.value_or(data_dir_);
+  std::optional<FileLock> lock = FileLock::try_take(place + ".lock");
+  const std::string owner_file = place + ".timeline";
   const std::string owner = read_file(owner_file).value_or("");
   const bool ours = owner == directory_.timeline();
   if (!lock ||
@@ -111,6 +112,7 @@ void Node::run(OsLoop& loop, Task take_leave) {
 void Node::keep_house(const std::stop_token& stop) {
   Restarter restarter(directory_, roster_);
   const std::string supervisor = supervisor_name(duty_.site.host);
+  LockKeeper own_lock(directory_, roster_.lock_file(duty_.name));
   bool supervisor_missed = false;
   std::mutex unused;
   std::condition_variable_any sleep;
@@ -118,6 +120,11 @@ void Node::keep_house(const std::stop_token& stop) {
     std::unique_lock lock(unused);
     sleep.wait_for(lock, stop, kRound, [] { return false; });
     try {
+      if (!own_lock.keep()) {
+        spdlog::warn("this node's lock file was deleted, and another process has taken its place");
+        ::kill(::getpid(), SIGTERM);
+        return;
+      }
       exchange_with_roster();
       if (round % kRoundsBetweenChecks != 0 || stop_requested_) continue;
       if (abandoned()) {

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <random>
+#include <thread>
+
 #include "directory/files.h"
 #include "directory/origin.h"
 #include "directory/trust.h"
-#include "roster/roster.h"
+#include "roster/gossip.h"
 
 namespace quorra {
 namespace {
@@ -13,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kHeading = "quorra invitation, format 2\n";
+constexpr auto kWaitForAnAnswer = 15s;
 
 // It has no witness, so that no copy can ever found the study again.
 struct Invitation {
@@ -38,6 +42,40 @@ Invitation read_invitation(const fs::path& file, const Trust& trust) {
                   file.string()));
 }
 
+void found_directory(const Invitation& invitation, const fs::path& path) {
+  replace_file(path / "secret", invitation.secret + "\n", 0600);
+  record_origin(path);
+  replace_file(path / "identity", invitation.identity);
+}
+
+// Calls from a directory that is then removed, so that a refusal leaves `path` free for another
+// invitation.
+void check_a_host_answers(const Invitation& invitation, const fs::path& file,
+                          const fs::path& path) {
+  struct Trial {
+    fs::path path;
+    ~Trial() {
+      std::error_code ignored;
+      fs::remove_all(path, ignored);
+    }
+  } const trial{path / fmt::format(".invitation.{:x}", std::random_device()())};
+  found_directory(invitation, trial.path);
+  const StudyDirectory directory(trial.path);
+  StudyRoster roster(directory);
+  roster.board().merge(invitation.notices);
+  const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
+  while (gossip_once(directory, roster).empty()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw UserError(fmt::format(
+          "no host of the study \"{}\" answers at the addresses in the invitation {}.\n  Nothing "
+          "was started. The study is stopped, gone or out of this machine's reach, or has moved. "
+          "Start it, and make a new invitation with `quorra invite`.",
+          directory.identity().name, file.string()));
+    }
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
 }  // namespace
 
 void write_invitation(const StudyDirectory& directory, const fs::path& file) {
@@ -55,11 +93,9 @@ void write_invitation(const StudyDirectory& directory, const fs::path& file) {
 void accept_invitation(const fs::path& file, const fs::path& path) {
   const Invitation invitation = read_invitation(file, Trust(path));
   take_directory(path);
-  if (!StudyDirectory::holds_study(path)) {
-    replace_file(path / "secret", invitation.secret + "\n", 0600);
-    record_origin(path);
-    replace_file(path / "identity", invitation.identity);
-  }
+  if (!StudyDirectory::holds_study(path)) check_a_host_answers(invitation, file, path);
+  // Asked again, since another command may have accepted it meanwhile.
+  if (!StudyDirectory::holds_study(path)) found_directory(invitation, path);
   const StudyDirectory directory(path);
   if (std::ranges::count(invitation.earlier_timelines, directory.timeline_on_disk())) {
     throw UserError(

@@ -10,7 +10,8 @@ namespace quorra {
 // The file holds the study's secret, so only its owner may read it.
 void write_invitation(const StudyDirectory& directory, const std::filesystem::path& file);
 
-// Makes `path` a directory of the study, or brings the one that is there up to date.
+// Makes `path` a directory of the study, or brings the one that is there up to date. A new one
+// is refused unless some host of the study answers.
 void accept_invitation(const std::filesystem::path& file, const std::filesystem::path& path);
 
 // The timeline that the file invites to. Refuses unless that is the backup's, or descends from it.

@@ -44,6 +44,48 @@ std::string list_of(const StudyRoster& roster, const std::vector<Duty>& ranks) {
   return list;
 }
 
+// The links, among the folders that servers and jobs write in, that lead out of the directory. A
+// copy has the same links as its original, so the two would write in the same place.
+std::vector<fs::path> links_out_of(const StudyDirectory& directory) {
+  std::vector<fs::path> entries;
+  for (const char* folder :
+       {"nodes", "roster", "locks", "witness", "coordinators", "launcher", "runs", "logs"}) {
+    entries.push_back(directory.path() / folder);
+  }
+  if (const fs::path nodes = directory.path() / "nodes"; !directory.place_outside(nodes)) {
+    std::error_code missing;
+    entries.insert(entries.end(), fs::recursive_directory_iterator(nodes, missing), {});
+  }
+  std::erase_if(entries, [&](const fs::path& entry) {
+    return !fs::is_symlink(entry) || !directory.place_outside(entry);
+  });
+  return entries;
+}
+
+void refuse_links(const StudyDirectory& copy, const std::vector<fs::path>& links) {
+  if (links.empty()) return;
+  std::string list;
+  for (const fs::path& link : links) {
+    list += fmt::format("\n    {} -> {}", link.string(), fs::read_symlink(link).string());
+  }
+  throw UserError(fmt::format(
+      "{} is a copy of a study's directory, with links that lead out of it:{}\n  Nothing was "
+      "changed, since the original may be using what they lead to. Put a copy of that in place of "
+      "each link; or, if the original is not wanted, move it away and use `quorra restore`.",
+      copy.path().string(), list));
+}
+
+void check_links_are_not_the_originals(const StudyDirectory& backup) {
+  const std::optional<fs::path> original = original_of(backup.path());
+  if (!original) return;
+  std::vector<fs::path> shared = links_out_of(backup);
+  std::erase_if(shared, [&](const fs::path& link) {
+    std::error_code missing;
+    return !fs::equivalent(link, *original / link.lexically_relative(backup.path()), missing);
+  });
+  refuse_links(backup, shared);
+}
+
 // Every host now counts as one that has stopped, whose nodes the next start may take over.
 void move_all_nodes_inside(StudyRoster& roster, bool keep_ports) {
   for (Duty duty : serving(roster)) {
@@ -128,6 +170,7 @@ void check_data_is_not_the_originals(const StudyDirectory& backup, const Restore
 }  // namespace
 
 void separate_copy(const StudyDirectory& copy) {
+  refuse_links(copy, links_out_of(copy));
   const StudyRoster roster(copy);
   if (const std::vector<Duty> outside = ranks_outside(roster); !outside.empty()) {
     throw UserError(fmt::format(
@@ -154,6 +197,7 @@ void restore(const StudyDirectory& backup, const RestoreOptions& options) {
                     "down`, put the backup in its place, and then restore that.",
                     backup.path().string()));
   }
+  check_links_are_not_the_originals(backup);
   if (options.invitation.empty() && ranks_outside(before).empty()) {
     return make_self_contained(backup);
   }

@@ -26,6 +26,7 @@ constexpr auto kQuietStart = 5s;           // a start that takes longer says wha
 constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
 constexpr auto kPatienceWithFailure = 10s;
 constexpr auto kWaitForOtherHosts = 15s;
+constexpr auto kWaitForOwnSupervisor = 10s;
 
 std::vector<Duty> running_here(const StudyRoster& roster, const std::string& host) {
   std::vector<Duty> duties = roster.duties();
@@ -33,6 +34,13 @@ std::vector<Duty> running_here(const StudyRoster& roster, const std::string& hos
     return (!host.empty() && duty.site.host != host) || !local_pid(roster, duty.name);
   });
   return duties;
+}
+
+// On any machine.
+bool is_running(const StudyRoster& roster, const std::set<std::string>& answering) {
+  return !answering.empty() || std::ranges::any_of(roster.duties(), [&](const Duty& duty) {
+    return FileLock::holder(roster.lock_file(duty.name)).has_value();
+  });
 }
 
 void check_not_in_use(const StudyDirectory& directory, const StudyRoster& roster, const Site& here,
@@ -92,6 +100,34 @@ void stop_here(const StudyDirectory& directory, const std::string& host) {
   }
 }
 
+void take_charge_of(const StudyDirectory& directory, StudyRoster& roster, const std::string& host,
+                    std::set<std::string>& answering) {
+  std::set<std::string> left_behind;
+  for (const Duty& duty : roster.duties()) {
+    if (was_left_behind(directory, roster, duty.name)) left_behind.insert(duty.site.host);
+  }
+  for (const std::string& each : left_behind) {
+    stop_here(directory, each);
+    answering.erase(each);
+  }
+
+  // A supervisor may be just ending, or about to take again a lock whose file was deleted.
+  const std::string name = supervisor_name(host);
+  const auto deadline = Clock::now() + kWaitForOwnSupervisor;
+  while (!local_pid(roster, name) &&
+         (answering.contains(host) || FileLock::holder(roster.lock_file(name)))) {
+    if (Clock::now() > deadline) {
+      throw UserError(fmt::format(
+          "the study's host {} is running, but not on this machine or not from this directory.\n  "
+          "Nothing was changed. Give the command where the study was started. To use it from other "
+          "machines, stop it with `quorra down`, and start it with --host auto.",
+          host));
+    }
+    std::this_thread::sleep_for(kPoll);
+    answering = gossip_once(directory, roster);
+  }
+}
+
 void bring_down(const StudyDirectory& directory) {
   StudyRoster roster(directory);
   stop_launching(directory, roster);
@@ -117,13 +153,19 @@ Supervisors::Supervisors(const StudyDirectory& directory, StudyRoster& roster,
       roster_(roster),
       sites_(std::move(sites)),
       remote_shell_(std::move(remote_shell)),
-      restarter_(directory, roster) {}
+      restarter_(directory, roster),
+      run_lock_(directory, roster.lock_file(StudyRoster::kRunLock)) {}
 
 void Supervisors::keep() {
   restarter_.reap();
   if (directory_.is_replaced()) {
     throw UserError(fmt::format("{} has been deleted or replaced, so the study has stopped.",
                                 directory_.path().string()));
+  }
+  if (!run_lock_.keep()) {
+    throw UserError(
+        "the study's file locks/run was deleted, and another command has since taken it over.\n  "
+        "Every acknowledged run is kept. Give the command again once that one has ended.");
   }
   roster_.refresh();
   if (roster_.tenure().kind == Tenure::Kind::kDown) {
@@ -160,7 +202,8 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience)
   StatusReader reader(directory_);
   const auto began = Clock::now();
   auto last_progress = began, last_not_serving = began;
-  std::string last_reason, last_said;
+  // A node that fails and restarts goes round the same few reasons, which is no progress.
+  std::set<std::string> reasons_seen, reasons_said;
   for (; !stop_requested; std::this_thread::sleep_for(kPoll)) {
     keep();
     const json status = reader.read();
@@ -184,8 +227,8 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience)
       fmt::print(stderr, "warning: the study is serving, but is still waiting for {}\n", reason);
       return true;
     }
-    if (std::exchange(last_reason, reason) != reason || recovering) last_progress = now;
-    if (now - began > kQuietStart && std::exchange(last_said, reason) != reason) {
+    if (reasons_seen.insert(reason).second || recovering) last_progress = now;
+    if (now - began > kQuietStart && reasons_said.insert(reason).second) {
       fmt::print(stderr, "Waiting for {}\n", reason);
     }
     if (patience && status["serving"] != true &&
@@ -225,14 +268,15 @@ void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kin
   std::set<std::string> answering = gossip_once(*directory_, roster);
   site_ = site_here(roster, study_, siting);
   check_not_in_use(*directory_, roster, site_, answering);
+  take_charge_of(*directory_, roster, site_.host, answering);
   check_not_another_machine(roster, site_.host, {});
   prepare_data_dir(*directory_, site_);
   if (!siting.group.empty()) open_to_group(path, siting.group);
 
   // What a killed `quorra run` left behind is on its way down, so it is of no use.
-  const bool was_up =
-      roster.tenure().kind == Tenure::Kind::kUp && !running_here(roster, {}).empty();
-  if (was_up && !siting.site.host.empty() && running_here(roster, site_.host).empty()) {
+  const bool was_up = roster.tenure().kind == Tenure::Kind::kUp && is_running(roster, answering);
+  if (was_up && !siting.site.host.empty() && !running_here(roster, {}).empty() &&
+      running_here(roster, site_.host).empty()) {
     throw UserError(
         fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "
                     "down` first to move it, or `quorra server` to add a host.",

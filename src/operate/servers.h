@@ -15,6 +15,12 @@ namespace quorra {
 // its turn.
 FileLock lock_for_setup(const std::filesystem::path& path);
 
+// For a command that will start this host's nodes, and has the setup lock. Stops those that a move
+// of the directory left behind, and refuses if the host is running where this machine cannot see
+// its processes. `answering` is from gossip_once(), and loses the hosts that are stopped.
+void take_charge_of(const StudyDirectory& directory, StudyRoster& roster, const std::string& host,
+                    std::set<std::string>& answering);
+
 // Stops the whole study: on this machine before it returns, and on others within seconds.
 void bring_down(const StudyDirectory& directory);
 // Stops the nodes that run on this machine; those of one host, if it is named.
@@ -32,7 +38,7 @@ class Supervisors {
   // Returns once this machine's supervisor can be called by others.
   void wait_until_listening();
   // Returns once the study is serving with these sites' nodes, saying meanwhile what it waits for;
-  // false if a stop signal came first. Gives up when nothing has changed for `patience`.
+  // false if a stop signal came first. Gives up when nothing new has happened for `patience`.
   bool wait_until_ready(std::optional<std::chrono::seconds> patience);
 
  private:
@@ -43,6 +49,7 @@ class Supervisors {
   std::vector<Site> sites_;
   std::string remote_shell_;
   Restarter restarter_;
+  LockKeeper run_lock_;
 };
 
 // What `quorra up` and `quorra run` share: the study, opened, with its servers starting.

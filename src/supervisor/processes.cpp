@@ -19,7 +19,7 @@
 namespace quorra {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 
 constexpr auto kFirstPause = 100ms;
 constexpr auto kLongestPause = 5s;
@@ -28,6 +28,9 @@ constexpr auto kSoundLife = 3s;  // a node that lived this long is restarted at 
 constexpr auto kGraceOfServers = 5s;
 constexpr auto kGraceOfLauncher = 20s;
 constexpr auto kGraceOfOverseers = 45s;
+// Long enough not to hinder the deletion of a whole study, and shorter than the second for which a
+// supervisor must be missed before its nodes start another.
+constexpr auto kWaitBeforeRetaking = 500ms;
 
 std::atomic<bool> stop_requested;
 
@@ -82,6 +85,11 @@ int spawn_detached(const std::vector<std::string>& words, const std::filesystem:
   return pid;
 }
 
+// Each word ends with a zero byte. Empty if there is no such process.
+std::string command_line_of(int pid) {
+  return read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
+}
+
 std::chrono::seconds grace_of(const std::string& name) {
   if (name == StudyRoster::kRunLock || name.starts_with(supervisor_name(""))) {
     return kGraceOfOverseers;
@@ -101,9 +109,30 @@ std::optional<int> local_pid(const StudyRoster& roster, const std::string& name)
   const int pid = FileLock::holder(roster.lock_file(name)).value_or(0);
   if (pid == 0) return std::nullopt;
   // On a shared file system the pid may be another machine's.
-  const std::string words = read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
-  const bool named = words.find('\0' + name + '\0') != std::string::npos;
+  const bool named = command_line_of(pid).find('\0' + name + '\0') != std::string::npos;
   return named ? std::optional(pid) : std::nullopt;
+}
+
+bool was_left_behind(const StudyDirectory& directory, const StudyRoster& roster,
+                     const std::string& name) {
+  constexpr auto kOption = "\0--dir\0"sv;
+  const std::optional<int> pid = local_pid(roster, name);
+  const std::string words = pid ? command_line_of(*pid) : "";
+  const size_t option = words.find(kOption);
+  if (option == words.npos) return false;
+  std::error_code gone;
+  return !std::filesystem::equivalent(&words[option + kOption.size()], directory.path(), gone);
+}
+
+bool LockKeeper::keep() {
+  if (!FileLock::is_lost(lock_file_)) {
+    lost_since_.reset();
+    return true;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  if (!lost_since_) lost_since_ = now;
+  if (now - *lost_since_ < kWaitBeforeRetaking || directory_.is_replaced()) return true;
+  return FileLock::retake(lock_file_);
 }
 
 void stop_processes(const StudyRoster& roster, const std::vector<std::string>& names) {

@@ -19,6 +19,27 @@ const std::atomic<bool>& catch_stop_signals();
 // The pid of the node (or, for kRunLock, of `quorra run`), if it is running on this machine.
 std::optional<int> local_pid(const StudyRoster& roster, const std::string& name);
 
+// Whether the node runs on this machine, but was started at a path from which the directory has
+// since been moved. It may still serve, but is about to stop.
+bool was_left_behind(const StudyDirectory& directory, const StudyRoster& roster,
+                     const std::string& name);
+
+// Keeps this process's lock in locks/, though a cleaner of old files may delete it.
+class LockKeeper {
+ public:
+  LockKeeper(const StudyDirectory& directory, std::filesystem::path lock_file)
+      : directory_(directory), lock_file_(std::move(lock_file)) {}
+
+  // Call it a few times a second. False if another process has taken the lock meanwhile, so that
+  // this one must stop. Throws UserError.
+  bool keep();
+
+ private:
+  const StudyDirectory& directory_;
+  std::filesystem::path lock_file_;
+  std::optional<std::chrono::steady_clock::time_point> lost_since_;
+};
+
 // Asks those of the named that run on this machine to stop, kills any that linger, and returns
 // when they have gone.
 void stop_processes(const StudyRoster& roster, const std::vector<std::string>& names);

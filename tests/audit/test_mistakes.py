@@ -148,7 +148,7 @@ def test_a_study_started_several_times_at_once_runs_once(make_cluster: MakeClust
     assert not study.processes()
 
 
-@pytest.mark.parametrize("while_it_is", ["stopped"])
+@pytest.mark.parametrize("while_it_is", ["running", "stopped"])
 def test_a_study_that_is_moved_keeps_its_runs(make_cluster: MakeCluster, while_it_is: str) -> None:
     old, new = make_cluster().up(), make_cluster()
     play(old, [0, 1])
@@ -162,6 +162,34 @@ def test_a_study_that_is_moved_keeps_its_runs(make_cluster: MakeCluster, while_i
         assert check_live(new) == [0, 1, 19]
     finally:
         old.kill_everything()
+
+
+@pytest.mark.parametrize("command", ["up", "server"])
+def test_the_nodes_of_a_moved_studys_old_path_are_not_taken_for_its_own(
+    make_cluster: MakeCluster, command: str
+) -> None:
+    """The old supervisor is slow to notice the move, and the other nodes still serve."""
+    old, new = make_cluster().up(), make_cluster()
+    play(old, [0])
+    with old.paused("supervisor-127.0.0.1"):
+        old.dir.rename(new.dir)
+        new.quorra(command, *([new.study_file] if command == "up" else []))
+        assert not old.processes()
+    play(new, [1])
+    assert check_live(new) == [0, 1]
+
+
+def test_a_study_moved_aside_as_it_runs_leaves_its_successor_alone(
+    make_cluster: MakeCluster,
+) -> None:
+    study, aside = make_cluster().up(), make_cluster()
+    play(study, [0, 1])
+    study.dir.rename(aside.dir)
+    play(study.up(), [2])
+    assert_holds(aside, [0, 1])
+    aside.down()
+    study.down()
+    assert_holds(study, [2])
 
 
 def test_commands_given_in_a_copy_do_not_reach_the_running_original(
@@ -218,6 +246,21 @@ def test_a_copy_made_of_hard_links_does_not_change_the_original(
     assert_holds(study, [0])
 
 
+def test_a_copy_does_not_write_through_a_link_to_the_originals_data(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    """The operator had moved nodes/ to a larger disk, and left a link to it."""
+    study, copy = stopped_with(make_cluster(), [0]), make_cluster()
+    (study.dir / "nodes").rename(tmp_path / "nodes")
+    (study.dir / "nodes").symlink_to(tmp_path / "nodes")
+    subprocess.run(["cp", "-a", study.dir, copy.dir], check=True)
+    stopped_with(study, [1])
+    if starts(copy):
+        play(copy, [2])
+        copy.down()
+    assert_holds(study, [0, 1])
+
+
 @pytest.mark.parametrize("while_it_is", ["running", "stopped"])
 def test_restoring_the_study_itself_by_mistake_costs_no_run(
     make_cluster: MakeCluster, tmp_path: Path, while_it_is: str
@@ -233,7 +276,7 @@ def test_restoring_the_study_itself_by_mistake_costs_no_run(
 # ---- Parts of a directory ----
 
 
-@pytest.mark.parametrize("lost", ["nodes"])
+@pytest.mark.parametrize("lost", ["nodes", "nodes witness", "nodes witness roster coordinators"])
 def test_the_only_maps_outlive_the_loss_of_the_servers_data(
     make_cluster: MakeCluster, lost: str
 ) -> None:
@@ -247,7 +290,7 @@ def test_the_only_maps_outlive_the_loss_of_the_servers_data(
 
 
 @pytest.mark.parametrize(
-    "lost", ["secret", "identity", "origin", "study.toml", "roster", "coordinators"]
+    "lost", ["secret", "identity", "origin", "study.toml", "roster", "coordinators", "locks"]
 )
 @pytest.mark.parametrize("while_it_is", ["running", "stopped"])
 def test_cleaning_scratch_of_old_files_costs_no_run(
@@ -271,6 +314,24 @@ def test_cleaning_scratch_of_old_files_costs_no_run(
         assert_holds(study, [0, 1, 2])
     finally:
         study.kill_everything()
+
+
+def test_two_ranks_directories_that_are_swapped_cost_no_run(make_cluster: MakeCluster) -> None:
+    study = make_cluster().up()
+    play(study, [0, 1])
+    first, second = (Path(rank["dir"]) for rank in study.nodes("rank"))
+    study.down()
+
+    def swap() -> None:
+        between = first.rename(study.home / "between")
+        second.rename(first)
+        between.rename(second)
+
+    swap()
+    if not starts(study):
+        study.down()
+        swap()
+    assert_holds(study, [0, 1])
 
 
 def test_a_data_dir_that_is_mounted_late_costs_no_run(
@@ -332,6 +393,19 @@ def test_a_study_finishes_though_a_folder_is_cleaned_away(
     release(study)
     assert run.wait(PATIENCE_S) == 0
     assert manifest_of(study) == [0, 1, 2, 3]
+
+
+def test_a_study_finishes_though_its_locks_are_cleaned_away(make_cluster: MakeCluster) -> None:
+    study = make_cluster({"runs": {"count": 4, "concurrency": 2}})
+    script_solver(study, "hold()")
+    run = study.start_run()
+    wait_until_holding(study, 2)
+    shutil.rmtree(study.dir / "locks")
+    wait_until((study.dir / "locks" / "run").exists, "`quorra run` to take its lock again")
+    release(study)
+    assert run.wait(PATIENCE_S) == 0
+    assert manifest_of(study) == [0, 1, 2, 3]
+    assert not study.processes()
 
 
 def test_a_study_whose_own_directory_is_full_can_be_stopped_and_resumed(
@@ -483,6 +557,23 @@ def test_a_renamed_host_keeps_its_runs(
     assert_holds(study, [0, 1], "--host", "127.0.0.3")
 
 
+def test_an_invitation_to_a_study_that_is_gone_does_not_join_its_successor(
+    make_cluster: MakeCluster,
+) -> None:
+    site = ("--host", "127.0.0.2", "--base-port", free_ports(1)[0])
+    old, late = make_cluster().up(*site), make_cluster()
+    invitation = old.home / "invitation"
+    old.quorra("invite", invitation)
+    old.down()
+    new = make_cluster().up(*site)
+    assert not accepts(late, "server", "--invitation", invitation, "--host", "127.0.0.3")
+    assert len(new.nodes("rank")) == 2
+
+    new.quorra("invite", invitation)
+    late.quorra("server", "--invitation", invitation, "--host", "127.0.0.3")
+    assert_holds(new, [])
+
+
 def test_hosts_that_join_at_the_same_moment_get_ranks_of_their_own(
     make_cluster: MakeCluster,
 ) -> None:
@@ -541,6 +632,29 @@ def test_a_host_left_behind_never_exports_old_maps_as_new(make_cluster: MakeClus
     study.down()
     with contextlib.suppress(quorra.QuorraError):
         assert check_live(other) == [0, 1]
+
+
+@pytest.mark.parametrize("command", ["down", "up", "export"])
+def test_a_command_from_another_login_node_works_or_says_why_not(
+    make_cluster: MakeCluster, command: str
+) -> None:
+    """That node shares the directory, but has a loopback and processes of its own."""
+    if why_no_namespaces():
+        pytest.skip(why_no_namespaces())
+    study = make_cluster().up()
+    play(study, [0])
+    study.quorra("export")
+    play(study, [1])
+    arguments = {"up": [str(study.study_file)], "export": ["--if-stale"]}.get(command, [])
+    result = on_another_machine(shlex.join(study.command(command, *arguments)))
+    if result.returncode:
+        assert "error" in result.stderr
+        assert study.status()["serving"]
+    elif command == "down":
+        assert not study.processes()
+    elif command == "export":
+        assert check_file(study) == [0, 1]
+    assert_holds(study, [0, 1])
 
 
 def test_after_a_reboot_no_process_is_taken_for_a_node_by_its_id(make_cluster: MakeCluster) -> None:

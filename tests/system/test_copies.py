@@ -441,3 +441,44 @@ def test_a_job_that_had_attached_gives_up_after_a_restore(make_cluster):
     finally:
         send_signal(job, signal.SIGKILL)
     assert runs_of(cluster)[0]["attempts"] == []
+
+
+@pytest.mark.parametrize("how", COPIERS)
+def test_the_example_launcher_claims_no_run_of_the_original_through_a_copy(
+    make_cluster: MakeCluster, how: str
+) -> None:
+    study, backup = make_cluster({"runs": {"count": 1}}).up(), make_cluster()
+    copy(study.dir, backup.dir, how)
+    example = ROOT / "examples/own-launcher/launcher.py"
+    launcher = [sys.executable, str(example), str(backup.dir), "false"]
+    result = subprocess.run(launcher, capture_output=True, text=True, timeout=PATIENCE_S)
+    runs = study.status()["runs"]
+    assert (runs["waiting"], runs["resubmitted"]) == (1, 0)
+    assert result.returncode and "is a copy" in result.stderr
+
+
+@pytest.mark.parametrize("linked", ["nodes", "nodes/rank-1", "roster"])
+def test_a_copy_is_refused_until_it_shares_nothing_through_a_link(
+    make_cluster: MakeCluster, tmp_path: Path, linked: str
+) -> None:
+    study, backup = stopped_after(make_cluster(), [0]), make_cluster()
+    (study.dir / linked).symlink_to((study.dir / linked).rename(tmp_path / "larger disk"))
+    copy(study.dir, backup.dir)
+    for command in ("export", "restore"):
+        assert f"{linked} -> " in backup.quorra(command, check=False).stderr
+    (backup.dir / linked).unlink()
+    copy(tmp_path / "larger disk", backup.dir / linked)
+    stopped_after(backup, [1])
+    assert check_live(study.up()) == [0]
+
+
+def test_a_study_that_was_set_aside_cannot_use_linked_data_that_a_restore_took(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    study, aside = stopped_after(make_cluster(), [0]), make_cluster()
+    (study.dir / "nodes").symlink_to((study.dir / "nodes").rename(tmp_path / "nodes"))
+    copy(study.dir.rename(aside.dir), study.dir)
+    study.quorra("restore")
+    stopped_after(study, [1])
+    assert "another copy" in aside.quorra("up", aside.study_file, check=False).stderr
+    assert check_live(study.up()) == [0, 1]
