@@ -22,9 +22,13 @@ constexpr int64_t kMostRanks = 4096;
 constexpr size_t kMostFields = 1000;
 constexpr double kMostSeries = 1e13;
 // The maps name their variables after the fields, beside these.
-const std::set<std::string> kReservedNames = {"cell",       "cell_x", "cell_y", "cell_z",
-                                              "percentile", "run",    "step",   "time"};
-const std::set<std::string> kReservedSuffixes = {"_lower", "_upper", "_rank_error", "_min", "_max"};
+const std::set<std::string> kReservedNames = {"cell",       "cell_x",     "cell_y", "cell_z",
+                                              "failed_run", "percentile", "run",    "step",
+                                              "threshold",  "time"};
+const std::set<std::string> kReservedPrefixes = {"parameter_", "failed_parameter_"};
+const std::set<std::string> kReservedSuffixes = {
+    "_lower", "_upper",      "_rank_error",       "_min",
+    "_max",   "_exceedance", "_exceedance_lower", "_exceedance_upper"};
 
 template <class T>
 void sort_without_repeats(std::vector<T>& values) {
@@ -50,6 +54,12 @@ std::vector<FieldSpec> read_fields(StudySection section) {
     }
     if (kReservedNames.contains(name) || std::ranges::any_of(names, names_a_bound_of)) {
       section.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
+    }
+    for (const std::string& prefix : kReservedPrefixes) {
+      if (!name.starts_with(prefix)) continue;
+      section.refuse(name, fmt::format("could clash with a parameter in the maps, whose names "
+                                       "begin with {}.\n  Rename the field.",
+                                       prefix));
     }
     StudySection table = section.section(name);
     FieldSpec& field = fields.emplace_back(FieldSpec{.name = name});

@@ -72,6 +72,10 @@ TEST(StudyFile, ImpossibleValuesAreRefusedByName) {
   EXPECT_THAT(Text{.top = top + "gauges = [-1]"}, IsRefusedWith("gauges", "negative"));
   EXPECT_THAT(Text{.server = "ranks = 2\nreplicas = 3"}, IsRefusedWith("only 2 ranks"));
   EXPECT_THAT(Text{.fields = "[fields.h]\n[fields.h_upper]"}, IsRefusedWith("h_upper", "clash"));
+  for (const std::string name : {"run", "failed_run", "threshold", "parameter_q",
+                                 "failed_parameter_q", "h_exceedance", "h_exceedance_upper"}) {
+    EXPECT_THAT(Text{.fields = "[fields.h]\n[fields." + name + "]"}, IsRefusedWith(name, "clash"));
+  }
   EXPECT_THAT(Text{.fields = ""}, IsRefusedWith("[fields.depth]"));
   EXPECT_THAT(Text{.runs = ""}, IsRefusedWith("runs.count is missing"));
   EXPECT_THAT(Text{.top = "cells = = 1"}, IsRefusedWith("dam.toml:2", "not valid TOML"));
