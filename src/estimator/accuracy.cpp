@@ -33,6 +33,7 @@ void AccuracySummary::merge(const AccuracySummary& other) {
   for (size_t i = 0; i < percentiles.size(); ++i) {
     percentiles[i].bound.merge(other.percentiles[i].bound);
     percentiles[i].measured.merge(other.percentiles[i].measured);
+    percentiles[i].at_resolution += other.percentiles[i].at_resolution;
   }
 }
 

@@ -25,16 +25,17 @@ struct ErrorTally {
 
 struct PercentileAccuracy {
   double percentile = 0;
-  ErrorTally bound;     // the guaranteed rank error of the series examined
+  ErrorTally bound;     // the guaranteed rank error of the series examined, unless at resolution
   ErrorTally measured;  // the real rank error of the series that keep their values
-  QUORRA_FIELDS(percentile, bound, measured)
+  uint64_t at_resolution = 0;  // how many of the series examined are Probe::at_resolution()
+  QUORRA_FIELDS(percentile, bound, measured, at_resolution)
 };
 
 // The answer to an AccuracyQuestion. A default-constructed summary merges with any other.
 struct AccuracySummary {
   bool guaranteed = true;  // false for the compact estimator, whose bounds are only its extremes
   uint64_t series = 0;     // how many were examined
-  // Those that were rounded to so few floats that their bounds are wide, and float64 would help.
+  // Those that vary, but were rounded to so few floats that float64 would tighten their bounds.
   uint64_t unresolved_series = 0;
   uint64_t broken_intervals = 0;                // among the kept series; anything but 0 is a bug
   std::vector<PercentileAccuracy> percentiles;  // the study's, in order

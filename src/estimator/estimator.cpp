@@ -233,11 +233,16 @@ class SlabEstimator final : public Estimator {
       summary.series += cells;
       for (size_t lane = 0; lane < cells; ++lane) {
         const auto low = to_key(minimum[lane]), high = to_key(maximum[lane]);
-        const bool may_vary = low < high || (state.runs > 1 && probes[0].blurs(low));
         summary.unresolved_series +=
-            probes[0].rounded && may_vary && high < low + kFewestStepsToResolve;
+            probes[0].rounded && low < high && high < low + kFewestStepsToResolve;
         for (size_t i = 0; i < summary.percentiles.size(); ++i) {
-          summary.percentiles[i].bound.add(readings[i][size_t(Plane::kRankErrorBound)][lane]);
+          const auto plane = [&](Plane p) { return readings[i][size_t(p)][lane]; };
+          const Real bound = plane(Plane::kRankErrorBound);
+          if (probes[i].at_resolution(plane(Plane::kLower), plane(Plane::kUpper), bound)) {
+            ++summary.percentiles[i].at_resolution;
+          } else {
+            summary.percentiles[i].bound.add(bound);
+          }
         }
       }
     }

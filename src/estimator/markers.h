@@ -143,7 +143,8 @@ class MarkerList {
         window(std::ranges::count_if(markers_, [&](const auto& m) { return m.key < threshold; }));
     const bool inside = gap.a.key < threshold && threshold < gap.b.key;
     const Real guess = inside ? Curve<Real>(gap).rank_at(threshold) : gap.b.rank;
-    return exceedance_reading(guess, fewest_up_to(probe.surely_not_above), gap.b.high, probe.runs);
+    const Real fewest = gap.b.key <= probe.surely_not_above ? gap.b.low : gap.a.low;
+    return exceedance_reading(guess, fewest, gap.b.high, probe.runs);
   }
 
   std::span<const Marker<Real>> markers_;

@@ -40,32 +40,24 @@ struct Probe {
       const double value = std::clamp(statistic.argument, -kLargest, kLargest);
       threshold = to_key<Real>(kNarrowed<Real> ? narrow(value) : value);
       surely_not_above = threshold - (kNarrowed<Real> && threshold != 0);
-      if (rounded) allow_for_round_number(value);
     } else {
       target = kind == Statistic::Kind::kMinimum ? 1 : runs;
     }
   }
 
-  // narrow() keeps values in order, except that it takes a round number past those that lie between
-  // it and its float. A threshold among them may have values on either side at two floats.
-  void allow_for_round_number(double value) {
-    const auto nearest = static_cast<float>(value);
-    const double number = nearest_round_number(nearest);
-    if (!is_round(nearest) || number == nearest) return;
-    if (value < std::min<double>(number, nearest) || value > std::max<double>(number, nearest)) {
-      return;
-    }
-    threshold = to_key(nearest) + (number > nearest);
-    surely_not_above = threshold - 2;
-  }
-
   // Whether the runs that have this key may have sent values on either side of it.
-  bool blurs(KeyOf<Real> key) const { return rounded && !is_round(to_value<Real>(key)); }
+  bool blurs(KeyOf<Real> key) const { return rounded && key != 0; }
 
   // The bound for an estimate with at least `fewest` values up to it, and `most` below it.
   Real bound(Real fewest, Real most) const {
     return std::max({position_up - fewest, most - position_down, Real(0)}) *
            (kRoundUp<Real> / runs);
+  }
+
+  // Whether a percentile is known as well as float32 allows, and its bound is wide only because
+  // several runs were rounded to its float. The page and Python repeat this rule.
+  bool at_resolution(Real lower, Real upper, Real rank_error) const {
+    return rounded && to_key(upper) <= to_key(lower) + 2 && rank_error * runs > Real(1.001);
   }
 
   Statistic::Kind kind;

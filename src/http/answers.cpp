@@ -157,9 +157,11 @@ void check_accuracy(const json& accuracy) {
   list(accuracy, "warnings");
   for (const json& field : object(accuracy, "fields")) {
     flag(field, "guaranteed");
+    whole(field, "series", UINT64_MAX);
     for (const json& figures : list(field, "percentiles")) {
       real(figures, "percentile", 100);
       object(figures, "bound");
+      whole(figures, "at_resolution", UINT64_MAX);
       whole(object(figures, "measured"), "series", UINT64_MAX);
     }
   }

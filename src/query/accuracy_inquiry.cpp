@@ -10,10 +10,15 @@ constexpr uint64_t kSeriesInPart = 1 << 18;
 
 Json summary_json(const AccuracySummary& summary) {
   Json percentiles = Json::array();
-  for (const auto& [percentile, bound, measured] : summary.percentiles) {
+  for (const auto& [percentile, bound, measured, at_resolution] : summary.percentiles) {
+    // Where every series is counted apart, 0 would read as a perfect bound.
+    const bool none_left = bound.count == 0 && at_resolution > 0;
     percentiles.push_back(
         {{"percentile", percentile},
-         {"bound", {{"worst", bound.worst}, {"mean", bound.mean()}}},
+         {"bound",
+          {{"worst", none_left ? Json() : Json(bound.worst)},
+           {"mean", none_left ? Json() : Json(bound.mean())}}},
+         {"at_resolution", at_resolution},
          {"measured",
           {{"worst", measured.worst}, {"mean", measured.mean()}, {"series", measured.count}}}});
   }
@@ -30,11 +35,21 @@ void add_warnings(const std::string& field, const AccuracySummary& summary, Json
         "{} uses the compact estimator, which has no guarantee: its bounds are only the extremes.",
         field));
   }
+  uint64_t at_resolution = 0;
+  for (const PercentileAccuracy& one : summary.percentiles) at_resolution += one.at_resolution;
+  if (at_resolution > 0) {
+    warnings.push_back(fmt::format(
+        "{} of the {} percentiles of {} examined are at float32's resolution. Each is known to "
+        "about seven digits, but its rank is not, because several runs were rounded to that same "
+        "value. They are left out of the worst and typical bounds. If the runs differ in later "
+        "digits that matter, give the field precision = \"float64\" in the next study.",
+        at_resolution, summary.series * summary.percentiles.size(), field));
+  }
   if (summary.unresolved_series > 0) {
     warnings.push_back(fmt::format(
-        "float32 cannot tell the runs' values of {} apart in {} of the {} series examined. Their "
-        "bounds allow for that, and may be wide; the measured errors do not. For tighter bounds, "
-        "give the field precision = \"float64\" in the next study.",
+        "{} varies too little for float32 in {} of the {} series examined. Their bounds allow for "
+        "that, and may be wide; the measured errors do not. For tighter bounds, give the field "
+        "precision = \"float64\" in the next study.",
         field, summary.unresolved_series, summary.series));
   }
   if (summary.broken_intervals > 0) {

@@ -54,6 +54,13 @@ std::string readable_accuracy(const json& accuracy) {
       table.push_back({name, shown(figures["percentile"]), percent(bound["worst"]),
                        percent(bound["mean"]), percent(measured["worst"]),
                        percent(measured["mean"])});
+      if (figures["at_resolution"] == 0) continue;
+      table[0].resize(table.back().size());
+      table[1].resize(table.back().size());
+      table[0].push_back("at float32's resolution,");
+      table[1].push_back("and so left out");
+      table.back().push_back(
+          fmt::format("{} of {}", shown(figures["at_resolution"]), shown(field["series"])));
     }
     measured_series += series;
   }

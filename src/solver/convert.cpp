@@ -35,65 +35,8 @@ void store(Vector values, Target target, To* out) {
   }
 }
 
-// The reciprocal of the round numbers' spacing, at each of `sizes`. The ranges end at round
-// numbers, on which both sides agree.
-template <class Tag, class Vector>
-HWY_INLINE Vector round_numbers_per_unit(Tag tag, Vector sizes) {
-  constexpr int kLast = std::size(kRoundRanges) - 1;
-  auto per_unit = hn::Zero(tag);
-#pragma GCC unroll 4
-  for (int i = kLast; i >= 0; --i) {
-    const auto inside = hn::Lt(sizes, hn::Set(tag, kRoundRanges[i].below));
-    per_unit = hn::IfThenElse(inside, hn::Set(tag, kRoundRanges[i].per_thousand / 1e3), per_unit);
-  }
-  return per_unit;
-}
-
-// narrow(), for one vector of ordinary values.
-HWY_INLINE void narrow_vector(const double* in, float* out) {
-  const hn::ScalableTag<double> doubles;
-  const hn::Rebind<float, decltype(doubles)> floats;
-  const auto values = hn::Add(hn::LoadU(doubles, in), hn::Zero(doubles));
-  const auto sizes = hn::Abs(values), thousand = hn::Set(doubles, 1e3);
-  const auto nearest = hn::PromoteTo(doubles, hn::DemoteTo(floats, sizes));
-  const auto per_unit = round_numbers_per_unit(doubles, nearest);
-  const auto number = hn::Div(hn::Mul(hn::Round(hn::Mul(nearest, per_unit)), thousand),
-                              hn::Mul(per_unit, thousand));
-  const auto taken = hn::Eq(hn::PromoteTo(doubles, hn::DemoteTo(floats, number)), nearest);
-  const auto denied = hn::And(taken, hn::And(hn::Ne(sizes, nearest), hn::Ne(sizes, number)));
-  // From 0.6 to 1.25 steps, wherever `nearest` lies between two powers of two.
-  const auto step = hn::Mul(nearest, hn::Set(doubles, 0x1.4p-24));
-  const auto moved = hn::Add(nearest, hn::CopySign(step, hn::Sub(sizes, nearest)));
-  const auto chosen = hn::IfThenElse(denied, hn::CopySign(moved, values), values);
-  hn::StoreU(hn::DemoteTo(floats, chosen), floats, out);
-}
-
-// Stores the `nearest` floats to `in`, mending the few that narrow() would not give. Looking for
-// them among floats takes half as many instructions as among doubles.
-template <Stores kStores>
-void store_narrowed(const double* in, float* nearest, float* out, size_t count) {
-  const hn::ScalableTag<float> floats;
-  const auto one = hn::Set(floats, 1), thousand = hn::Set(floats, 1e3);
-  for (size_t i = 0; i < count; i += hn::Lanes(floats)) {
-    auto values = hn::LoadU(floats, nearest + i);
-    const auto sizes = hn::Abs(values);
-    const auto per_unit = round_numbers_per_unit(floats, sizes);
-    const auto whole = hn::Round(hn::Mul(sizes, per_unit));
-    // is_round(), but for zero. A thousandth is not a float, so that range multiplies.
-    const auto number = hn::IfThenElse(hn::Lt(per_unit, one), hn::Mul(whole, thousand),
-                                       hn::Div(hn::Max(whole, one), per_unit));
-    if (!hn::AllFalse(floats, hn::Eq(number, sizes))) {
-      for (size_t j = i; j < i + hn::Lanes(floats); j += hn::Lanes(hn::ScalableTag<double>())) {
-        narrow_vector(in + j, nearest + j);
-      }
-      values = hn::LoadU(floats, nearest + i);
-    }
-    store<kStores>(values, floats, out + i);
-  }
-}
-
 // Converts whole vectors, and says whether all the values were ordinary: they fit, and the
-// processor's conversion gives the nearest float but never a false zero.
+// processor's conversion is the right one.
 template <Stores kStores, class From, class To, class Source, class Target>
 bool convert_vectors(Source source, Target target, const From* in, To* out, size_t count) {
   using Narrower = std::conditional_t<sizeof(To) < sizeof(From), To, From>;
@@ -124,18 +67,13 @@ bool convert_batches(const From* in, To* out, size_t count) {
   const hn::ScalableTag<std::common_type_t<From, To>> wider;
   const hn::Rebind<From, decltype(wider)> source;
   const hn::Rebind<To, decltype(wider)> target;
-  const size_t whole = count - count % hn::Lanes(hn::ScalableTag<float>());
+  const size_t whole = count - count % hn::Lanes(wider);
   for (size_t i = 0; i < whole; i += kBatch) {
     const size_t batch = std::min(kBatch, whole - i);
-    bool ordinary = false;
-    if constexpr (sizeof(To) < sizeof(From)) {
-      HWY_ALIGN float nearest[kBatch];
-      ordinary = convert_vectors<Stores::kCached>(source, target, in + i, nearest, batch);
-      if (ordinary) store_narrowed<kStores>(in + i, nearest, out + i, batch);
-    } else {
-      ordinary = convert_vectors<kStores>(source, target, in + i, out + i, batch);
+    if (!convert_vectors<kStores>(source, target, in + i, out + i, batch) &&
+        !convert_each(in + i, out + i, batch)) {
+      return false;
     }
-    if (!ordinary && !convert_each(in + i, out + i, batch)) return false;
   }
   return convert_each(in + whole, out + whole, count - whole);
 }
@@ -152,19 +90,6 @@ bool convert_all(const From* in, To* out, size_t count, Stores stores) {
       convert_batches<Stores::kStreamed>(in + unaligned, out + unaligned, count - unaligned);
   hwy::FlushStream();
   return fit;
-}
-
-bool only_floats(const double* values, size_t count) {
-  const hn::ScalableTag<double> doubles;
-  const hn::Rebind<float, decltype(doubles)> floats;
-  size_t i = 0;
-  for (; i + hn::Lanes(doubles) <= count; i += hn::Lanes(doubles)) {
-    const auto some = hn::LoadU(doubles, values + i);
-    const auto lost = hn::Sub(some, hn::PromoteTo(doubles, hn::DemoteTo(floats, some)));
-    if (!hn::AllFalse(doubles, hn::Gt(hn::Abs(lost), hn::Zero(doubles)))) return false;
-  }
-  return std::none_of(values + i, values + count,
-                      [](double value) { return std::abs(value - static_cast<float>(value)) > 0; });
 }
 
 bool f64_to_f32(const double* in, float* out, size_t n, Stores stores) {
@@ -186,15 +111,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace quorra {
 
-HWY_EXPORT(only_floats);
 HWY_EXPORT(f64_to_f32);
 HWY_EXPORT(f32_to_f32);
 HWY_EXPORT(f64_to_f64);
 HWY_EXPORT(f32_to_f64);
-
-bool are_floats(const double* values, size_t count) {
-  return HWY_DYNAMIC_DISPATCH(only_floats)(values, count);
-}
 
 bool convert(const double* in, float* out, size_t count, Stores stores) {
   return HWY_DYNAMIC_DISPATCH(f64_to_f32)(in, out, count, stores);

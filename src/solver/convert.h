@@ -27,10 +27,6 @@ bool convert(const float* in, float* out, size_t count, Stores stores = Stores::
 bool convert(const double* in, double* out, size_t count, Stores stores = Stores::kCached);
 bool convert(const float* in, double* out, size_t count, Stores stores = Stores::kCached);
 
-// Whether narrow() would change none of the values, NaN aside. It stops at the first that it would.
-// Call it under a DefaultArithmetic.
-bool are_floats(const double* values, size_t count);
-
 // While it lives, this thread rounds to nearest, keeps subnormals and traps nothing. Many solvers
 // trap on NaN or flush to zero, and should get an error message and the same bits all the same.
 class DefaultArithmetic {
@@ -41,6 +37,10 @@ class DefaultArithmetic {
   }
   DefaultArithmetic(const DefaultArithmetic&) = delete;
   ~DefaultArithmetic() { std::fesetenv(&solvers_); }
+
+  // Whether convert(), or any other arithmetic, has had to round since this was made. The processor
+  // keeps track of that anyway.
+  bool has_rounded() const { return std::fetestexcept(FE_INEXACT); }
 
  private:
   std::fenv_t solvers_;

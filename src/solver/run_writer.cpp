@@ -112,7 +112,7 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
       check_length(slab, values, count);
       block = store_->take(layout().value_bytes_of(slab));
       is_float() ? pack<float>(slab, values, block) : pack<double>(slab, values, block);
-      rounds = is_float() && newly_rounds(slab, values);
+      rounds = shuffle_->rounded() && !std::ranges::count(rounded_fields_, layout().field_of(slab));
     });
     if (!agree_on_call(failure, slab, !rounds)) rounded_fields_.push_back(layout().field_of(slab));
     is_float() ? shuffle_->complete(values_in<float>(block))
@@ -176,17 +176,6 @@ void RunWriter::pack(SlabIndex slab, const From* values, const Buffer& block) {
   throw UserError(
       fmt::format("{} is {}. Values must be finite: see whether the solver has diverged", where,
                   std::isnan(bad->value) ? "NaN" : "infinite"));
-}
-
-template <class Value>
-bool RunWriter::newly_rounds(SlabIndex slab, const Value* values) const {
-  if constexpr (std::is_same_v<Value, float>) {
-    return false;
-  } else {
-    if (std::ranges::count(rounded_fields_, layout().field_of(slab))) return false;
-    const DefaultArithmetic arithmetic;
-    return !are_floats(values, value_count_);
-  }
 }
 
 bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {

@@ -46,8 +46,6 @@ class RunWriter {
   void wait_for_room();
   // Returns whether `claim` holds on every rank.
   bool agree_on_call(const Result& failure, int64_t call, bool claim = true);
-  template <class Value>
-  bool newly_rounds(SlabIndex slab, const Value* values) const;
   template <class To, class From>
   void pack(SlabIndex slab, const From* values, const Buffer& block);
   void check_length(SlabIndex slab, const void* values, size_t count) const;

@@ -36,14 +36,16 @@ class Shuffle {
     if (convert_in_order<To>(values)) {
       own_.copy(values_in<To>(converted_), own);
       outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
-      return std::nullopt;
+    } else if (!own_.apply(values, own, in_place_ ? Stores::kStreamed : Stores::kCached) ||
+               !outgoing_.apply(values, values_in<To>(out_))) {
+      return find_bad<To>(values);
     }
-    if (own_.apply(values, own, in_place_ ? Stores::kStreamed : Stores::kCached) &&
-        outgoing_.apply(values, values_in<To>(out_))) {
-      return std::nullopt;
-    }
-    return find_bad<To>(values);
+    rounded_ = arithmetic.has_rounded();
+    return std::nullopt;
   }
+
+  // Whether the last pack() changed a value, which may have been a ghost cell's.
+  bool rounded() const { return rounded_; }
 
   // Collective. Fills the rest of `block`.
   template <class T>
@@ -93,6 +95,7 @@ class Shuffle {
   Extents out_extents_, in_extents_;  // in values, not bytes
   Buffer out_, in_;
   Buffer converted_;  // this rank's values, if most are scattered
+  bool rounded_ = false;
   bool exchanges_ = false;
   bool in_place_ = true;  // in_extents_ are in the block, and in_ is not needed
 };

@@ -57,8 +57,9 @@ const Route kRoutes[] = {
      {"run":1,"attempt":2,"state":"live","owner":"","progress":0.5}]}]})",
      [](json page) { readable_runs(page["runs"]); }},
     {"/v1/accuracy",
-     R"({"runs":3,"stride":1,"warnings":["w"],"fields":{"depth":{"guaranteed":true,"percentiles":[
-     {"percentile":50,"bound":{"worst":0.1,"mean":0},"measured":{"worst":0,"mean":0,"series":8}}]}}})",
+     R"({"runs":3,"stride":1,"warnings":["w"],"fields":{"depth":{"guaranteed":true,"series":9,
+     "percentiles":[{"percentile":50,"bound":{"worst":0.1,"mean":0},"at_resolution":2,
+     "measured":{"worst":0,"mean":0,"series":8}}]}}})",
      [](json accuracy) { readable_accuracy(accuracy); }},
     {"/v1/snapshot",
      R"({"epoch":2,"runs":2,"manifest":[7,1],"pin_seconds":600,"planned_runs":9,"failed":[3]})",

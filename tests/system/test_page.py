@@ -9,6 +9,7 @@ from typing import Any, Iterator
 import numpy as np
 import pytest
 
+import quorra
 from support import mixed_mesh
 from support.browser import Browser, Reading, number
 from support.cluster import Cluster, MakeCluster, Node, wait_until
@@ -351,3 +352,23 @@ def test_study_without_geometry_shows_every_cell_against_time(
     assert "m/s" in check_map(page, expected, 60, 4)[0].text
     page.click(40.5 / 60, 0.5 / 4)
     assert number(page.rows("cell-body")[1][1]) == pytest.approx(expected[0, 40], rel=DIGITS)
+
+
+def test_cells_at_float32s_resolution_do_not_set_the_scale_of_the_rank_error(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(GRID | {"steps": 1}).up()
+    levels = np.random.default_rng(0).uniform(1, 2, (10, 20, 50))
+    levels[:, :, :10] = 1.23456789  # dry, and so at the level of the bed
+    for run_id, level in enumerate(levels):
+        with quorra.attach(np.arange(level.size), dir=cluster.dir, run=run_id) as run:
+            run.send("depth", 0, level.ravel())
+    page.open(page_link(cluster))
+    page.press("#statistic [value=p50]")
+    page.select("quantity", "rankError")
+    page.wait_for_caption("20% at float32's resolution")
+    assert 'precision = "float64"' in page.caption
+    dry, wet = reading_at(page, 0.1, 0.5), reading_at(page, 0.7, 0.5)
+    assert (dry.value, wet.value) == (50, 10)
+    assert "seven digits" in dry.text and "seven digits" not in wet.text
+    assert wet.colour == dry.colour  # the colour bar ends at 10

@@ -9,7 +9,7 @@ from quorra.errors import (
     Refused,
     Unavailable,
 )
-from quorra.results import open
+from quorra.results import at_resolution, open
 from quorra.solver import Run, attach
 
 __all__ = [
@@ -21,6 +21,7 @@ __all__ = [
     "Refused",
     "Run",
     "Unavailable",
+    "at_resolution",
     "attach",
     "open",
 ]

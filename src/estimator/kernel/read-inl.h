@@ -79,19 +79,6 @@ class StripReader {
     return max(ranks, 0) * (kRoundUp<Real> / probe.runs);
   }
 
-  // `exact` or `blurred`, as Probe::blurs() says of each estimate. Few series' differ.
-  static HWY_INLINE Reals choose_bound(const Probe<Real>& probe, Keys estimate, Reals exact,
-                                       Reals blurred) {
-    Key keys[kLanes<Key>];
-    estimate.store(keys);
-    uint32_t blurs = 0;
-    for (uint32_t lanes = (exact != blurred).bits(); lanes != 0; lanes &= lanes - 1) {
-      const int lane = std::countr_zero(lanes);
-      blurs |= probe.blurs(keys[lane]) << lane;
-    }
-    return pick(Bools::from_bits(blurs), blurred, exact);
-  }
-
   static HWY_INLINE Planes read_sorted(const Keys* sorted, const Probe<Real>& probe) {
     const auto up_to = [&](Keys limit) HWY_ATTR {
       Keys count = 0;
@@ -105,7 +92,7 @@ class StripReader {
     const Keys key = sorted[size_t(probe.target) - 1];
     if (probe.kind != kPercentile || !probe.rounded) return interval(key, key, key, 0);
     return interval(key, key, key,
-                    choose_bound(probe, key, 0, bound(probe, up_to(key - 1), up_to(key))));
+                    pick(key == 0, Reals(0), bound(probe, up_to(key - 1), up_to(key))));
   }
 
   static HWY_INLINE Reals fewest_up_to(const List& list, Keys key) {
@@ -166,8 +153,7 @@ class StripReader {
     if (!probe.rounded) return interval(estimate, below_lower + 1, upper, exact);
     const Reals blurred =
         bound(probe, fewest_up_to(list, estimate - 1), most_up_to(list, estimate));
-    return interval(estimate, below_lower + 1, upper,
-                    choose_bound(probe, estimate, exact, blurred));
+    return interval(estimate, below_lower + 1, upper, pick(estimate == 0, exact, blurred));
   }
 
   static HWY_INLINE Planes exceedance(const List& list, const Probe<Real>& probe) {
@@ -178,7 +164,8 @@ class StripReader {
     gap.a = pick(index > kTop, gap.b, gap.a), gap.b = pick(index == 0, gap.a, gap.b);
     const Bools inside = (gap.a.key < threshold) & (threshold < gap.b.key);
     return shares(pick(inside, Curve<Real>(gap).rank_at(threshold), gap.b.rank),
-                  fewest_up_to(list, probe.surely_not_above), gap.b.high, probe.runs);
+                  pick(gap.b.key > probe.surely_not_above, gap.a.low, gap.b.low), gap.b.high,
+                  probe.runs);
   }
 };
 

@@ -81,9 +81,7 @@ class Slab:
             return np.zeros(sent.shape[1], bool)
         estimate, lower, upper, bound = shown.transpose(1, 0, 2)
         exact = exact_quantiles(sent, percentiles)
-        # As sent, but a round number counts as equal to its float. Smaller ones are floats.
-        is_round = (sent % 1000 == 0) & (np.abs(sent) < 1e9)
-        held = np.where(is_round, sent.astype(self._precision), sent)[:, None, :]
+        held = sent[:, None, :]
         wanted = np.array(percentiles)[:, None] / 100
         below, up_to = (held < estimate).mean(axis=0), (held <= estimate).mean(axis=0)
         error = np.maximum(below - wanted, wanted - up_to)

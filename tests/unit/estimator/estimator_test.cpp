@@ -184,13 +184,11 @@ TEST(Accuracy, TheCompactFormIsCloseButPromisesNothing) {
 }
 
 TEST(Accuracy, CountsSeriesWhoseSpreadFloat32CannotResolve) {
-  const auto around = [](double spread, bool rounded = true, double centre = 101325) {
-    const auto sent = [=](size_t, float z) { return narrow(centre + spread * z); };
+  const auto around = [](double spread, bool rounded = true) {
+    const auto sent = [=](size_t, float z) { return narrow(101325 + spread * z); };
     return accuracy_on(drawn_runs(100, 20, sent), {}, rounded).unresolved_series;
   };
   EXPECT_EQ(around(0.05, /*rounded=*/false), 0);
-  EXPECT_EQ(around(1e-6), 20);
-  EXPECT_EQ(around(1e-6, true, 101325.3), 20);
   EXPECT_EQ(around(0), 0);
   EXPECT_EQ(around(0.05), 20);
   EXPECT_EQ(around(50), 0);

@@ -73,16 +73,12 @@ TEST(Rounding, RankBoundsAndIntervalsHoldForTheDoublesAsSent) {
       const auto [estimate, lower, upper, bound] = readings[i];
       const double exact = exact_quantile(sent, kAsked[i]);
       EXPECT_TRUE(lower <= exact && exact <= upper) << kAsked[i];
-      std::vector<double> equated = sent;  // 0.1 counts as equal to its float
-      if (is_round(estimate))
-        std::ranges::replace(equated, nearest_round_number(estimate), estimate);
-      std::ranges::sort(equated);
-      EXPECT_LE(rank_error(equated, kAsked[i], estimate), bound + 1e-15) << kAsked[i];
+      EXPECT_LE(rank_error(sent, kAsked[i], estimate), bound + 1e-15) << kAsked[i];
     }
   });
 }
 
-TEST(Rounding, ExceedanceBoundsHoldAtAndBesideRoundNumbers) {
+TEST(Rounding, ExceedanceBoundsHoldAtAndBesideAnAtom) {
   std::vector<Statistic> statistics;
   for (const double centre : kCentres) {
     for (const double threshold : {centre, double{float(centre)}, centre + 1e-10, centre - 1e-10}) {
@@ -98,19 +94,42 @@ TEST(Rounding, ExceedanceBoundsHoldAtAndBesideRoundNumbers) {
   });
 }
 
-TEST(Rounding, ARoundConstantIsExactAtEveryEpoch) {
-  const std::vector<double> constants = {0, 1e-6, 0.1, -9.81, 273.15, 101325, 2.5e7};
+TEST(Rounding, ZerosAndFloatsKeepTheirBoundsAndOtherConstantsAreCountedApart) {
+  const std::vector<double> constants = {0, 1e-6, 0.1, -9.81, 1.0 / 3, 101325, 2.5e7};
   const Runs<float> all = narrowed(Runs<double>(100, constants));
   FoldedSlab<float> slab({}, {.cells = uint32_t(constants.size())});
   while (slab.runs() < all.size()) {
     slab.fold(all, 7);
-    const auto readings = slab.read(percentile_statistics(kAsked), /*rounded=*/true);
-    for (size_t cell = 0; cell < constants.size(); ++cell) {
-      for (const auto& [estimate, lower, upper, bound] : readings[cell]) {
-        ASSERT_EQ(estimate, static_cast<float>(constants[cell]));
-        ASSERT_EQ(bound, 0) << constants[cell];
+    for (const bool rounded : {false, true}) {
+      const auto readings = slab.read(percentile_statistics(kAsked), rounded);
+      for (size_t cell = 0; cell < constants.size(); ++cell) {
+        for (const auto& [estimate, lower, upper, bound] : readings[cell]) {
+          ASSERT_EQ(estimate, static_cast<float>(constants[cell]));
+          ASSERT_EQ(bound == 0, !rounded || constants[cell] == 0) << constants[cell];
+        }
+      }
+      const auto summary = decode<AccuracySummary>(slab.answer(AccuracyQuestion{1, rounded}));
+      for (const PercentileAccuracy& one : summary.percentiles) {
+        ASSERT_EQ(one.at_resolution, rounded ? constants.size() - 1 : 0);
+        ASSERT_EQ(one.bound.count + one.at_resolution, constants.size());
+        ASSERT_EQ(one.bound.worst, 0);
       }
     }
+  }
+}
+
+// A series that still has all of its values has a closed interval too, but its rank is known.
+TEST(Rounding, RunsThatShareNoFloatAreNeverCountedApart) {
+  std::mt19937_64 random(5);
+  Runs<float> all(100, std::vector<float>(16));
+  for (size_t cell = 0; cell < 16; ++cell) {
+    for (auto& run : all) run[cell] = narrow(std::normal_distribution()(random));
+  }
+  FoldedSlab<float> slab({}, {.cells = 16});
+  while (slab.runs() < all.size()) {
+    slab.fold(all, 1);
+    const auto summary = decode<AccuracySummary>(slab.answer(AccuracyQuestion{.rounded = true}));
+    for (const auto& one : summary.percentiles) ASSERT_EQ(one.at_resolution, 0) << slab.runs();
   }
 }
 

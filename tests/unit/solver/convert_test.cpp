@@ -41,45 +41,37 @@ TEST(Convert, GivesTheBitsOfNarrow) {
   }
 }
 
-TEST(Convert, GivesARoundNumbersFloatToNothingElse) {
-  for (const double number :
-       {1e-6, 0.01, 0.1, -0.125, 1.0, 273.15, 1e3, 101325.0, 1e6, 999'999e3}) {
-    const auto own = static_cast<float>(number);
-    EXPECT_EQ(narrow(number), own);
-    EXPECT_EQ(narrow(own), own);
-    for (const double value : {number, double{own}, number * (1 + 1e-15), number * (1 - 1e-15),
-                               own * (1 + 2e-8), own * (1 - 2e-8)}) {
-      EXPECT_EQ(narrow(value) == own, value == number || value == own) << value;
-      expect_converted<double, float>(value, true);
-    }
-  }
-  expect_converted<double, float>(1e9 - 1, true);
-}
-
-TEST(Convert, MissesNoRoundNumberInAnyRange) {
-  std::vector<double> in;
-  for (const auto [below, per_thousand] : kRoundRanges) {
-    for (double k = 1; k * 1e3 / per_thousand <= below; ++k) {
-      // Each among plain values, so that no neighbour draws attention to it.
-      in.push_back(k * 1e3 / per_thousand * (1 + 1e-12));
-      in.insert(in.end(), 15, 1.2345);
-    }
-    std::vector<float> out(in.size());
-    ASSERT_TRUE(convert(in.data(), out.data(), in.size()));
-    for (size_t i = 0; i < in.size(); i += 16) ASSERT_EQ(out[i], narrow(in[i])) << in[i];
-    in.clear();
-  }
-}
-
 TEST(Convert, NoticesOneValueThatIsNotAFloat) {
-  std::vector<double> values(kCount, 0.1f);
-  values[7] = NAN;  // as in a ghost cell
-  EXPECT_TRUE(are_floats(values.data(), kCount));
-  for (double& value : values) {
-    const double kept = std::exchange(value, 0.1);
-    EXPECT_FALSE(are_floats(values.data(), kCount));
-    value = kept;
+  const auto rounds = [](const auto& in) {
+    std::vector<float> out(in.size());
+    std::feraiseexcept(FE_INEXACT);  // as the solver's own arithmetic will have
+    const DefaultArithmetic arithmetic;
+    EXPECT_TRUE(convert(in.data(), out.data(), in.size(), Stores::kStreamed));
+    return arithmetic.has_rounded();
+  };
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (const float exact : {0.1f, -0.0f, 1e-40f, 3.4e38f}) {
+      EXPECT_FALSE(rounds(std::vector<float>(kCount + 1, exact))) << exact;
+      EXPECT_FALSE(rounds(std::vector<double>(5001, exact))) << exact;
+      std::vector<double> values(kCount + 1, exact);
+      for (double& value : values) {
+        for (const double inexact : {0.1, 1 + 0x1p-52, -1e-40, 1e-300, Limits::denorm_min()}) {
+          value = inexact;
+          ASSERT_TRUE(rounds(values)) << inexact << " on " << hwy::TargetName(target);
+        }
+        value = exact;
+      }
+    }
   }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Convert, GivesTheNearestFloatButNeverAFalseZero) {
+  for (const double value : {0.1, 0.1 + 1e-12, 700.0000001, 101325.001, 1e-40, -3.6e-45}) {
+    EXPECT_EQ(narrow(value), static_cast<float>(value));
+  }
+  EXPECT_EQ(narrow(-1e-300), -std::numeric_limits<float>::denorm_min());
 }
 
 TEST(Convert, RejectsWhatTheFieldCannotHold) {

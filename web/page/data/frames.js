@@ -46,13 +46,15 @@ export class Frames {
         quantity,
         field,
         positions ? layers.map((one) => pick(one, positions)) : layers,
+        runs,
       );
     });
     if (rescaling) {
+      const { values, apart } = readings.pop();
       this.#automatic = {
         purpose,
         runs,
-        range: quantity.range(...extremes(readings.pop().values)),
+        range: quantity.range(...extremes(values.filter((_, i) => !apart[i]))),
       };
     }
 

@@ -1,6 +1,7 @@
 // What the map can show. For a choice (see choice.js), each quantity gives:
 //   ask       the statistics and planes that it needs
 //   value     a cell's value, from those layers and then, if it `compares`, the earlier epoch's
+//   apart     optionally, whether a cell is left out when the colour bar's range is chosen
 //   title, palette; and legend and units, which are by default the field's
 //   range     the ends of its colour bar, given the least and the greatest of its values
 import { counted, figure, roundRange, withUnits } from "../numbers.js";
@@ -18,6 +19,17 @@ export function statisticName(statistic) {
 export const zeroName = (field) => (DEPTH_LIKE.test(field) ? "dry" : "zero");
 
 const fromZero = (_, high) => roundRange(0, high);
+
+const keyOf = (bits) => (bits < 0 ? -(bits & 0x7fffffff) : bits);
+const pair = new Float32Array(2);
+const pairBits = new Int32Array(pair.buffer);
+
+// The percentile is known to float32's seven digits, but its rank is not (docs/accuracy.md).
+function atResolution(i, [bound, , lower, upper], runs) {
+  if (!(lower instanceof Float32Array && bound[i] * runs > 1.001)) return false;
+  [pair[0], pair[1]] = [lower[i], upper[i]];
+  return keyOf(pairBits[1]) - keyOf(pairBits[0]) <= 2;
+}
 
 export const QUANTITIES = {
   percentile: {
@@ -69,8 +81,9 @@ export const QUANTITIES = {
     legend: "error bound",
     needs: ["statistic"],
     guaranteed: true,
-    ask: ({ statistic }) => ({ statistics: statistic, planes: "rank_error,estimate" }),
+    ask: ({ statistic }) => ({ statistics: statistic, planes: "rank_error,estimate,lower,upper" }),
     value: (i, [bound]) => 100 * bound[i],
+    apart: atResolution,
     title: ({ field, statistic }) =>
       `${field}, guaranteed bound on the rank error of the ${statisticName(statistic)}`,
     units: "percentile points",
@@ -95,8 +108,8 @@ export const QUANTITIES = {
   },
 };
 
-// Each cell's value, and whether every layer is zero there.
-export function evaluate(quantity, field, layers) {
+// Each cell's value, whether every layer is zero there, and whether it is counted apart.
+export function evaluate(quantity, field, layers, runs) {
   const negligible = DEPTH_LIKE.test(field) ? DRY_BELOW : 0;
   const values = new layers[0].constructor(layers[0].length);
   const zero = new Uint8Array(values.length).fill(1);
@@ -104,5 +117,7 @@ export function evaluate(quantity, field, layers) {
   for (const layer of layers) {
     for (let i = 0; i < values.length; ++i) if (!(Math.abs(layer[i]) <= negligible)) zero[i] = 0;
   }
-  return { values, zero };
+  const apart = new Uint8Array(values.length);
+  if (quantity.apart) apart.forEach((_, i) => (apart[i] = quantity.apart(i, layers, runs)));
+  return { values, zero, apart };
 }

@@ -1,6 +1,15 @@
 // Draws a frame as a figure that stands by itself: title, map, axes, colour bar and provenance.
 import { zeroName } from "../data/quantities.js";
-import { axisLabel, counted, exactly, middleOf, placeOn, ticks, timeAxis } from "../numbers.js";
+import {
+  axisLabel,
+  counted,
+  exactly,
+  figure,
+  middleOf,
+  placeOn,
+  ticks,
+  timeAxis,
+} from "../numbers.js";
 import { PALETTES, ZERO_COLOUR } from "./palettes.js";
 
 const INK = "#1c2733";
@@ -14,7 +23,15 @@ export function captionOf(frame, study) {
   const when = plane.showsTime ? "" : placeOn(time, middleOf(time, choice.step));
   const basis = `${counted(frame.runs, "run")} of ${study.name}, epoch ${frame.epoch}`;
   const sampled = frame.pictures.at(-1).patch.sampling;
-  return [when, plane.caption, basis, sampled].filter(Boolean).join("  ·  ");
+  return [when, plane.caption, basis, sampled, apartNote(frame)].filter(Boolean).join("  ·  ");
+}
+
+function apartNote({ pictures }) {
+  const { values, apart } = pictures.at(-1);
+  if (!apart.includes(1)) return "";
+  const drawn = values.reduce((sum, value) => sum + !Number.isNaN(value), 0);
+  const share = figure((100 * apart.reduce((sum, one) => sum + one)) / drawn, 2);
+  return `${share}% at float32's resolution (to rank them, use precision = "float64")`;
 }
 
 export function drawFigure(context, frame, camera, study) {

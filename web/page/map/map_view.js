@@ -118,7 +118,8 @@ export class MapView {
     const value = withUnits(figure(reading.value, 5), this.#frame.scale.units);
     const remark = reading.zero ? ` (${zeroName(this.#frame.choice.field)})` : "";
     const step = "step" in reading ? `, step ${reading.step}` : "";
-    readout.textContent = `${value}${remark}\ncell ${reading.cell}${step}`;
+    const apart = reading.apart ? "\nknown to float32's seven digits, but not its rank" : "";
+    readout.textContent = `${value}${remark}${apart}\ncell ${reading.cell}${step}`;
     [readout.style.left, readout.style.top] = this.#pointer.map((pixels) => `${pixels}px`);
   }
 

@@ -6,7 +6,7 @@ const EDGE_OPACITY = 215;
 const packed = (rgb) => new Uint32Array(Uint8Array.of(...rgb, 255).buffer)[0];
 
 // `patch` is described in surfaces/surface.js, and has a value for each pixel.
-export function paint(patch, { values, zero }, { range: [low, high], palette }) {
+export function paint(patch, { values, zero, apart }, { range: [low, high], palette }) {
   const { width, height, positions } = patch;
   const colours = Uint32Array.from(PALETTES[palette], packed);
   const zeroColour = packed(ZERO_COLOUR);
@@ -30,7 +30,7 @@ export function paint(patch, { values, zero }, { range: [low, high], palette }) 
 
   const canvas = new OffscreenCanvas(width, height);
   canvas.getContext("2d").putImageData(image, 0, 0);
-  return { patch, values, zero, canvas, below, above, zeros };
+  return { patch, values, zero, apart, canvas, below, above, zeros };
 }
 
 function outlineCells({ data, width }, positions) {
@@ -43,7 +43,7 @@ function outlineCells({ data, width }, positions) {
 
 // The cell that the finest picture shows at `place`, and its value; or null.
 export function readAt(pictures, place) {
-  for (const { patch, values, zero } of pictures.toReversed()) {
+  for (const { patch, values, zero, apart } of pictures.toReversed()) {
     const [column, row] = [patch.width, patch.height].map((size, axis) => {
       const [low, high] = patch.extent[axis];
       return Math.floor(((place[axis] - low) / (high - low)) * size);
@@ -51,7 +51,9 @@ export function readAt(pictures, place) {
     if (column < 0 || column >= patch.width || row < 0 || row >= patch.height) continue;
     const pixel = row * patch.width + column;
     const at = patch.positions ? patch.positions[pixel] : pixel;
-    return at < 0 ? null : { ...patch.identify(at), value: values[pixel], zero: zero[pixel] === 1 };
+    if (at < 0) return null;
+    const flags = { zero: zero[pixel] === 1, apart: apart[pixel] === 1 };
+    return { ...patch.identify(at), value: values[pixel], ...flags };
   }
   return null;
 }
