@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from audit.checker.promises import violations
-from audit.rig import human_faults
+from audit.rig import directory_faults, human_faults
 from audit.rig.faults import faults_in
 from audit.rig.layouts import LAYOUTS
 from audit.rig.stranger import why_no_stranger
@@ -23,4 +23,12 @@ def test_every_promise_is_kept_whatever_people_do(tmp_path: Path, who: str) -> N
         for name, fault in FAULTS.items():
             if name.startswith("stranger") == (who == "stranger"):
                 fault.play(rig)
+    assert not violations(rig.history()), f"the study and its record are in {tmp_path}"
+
+
+def test_every_promise_is_kept_whatever_is_done_to_a_hosts_directory(tmp_path: Path) -> None:
+    rig = LAYOUTS["six"].rig(tmp_path, 1, {}, rate=4)
+    with rig.playing():
+        for fault in faults_in(directory_faults).values():
+            fault.play(rig)
     assert not violations(rig.history()), f"the study and its record are in {tmp_path}"
