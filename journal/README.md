@@ -42,6 +42,7 @@ two, and then whichever part you mean to change.
 - [Whose directory it is](directories.md): refusing what others can change, groups, and hosts that come back.
 - [File descriptors](descriptors.md): admitting only the runs whose links all fit.
 - [Copies of a study](copies.md): how a directory knows that it is one, and why nobody follows a leader that is behind.
+- [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.
 - [Pacing](pacing.md): spacing out starts, so that runs do not all finish together.

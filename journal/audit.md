@@ -273,7 +273,7 @@ These failed on 9d9f15e too, and have since been mended, except for the page tha
 | A stranger locks a readable `maps.nc`. | `quorra.open` failed with "HDF error". |
 | A stranger's process has a job's environment. | The launcher, running as root, killed it. |
 
-These still failed on 9d9f15e, or later. The test of each joins the suite with its mend.
+These too failed on 9d9f15e, or later, and now pass. [Starting a study](starting.md) has their causes and mends.
 
 | What is done | What happened |
 |---|---|

@@ -657,6 +657,18 @@ def test_a_command_from_another_login_node_works_or_says_why_not(
     assert_holds(study, [0, 1])
 
 
+def test_a_start_that_fails_on_another_host_leaves_the_study_up(make_cluster: MakeCluster) -> None:
+    """That host has a name of its own, so it is not refused, but it cannot reach the servers."""
+    if why_no_namespaces():
+        pytest.skip(why_no_namespaces())
+    study = make_cluster().up()
+    play(study, [0])
+    up = study.command("up", study.study_file, "--host", "127.0.0.3", "--timeout", 2)
+    assert "cannot serve" in on_another_machine(shlex.join(up)).stderr
+    assert study.status()["serving"]
+    assert_holds(study, [0])
+
+
 def test_after_a_reboot_no_process_is_taken_for_a_node_by_its_id(make_cluster: MakeCluster) -> None:
     if why_no_namespaces():
         pytest.skip(why_no_namespaces())

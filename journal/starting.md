@@ -1,0 +1,40 @@
+# Starting a study
+
+## The problem
+
+A command decided whether a study was up from one fact: that a process on this machine held a lock in `locks/`.
+[The audit](audit.md#mistakes-and-strangers) found three ways in which that misleads, and four other holes in a start.
+
+| What was done | Cause | Mend |
+|---|---|---|
+| `up` or `export` on another login node | No lock had a local holder, so the command took the study for one that it had started, and stopped it on failing. | A study is up if a lock is held or a host answers, anywhere. A command whose own host is running where it cannot see the processes refuses. |
+| `locks/` deleted | The holders had locks on deleted files, so every lock looked free. | Each node, and `quorra run`, takes its lock again. A node that finds another holder stops. A command waits for a supervisor that answers but has no lock. |
+| A running study moved, and started at once | The locks moved too, and the old nodes serve until they notice the move. `up` saw a serving study and returned, and then they stopped. | A node whose command line names another directory is stopped first. |
+| A copy with `nodes/` as a link | The copy counted as holding its own data. | A copy with links that lead out of it is refused. Data behind a link is marked with its timeline, as under `--data-dir`. |
+| Data deleted, or ranks swapped | Any change in what the study waited for counted as progress, and a node that keeps restarting alternates between reasons. | Only a reason that has not been seen before is progress. |
+| An old invitation | Nothing asked whether the study was still there. | A new directory is made only once a host has answered. |
+
+## Choices
+
+These were chosen from reading the code. The alternatives were not built.
+
+**The moved study** failed one time in four, when `up` finished before the old supervisor's next look at its
+directory, which comes every 100 ms. Freezing that supervisor holds the race open, and the test that does so
+failed on the old code for both `up` and `server`.
+
+**Locks are taken again, after half a second.** Nodes could have stopped instead, but then a cleaner of scratch
+would end a study that nobody is watching. Taking a lock again at once would put files back under an `rm -r` of the
+whole study. Waiting over a second would let nodes start a second supervisor.
+
+**Links are refused, not followed and copied.** The data may be large, and the original may be writing it.
+
+**An invitation is tried from a temporary directory.** Otherwise the refused invitation's secret would stay in
+`--dir`, and the next, good invitation would be refused as another study's.
+
+## What is left
+
+- `quorra export` of a study whose data has all gone takes its full minute to give up.
+- A start that fails on a new host of a running study leaves that host's supervisor running, and in the roster.
+- An old invitation given for a directory that has already joined is not tried. The host waits for the others, as after a reboot.
+- `examples/own-launcher` reads `origin` itself, so that it needs only the standard library. It compares inodes and the
+  path, but not the birth time, so it can miss a backup that was written over the study's own files.
