@@ -1,4 +1,4 @@
-"""The estimator's real and guaranteed errors, beside classic Robbins-Monro (docs/accuracy.md)."""
+"""The estimator's real and guaranteed errors, beside classic Robbins-Monro (docs/reference/accuracy.md)."""
 
 import argparse
 import json

@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each design decision: the problem, what was tried and measured, and the wrong guesses.
-[docs/architecture.md](../docs/architecture.md) says what the system is; this says why. Read the first
+[docs/internals/architecture.md](../docs/internals/architecture.md) says what the system is; this says why. Read the first
 two, and then whichever part you mean to change.
 
 ## The design

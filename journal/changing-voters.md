@@ -23,7 +23,7 @@ A scenario written from that reasoning failed on the old code.
   left to publish, since a change then gains nothing.
 
 A rank that dies between its answer and the publication is still needed, if the voters have no slack. That is
-the same as dying just after, and is the limit that [protocol.md](../docs/protocol.md) states.
+the same as dying just after, and is the limit that [protocol.md](../docs/internals/protocol.md) states.
 
 ## The other seed was the test's fault
 

@@ -3,7 +3,7 @@
 **Problem.** The starting design had six steps for an epoch, three kinds of etcd key, abort entries,
 and a takeover that it called "not yet proved". Its own research had shown that etcd can forget an
 acknowledged write. Each extra step is more for a model and a simulation to cover, so we asked of each
-one what would break without it. [docs/protocol.md](../docs/protocol.md) is the result.
+one what would break without it. [docs/internals/protocol.md](../docs/internals/protocol.md) is the result.
 
 | question | options | choice, and why |
 |---|---|---|
@@ -25,7 +25,7 @@ one what would break without it. [docs/protocol.md](../docs/protocol.md) is the 
 - **That the ranks' marks are witness enough.** Roll back every rank's directory of a stopped study,
   and with etcd rebuilt from them nothing would notice. Hence the witness file.
 - **That the takeover rule was right on paper.** The model broke it in three ways at once; see
-  [docs/protocol.md](../docs/protocol.md) for the rules that it has now.
+  [docs/internals/protocol.md](../docs/internals/protocol.md) for the rules that it has now.
 - **That the ledger is small.** A new leader read it from etcd in one request, and simulated studies
   are too short to object. On a real etcd, on a busy machine, a request for 200,000 entries of 90 bytes
   timed out after 4 s, so no leader could ever have followed. In pages of 1,000 they took 7.7 s, and

@@ -16,7 +16,7 @@ copied out of the estimator, copied to aligned memory, sent, received, checked, 
 ## What we kept
 
 1. **Bundles go to the disk from where they lie.** Large ones are padded to whole blocks
-   ([formats.md](../docs/formats.md)), so neither the primary nor a backup copies them to write them.
+   ([formats.md](../docs/internals/formats.md)), so neither the primary nor a backup copies them to write them.
    Files from before still read. Codes leave the estimator slab by slab, while they are in the cache.
 2. **The pool cuts and joins.** It kept whole buffers by size, so the pages of the warm-up's large
    records were of no use to later frames. Peak memory fell by 4 to 12% on the four workloads below.

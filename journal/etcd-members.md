@@ -21,7 +21,7 @@ member. Two founders may race, but only one can win, and timeouts only clear up 
 argument holds for one roster. Keepers that disagree wildly about the roster, and cannot hear each
 other, could form two generations; the ranks' terms keep the ledger safe even then.
 
-The rules are pure functions, in `src/etcd/membership.cpp`.
+The rules are pure functions, in `src/cluster/etcd/membership.cpp`.
 
 ## What went wrong
 

@@ -1,6 +1,6 @@
 # What the load benchmarks found
 
-[docs/benchmarks.md](../docs/benchmarks.md) says what each one does. The figures here were taken while
+[docs/evidence/benchmarks.md](../docs/evidence/benchmarks.md) says what each one does. The figures here were taken while
 finding faults, on a 32-core machine that was running 2 to 7 times as much as it had cores for. Counts and
 profiles can be trusted; times are far worse than a quiet machine's.
 

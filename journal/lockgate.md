@@ -1,6 +1,6 @@
 # What 48 real machines taught us
 
-[docs/lockgate.md](../docs/lockgate.md) has the results. This is what went wrong on the way to them.
+[docs/evidence/lockgate.md](../docs/evidence/lockgate.md) has the results. This is what went wrong on the way to them.
 
 ## The cure for slow ranks was the disease
 

@@ -2,7 +2,7 @@
 
 **Problem.** The promises must hold through faults that last milliseconds and combine rarely. Tests
 on real processes try a few dozen such combinations a minute, and cannot replay one.
-[docs/testing.md](../docs/testing.md) describes what was built. This is why, and what it found.
+[docs/internals/testing.md](../docs/internals/testing.md) describes what was built. This is why, and what it found.
 
 ## What the model found
 
@@ -93,7 +93,7 @@ counted, a leader whose clock had stopped admitted it, and the true leader refus
 called that a lost run. Attempts that start after their run was counted were made exempt, and must
 [now](weakened-tests.md) be refused for that very reason. Seed 1874 failed in the same way, and its trace is the same up to the
 refusal, before and after. The system did not change. It admits from the decided ledger, so an etcd
-that forgets can take an admission back, as [the protocol](../docs/protocol.md#attempts) now says.
+that forgets can take an admission back, as [the protocol](../docs/internals/protocol.md#attempts) now says.
 
 ## Cost
 

@@ -29,7 +29,7 @@ Three things needed more than TLS.
 - **A link has no authority file.** `quorra.open(link)` has only the viewer token. A fingerprint in the
   link would be lost by scripts that append a path to it. So the server offers its authority signed
   with the token, as kubeadm does for a joining node. Whoever else has the token can forge that, and
-  [security.md](../docs/security.md#the-http-api) says so.
+  [security.md](../docs/guide/security.md#the-http-api) says so.
 - **A stranger can pass the bytes on** to the real leader. TLS is satisfied, and the stranger can then
   delay every answer. At first each response named the server's URL, for the client to compare. But a
   standby relays the leader's response byte for byte, so an honest standby would have looked like a
@@ -60,7 +60,7 @@ bounds an export at roughly 1 GB/s. Several threads would lift that bound; they 
 ## Checking the answers
 
 An authentic coordinator may still be of another version, or have a bug. The commands index JSON
-freely, so each route's answer is checked once, where it enters (`http/answers.cpp`), instead of at
+freely, so each route's answer is checked once, where it enters (`api/client/answers.cpp`), instead of at
 each use. JSON Schema would have been one more library, and cannot say that a manifest's length is its
 `runs`. What depends on earlier answers, such as a run that commits twice, is checked by the launcher's
 `RunBook` before it changes anything. With that check taken out, the `launcher` fuzzer finds the

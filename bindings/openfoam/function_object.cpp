@@ -1,4 +1,4 @@
-// An OpenFOAM function object that streams fields to Quorra. docs/openfoam.md is the guide.
+// An OpenFOAM function object that streams fields to Quorra. docs/guide/openfoam.md is the guide.
 #include <quorra/quorra_mpi.h>
 
 #include <algorithm>

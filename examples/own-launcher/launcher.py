@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A launcher of your own, in the standard library alone. docs/launcher.md walks through it.
+"""A launcher of your own, in the standard library alone. docs/guide/launcher.md walks through it.
 
     quorra up study.toml --dir D
     ./launcher.py D ./solver --inflow {inflow}
@@ -28,7 +28,7 @@ AttemptId = tuple[int, int]
 
 
 def is_original(directory: Path) -> bool:
-    """A copy has its original's secret and addresses. See docs/backups.md for `origin`."""
+    """A copy has its original's secret and addresses. See docs/guide/backups.md for `origin`."""
     try:
         with open(directory / "origin") as origin:
             inode, _, folder_inode, _, path = origin.read().split(maxsplit=4)

@@ -5,7 +5,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/errors.h"
+#include "platform/base/errors.h"
 #include "synthetic/thread_group.h"
 #include "trial.h"
 

@@ -1,9 +1,9 @@
 #include <list>
 #include <map>
 
-#include "base/errors.h"
-#include "os/os_network.h"
-#include "solver/shuffle.h"
+#include "client/shuffle.h"
+#include "platform/base/errors.h"
+#include "platform/os/os_network.h"
 #include "trial.h"
 
 namespace quorra::direct_sending {

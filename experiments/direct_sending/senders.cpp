@@ -1,8 +1,8 @@
 #include <list>
 
-#include "base/errors.h"
-#include "os/os_network.h"
-#include "solver/shuffle.h"
+#include "client/shuffle.h"
+#include "platform/base/errors.h"
+#include "platform/os/os_network.h"
 #include "synthetic/portable_math.h"
 #include "trial.h"
 

@@ -5,7 +5,7 @@
 
 #include <atomic>
 
-#include "os/credentials.h"
+#include "platform/os/credentials.h"
 #include "study/layout.h"
 #include "synthetic/attempt.h"
 

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "base/bytes.h"
+#include "platform/base/bytes.h"
 
 namespace quorra::experiment {
 

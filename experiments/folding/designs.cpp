@@ -4,8 +4,8 @@
 #include <ctime>
 #include <numeric>
 
-#include "base/errors.h"
 #include "classify.h"
+#include "platform/base/errors.h"
 
 namespace quorra::experiment {
 namespace {

@@ -8,7 +8,7 @@
 #include <climits>
 #include <mutex>
 
-#include "base/errors.h"
+#include "platform/base/errors.h"
 
 namespace quorra {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "os/os_file.h"
+#include "platform/os/os_file.h"
 
 namespace quorra {
 

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "cached_file.h"
-#include "env/loop.h"
-#include "os/credentials.h"
+#include "platform/env/loop.h"
+#include "platform/os/credentials.h"
 #include "thread_time.h"
 
 namespace quorra {

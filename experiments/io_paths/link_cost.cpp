@@ -4,7 +4,7 @@
 #include <list>
 #include <thread>
 
-#include "os/os_network.h"
+#include "platform/os/os_network.h"
 #include "thread_time.h"
 
 namespace quorra {

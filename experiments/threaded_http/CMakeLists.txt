@@ -2,5 +2,5 @@
 pkg_check_modules(httplib QUIET IMPORTED_TARGET cpp-httplib)
 if(httplib_FOUND)
   add_executable(experiment-threaded-http main.cpp)
-  target_link_libraries(experiment-threaded-http PRIVATE quorra_http PkgConfig::httplib)
+  target_link_libraries(experiment-threaded-http PRIVATE quorra_platform_http PkgConfig::httplib)
 endif()

@@ -5,8 +5,8 @@
 
 #include <csignal>
 
-#include "http/server.h"
-#include "os/address.h"
+#include "platform/http/server.h"
+#include "platform/os/address.h"
 
 namespace quorra {
 namespace {
@@ -20,7 +20,7 @@ constexpr size_t kMapBytes = 160'000'000;
 class Tricklers {
  public:
   Tricklers(const std::string& url, size_t count) {
-    const Endpoint server = resolve(Address::parse(url.substr(url.rfind('/') + 1))).front();
+    const Endpoint server = resolve(HostPort::parse(url.substr(url.rfind('/') + 1))).front();
     while (sockets_.size() < count) {
       sockets_.emplace_back(socket(AF_INET, SOCK_STREAM, 0));
       if (connect(sockets_.back().get(), &server.any, server.size()) != 0) std::abort();

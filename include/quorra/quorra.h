@@ -1,4 +1,4 @@
-/* The solver's interface to Quorra. docs/api.md is the guide; quorra_mpi.h adds MPI.
+/* The solver's interface to Quorra. docs/reference/api.md is the guide; quorra_mpi.h adds MPI.
  *
  *   quorra_attach -> quorra_send_* for every step of every field -> quorra_finish -> quorra_detach
  *

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "base/errors.h"
-#include "directory/trust.h"
+#include "platform/base/errors.h"
+#include "study/directory/trust.h"
 
 namespace quorra {
 

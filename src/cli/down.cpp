@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "directory/trust.h"
-#include "operate/servers.h"
+#include "cli/operate/servers.h"
+#include "study/directory/trust.h"
 
 namespace quorra {
 namespace {

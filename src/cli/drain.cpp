@@ -2,14 +2,14 @@
 
 #include <thread>
 
+#include "api/client/access.h"
 #include "cli/command.h"
-#include "config/study_file.h"
-#include "directory/trust.h"
-#include "http/access.h"
-#include "operate/handover.h"
-#include "operate/servers.h"
-#include "roster/gossip.h"
-#include "roster/staffing.h"
+#include "cli/operate/handover.h"
+#include "cli/operate/servers.h"
+#include "cluster/roster/gossip.h"
+#include "cluster/roster/staffing.h"
+#include "study/config/study_file.h"
+#include "study/directory/trust.h"
 
 namespace quorra {
 namespace {

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
-#include "base/readable.h"
 #include "cli/command.h"
-#include "config/study_file.h"
-#include "operate/results.h"
+#include "cli/operate/results.h"
+#include "platform/base/readable.h"
+#include "study/config/study_file.h"
 
 namespace quorra {
 namespace {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "operate/invitation.h"
+#include "cli/operate/invitation.h"
 
 namespace quorra {
 namespace {

@@ -1,7 +1,7 @@
 #include <csignal>
 
 #include "cli/command.h"
-#include "os/descriptor_limit.h"
+#include "platform/os/descriptor_limit.h"
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);  // a peer that hangs up is an error code, not the end

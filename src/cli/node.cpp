@@ -1,4 +1,4 @@
-#include "node/node.h"
+#include "cli/node/node.h"
 
 #include "cli/command.h"
 

@@ -1,15 +1,15 @@
-#include "plan/plan.h"
+#include "study/sizing/plan.h"
 
 #include <fmt/format.h>
 
 #include <numeric>
 
-#include "base/readable.h"
 #include "cli/command.h"
-#include "config/study_file.h"
-#include "os/descriptor_limit.h"
-#include "plan/forecast.h"
-#include "report/table.h"
+#include "cli/report/table.h"
+#include "platform/base/readable.h"
+#include "platform/os/descriptor_limit.h"
+#include "study/config/study_file.h"
+#include "study/sizing/forecast.h"
 
 namespace quorra {
 namespace {

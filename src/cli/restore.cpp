@@ -1,10 +1,10 @@
-#include "operate/restore.h"
+#include "cli/operate/restore.h"
 
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "operate/servers.h"
-#include "roster/staffing.h"
+#include "cli/operate/servers.h"
+#include "cluster/roster/staffing.h"
 
 namespace quorra {
 namespace {

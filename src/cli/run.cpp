@@ -2,16 +2,16 @@
 
 #include <thread>
 
+#include "api/client/access.h"
+#include "cli/operate/results.h"
+#include "cli/report/progress.h"
+#include "cli/report/status.h"
+#include "cli/report/summary.h"
+#include "cli/report/table.h"
 #include "cli/start_options.h"
-#include "http/access.h"
+#include "cluster/roster/site.h"
 #include "launcher/ending.h"
 #include "launcher/retry.h"
-#include "operate/results.h"
-#include "report/progress.h"
-#include "report/status.h"
-#include "report/summary.h"
-#include "report/table.h"
-#include "roster/site.h"
 
 namespace quorra {
 namespace {

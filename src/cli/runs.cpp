@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
+#include "api/client/access.h"
 #include "cli/command.h"
-#include "http/access.h"
-#include "operate/results.h"
-#include "report/summary.h"
+#include "cli/operate/results.h"
+#include "cli/report/summary.h"
 
 namespace quorra {
 namespace {

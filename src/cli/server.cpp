@@ -2,14 +2,14 @@
 
 #include <thread>
 
+#include "cli/operate/invitation.h"
+#include "cli/operate/servers.h"
 #include "cli/start_options.h"
-#include "config/study_file.h"
-#include "directory/trust.h"
-#include "operate/invitation.h"
-#include "operate/servers.h"
-#include "roster/gossip.h"
-#include "roster/site.h"
-#include "roster/staffing.h"
+#include "cluster/roster/gossip.h"
+#include "cluster/roster/site.h"
+#include "cluster/roster/staffing.h"
+#include "study/config/study_file.h"
+#include "study/directory/trust.h"
 
 namespace quorra {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/start_options.h"
 
-#include "directory/trust.h"
 #include "launcher/allocation.h"
+#include "study/directory/trust.h"
 
 namespace quorra {
 namespace {

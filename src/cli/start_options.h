@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "operate/opening.h"
+#include "cli/operate/opening.h"
 
 namespace quorra {
 

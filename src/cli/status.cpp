@@ -1,10 +1,10 @@
-#include "report/status.h"
+#include "cli/report/status.h"
 
 #include <fmt/format.h>
 
+#include "api/client/access.h"
 #include "cli/command.h"
-#include "http/access.h"
-#include "report/summary.h"
+#include "cli/report/summary.h"
 
 namespace quorra {
 namespace {

@@ -1,10 +1,10 @@
 // The commands that change a running study's course: each is one request to its servers.
 #include <fmt/format.h>
 
-#include "base/errors.h"
+#include "api/client/access.h"
 #include "cli/command.h"
-#include "http/access.h"
 #include "launcher/retry.h"
+#include "platform/base/errors.h"
 
 namespace quorra {
 namespace {

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
+#include "cli/operate/servers.h"
+#include "cli/report/status.h"
 #include "cli/start_options.h"
-#include "operate/servers.h"
-#include "report/status.h"
 
 namespace quorra {
 namespace {

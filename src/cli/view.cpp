@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "cli/command.h"
-#include "operate/results.h"
-#include "report/status.h"
+#include "cli/operate/results.h"
+#include "cli/report/status.h"
 
 namespace quorra {
 namespace {

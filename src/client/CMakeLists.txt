@@ -1,1 +1,12 @@
-quorra_module(client quorra_wire)
+quorra_module(quorra_client_transport quorra_study_directory quorra_platform_os PkgConfig::hwy)
+target_include_directories(quorra_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
+
+# libquorra.so: the same code, showing only the functions of quorra.h.
+add_library(quorra_shared SHARED c_api.cpp)
+add_library(Quorra::quorra ALIAS quorra_shared)
+target_link_libraries(quorra_shared PRIVATE quorra_client)
+target_include_directories(quorra_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_link_options(quorra_shared PRIVATE LINKER:--no-undefined,--as-needed
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(quorra_shared PROPERTIES OUTPUT_NAME quorra EXPORT_NAME quorra
+                      VERSION ${PROJECT_VERSION} SOVERSION 0)

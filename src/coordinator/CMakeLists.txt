@@ -1,1 +1,1 @@
-quorra_module(coordinator quorra_wire spdlog::spdlog)
+quorra_module(quorra_protocol_wire spdlog::spdlog)

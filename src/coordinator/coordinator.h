@@ -8,12 +8,12 @@
 #include <string>
 #include <vector>
 
-#include "env/meta_store.h"
-#include "env/network.h"
-#include "env/witness.h"
-#include "ledger/state.h"
+#include "platform/env/meta_store.h"
+#include "platform/env/network.h"
+#include "platform/env/witness.h"
+#include "protocol/ledger/state.h"
+#include "protocol/wire/messages.h"
 #include "study/layout.h"
-#include "wire/messages.h"
 
 namespace quorra {
 

@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "ledger/state.h"
+#include "protocol/ledger/state.h"
 
 namespace quorra {
 

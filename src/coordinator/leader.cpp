@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/describe.h"
-#include "wire/routes.h"
+#include "protocol/wire/routes.h"
 
 namespace quorra {
 namespace {

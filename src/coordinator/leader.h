@@ -3,13 +3,13 @@
 #include <functional>
 #include <string>
 
-#include "coordinator/arbiters.h"
-#include "coordinator/election.h"
-#include "coordinator/epochs.h"
-#include "coordinator/placement.h"
-#include "coordinator/readers.h"
-#include "coordinator/stragglers.h"
-#include "coordinator/takeover.h"
+#include "coordinator/commit/epochs.h"
+#include "coordinator/log/arbiters.h"
+#include "coordinator/log/election.h"
+#include "coordinator/log/readers.h"
+#include "coordinator/log/takeover.h"
+#include "coordinator/placement/placement.h"
+#include "coordinator/placement/stragglers.h"
 
 namespace quorra {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "coordinator/coordinator.h"
-#include "ledger/ledger.h"
-#include "wire/visitors.h"
+#include "protocol/ledger/ledger.h"
+#include "protocol/wire/visitors.h"
 
 namespace quorra {
 

@@ -1,4 +1,4 @@
-// The error statement: what is guaranteed, and what was measured (docs/accuracy.md).
+// The error statement: what is guaranteed, and what was measured (docs/reference/accuracy.md).
 // Rank errors are fractions of the manifest: 0.01 is one percentile point.
 #pragma once
 
@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "base/codec.h"
+#include "platform/base/codec.h"
 
 namespace quorra {
 

@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/codec.h"
-#include "base/errors.h"
+#include "platform/base/bytes.h"
+#include "platform/base/codec.h"
+#include "platform/base/errors.h"
 
 namespace quorra {
 

@@ -6,7 +6,7 @@
 #include <cstring>
 #include <utility>
 
-#include "base/errors.h"
+#include "platform/base/errors.h"
 
 namespace quorra {
 namespace {

@@ -1,5 +1,5 @@
 // Bracketed Robbins-Monro for one series, in plain scalar code. This defines the estimator: the
-// vector kernels must reproduce its every bit. docs/accuracy.md explains it.
+// vector kernels must reproduce its every bit. docs/reference/accuracy.md explains it.
 #pragma once
 
 #include "estimator/lineup.h"

@@ -3,8 +3,8 @@
 #include <iterator>
 #include <sstream>
 
-#include "base/errors.h"
 #include "launcher/process.h"
+#include "platform/base/errors.h"
 
 namespace quorra {
 

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "directory/files.h"
+#include "platform/os/files.h"
 
 namespace quorra {
 

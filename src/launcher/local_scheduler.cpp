@@ -9,9 +9,9 @@
 #include <memory>
 #include <thread>
 
-#include "directory/files.h"
 #include "launcher/process.h"
-#include "os/descriptor_limit.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
 
 namespace quorra {
 namespace {

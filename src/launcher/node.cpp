@@ -5,12 +5,12 @@
 #include <csignal>
 #include <thread>
 
-#include "directory/files.h"
-#include "http/access.h"
+#include "api/client/access.h"
 #include "launcher/launcher.h"
 #include "launcher/local_scheduler.h"
 #include "launcher/slurm_scheduler.h"
 #include "launcher/work_dirs.h"
+#include "platform/os/files.h"
 
 namespace quorra {
 namespace {

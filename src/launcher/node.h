@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "directory/directory.h"
-#include "http/api_client.h"
+#include "api/client/api_client.h"
+#include "study/directory/directory.h"
 #include "study/study.h"
 
 namespace quorra {

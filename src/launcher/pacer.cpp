@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "env/loop.h"
+#include "platform/env/loop.h"
 
 namespace quorra {
 namespace {

@@ -13,9 +13,9 @@
 #include <system_error>
 #include <thread>
 
-#include "directory/files.h"
-#include "os/argv.h"
-#include "os/descriptor_limit.h"
+#include "platform/os/argv.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
 
 namespace quorra {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "http/api_client.h"
+#include "api/client/api_client.h"
 #include "study/ids.h"
 
 namespace quorra {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "design/design.h"
+#include "study/sampling/design.h"
 
 namespace quorra {
 namespace {

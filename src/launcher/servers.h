@@ -1,12 +1,13 @@
-// The launcher's view of the servers: the "Launching" routes of docs/http-api.md, and nothing else.
+// The launcher's view of the servers: the "Launching" routes of docs/reference/http-api.md, and
+// nothing else.
 #pragma once
 
 #include <memory>
 #include <stdexcept>
 #include <vector>
 
-#include "http/api_client.h"
-#include "ledger/state.h"
+#include "api/client/api_client.h"
+#include "protocol/ledger/state.h"
 
 namespace quorra {
 

@@ -6,11 +6,11 @@
 #include <fstream>
 #include <sstream>
 
-#include "base/errors.h"
-#include "directory/files.h"
-#include "directory/trust.h"
 #include "launcher/process.h"
-#include "os/descriptor_limit.h"
+#include "platform/base/errors.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
+#include "study/directory/trust.h"
 
 namespace quorra {
 namespace {

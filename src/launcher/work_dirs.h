@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "design/placeholders.h"
 #include "launcher/workspace.h"
+#include "study/sampling/placeholders.h"
 #include "study/study.h"
 
 namespace quorra {

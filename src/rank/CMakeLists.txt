@@ -1,1 +1,1 @@
-quorra_module(rank quorra_store quorra_wire spdlog::spdlog)
+quorra_module(quorra_rank_store quorra_protocol_wire spdlog::spdlog)

@@ -4,10 +4,10 @@
 #include <map>
 #include <string>
 
-#include "ledger/ledger.h"
+#include "protocol/ledger/ledger.h"
 #include "rank/rank.h"
 #include "rank/shard_arithmetic.h"
-#include "store/shard_store.h"
+#include "rank/store/shard_store.h"
 
 namespace quorra {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
+#include "protocol/wire/channel.h"
 #include "rank/shard.h"
-#include "wire/channel.h"
 
 namespace quorra {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/routes.h"
+#include "protocol/wire/routes.h"
 
 namespace quorra {
 

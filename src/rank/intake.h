@@ -2,9 +2,9 @@
 
 #include <map>
 
+#include "protocol/wire/visitors.h"
 #include "rank/context.h"
 #include "rank/staging.h"
-#include "wire/visitors.h"
 
 namespace quorra {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "rank/context.h"
-#include "store/mark_file.h"
+#include "rank/store/mark_file.h"
 
 namespace quorra {
 

@@ -5,11 +5,11 @@
 #include <memory>
 #include <string>
 
-#include "env/disk.h"
-#include "env/network.h"
-#include "ledger/entry.h"
+#include "platform/env/disk.h"
+#include "platform/env/network.h"
+#include "protocol/ledger/entry.h"
+#include "protocol/wire/leader_link.h"
 #include "study/layout.h"
-#include "wire/leader_link.h"
 
 namespace quorra {
 

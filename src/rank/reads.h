@@ -1,7 +1,7 @@
 #pragma once
 
+#include "protocol/wire/visitors.h"
 #include "rank/shard.h"
-#include "wire/visitors.h"
 
 namespace quorra {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "store/section_writer.h"
+#include "rank/store/section_writer.h"
 
 namespace quorra {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "rank/staged_run.h"
-#include "store/shard_store.h"
+#include "rank/store/shard_store.h"
 #include "study/layout.h"
 
 namespace quorra {

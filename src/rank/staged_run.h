@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "wire/messages.h"
+#include "protocol/wire/messages.h"
 
 namespace quorra {
 

@@ -4,8 +4,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "protocol/wire/messages.h"
 #include "rank/staged_run.h"
-#include "wire/messages.h"
 
 namespace quorra {
 

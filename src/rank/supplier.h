@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "protocol/wire/visitors.h"
 #include "rank/shard.h"
-#include "wire/visitors.h"
 
 namespace quorra {
 

@@ -1,1 +1,1 @@
-quorra_module(study quorra_design quorra_estimator)
+quorra_module(quorra_study_sampling quorra_estimator)

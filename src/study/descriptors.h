@@ -4,11 +4,11 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "platform/env/network.h"
+
 namespace quorra {
 
-// The last ones are never given to callers, so that a node can always open a file or dial a peer.
-constexpr size_t kSpareDescriptors = 64;
-// Those, the program's own, and room for callers that have yet to say who they are.
+// The spare ones, the program's own, and room for callers that have yet to say who they are.
 constexpr size_t kReservedDescriptors = kSpareDescriptors + 96;
 // With fewer, a node does not start.
 constexpr size_t kFewestDescriptors = 256;

@@ -11,7 +11,7 @@
 #include <span>
 #include <vector>
 
-#include "base/codec.h"
+#include "platform/base/codec.h"
 
 namespace quorra {
 

@@ -13,6 +13,5 @@ using Term = uint64_t;        // names one spell of one leader; later spells hav
 using ShardId = uint32_t;
 using SlabIndex = uint32_t;  // a (field, step) pair: see Layout::slab_index
 using RankName = std::string;
-using Address = std::string;  // host:port
 
 }  // namespace quorra

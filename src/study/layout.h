@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "base/codec.h"
 #include "estimator/estimator.h"
+#include "platform/base/codec.h"
 #include "study/ids.h"
 
 namespace quorra {

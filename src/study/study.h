@@ -1,4 +1,5 @@
-// What a study file says. docs/study-file.md describes each key; src/config reads them.
+// What a study file says. docs/reference/study-file.md describes each key; src/study/config reads
+// them.
 #pragma once
 
 #include <chrono>
@@ -8,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "design/design.h"
 #include "study/layout.h"
+#include "study/sampling/design.h"
 
 namespace quorra {
 

@@ -1,10 +1,10 @@
 // Whatever a coordinator answers to a command or to an export, it is refused or can be used.
+#include "api/client/answers.h"
+#include "cli/report/progress.h"
+#include "cli/report/status.h"
+#include "cli/report/summary.h"
 #include "harness.h"
-#include "http/answers.h"
-#include "http/framing.h"
-#include "report/progress.h"
-#include "report/status.h"
-#include "report/summary.h"
+#include "platform/http/framing.h"
 
 namespace quorra {
 namespace {
@@ -73,16 +73,16 @@ void fuzz(ByteView input) {
   const size_t choice = decoder.next<uint8_t>();
   const ByteView body = decoder.rest();
   if (choice < std::size(kRoutes)) {
-    return kRoutes[choice].use(http::read_answer(kRoutes[choice].target, text_of(body)));
+    return kRoutes[choice].use(read_answer(kRoutes[choice].target, text_of(body)));
   }
-  http::read_error(text_of(body));
-  QUORRA_CHECK(http::read_map(body, kMap).size() == 6 * sizeof(float));
+  read_error(text_of(body));
+  QUORRA_CHECK(read_map(body, kMap).size() == 6 * sizeof(float));
 }
 
 std::vector<Bytes> fuzz_seeds() {
   std::vector<Bytes> seeds;
   for (const Route& route : kRoutes) {
-    http::read_answer(route.target, route.example);  // or the example is out of date
+    read_answer(route.target, route.example);  // or the example is out of date
     seeds.push_back(joined({encode<uint8_t>(seeds.size()), bytes_of(route.example)}));
   }
   const Bytes other = encode<uint8_t>(seeds.size());

@@ -1,11 +1,11 @@
 // Requests about runs and settings, one on each line, are answered or refused, and never get a 5xx.
 #include <spdlog/spdlog.h>
 
+#include "api/service/routes.h"
 #include "catalogue.h"
 #include "harness.h"
-#include "http/text.h"
-#include "ledger/ledger.h"
-#include "query/routes.h"
+#include "platform/http/text.h"
+#include "protocol/ledger/ledger.h"
 
 namespace quorra {
 namespace {

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "harness.h"
-#include "store/bundle.h"
+#include "rank/store/bundle.h"
 
 namespace quorra {
 namespace {

@@ -1,8 +1,8 @@
 // What the targets of the HTTP API share.
 #pragma once
 
-#include "config/study_file.h"
-#include "query/catalogue.h"
+#include "api/service/catalogue.h"
+#include "study/config/study_file.h"
 
 namespace quorra {
 

@@ -1,15 +1,15 @@
 // One file of a study's directory is replaced. What reads it refuses it, or carries on. An
 // invitation holds a roster's notices, as gossip does.
-#include "directory/directory.h"
+#include "study/directory/directory.h"
 
-#include "config/study_file.h"
-#include "directory/contacts.h"
-#include "directory/files.h"
-#include "directory/witness.h"
+#include "cli/operate/invitation.h"
+#include "cluster/roster/staffing.h"
 #include "harness.h"
 #include "launcher/ending.h"
-#include "operate/invitation.h"
-#include "roster/staffing.h"
+#include "platform/os/files.h"
+#include "study/config/study_file.h"
+#include "study/directory/contacts.h"
+#include "study/directory/witness.h"
 
 namespace quorra {
 namespace {

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "harness.h"
-#include "os/frames.h"
+#include "platform/os/frames.h"
 
 namespace quorra {
 namespace {

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "harness.h"
-#include "os/handshake.h"
+#include "platform/os/handshake.h"
 
 namespace quorra {
 namespace {

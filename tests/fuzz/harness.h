@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "base/codec.h"
+#include "platform/base/codec.h"
 
 namespace quorra {
 

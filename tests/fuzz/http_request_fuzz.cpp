@@ -1,6 +1,6 @@
 // Whatever a stranger sends to the HTTP port, in whatever pieces, is a request or gets an error.
 #include "harness.h"
-#include "http/request_parser.h"
+#include "platform/http/request_parser.h"
 
 namespace quorra {
 

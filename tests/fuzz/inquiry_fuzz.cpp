@@ -1,12 +1,12 @@
 // A request for maps is refused, or puts every selected cell in its place. The other inquiries take
 // any answer from a rank, or refuse it.
+#include "api/service/routes.h"
+#include "api/service/selection.h"
 #include "catalogue.h"
 #include "estimator/accuracy.h"
 #include "harness.h"
-#include "http/framing.h"
-#include "http/text.h"
-#include "query/routes.h"
-#include "query/selection.h"
+#include "platform/http/framing.h"
+#include "platform/http/text.h"
 
 namespace quorra {
 namespace {

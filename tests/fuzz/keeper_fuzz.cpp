@@ -1,5 +1,5 @@
 // Whatever the other etcd keepers say of themselves, a keeper can decide what to do.
-#include "etcd/membership.h"
+#include "cluster/etcd/membership.h"
 #include "harness.h"
 
 namespace quorra {

@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "api/client/answers.h"
 #include "harness.h"
-#include "http/answers.h"
-#include "http/text.h"
 #include "launcher/launcher.h"
 #include "launcher/slurm_scheduler.h"
+#include "platform/http/text.h"
 
 namespace quorra {
 namespace {
@@ -42,7 +42,7 @@ void launch(const std::vector<std::string_view>& answers) {
   const auto servers = servers_through([&](const std::string& target, const json&) {
     if (next == answers.size()) throw ApiError(0, "no more");
     try {
-      json answer = http::read_answer(target, answers[next++]);
+      json answer = read_answer(target, answers[next++]);
       if (!target.starts_with("/v1/attempts")) return answer;
       const uint32_t runs = answer["settings"]["run_count"];
       if (runs > 1000) throw CorruptData("it would only slow the fuzzer");

@@ -1,5 +1,5 @@
 // A .vtu file is refused, or else each of its cells can be drawn.
-#include "mesh/mesh.h"
+#include "study/mesh/mesh.h"
 
 #include <fmt/core.h>
 #include <openssl/evp.h>

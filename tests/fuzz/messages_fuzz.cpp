@@ -1,6 +1,6 @@
 // A message is refused, or else survives being encoded and decoded again.
 #include "harness.h"
-#include "wire/messages.h"
+#include "protocol/wire/messages.h"
 
 namespace quorra {
 

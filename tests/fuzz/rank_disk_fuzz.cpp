@@ -2,8 +2,8 @@
 #include <spdlog/spdlog.h>
 
 #include "harness.h"
+#include "rank/store/mark_file.h"
 #include "sim/simulated_study.h"
-#include "store/mark_file.h"
 
 namespace quorra {
 namespace {

@@ -1,9 +1,9 @@
 // A study's file and its table of parameters are refused, or else give a layout and a design.
-#include "config/study_file.h"
+#include "study/config/study_file.h"
 
-#include "design/design.h"
 #include "harness.h"
-#include "http/text.h"
+#include "platform/http/text.h"
+#include "study/sampling/design.h"
 
 namespace quorra {
 namespace {

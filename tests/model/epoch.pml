@@ -1,4 +1,4 @@
-/* One shard's epochs, as in docs/protocol.md: proposing, preparing, deciding and publishing, with
+/* One shard's epochs, as in docs/internals/protocol.md: proposing, preparing, deciding and publishing, with
  * checkpoints, truncation, moves, and old or empty disks.
  *
  * The promises: an epoch is acknowledged only while all its holders can rebuild it from synced

@@ -1,4 +1,4 @@
-/* The ledger of docs/protocol.md: deciding, marking, publishing, reading and takeover, while the
+/* The ledger of docs/internals/protocol.md: deciding, marking, publishing, reading and takeover, while the
  * voters change, etcd forgets and ranks come back on old or empty disks.
  *
  * The promise: whatever has been published is part of everything published or shown later.

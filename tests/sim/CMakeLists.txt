@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main.cpp$")
 add_library(quorra_sim STATIC ${sources})
-target_link_libraries(quorra_sim PUBLIC quorra_simulated quorra_client quorra_coordinator quorra_rank
+target_link_libraries(quorra_sim PUBLIC quorra_simulated quorra_client_transport quorra_coordinator quorra_rank
                       spdlog::spdlog)
 
 add_executable(quorra-sim main.cpp)

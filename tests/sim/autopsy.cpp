@@ -1,8 +1,8 @@
 #include "sim/autopsy.h"
 
-#include "coordinator/etcd_value.h"
-#include "store/mark_file.h"
-#include "store/shard_store.h"
+#include "coordinator/log/etcd_value.h"
+#include "rank/store/mark_file.h"
+#include "rank/store/shard_store.h"
 
 namespace quorra::simulated {
 namespace {

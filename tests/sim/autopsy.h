@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/ledger.h"
+#include "protocol/ledger/ledger.h"
 #include "sim/cluster.h"
 
 namespace quorra::simulated {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "estimator/reference.h"
+#include "rank/store/mark_file.h"
 #include "sim/autopsy.h"
-#include "store/mark_file.h"
 
 namespace quorra::simulated {
 namespace {

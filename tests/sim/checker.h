@@ -6,7 +6,7 @@
 #include <set>
 #include <stdexcept>
 
-#include "ledger/state.h"
+#include "protocol/ledger/state.h"
 #include "sim/cluster.h"
 
 namespace quorra::simulated {

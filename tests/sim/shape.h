@@ -1,6 +1,6 @@
 #pragma once
 
-#include "env/loop.h"
+#include "platform/env/loop.h"
 #include "study/layout.h"
 
 namespace quorra::simulated {

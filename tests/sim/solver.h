@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/attempt_link.h"
-#include "client/sender.h"
+#include "client/transport/attempt_link.h"
+#include "client/transport/sender.h"
 #include "sim/checker.h"
 
 namespace quorra::simulated {

@@ -25,7 +25,7 @@ class Bug:
 
 BUGS = {
     "acknowledging before the sync": Bug(
-        "store/shard_store.cpp", "log->sync();", "", "durable when shown"
+        "rank/store/shard_store.cpp", "log->sync();", "", "durable when shown"
     ),
     # The state built for a proposal that failed is kept, and the next proposal is folded into it.
     "folding a run twice": Bug(
@@ -64,13 +64,13 @@ BUGS = {
         "bit for bit",
     ),
     "trusting an old disk's shards": Bug(
-        "store/shard_store.cpp",
+        "rank/store/shard_store.cpp",
         "if (base + recipe.records.size() < epoch) return std::nullopt;",
         "if (recipe.records.empty() && base < epoch) return std::nullopt;",
         "bit for bit",
     ),
     "trusting an old disk's ledger": Bug(
-        "ledger/electorate.cpp",
+        "protocol/ledger/electorate.cpp",
         "(blank + unvouched,",
         "(blank,",
         "never stale",
@@ -84,7 +84,7 @@ BUGS_FOR_TESTS = {
         "scenarios_test",
         "Amnesia.*",
         Bug(
-            "coordinator/takeover.cpp",
+            "coordinator/log/takeover.cpp",
             "unvouched += !found->second.report.vouched;",
             "",
             "FAILED  ] Amnesia.StudyWaitsForTheOnlyRankThatRemembers",
@@ -93,13 +93,13 @@ BUGS_FOR_TESTS = {
     "trusting an old disk's mark in the sequencer": (
         "scenarios_test",
         "Amnesia.*",
-        Bug("coordinator/sequencer.cpp", "unvouched += !vote.vouched;", "", "never stale"),
+        Bug("coordinator/log/sequencer.cpp", "unvouched += !vote.vouched;", "", "never stale"),
     ),
     "reading without etcd's confirmation": (
         "scenarios_test",
         "Leadership.ReadWaitsForEtcdToConfirmTheLeader",
         Bug(
-            "coordinator/readers.cpp",
+            "coordinator/log/readers.cpp",
             "etcd_.confirm([this] {",
             "reign_.loop.after({}, [this] {",
             "shown without etcd's confirmation",
@@ -108,7 +108,7 @@ BUGS_FOR_TESTS = {
     "dropping every idle page when none fits": (
         "base_test",
         "BufferPool.KeepsTheBuffersInSteadyUseWhileOddSizesComeAndGo",
-        Bug("base/pool.cpp", "trim(peak_ + slack() - used_)", "trim(0)", "fresh pages"),
+        Bug("platform/base/pool.cpp", "trim(peak_ + slack() - used_)", "trim(0)", "fresh pages"),
     ),
 }
 

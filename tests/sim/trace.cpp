@@ -3,8 +3,8 @@
 #include <cxxabi.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/wire/messages.h"
 #include "simulated/node.h"
-#include "wire/messages.h"
 
 namespace quorra::simulated {
 namespace {

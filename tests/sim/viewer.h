@@ -1,7 +1,7 @@
 #pragma once
 
+#include "protocol/wire/channel.h"
 #include "sim/checker.h"
-#include "wire/channel.h"
 
 namespace quorra::simulated {
 

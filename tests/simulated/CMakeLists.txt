@@ -1,2 +1,2 @@
-quorra_module(simulated quorra_wire)
+quorra_module(quorra_protocol_wire)
 target_include_directories(quorra_simulated PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "env/witness.h"
-#include "wire/leader_link.h"
+#include "platform/env/witness.h"
+#include "protocol/wire/leader_link.h"
 
 namespace quorra::simulated {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "env/disk.h"
+#include "platform/env/disk.h"
 #include "simulated/world.h"
 
 namespace quorra::simulated {

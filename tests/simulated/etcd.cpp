@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/errors.h"
+#include "platform/base/errors.h"
 
 namespace quorra::simulated {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "env/meta_store.h"
+#include "platform/env/meta_store.h"
 #include "simulated/node.h"
 
 namespace quorra::simulated {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "base/errors.h"
+#include "platform/base/errors.h"
 #include "simulated/node.h"
 
 namespace quorra::simulated {

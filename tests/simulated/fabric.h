@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "env/network.h"
+#include "platform/env/network.h"
 #include "simulated/world.h"
 
 namespace quorra::simulated {

@@ -12,7 +12,7 @@
 #include <random>
 #include <vector>
 
-#include "env/loop.h"
+#include "platform/env/loop.h"
 
 namespace quorra::simulated {
 

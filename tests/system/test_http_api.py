@@ -1,4 +1,4 @@
-"""docs/http-api.md, against real processes."""
+"""docs/reference/http-api.md, against real processes."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""docs/results.md: the maps in Python, in NetCDF and in ParaView."""
+"""docs/guide/results.md: the maps in Python, in NetCDF and in ParaView."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""docs/accuracy.md: a float32 field's bounds are true of the values as sent."""
+"""docs/reference/accuracy.md: a float32 field's bounds are true of the values as sent."""
 
 import sys
 

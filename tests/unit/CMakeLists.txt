@@ -1,15 +1,21 @@
-# One test program for each module: tests/unit/<module>/ tests src/<module>/.
-file(GLOB all_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.cpp)
-list(TRANSFORM all_sources REPLACE "/.*" "" OUTPUT_VARIABLE modules)
-list(REMOVE_DUPLICATES modules)
-foreach(module IN LISTS modules)
+# One test program for each folder: tests/unit/rank/store tests src/rank/store.
+file(GLOB_RECURSE all_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+list(TRANSFORM all_sources REPLACE "/[^/]*$" "" OUTPUT_VARIABLE folders)
+list(REMOVE_DUPLICATES folders)
+foreach(folder IN LISTS folders)
   set(sources ${all_sources})
-  list(FILTER sources INCLUDE REGEX "^${module}/")
-  add_executable(${module}_test ${sources})
-  target_include_directories(${module}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_definitions(${module}_test PRIVATE QUORRA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  target_link_libraries(${module}_test PRIVATE quorra_${module} GTest::gmock_main
+  list(FILTER sources INCLUDE REGEX "^${folder}/[^/]*$")
+  string(REPLACE / _ name ${folder})
+  set(library quorra_${name})
+  if(NOT TARGET ${library})  # the folder is part of its parent's module
+    string(REGEX REPLACE "/.*" "" parent ${folder})
+    set(library quorra_${parent})
+  endif()
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE QUORRA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${library} GTest::gmock_main
                         $<TARGET_NAME_IF_EXISTS:quorra_simulated>)
-  add_test(NAME unit.${module} COMMAND ${module}_test)
+  add_test(NAME unit.${name} COMMAND ${name}_test)
 endforeach()
-target_link_libraries(solver_test PRIVATE quorra_scenario)  # for its ranks that are threads
+target_link_libraries(client_test PRIVATE quorra_scenario)  # for its ranks that are threads

@@ -1,5 +1,5 @@
 // Many synthetic runs in one process. Each rank is a thread, and each run has its own sockets.
-// docs/benchmarks.md describes the record.
+// docs/evidence/benchmarks.md describes the record.
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/resource.h>

@@ -1,4 +1,4 @@
-// The live page (docs/page.md). This file ties its parts together.
+// The live page (docs/guide/page.md). This file ties its parts together.
 import { firstChoice, recordInAddress } from "./choice.js";
 import { connectControls, showControls } from "./controls.js";
 import { Api, sleep } from "./data/api.js";

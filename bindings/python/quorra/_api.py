@@ -1,4 +1,4 @@
-"""The reading half of docs/http-api.md. Every failure raises."""
+"""The reading half of docs/reference/http-api.md. Every failure raises."""
 
 from __future__ import annotations
 

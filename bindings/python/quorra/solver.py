@@ -1,4 +1,4 @@
-"""The solver's side: streams one run into a study. docs/api.md is the guide."""
+"""The solver's side: streams one run into a study. docs/reference/api.md is the guide."""
 
 import ctypes
 import itertools

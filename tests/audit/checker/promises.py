@@ -1,4 +1,4 @@
-"""One function for each promise, which yields its violations. docs/guarantees.md lists them."""
+"""One function for each promise, which yields its violations. docs/reference/guarantees.md lists them."""
 
 import bisect
 import itertools

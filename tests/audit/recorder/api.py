@@ -1,4 +1,4 @@
-"""The HTTP API, as docs/http-api.md describes it."""
+"""The HTTP API, as docs/reference/http-api.md describes it."""
 
 import contextlib
 import http.client

@@ -183,7 +183,7 @@ def shards_move_under_a_pin(rig: Rig) -> Iterator[None]:
 
 
 def await_checkpoints(rig: Rig, ranks: list[Target]) -> None:
-    """A new one of every shard. docs/formats.md has the files' names."""
+    """A new one of every shard. docs/internals/formats.md has the files' names."""
 
     def files() -> set[Path]:
         return {file for rank in ranks for file in rank.dir.glob("shard-*.checkpoint")}

@@ -1,8 +1,8 @@
 // The study goes on while machines fail, join and leave.
 #include <gmock/gmock.h>
 
-#include "coordinator/election.h"
-#include "coordinator/etcd_ledger.h"
+#include "coordinator/log/election.h"
+#include "coordinator/log/etcd_ledger.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {

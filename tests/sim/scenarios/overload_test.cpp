@@ -1,8 +1,8 @@
 // However short memory is, admitted runs finish, and nobody starves.
 #include <gmock/gmock.h>
 
+#include "rank/store/bundle.h"
 #include "sim/simulated_study.h"
-#include "store/bundle.h"
 #include "study/descriptors.h"
 
 namespace quorra::simulated {

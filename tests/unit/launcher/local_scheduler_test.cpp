@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "directory/files.h"
+#include "platform/os/files.h"
 #include "unit/scratch.h"
 
 namespace quorra {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "directory/files.h"
 #include "launcher/process.h"
+#include "platform/os/files.h"
 #include "unit/scratch.h"
 
 namespace quorra {

@@ -1,4 +1,4 @@
-// The HTTP API (docs/http-api.md), asked of whichever coordinator answers.
+// The HTTP API (docs/reference/http-api.md), asked of whichever coordinator answers.
 
 const PATIENCE_MS = 120_000;
 const ARRAY_TYPES = {

@@ -1,0 +1,26 @@
+#include "api/client/access.h"
+
+#include "platform/base/errors.h"
+#include "platform/http/server.h"
+#include "platform/os/certificates.h"
+#include "platform/os/files.h"
+#include "study/directory/contacts.h"
+
+namespace quorra {
+
+ApiAccess api_access(const StudyDirectory& directory) {
+  const std::string authority =
+      issue_certificate(directory.credentials(), http::kTlsPurpose, {}).authority;
+  const std::filesystem::path file = directory.path() / "authority.pem";
+  try {
+    const bool is_ours = !directory.is_copy() && !directory.is_replaced();
+    if (is_ours && !same_key(read_file(file).value_or(""), authority))
+      replace_file(file, authority);
+  } catch (const UserError&) {
+    // The disk is full or read-only. That must not stop us, who do not need the file.
+  }
+  return {[path = directory.path()] { return FileContacts(path).urls(); }, directory.secret(),
+          authority};
+}
+
+}  // namespace quorra

@@ -1,0 +1,151 @@
+#include "api/client/api_client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "api/client/answers.h"
+#include "platform/base/errors.h"
+#include "platform/http/message.h"
+#include "platform/http/text.h"
+
+namespace quorra {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A coordinator says who leads at once, so one that does not is frozen or cut off.
+constexpr auto kGreetingTimeout = 2s;
+// Longer than a leader holds back an answer, unless it is gathering one from the ranks.
+constexpr auto kAnswerTimeout = 15s;
+constexpr auto kPatienceInAHurry = 2s;
+
+bool gathers_from_ranks(std::string_view target) {
+  return target.starts_with("/v1/maps") || target.starts_with("/v1/accuracy");
+}
+
+std::string over_tls(std::string_view url) {
+  return fmt::format("https://{}", url.substr(url.rfind('/') + 1));
+}
+
+std::string with_bookmark(const std::string& target, const std::string& bookmark) {
+  if (bookmark.empty()) return target;
+  return fmt::format("{}{}bookmark={}", target, target.find('?') == target.npos ? '?' : '&',
+                     bookmark);
+}
+
+nlohmann::json decoded(const std::string& target, const std::string& body) try {
+  return read_answer(target, body);
+} catch (const CorruptData& fault) {
+  throw ApiError::bad_answer(target, fault.what());
+}
+
+}  // namespace
+
+ApiError ApiError::bad_answer(std::string_view target, std::string_view fault) {
+  return {kBadAnswer,
+          fmt::format("the answer to {} was ignored, because {}. Check that every host has the "
+                      "same version of Quorra",
+                      http::cut(target, '?').first, fault)};
+}
+
+ApiClient::ApiClient(ApiAccess access, std::chrono::milliseconds patience,
+                     std::function<bool()> hurry)
+    : access_(std::move(access)),
+      patience_(patience),
+      hurry_(std::move(hurry)),
+      transfer_({.authority = access_.authority}) {
+  QUORRA_CHECK(!access_.authority.empty());
+}
+
+nlohmann::json ApiClient::get(const std::string& target) {
+  return read(target, call(target, nullptr));
+}
+
+nlohmann::json ApiClient::post(const std::string& target, const nlohmann::json& body) {
+  return read(target, call(target, &body));
+}
+
+std::string ApiClient::get_bytes(const std::string& target) { return call(target, nullptr); }
+
+nlohmann::json ApiClient::read(const std::string& target, const std::string& body) {
+  nlohmann::json answer = decoded(target, body);
+  bookmark_ = std::max(bookmark_, answer.value("bookmark", ""));
+  return answer;
+}
+
+std::string ApiClient::call(const std::string& target, const nlohmann::json* body) {
+  call_began_ = Clock::now();
+  Clock::time_point deadline = call_began_ + patience_;
+  for (std::chrono::milliseconds pause = 20ms;; pause = std::min(2 * pause, 500ms)) {
+    const bool fresh = !leads_;
+    const Clock::time_point asked = Clock::now();
+    try {
+      if (!leads_) find_leader();
+      return ask(url_, with_bookmark(target, bookmark_), body, kAnswerTimeout);
+    } catch (const ApiError& error) {
+      if (!error.temporary()) throw;
+      // Either it has frozen, which greeting it will show, or asking again joins its work.
+      if (leads_ && error.status == 0 && gathers_from_ranks(target) &&
+          Clock::now() - asked >= kAnswerTimeout) {
+        deadline = Clock::now() + patience_;
+      }
+      leads_ = false;
+      if (out_of_time()) throw;
+      if (!fresh && error.status == 0) continue;  // the leader that we knew has gone
+      if (Clock::now() + pause > deadline) throw;
+    }
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+std::string ApiClient::ask(const std::string& url, const std::string& target,
+                           const nlohmann::json* body, Clock::duration longest_silence) {
+  curl::Request request = {.url = over_tls(url) + target,
+                           .headers = {"Authorization: Bearer " + access_.secret,
+                                       fmt::format("{}: {}", http::kUrlHeader, url)},
+                           .connect_limit = kGreetingTimeout};
+  if (body) {
+    request.body = http::json_text(*body);
+    // A standby would wait for a frozen leader for longer than it takes us to find the next.
+    request.headers.insert(request.headers.end(),
+                           {"Content-Type: application/json", "Max-Forwards: 0"});
+  }
+  curl::Response response = transfer_.perform(std::move(request), [&](Clock::duration silence) {
+    return silence >= longest_silence || out_of_time();
+  });
+  if (response.status == 0) {
+    throw ApiError(0, fmt::format("no coordinator answered at {} ({})", url, response.problem));
+  }
+  if (response.status == 200) return std::move(response.body);
+  const std::string message = read_error(response.body);
+  throw ApiError(response.status == http::kMisdirected ? 0 : response.status,
+                 message.empty() ? fmt::format("{} answered {}", url, response.status) : message);
+}
+
+bool ApiClient::out_of_time() const {
+  return hurry_ && Clock::now() - call_began_ >= kPatienceInAHurry && hurry_();
+}
+
+// Settles for a standby if nobody leads, since that can at least say why.
+void ApiClient::find_leader() {
+  static const std::string kGreeting = "/v1/leader";
+  std::vector<std::string> urls = access_.urls();
+  std::ranges::stable_partition(urls, [this](const std::string& url) { return url != url_; });
+  std::string trouble = "no coordinator of this study is running";
+  bool answered = false;
+  for (const std::string& url : urls) {
+    try {
+      leads_ = decoded(kGreeting, ask(url, kGreeting, nullptr, kGreetingTimeout))["leading"];
+      url_ = url;
+      answered = true;
+      if (leads_) return;
+    } catch (const ApiError& error) {
+      trouble = error.what();
+    }
+  }
+  if (!answered) throw ApiError(0, trouble);
+}
+
+}  // namespace quorra

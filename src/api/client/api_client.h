@@ -1,0 +1,79 @@
+// The client of docs/reference/http-api.md that Quorra's own commands use.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "platform/curl/transfer.h"
+
+namespace quorra {
+
+// How to reach one study's coordinators.
+struct ApiAccess {
+  // Their URLs as last known. Asked again after each failure, since they may move.
+  std::function<std::vector<std::string>()> urls;
+  std::string secret;
+  std::string authority;  // in PEM: the only certificate to trust
+};
+
+// `status` is the HTTP status, or 0 if no coordinator answered, or kBadAnswer.
+class ApiError : public std::runtime_error {
+ public:
+  static constexpr int kBadAnswer = 502;
+
+  ApiError(int status, const std::string& message) : std::runtime_error(message), status(status) {}
+  // For an answer that is malformed, or cannot be true. `fault` is like "it has no 'run'".
+  static ApiError bad_answer(std::string_view target, std::string_view fault);
+  bool temporary() const { return status == 0 || status == kBadAnswer || status == 503; }
+
+  int status;
+};
+
+// Finds the leader, and follows it when it changes, but not to one that is behind what it has seen.
+// Calls block. Not thread-safe.
+//
+// Every connection is TLS, whatever the URL says, and nothing is sent on it until the other end has
+// shown a certificate from the study's authority. JSON answers have passed read_answer().
+//
+// A call that meets a temporary error is repeated until `patience` has passed, and then throws it.
+// Any other ApiError is thrown at once. Targets are like "/v1/runs?state=failed".
+class ApiClient {
+ public:
+  // While `hurry` says so, a call gives up after about two seconds, even in the middle of a try.
+  explicit ApiClient(ApiAccess access,
+                     std::chrono::milliseconds patience = std::chrono::seconds(30),
+                     std::function<bool()> hurry = nullptr);
+
+  nlohmann::json get(const std::string& target);
+  nlohmann::json post(const std::string& target, const nlohmann::json& body);
+  // For maps and meshes.
+  std::string get_bytes(const std::string& target);
+
+  // The coordinator that answered last.
+  const std::string& url() const { return url_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::string call(const std::string& target, const nlohmann::json* body);
+  std::string ask(const std::string& url, const std::string& target, const nlohmann::json* body,
+                  Clock::duration longest_silence);
+  nlohmann::json read(const std::string& target, const std::string& body);
+  bool out_of_time() const;
+  void find_leader();
+
+  ApiAccess access_;
+  std::chrono::milliseconds patience_;
+  std::function<bool()> hurry_;
+  curl::Transfer transfer_;
+  Clock::time_point call_began_;
+  std::string url_;
+  std::string bookmark_;  // the latest
+  bool leads_ = false;
+};
+
+}  // namespace quorra

@@ -1,0 +1,21 @@
+// Credentials that are derived from the study's secret, and do not reveal it
+// (docs/reference/http-api.md).
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace quorra {
+
+// May only read.
+std::string viewer_token(std::string_view secret);
+// Shows a client that holds `credential` that `authority`, in PEM, is its study's.
+std::string authority_signature(std::string_view credential, std::string_view authority);
+
+// The address of the live page, fit to print.
+std::string page_link(std::string_view url, std::string_view secret);
+
+// Takes the same time wherever the two differ.
+bool same_token(std::string_view given, std::string_view expected);
+
+}  // namespace quorra

@@ -1,0 +1,331 @@
+#include "api/export/export.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <hdf5.h>
+
+#include <mutex>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "api/client/access.h"
+#include "api/client/answers.h"
+#include "api/export/map_file.h"
+#include "platform/os/descriptor.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// Their product is about the memory that an export needs.
+constexpr size_t kBlockBytes = 24 << 20;
+constexpr size_t kFetchers = 8;
+constexpr size_t kPlanes = 4;
+constexpr auto kPatience = 2min;  // longer than a failover
+
+// HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
+// lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
+void disable_hdf5_locks() { ::setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1); }
+
+// After a failed write, HDF5 prints its call stack, and then crashes while tidying up at exit.
+// Call this on each thread before its first use, which includes using NetCDF.
+void calm_hdf5() {
+  H5dont_atexit();
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+}
+
+// A file that has its final name only once it is whole, and is otherwise removed. Others may be
+// able to write in its folder, so it is created afresh, and then never opened by its name.
+class Draft {
+ public:
+  explicit Draft(const fs::path& file)
+      : name_(fmt::format("{}.{:08x}.partial", file.string(), std::random_device()())),
+        final_(file),
+        file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0666)) {
+    if (!file_) throw std::runtime_error(error_text());
+  }
+  ~Draft() { unlink(name_.c_str()); }
+
+  // For libraries that take only a path.
+  fs::path path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
+
+  void publish() const {
+    if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());
+    fs::rename(name_, final_);
+  }
+
+ private:
+  const fs::path name_;
+  const fs::path final_;
+  const Descriptor file_;
+};
+
+std::vector<FieldSpec> choose_fields(const Study& study, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (std::ranges::count(study.fields, name, &FieldSpec::name) == 0) {
+      throw UserError(fmt::format("the study has no field '{}', so nothing was exported.", name));
+    }
+  }
+  std::vector<FieldSpec> fields = study.fields;
+  std::erase_if(fields, [&](const FieldSpec& field) {
+    return !names.empty() && std::ranges::count(names, field.name) == 0;
+  });
+  return fields;
+}
+
+std::vector<double> ascending(const std::vector<double>& values) {
+  const std::set<double> distinct(values.begin(), values.end());
+  return {distinct.begin(), distinct.end()};
+}
+
+// The API's names for what is fetched, in the order of their kinds.
+std::vector<std::string> statistics_of(const Contents& contents) {
+  std::vector<std::string> names;
+  for (const double percentile : contents.percentiles)
+    names.push_back(fmt::format("p{}", percentile));
+  names.insert(names.end(), {"min", "max"});
+  for (const double threshold : contents.thresholds)
+    names.push_back(fmt::format("exceed:{}", threshold));
+  return names;
+}
+
+// Where the statistics of this kind begin, in that list.
+size_t first_of(Statistic::Kind kind, const Contents& contents) {
+  return kind == Statistic::Kind::kPercentile
+             ? 0
+             : contents.percentiles.size() + static_cast<size_t>(kind) - 1;
+}
+
+std::optional<Mesh> load_mesh(const StudyDirectory& directory, const Study& study,
+                              bool needed) try {
+  if (!study.mesh || study.mesh->is_grid()) return std::nullopt;
+  return read_mesh(directory.mesh_file(*study.mesh), study.cells);
+} catch (const UserError& error) {
+  if (needed) throw;
+  fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
+             error.what());
+  return std::nullopt;
+}
+
+ParameterTable parameters_of(const std::vector<RunId>& runs, const Study& study,
+                             uint32_t planned_runs) {
+  const uint32_t count = runs.empty() ? 0 : std::ranges::max(runs) + 1;
+  const ParameterTable all = draw_parameters(study.design, planned_runs, count);
+  ParameterTable table = {all.names};
+  for (const RunId run : runs) table.rows.push_back(all.rows[run]);
+  return table;
+}
+
+uint64_t map_bytes(const Contents& contents) {
+  uint64_t bytes = 0;
+  for (const FieldSpec& field : contents.fields) {
+    for (const Variable& variable : kVariables) {
+      bytes += value_bytes(field.precision) * contents.count(variable.kind);
+    }
+  }
+  return bytes * contents.study.cells * contents.study.steps;
+}
+
+void check_room(const fs::path& file, uint64_t bytes) {
+  const uint64_t available = fs::space(fs::absolute(file).parent_path()).available;
+  if (bytes <= available) return;
+  throw std::runtime_error(fmt::format("it needs {:.3g} GB, and its disk has {:.3g} GB free",
+                                       bytes / 1e9, available / 1e9));
+}
+
+// Blocks follow shards, because a rank rebuilds an epoch that has passed one shard at a time.
+std::vector<Block> plan_blocks(const Contents& contents, size_t shard_cells) {
+  const Study& study = contents.study;
+  std::vector<Block> blocks;
+  for (const FieldSpec& field : contents.fields) {
+    const size_t layers = statistics_of(contents).size() * kPlanes;
+    const size_t series = kBlockBytes / (layers * value_bytes(field.precision));
+    const size_t shards = std::max<size_t>(1, series / (shard_cells * study.steps));
+    const size_t cells = std::min(series, shards * shard_cells);
+    const size_t steps = series / cells;
+    for (size_t cell = 0; cell < study.cells; cell += cells) {
+      for (size_t step = 0; step < study.steps; step += steps) {
+        blocks.push_back({field, step, std::min(steps, study.steps - step), cell,
+                          std::min(cells, study.cells - cell)});
+      }
+    }
+  }
+  return blocks;
+}
+
+// Fetches blocks on several threads, each from its own stretch of the mesh and so its own ranks.
+class Transfer {
+ public:
+  Transfer(const Contents& contents, std::vector<Block> blocks, MapFile& file,
+           std::function<void(double)> progress)
+      : contents_(contents),
+        blocks_(std::move(blocks)),
+        file_(file),
+        progress_(std::move(progress)) {}
+
+  void run(const ApiAccess& access) {
+    std::vector<std::jthread> fetchers;
+    const size_t count = std::min(kFetchers, blocks_.size());
+    for (size_t i = 0; i < count; ++i) {
+      fetchers.emplace_back(
+          [&, i] { fetch(access, i * blocks_.size() / count, (i + 1) * blocks_.size() / count); });
+    }
+    fetchers.clear();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+ private:
+  void fetch(const ApiAccess& access, size_t first, size_t end) try {
+    calm_hdf5();
+    ApiClient client(access, kPatience);
+    Clock::time_point renewal = Clock::now();
+    for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
+      if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(client) / 4;
+      const std::string answer = client.get_bytes(target_of(block));
+      const std::lock_guard lock(mutex_);
+      if (failure_) return;
+      store(block, values_in(answer, block));
+      if (progress_) progress_(1.0 * ++done_ / blocks_.size());
+    }
+  } catch (...) {
+    const std::lock_guard lock(mutex_);
+    if (!failure_) failure_ = std::current_exception();
+  }
+
+  // Returns how long it lasts.
+  Clock::duration renew_pin(ApiClient& client) const {
+    const double lifetime =
+        client.get(fmt::format("/v1/snapshot?epoch={}", contents_.epoch)).at("pin_seconds");
+    return std::chrono::milliseconds(std::lround(1000 * lifetime));
+  }
+
+  std::string target_of(const Block& block) const {
+    return fmt::format(
+        "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
+        "&planes=estimate,lower,upper,rank_error&steps={}:{}&cells={}:{}",
+        block.field.name, contents_.epoch, fmt::join(statistics_of(contents_), ","),
+        block.first_step, block.first_step + block.steps, block.first_cell,
+        block.first_cell + block.cells);
+  }
+
+  ByteView values_in(const std::string& answer, const Block& block) const try {
+    const std::vector<std::string> statistics = statistics_of(contents_);
+    return read_map(bytes_of(answer),
+                    {{"field", block.field.name},
+                     {"epoch", contents_.epoch},
+                     {"runs", contents_.manifest.size()},
+                     {"statistics", statistics},
+                     {"dtype", name_of(block.field.precision)},
+                     {"shape", {statistics.size(), kPlanes, block.steps, block.cells}}});
+  } catch (const CorruptData& fault) {
+    throw ApiError::bad_answer("/v1/maps", fault.what());
+  }
+
+  void store(const Block& block, ByteView values) {
+    const size_t layer_bytes = block.steps * block.cells * value_bytes(block.field.precision);
+    for (const Variable& variable : kVariables) {
+      for (size_t i = 0; i < contents_.count(variable.kind); ++i) {
+        const size_t statistic = first_of(variable.kind, contents_) + i;
+        const size_t layer = statistic * kPlanes + static_cast<size_t>(variable.plane);
+        file_.write(block, variable, i, values.data() + layer * layer_bytes);
+      }
+    }
+  }
+
+  const Contents& contents_;
+  const std::vector<Block> blocks_;
+  std::mutex mutex_;  // for the rest
+  MapFile& file_;
+  std::function<void(double)> progress_;
+  size_t done_ = 0;
+  std::exception_ptr failure_;
+};
+
+// Of all that decides what a full export holds, apart from the epoch.
+std::string digest_of_sources(const StudyDirectory& directory, const Study& study,
+                              const Standing& standing) {
+  const bool has_file = study.mesh && !study.mesh->is_grid();
+  const std::string mesh = has_file ? read_file(directory.mesh_file(*study.mesh)).value_or("") : "";
+  Bytes sources = encode(standing);
+  for (const std::string& text : {directory.id(), study.text, study.table_text}) {
+    Encoder(sources).put(text);
+  }
+  Encoder(sources).put(checksum(bytes_of(mesh)));
+  return fmt::format("{:016x}", checksum(sources));
+}
+
+Exported write_files(const StudyDirectory& directory, const Study& study,
+                     const ExportOptions& options, bool as_xdmf) {
+  Contents contents = {.study = study,
+                       .fields = choose_fields(study, options.fields),
+                       .percentiles = options.percentiles.empty() ? study.estimator.percentiles
+                                                                  : ascending(options.percentiles),
+                       .thresholds = ascending(options.thresholds),
+                       .mesh = load_mesh(directory, study, as_xdmf)};
+  check_room(options.file, map_bytes(contents));
+  const ApiAccess access = api_access(directory);
+  const Layout& layout = directory.layout();
+  const nlohmann::json snapshot = ApiClient(access, kPatience).get("/v1/snapshot");
+  snapshot.at("epoch").get_to(contents.epoch);
+  snapshot.at("manifest").get_to(contents.manifest);
+  contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);
+  snapshot.at("planned_runs").get_to(contents.planned_runs);
+  snapshot.at("failed").get_to(contents.failed);
+  contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
+  if (options.fields.empty() && options.percentiles.empty()) {
+    contents.study_id = directory.id();
+    contents.made_from =
+        digest_of_sources(directory, study, {contents.planned_runs, contents.failed});
+    contents.bookmark = snapshot.value("bookmark", "");
+  }
+
+  const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
+  disable_hdf5_locks();
+  calm_hdf5();
+  const Draft draft(arrays);
+  const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path(), contents);
+  Transfer(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
+      .run(access);
+  file->close();
+  if (as_xdmf) fs::remove(options.file);  // it describes other arrays
+  draft.publish();
+  if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
+  return {contents.epoch, contents.manifest.size(), fs::file_size(arrays),
+          failure_warning(contents)};
+}
+
+}  // namespace
+
+Exported export_maps(const StudyDirectory& directory, const Study& study,
+                     const ExportOptions& options) try {
+  const fs::path type = options.file.extension();
+  if (type != ".nc" && type != ".xmf" && type != ".xdmf") {
+    throw UserError(
+        fmt::format("cannot tell which format {} should have.\n  End its name in .nc "
+                    "for NetCDF, or in .xmf for ParaView.",
+                    options.file.string()));
+  }
+  return write_files(directory, study, options, type != ".nc");
+} catch (const UserError&) {
+  throw;
+} catch (const std::runtime_error& error) {
+  throw UserError(
+      fmt::format("cannot write {}: {}\n  No file was changed, and the study's results "
+                  "are safe. Run `quorra export` to try again.",
+                  options.file.string(), error.what()));
+}
+
+std::string bookmark_in_maps_file(const StudyDirectory& directory, const Study& study,
+                                  const Standing& standing) {
+  disable_hdf5_locks();
+  calm_hdf5();
+  return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, standing));
+}
+
+}  // namespace quorra

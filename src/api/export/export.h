@@ -1,0 +1,49 @@
+// Writes one epoch's maps to a file, as docs/guide/results.md describes.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "study/directory/directory.h"
+
+namespace quorra {
+
+struct ExportOptions {
+  // NetCDF-4 if it ends in .nc. XDMF, with an .h5 file beside it, if it ends in .xmf or .xdmf.
+  std::filesystem::path file;
+  std::vector<std::string> fields;  // empty: all
+  std::vector<double> percentiles;  // empty: the study's
+  std::vector<double> thresholds;   // for maps of the probability of exceeding each
+  // Gets the share that is done, from one thread at a time. May throw, to give the export up.
+  std::function<void(double)> progress;
+};
+
+struct Exported {
+  Epoch epoch = 0;
+  size_t runs = 0;
+  uint64_t bytes = 0;
+  std::string warning;  // empty unless runs have failed
+};
+
+// Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file
+// behind, and any old one as it was.
+Exported export_maps(const StudyDirectory& directory, const Study& study,
+                     const ExportOptions& options);
+
+// Where `quorra run` leaves the maps.
+inline std::filesystem::path maps_file(const StudyDirectory& directory) {
+  return directory.path() / "maps.nc";
+}
+
+// Runs can fail, or be added, without a new epoch.
+struct Standing {
+  uint32_t planned_runs = 0;
+  std::vector<RunId> failed;  // ascending
+  QUORRA_FIELDS(planned_runs, failed)
+};
+// The point of the ledger at which maps_file() was exported. Empty unless it has every field and
+// percentile, and was made from this very standing, study file, table and mesh.
+std::string bookmark_in_maps_file(const StudyDirectory& directory, const Study& study,
+                                  const Standing& standing);
+
+}  // namespace quorra

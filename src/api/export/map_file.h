@@ -1,0 +1,117 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "api/export/export.h"
+#include "study/mesh/mesh.h"
+#include "study/sampling/table.h"
+#include "study/study.h"
+
+namespace quorra {
+
+// One kind of map that a file holds for each field: one map, or one for each value on an axis.
+struct Variable {
+  const char* suffix;
+  Statistic::Kind kind;
+  Plane plane;
+  const char* meaning;  // with {} for the field's name
+
+  // The name of that axis, or null.
+  const char* axis() const {
+    return kind == Statistic::Kind::kPercentile   ? "percentile"
+           : kind == Statistic::Kind::kExceedance ? "threshold"
+                                                  : nullptr;
+  }
+  std::string units(const FieldSpec& field) const {
+    return plane == Plane::kRankErrorBound || kind == Statistic::Kind::kExceedance ? "1"
+                                                                                   : field.units;
+  }
+};
+
+constexpr Variable kVariables[] = {
+    {"", Statistic::Kind::kPercentile, Plane::kEstimate, "percentile of {} over the runs"},
+    {"_lower", Statistic::Kind::kPercentile, Plane::kLower,
+     "lower bound on the exact percentile of {}"},
+    {"_upper", Statistic::Kind::kPercentile, Plane::kUpper,
+     "upper bound on the exact percentile of {}"},
+    {"_rank_error", Statistic::Kind::kPercentile, Plane::kRankErrorBound,
+     "bound on the rank error of the percentile of {}, as a fraction of the runs"},
+    {"_min", Statistic::Kind::kMinimum, Plane::kEstimate, "minimum of {} over the runs"},
+    {"_max", Statistic::Kind::kMaximum, Plane::kEstimate, "maximum of {} over the runs"},
+    {"_exceedance", Statistic::Kind::kExceedance, Plane::kEstimate,
+     "share of the runs in which {} is above the threshold"},
+    {"_exceedance_lower", Statistic::Kind::kExceedance, Plane::kLower,
+     "lower bound on the exceedance of {}"},
+    {"_exceedance_upper", Statistic::Kind::kExceedance, Plane::kUpper,
+     "upper bound on the exceedance of {}"},
+};
+
+// All that goes into a file, apart from the maps.
+struct Contents {
+  const Study& study;
+  std::vector<FieldSpec> fields;
+  std::vector<double> percentiles;
+  std::vector<double> thresholds;
+  Epoch epoch = 0;
+  std::vector<RunId> manifest;
+  ParameterTable parameters;  // with a row for each run in the manifest, in its order
+  uint32_t planned_runs = 0;
+  std::vector<RunId> failed;
+  ParameterTable failed_parameters;  // likewise
+  std::optional<Mesh> mesh;
+  // These are empty unless the file has all of the study's fields and percentiles.
+  std::string study_id;
+  std::string made_from;  // a digest of all but the epoch
+  std::string bookmark;
+
+  // How many maps of this kind a field has at each step.
+  size_t count(Statistic::Kind kind) const {
+    return kind == Statistic::Kind::kPercentile   ? percentiles.size()
+           : kind == Statistic::Kind::kExceedance ? thresholds.size()
+                                                  : 1;
+  }
+};
+
+// For whoever has only the file. Empty if no run has failed.
+inline std::string failure_warning(const Contents& contents) {
+  if (contents.failed.empty()) return "";
+  return fmt::format(
+      "{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases the "
+      "percentiles if failure depends on the parameters.",
+      contents.failed.size(), contents.planned_runs);
+}
+
+// Some steps of some cells of one field.
+struct Block {
+  FieldSpec field;
+  size_t first_step = 0;
+  size_t steps = 0;
+  size_t first_cell = 0;
+  size_t cells = 0;
+};
+
+// Everything throws std::runtime_error. One thread at a time may use all such files.
+class MapFile {
+ public:
+  virtual ~MapFile() = default;
+  // `values` are [step][cell]. `index` is along the variable's axis, or 0.
+  virtual void write(const Block& block, const Variable& variable, size_t index,
+                     const std::byte* values) = 0;
+  virtual void close() = 0;
+};
+
+// The contents outlive the file.
+std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);
+// Empty if the file is missing, or was made from something else.
+std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from);
+// The arrays of an XDMF time series; and its text, given their file's name.
+std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
+                                            const Contents& contents);
+std::string xdmf_text(const Contents& contents, const std::string& arrays_file);
+
+}  // namespace quorra

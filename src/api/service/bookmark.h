@@ -1,0 +1,21 @@
+// A bookmark names an entry of the published ledger. A client sends back the latest that it has
+// been given, so that no leader answers it who lacks what it has seen.
+#pragma once
+
+#include <string>
+
+#include "api/service/call.h"
+
+namespace quorra::query {
+
+// The client's, and that of a standby which passes its request on.
+constexpr char kBookmarkParameter[] = "bookmark";
+constexpr char kStandbysParameter[] = "standby_index";
+
+// The index and the hash, in 16 hexadecimal digits each, so that a later one sorts later.
+std::string bookmark_of(const Head& head);
+
+// Throws a 503 if the leader's published ledger lacks an entry that the call has seen.
+void check_not_behind(const Call& call, const Coordinator& leader);
+
+}  // namespace quorra::query

@@ -1,0 +1,120 @@
+#include "api/service/catalogue.h"
+
+#include <fmt/format.h>
+
+#include "platform/http/framing.h"
+#include "study/mesh/mesh.h"
+#include "study/sampling/design.h"
+
+namespace quorra::query {
+namespace {
+
+Json grid_json(const MeshSpec& grid) {
+  return {{"kind", "grid"},
+          {"shape", grid.shape},
+          {"origin", grid.origin},
+          {"spacing", grid.spacing},
+          {"units", grid.units}};
+}
+
+Bytes frame_mesh(const Mesh& mesh, const std::string& units) {
+  Json header = {{"kind", "unstructured"}, {"units", units}, {"bounds", mesh.bounds()}};
+  Bytes arrays;
+  const auto add = [&](const char* name, const char* dtype, const auto& values) {
+    header["arrays"][name] = {
+        {"dtype", dtype}, {"offset", arrays.size()}, {"count", values.size()}};
+    const ByteView bytes = std::as_bytes(std::span(values));
+    arrays.insert(arrays.end(), bytes.begin(), bytes.end());
+  };
+  std::vector<double> centres;
+  for (size_t id = 0; id < mesh.types.size(); ++id) {
+    std::ranges::copy(mesh.centre(id), std::back_inserter(centres));
+  }
+  // The widest first, so that each is aligned.
+  add("points", "float64", mesh.points);
+  add("centres", "float64", centres);
+  add("offsets", "uint32", mesh.offsets);
+  add("connectivity", "uint32", mesh.connectivity);
+  add("types", "uint8", mesh.types);
+  Bytes body = http::frame_header(header);
+  body.insert(body.end(), arrays.begin(), arrays.end());
+  return body;
+}
+
+}  // namespace
+
+uint32_t Catalogue::field_named(const std::string& name) const {
+  std::vector<std::string> names;
+  for (const Field& field : layout.fields) names.push_back(field.name);
+  const auto found = std::ranges::find(names, name);
+  if (found != names.end()) return found - names.begin();
+  throw http::Error(404, fmt::format("the study has no field '{}'. Use one of: {}.", name,
+                                     fmt::join(names, ", ")));
+}
+
+Json Catalogue::describe() const {
+  Json description = {{"name", study.name},
+                      {"study_id", study_id},
+                      {"cells", layout.cells},
+                      {"steps", layout.steps},
+                      {"percentiles", layout.estimator.percentiles},
+                      {"estimator", name_of(layout.estimator.kind)},
+                      {"guaranteed", layout.estimator.kind != EstimatorKind::kCompact},
+                      {"gauges", layout.estimator.gauges},
+                      {"parameters", parameters(0)->names},
+                      {"time", nullptr},
+                      {"mesh", nullptr}};
+  for (const FieldSpec& field : study.fields) {
+    description["fields"].push_back(
+        {{"name", field.name}, {"units", field.units}, {"precision", name_of(field.precision)}});
+  }
+  if (const auto& time = study.time) {
+    description["time"] = {{"start", time->start}, {"step", time->step}, {"units", time->units}};
+  }
+  const MeshSpec mesh = study.mesh.value_or(MeshSpec());
+  if (study.mesh) description["mesh"] = mesh.is_grid() ? "grid" : "unstructured";
+  description.update({{"grid_shape", mesh.shape}, {"mesh_units", mesh.units}});
+  return description;
+}
+
+std::shared_ptr<const ParameterTable> Catalogue::parameters(uint32_t runs) const {
+  const std::lock_guard lock(parameters_mutex_);
+  if (!parameters_ || parameters_->rows.size() < runs) {
+    parameters_ = std::make_shared<ParameterTable>(
+        draw_parameters(study.design, layout.estimator.planned_runs, runs));
+  }
+  return parameters_;
+}
+
+std::shared_ptr<const std::vector<RunId>> Catalogue::order(uint32_t runs) const {
+  const std::lock_guard lock(order_mutex_);
+  if (!order_ || order_->size() != runs) {
+    order_ = std::make_shared<std::vector<RunId>>(launch_order(layout.estimator.seed, runs));
+  }
+  return order_;
+}
+
+std::shared_ptr<const Buffer> Catalogue::mesh() const {
+  if (!study.mesh)
+    throw http::Error(404, "the study has no geometry. Give its file a [mesh] table.");
+  const std::lock_guard lock(mesh_mutex_);
+  if (!mesh_) {
+    mesh_ = std::make_shared<Buffer>(Buffer::copy_of(
+        study.mesh->is_grid()
+            ? http::frame_header(grid_json(*study.mesh))
+            : frame_mesh(read_mesh(study.mesh->file, layout.cells), study.mesh->units)));
+  }
+  return mesh_;
+}
+
+Json parameters_json(const ParameterTable& table, RunId run) {
+  Json row = Json::object();
+  for (size_t column = 0; column < table.names.size(); ++column) {
+    const std::string& text = table.rows.at(run)[column];
+    const std::optional<double> number = parse_number(text);
+    row[table.names[column]] = number ? Json(*number) : Json(text);
+  }
+  return row;
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,212 @@
+#include "api/service/gatherer.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+#include <set>
+
+namespace quorra::query {
+namespace {
+
+using Status = wire::Answer::Status;
+
+// Wide enough for any usual job at once: a rank holds on to the state that a Read names, whereas it
+// must replay its log for one that arrives two epochs later. The answers' bytes are budgeted apart.
+constexpr size_t kMostReads = 4096;
+// Ranks that are drained one by one may hand a shard on many times during one pin.
+constexpr size_t kMostFormerHolders = 64;
+// A rank without shards may have lost them to a hung disk, so its heartbeats are not enough.
+constexpr Duration kHung = 20s;
+
+void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView bulk) {
+  if (answer.sizes.size() != job.parts[part].steps.size() ||
+      std::accumulate(answer.sizes.begin(), answer.sizes.end(), size_t{0}) != bulk.size()) {
+    throw CorruptData("its sizes do not add up");
+  }
+  for (size_t step = 0; step < answer.sizes.size(); ++step) {
+    job.take(part, step, bulk.first(answer.sizes[step]));
+    bulk = bulk.subspan(answer.sizes[step]);
+  }
+}
+
+}  // namespace
+
+Gatherer::Gatherer(Loop& loop, Network& network, Task refresh)
+    : loop_(loop),
+      network_(network),
+      refresh_(std::move(refresh)),
+      ticker_(loop, 200ms, [this] { tick(); }) {}
+
+void Gatherer::learn(std::shared_ptr<const Placement> placement) {
+  if (placement_ && placement->version <= placement_->version) return;
+  const auto before = std::exchange(placement_, std::move(placement));
+  former_holders_.resize(placement_->holders.size());
+  const std::set<Address> were_holding = std::exchange(holding_, {});
+  for (ShardId shard = 0; shard < placement_->holders.size(); ++shard) {
+    const std::vector<Address>& holders = placement_->holders[shard];
+    holding_.insert(holders.begin(), holders.end());
+    if (!before) continue;
+    std::vector<Address>& former = former_holders_[shard];
+    former.insert(former.begin(), before->holders[shard].begin(), before->holders[shard].end());
+    for (const Address& address : holders) std::erase(former, address);
+    former.resize(std::min(former.size(), kMostFormerHolders));
+  }
+  // A rank whose disk hangs goes on sending heartbeats. The sign is that it loses its shards.
+  for (const Address& address : were_holding) {
+    if (!holding_.contains(address) && peers_.contains(address))
+      lose(address, "it no longer holds any shard");
+  }
+}
+
+void Gatherer::start(Job job) {
+  const uint64_t id = next_id_++;
+  const size_t parts = job.parts.size();
+  Running& running = jobs_[id] = {std::move(job), parts, std::vector<Tries>(parts)};
+  if (parts == 0) return end(id, std::nullopt);
+  for (size_t part = 0; part < parts; ++part) begin_round(running, part);
+  send_queued(id);
+}
+
+void Gatherer::begin_round(Running& running, size_t part) {
+  Tries& tries = running.tries[part];
+  std::vector<Address> order = placement_->holders[running.job.parts[part].shard];
+  std::ranges::stable_partition(order,
+                                [&](const Address& rank) { return !silent_.contains(rank); });
+  running.windows[order.front()].queued.push_back(part);
+  const size_t holders = order.size();
+  tries = {placement_->version, std::move(order), holders, 0, 0, tries.first_failure};
+}
+
+void Gatherer::send_queued(uint64_t job) {
+  if (!jobs_.contains(job)) return;
+  Running& running = jobs_.at(job);
+  for (auto& [address, window] : running.windows) {
+    while (!window.queued.empty() && window.sent < kMostReads) {
+      const size_t part = window.queued.front();
+      window.queued.pop_front();
+      ++window.sent;
+
+      wire::Read read = running.job.parts[part];
+      read.id = next_id_++;
+      read.epoch = running.job.epoch;
+      read.proposal = running.job.proposal;
+      Peer& peer = peer_at(address);
+      if (peer.sent.empty()) peer.busy_since = loop_.now();
+      peer.sent[read.id] = {job, part};
+      peer.channel->send(read);
+    }
+  }
+}
+
+Gatherer::Peer& Gatherer::peer_at(const Address& address) {
+  Peer& peer = peers_[address];
+  if (peer.channel) return peer;
+  const auto on_message = [this, address](wire::Message& message, Buffer bulk) {
+    silent_.erase(address);
+    if (const auto* answer = std::get_if<wire::Answer>(&message)) receive(address, *answer, bulk);
+  };
+  const auto on_closed = [this, address](const std::string& reason) { lose(address, reason); };
+  peer.channel.emplace(network_.connect(address), Channel::Handlers{on_message, on_closed});
+  peer.channel->send(wire::Alive{});  // asks for heartbeats
+  return peer;
+}
+
+void Gatherer::receive(const Address& address, const wire::Answer& answer, const Buffer& bulk) {
+  const auto entry = peers_.at(address).sent.extract(answer.id);
+  if (entry.empty()) return;
+  peers_.at(address).busy_since = loop_.now();
+  settle(address, entry.mapped(), answer, bulk);
+  send_queued(entry.mapped().job);
+}
+
+void Gatherer::settle(const Address& address, Sent sent, const wire::Answer& answer,
+                      const Buffer& bulk) {
+  if (!jobs_.contains(sent.job)) return;
+  Running& running = jobs_.at(sent.job);
+  --running.windows.at(address).sent;
+
+  if (answer.status == Status::kBadQuestion) return end(sent.job, http::Error(400, answer.reason));
+  if (answer.status != Status::kOk) {
+    return retry(sent.job, sent.part, answer.status == Status::kGone,
+                 fmt::format("{}: {}", address, answer.reason));
+  }
+  try {
+    take_all(running.job, sent.part, answer, bulk.view());
+  } catch (const CorruptData& error) {
+    return end(sent.job, http::Error(503, fmt::format("the rank at {} gave a malformed answer: {}.",
+                                                      address, error.what())));
+  }
+  if (--running.unanswered == 0) end(sent.job, std::nullopt);
+}
+
+void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& reason) {
+  if (!jobs_.contains(job)) return;
+  Running& running = jobs_.at(job);
+  const ShardId shard = running.job.parts[part].shard;
+  Tries& tries = running.tries[part];
+  tries.first_failure = tries.first_failure.value_or(loop_.now());
+  tries.gone += gone && tries.count < tries.holders;
+  troubled_ = true;
+  if (++tries.count == tries.holders && tries.gone > 0) {
+    std::ranges::copy(former_holders_[shard], std::back_inserter(tries.order));
+  }
+  if (tries.count < tries.order.size()) {
+    return running.windows[tries.order[tries.count]].queued.push_back(part);
+  }
+
+  // A shard that has moved meanwhile may be back with a rank that this round has missed.
+  if (tries.gone == tries.holders && tries.placement_version == placement_->version) {
+    end(job, http::Error(410, fmt::format("epoch {} is no longer kept. Take a new snapshot.",
+                                          running.job.epoch)));
+  } else if (loop_.now() - *tries.first_failure > kPatience) {
+    end(job, http::Error(503, fmt::format("no current copy of shard {} can be reached ({}). Ask "
+                                          "again; `quorra status` shows the ranks.",
+                                          shard, reason)));
+  } else {
+    running.resting.push_back(part);
+  }
+}
+
+void Gatherer::lose(const Address& address, const std::string& reason) {
+  const auto lost = peers_.extract(address);
+  silent_.erase(address);
+  const wire::Answer failure{.status = Status::kUnavailable, .reason = reason};
+  std::vector<uint64_t> jobs;
+  for (const auto& [job, running] : jobs_) jobs.push_back(job);
+  for (const uint64_t job : jobs) {
+    const auto window = jobs_.at(job).windows.find(address);
+    if (window == jobs_.at(job).windows.end()) continue;
+    for (const size_t part : std::exchange(window->second.queued, {})) {
+      retry(job, part, false, fmt::format("{}: {}", address, reason));
+    }
+  }
+  for (const auto& [id, sent] : lost.mapped().sent) settle(address, sent, failure, {});
+  for (const uint64_t job : jobs) send_queued(job);
+}
+
+void Gatherer::end(uint64_t job, std::optional<http::Error> error) {
+  loop_.after({}, [done = std::move(jobs_.at(job).job.done), error] { done(error); });
+  jobs_.erase(job);
+}
+
+void Gatherer::tick() {
+  std::vector<Address> silent;
+  for (const auto& [address, peer] : peers_) {
+    const Duration silence = loop_.now() - std::max(peer.busy_since, peer.channel->last_heard());
+    const bool hung = !holding_.contains(address) && loop_.now() - peer.busy_since > kHung;
+    if (!peer.sent.empty() && (silence > kSilence || hung)) silent.push_back(address);
+  }
+  for (const Address& address : silent) {
+    lose(address, "it has gone silent");
+    silent_.insert(address);
+    peer_at(address);  // to hear when it is back
+  }
+
+  for (auto& [job, running] : jobs_) {
+    for (const size_t part : std::exchange(running.resting, {})) begin_round(running, part);
+    send_queued(job);
+  }
+  if (std::exchange(troubled_, false)) refresh_();
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "platform/http/message.h"
+#include "protocol/wire/channel.h"
+
+namespace quorra::query {
+
+struct Placement {
+  uint64_t version = 0;
+  std::vector<std::vector<Address>> holders;  // of each shard, the primary first
+};
+
+// Puts many questions to the ranks about one epoch. Each goes to the shard's primary, then to its
+// backups, and round again until a failover has had time to finish. An epoch that they lack
+// may still be with those that held the shard before them.
+class Gatherer {
+ public:
+  struct Job {
+    Epoch epoch = 0;
+    ProposalId proposal = 0;
+    std::vector<wire::Read> parts;  // their id, epoch and proposal are set here
+    // Called once for each step of each part, in any order. May throw CorruptData.
+    std::function<void(size_t part, size_t step_index, ByteView answer)> take;
+    // Called once and last, never from inside start(). Without an error, everything was taken.
+    std::function<void(std::optional<http::Error>)> done;
+  };
+
+  static constexpr Duration kPatience = 8s;  // from a part's first failure
+  static constexpr Duration kSilence = 3s;   // a rank that is still working says so each second
+
+  // `refresh` asks for a call to learn(), if the placement can be had.
+  Gatherer(Loop& loop, Network& network, Task refresh);
+
+  // Call before the first job. Ignores a placement older than the one that it knows.
+  void learn(std::shared_ptr<const Placement> placement);
+  void start(Job job);
+
+ private:
+  // One job's parts for one rank. Jobs have separate windows, so a long one starves no other.
+  struct Window {
+    std::deque<size_t> queued;
+    size_t sent = 0;
+  };
+  // One part's round of the holders, and then of the former ones.
+  struct Tries {
+    uint64_t placement_version = 0;  // when the round began
+    std::vector<Address> order;
+    size_t holders = 0;  // the first so many of `order`
+    size_t count = 0;
+    size_t gone = 0;  // holders that no longer keep the epoch
+    std::optional<Time> first_failure;
+  };
+  struct Running {
+    Job job;
+    size_t unanswered = 0;
+    std::vector<Tries> tries;
+    std::map<Address, Window> windows;
+    std::vector<size_t> resting;  // every holder has failed them, so they wait for the next tick
+  };
+  struct Sent {
+    uint64_t job = 0;
+    size_t part = 0;
+  };
+  struct Peer {
+    std::optional<Channel> channel;
+    std::map<uint64_t, Sent> sent;  // by Read id
+    Time busy_since;                // or its last answer, if that is later
+  };
+
+  void begin_round(Running& running, size_t part);
+  void send_queued(uint64_t job);
+  Peer& peer_at(const Address& address);
+  void receive(const Address& address, const wire::Answer& answer, const Buffer& bulk);
+  void settle(const Address& address, Sent sent, const wire::Answer& answer, const Buffer& bulk);
+  void retry(uint64_t job, size_t part, bool gone, const std::string& reason);
+  void lose(const Address& address, const std::string& reason);
+  void end(uint64_t job, std::optional<http::Error> error);
+  void tick();
+
+  Loop& loop_;
+  Network& network_;
+  Task refresh_;
+  std::shared_ptr<const Placement> placement_;
+  std::vector<std::vector<Address>> former_holders_;  // of each shard, the latest first
+  std::set<Address> holding_;                         // any shard
+  std::set<Address> silent_;                          // asked last, until they are heard again
+  std::map<uint64_t, Running> jobs_;
+  std::map<Address, Peer> peers_;
+  uint64_t next_id_ = 1;
+  bool troubled_ = false;  // since the last tick
+  Ticker ticker_;
+};
+
+}  // namespace quorra::query

@@ -1,0 +1,69 @@
+#include "api/service/ledger_json.h"
+
+namespace quorra::query {
+
+Json settings_json(const Settings& settings) {
+  return {{"run_count", settings.run_count},
+          {"concurrency", settings.concurrency},
+          {"max_attempts", settings.max_attempts},
+          {"paused", settings.paused}};
+}
+
+Json attempt_json(const Attempt& attempt, const Health& health, uint32_t slabs) {
+  constexpr const char* kStates[] = {"claimed", "live", "committed", "fenced"};
+  Json json = {{"run", attempt.run},
+               {"attempt", attempt.number},
+               {"state", kStates[static_cast<size_t>(attempt.state)]},
+               {"owner", attempt.owner}};
+  if (attempt.state == Attempt::State::kLive) {
+    const auto sent = health.slabs_sent.find(attempt.run);
+    json["progress"] = sent == health.slabs_sent.end() ? 0.0 : 1.0 * sent->second / slabs;
+  } else if (attempt.state == Attempt::State::kCommitted) {
+    json["epoch"] = attempt.epoch;
+  } else if (attempt.state == Attempt::State::kFenced) {
+    json["reason"] = attempt.reason;
+    json["counts"] = attempt.counts;
+  }
+  return json;
+}
+
+void RunTally::follow(const LedgerState& ledger) {
+  for (; cursor_ < ledger.ended().size(); ++cursor_) {
+    const auto [run, number] = ledger.ended()[cursor_];
+    if (ledger.attempts_at(run)[number - 1].state == Attempt::State::kFenced) {
+      troubled_.insert(run);
+    } else {
+      troubled_.erase(run);
+      retries_of_committed_ += number - 1;
+    }
+  }
+}
+
+std::vector<RunId> RunTally::failed(const LedgerState& ledger) {
+  follow(ledger);
+  std::vector<RunId> runs;
+  std::ranges::copy_if(troubled_, std::back_inserter(runs),
+                       [&](RunId run) { return ledger.state_of(run) == RunState::kFailed; });
+  return runs;
+}
+
+Json RunTally::count(const LedgerState& ledger, const Health& health) {
+  follow(ledger);
+  uint64_t failed = 0;
+  uint64_t resubmitted = retries_of_committed_;
+  for (const RunId run : troubled_) {
+    failed += ledger.state_of(run) == RunState::kFailed;
+    resubmitted += ledger.attempts_at(run).size() - 1;
+  }
+  const uint64_t total = ledger.settings().run_count;
+  const uint64_t committed = ledger.at(ledger.epoch()).runs;
+  return {{"total", total},
+          {"waiting", total - committed - failed - ledger.running().size()},
+          {"running", ledger.running().size()},
+          {"committed", committed},
+          {"failed", failed},
+          {"resubmitted", resubmitted},
+          {"sealed", health.sealed}};
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,30 @@
+// The ledger's facts, as docs/reference/http-api.md spells them.
+#pragma once
+
+#include "api/service/call.h"
+
+namespace quorra::query {
+
+inline const std::vector<std::string> kRunStates = {"waiting", "running", "committed", "failed"};
+
+Json settings_json(const Settings& settings);
+// `health` and `slabs` give a live attempt's progress.
+Json attempt_json(const Attempt& attempt, const Health& health, uint32_t slabs);
+
+// Counts runs by state, in time that does not grow with those that succeed at once.
+class RunTally {
+ public:
+  // Each ledger must extend the last.
+  Json count(const LedgerState& ledger, const Health& health);
+  // Ascending.
+  std::vector<RunId> failed(const LedgerState& ledger);
+
+ private:
+  void follow(const LedgerState& ledger);
+
+  size_t cursor_ = 0;
+  std::set<RunId> troubled_;  // not committed, and has lost an attempt
+  uint64_t retries_of_committed_ = 0;
+};
+
+}  // namespace quorra::query

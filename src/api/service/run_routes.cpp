@@ -1,0 +1,226 @@
+#include <fmt/core.h>
+
+#include "api/service/routes.h"
+#include "platform/http/text.h"
+
+namespace quorra::query {
+namespace {
+
+constexpr uint64_t kLongestWaitSeconds = 10;
+constexpr Duration kWatchPeriod = 20ms;
+// A short list is answered at once, so that no launcher waits behind readers of long ones. It has
+// at most this many runs or attempts, and is found among at most this many.
+constexpr size_t kShortList = 1000;
+constexpr size_t kShortSearch = 10'000;
+
+struct RunRecord {
+  RunId run;
+  RunState state;
+  std::vector<Attempt> attempts;
+};
+
+RunRecord record_of(RunId run, const LedgerState& ledger) {
+  const std::span<const Attempt> attempts = ledger.attempts_at(run);
+  return {run, ledger.state_of(run), {attempts.begin(), attempts.end()}};
+}
+
+Json run_json(const RunRecord& record, const Catalogue& catalogue, const Call& call,
+              const ParameterTable& parameters) {
+  Json attempts = Json::array();
+  for (const Attempt& attempt : record.attempts) {
+    attempts.push_back(attempt_json(attempt, call.health, catalogue.layout.slabs()));
+  }
+  return {{"run", record.run},
+          {"state", kRunStates[static_cast<size_t>(record.state)]},
+          {"parameters", parameters_json(parameters, record.run)},
+          {"attempts", std::move(attempts)}};
+}
+
+class RunFilter {
+ public:
+  explicit RunFilter(const std::optional<std::string>& states) {
+    std::vector<std::string> names = kRunStates;
+    names.push_back("resubmitted");
+    wanted_.assign(names.size(), !states);
+    if (!states) return;
+    for (const auto name : http::split(*states, ',')) {
+      wanted_[parse_choice(name, "state", names)] = true;
+    }
+  }
+
+  bool passes(RunId run, const LedgerState& ledger) const {
+    const std::span<const Attempt> attempts = ledger.attempts_at(run);
+    const bool lost_one = !attempts.empty() && attempts[0].state == Attempt::State::kFenced;
+    return wanted_[static_cast<size_t>(ledger.state_of(run))] || (wanted_.back() && lost_one);
+  }
+
+ private:
+  std::vector<bool> wanted_;
+};
+
+void show_run(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
+  const uint32_t count = ledger.settings().run_count;
+  const RunId run = parse_whole(call->argument, "the run id", UINT32_MAX);
+  if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
+  gateway.offload(call,
+                  [&catalogue = gateway.catalogue, call, count, one = record_of(run, ledger)] {
+                    call->reply(run_json(one, catalogue, *call, *catalogue.parameters(count)));
+                  });
+}
+
+// Adds a list to `page`, item by item: as one tree, it would take many times the room of its text.
+template <class Item>
+http::Response with_list(const Json& page, const char* name, const std::vector<Item>& items,
+                         const auto& json_of) {
+  std::string text = http::json_text(page);
+  text.back() = ',';
+  text += fmt::format("\"{}\":[", name);
+  for (const Item& item : items) {
+    if (&item != items.data()) text += ',';
+    text += http::json_text(json_of(item));
+  }
+  return {.text = std::move(text += "]}")};
+}
+
+struct ChosenRuns {
+  std::vector<RunId> runs;
+  RunId next = 0;
+  bool is_short = true;
+};
+
+// With `only_if_short`, it gives up once the list proves long.
+ChosenRuns choose_runs(const Call& call, const LedgerState& ledger, bool only_if_short) {
+  const RunFilter filter(call.text("state"));
+  const uint64_t limit = call.number("limit", UINT32_MAX).value_or(UINT32_MAX);
+  const RunId first = call.number("first", UINT32_MAX).value_or(0);
+  ChosenRuns chosen = {.next = first};
+  for (; chosen.next < ledger.settings().run_count && chosen.runs.size() < limit; ++chosen.next) {
+    chosen.is_short = chosen.runs.size() < kShortList && chosen.next - first < kShortSearch;
+    if (only_if_short && !chosen.is_short) break;
+    if (filter.passes(chosen.next, ledger)) chosen.runs.push_back(chosen.next);
+  }
+  return chosen;
+}
+
+void show_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
+               const ChosenRuns& chosen) {
+  const uint32_t count = ledger.settings().run_count;
+  const auto records = std::make_shared<std::vector<RunRecord>>();
+  for (const RunId run : chosen.runs) records->push_back(record_of(run, ledger));
+  const Json page = {{"epoch", ledger.epoch()},
+                     {"cursor", ledger.ended().size()},
+                     {"next", chosen.next < count ? Json(chosen.next) : Json()},
+                     {"settings", settings_json(ledger.settings())}};
+  gateway.offload(call, [&catalogue = gateway.catalogue, call, count, records, page] {
+    const auto parameters = catalogue.parameters(count);
+    call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
+      return run_json(record, catalogue, *call, *parameters);
+    }));
+  });
+}
+
+void list_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
+  const ChosenRuns some = choose_runs(*call, ledger, /*only_if_short=*/true);
+  if (some.is_short) return show_runs(gateway, call, ledger, some);
+  gateway.long_lists.await_turn(call, [&gateway](const CallPtr& turn, const LedgerState& later) {
+    show_runs(gateway, turn, later, choose_runs(*turn, later, /*only_if_short=*/false));
+  });
+}
+
+void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
+                   size_t cursor) {
+  using Ended = std::pair<Attempt, RunState>;
+  const auto ended = std::make_shared<std::vector<Ended>>();
+  for (const auto& [run, number] : std::span(ledger.ended()).subspan(cursor)) {
+    ended->emplace_back(ledger.attempts_at(run)[number - 1], ledger.state_of(run));
+  }
+  std::vector<Attempt> open;
+  for (const RunId run : ledger.running()) open.push_back(ledger.attempts_at(run).back());
+  Json page = {{"cursor", ledger.ended().size()},
+               {"bookmark", gateway.bookmark(ledger)},
+               {"epoch", ledger.epoch()},
+               {"commit_capacity", call->health.commit_capacity},
+               {"runs", gateway.count_runs(ledger)},
+               {"settings", settings_json(ledger.settings())},
+               {"open", Json::array()}};
+  const uint32_t slabs = gateway.catalogue.layout.slabs();
+  gateway.offload(call, [call, slabs, page, ended, open]() mutable {
+    for (const Attempt& one : open) page["open"].push_back(attempt_json(one, call->health, slabs));
+    call->reply(with_list(page, "ended", *ended, [&](const Ended& one) {
+      Json attempt = attempt_json(one.first, call->health, slabs);
+      attempt["run_state"] = kRunStates[static_cast<size_t>(one.second)];
+      return attempt;
+    }));
+  });
+}
+
+// Watches the coordinator's own opinion, which costs nothing, until a read could show something
+// new.
+void when_ledger_grows(Gateway& gateway, const CallPtr& call, uint64_t index, Time deadline,
+                       Task then) {
+  gateway.after(kWatchPeriod, call, [=, &gateway] {
+    const Health health = gateway.health();
+    const bool late = std::chrono::steady_clock::now() >= deadline;
+    if (late || !health.serving || health.published != index) return then();
+    when_ledger_grows(gateway, call, index, deadline, then);
+  });
+}
+
+void follow_attempts(Gateway& gateway, const CallPtr& call, Time deadline) {
+  gateway.read(call, [=, &gateway](const LedgerState& ledger) {
+    const size_t cursor = call->number("cursor", ledger.ended().size()).value_or(0);
+    if (ledger.ended().size() - cursor > kShortList) {
+      return gateway.long_lists.await_turn(
+          call, [&gateway, cursor](const CallPtr& turn, const LedgerState& later) {
+            show_attempts(gateway, turn, later, cursor);
+          });
+    }
+    if (cursor < ledger.ended().size() || std::chrono::steady_clock::now() >= deadline) {
+      return show_attempts(gateway, call, ledger, cursor);
+    }
+    when_ledger_grows(gateway, call, ledger.index(), deadline,
+                      [=, &gateway] { follow_attempts(gateway, call, deadline); });
+  });
+}
+
+}  // namespace
+
+void get_snapshot(Gateway& gateway, const CallPtr& call) {
+  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+    const Duration lifetime =
+        call->flag("brief", false) ? kBriefPin : gateway.catalogue.study.server.pin_lifetime;
+    gateway.offload(call,
+                    [call, lifetime, bookmark = gateway.bookmark(ledger),
+                     snapshot = gateway.snapshot(*call, ledger, lifetime),
+                     planned = ledger.settings().run_count, failed = gateway.failed_runs(ledger)] {
+                      Json answer = snapshot.describe(true);
+                      answer.update({{"bookmark", bookmark},
+                                     {"pin_seconds", seconds(lifetime)},
+                                     {"planned_runs", planned},
+                                     {"failed", failed}});
+                      call->reply(answer);
+                    });
+  });
+}
+
+void get_epochs(Gateway& gateway, const CallPtr& call) {
+  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+    std::vector<uint32_t> runs;
+    for (Epoch epoch = 0; epoch <= ledger.epoch(); ++epoch) runs.push_back(ledger.at(epoch).runs);
+    gateway.offload(call, [call, runs = std::move(runs)] { call->reply(Json{{"runs", runs}}); });
+  });
+}
+
+void get_runs(Gateway& gateway, const CallPtr& call) {
+  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+    call->argument.empty() ? list_runs(gateway, call, ledger) : show_run(gateway, call, ledger);
+  });
+}
+
+void get_attempts(Gateway& gateway, const CallPtr& call) {
+  const double wait = parse_real(call->text("wait").value_or("0"), "wait");
+  const std::chrono::duration<double> held(std::clamp<double>(wait, 0, kLongestWaitSeconds));
+  follow_attempts(gateway, call, call->arrived + std::chrono::duration_cast<Duration>(held));
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,127 @@
+#include "api/service/selection.h"
+
+#include <fmt/format.h>
+
+#include "platform/http/text.h"
+
+namespace quorra::query {
+namespace {
+
+constexpr uint64_t kMostRows = 1 << 18;
+constexpr uint64_t kMostStatistics = 128;
+
+// Of the numbers below `size`.
+Range parse_range(std::string_view text, std::string_view what, uint64_t size) {
+  const std::vector<std::string_view> words = http::split(text, ':');
+  if (words.size() == 1) return {parse_whole(text, what, size - 1), 1};
+  const uint64_t first = parse_whole(words[0], what, size);
+  const uint64_t end = parse_whole(words[1], what, size);
+  const uint64_t stride = words.size() > 2 ? parse_whole(words[2], what, UINT32_MAX) : 1;
+  if (words.size() > 3 || end < first || stride == 0) {
+    throw http::Error(400, fmt::format("{} has '{}', but a range is first:end or first:end:stride, "
+                                       "ascending.",
+                                       what, text));
+  }
+  return {first, (end - first + stride - 1) / stride, stride};
+}
+
+Statistic parse_statistic(std::string_view name) {
+  using Kind = Statistic::Kind;
+  if (name == "min") return {Kind::kMinimum};
+  if (name == "max") return {Kind::kMaximum};
+  if (name.starts_with("exceed:")) {
+    return {Kind::kExceedance, parse_real(http::cut(name, ':').second, "the threshold")};
+  }
+  if (name.starts_with('p')) return {Kind::kPercentile, parse_percentile(name.substr(1))};
+  throw http::Error(
+      400, fmt::format("'{}' is not a statistic. Use one like p95, min, max or exceed:2.5.", name));
+}
+
+std::vector<uint32_t> parse_steps(std::string_view text, uint32_t size) {
+  std::vector<uint32_t> steps;
+  for (const std::string_view item : http::split(text, ',')) {
+    const Range range = parse_range(item, "steps", size);
+    for (uint64_t i = 0; i < range.count; ++i) steps.push_back(range.at(i));
+    if (steps.size() > size) throw http::Error(400, "steps lists more steps than the study has.");
+  }
+  return steps;
+}
+
+std::vector<Range> parse_box(std::string_view text, const std::optional<MeshSpec>& mesh) {
+  const std::vector<std::string_view> words = http::split(text, ',');
+  if (!mesh || words.size() != mesh->shape.size()) {
+    throw http::Error(400, "box needs a study on a grid, and a range for each of its axes.");
+  }
+  std::vector<Range> rows = {{0, 1}};
+  uint64_t pitch = 1;
+  for (size_t axis = 0; axis < words.size(); pitch *= mesh->shape[axis++]) {
+    const Range along = parse_range(words[axis], "box", mesh->shape[axis]);
+    if (along.count == 0) return {};
+    const uint64_t jump = along.stride * pitch;
+    const Range row = rows[0];
+    if (rows.size() == 1 && jump <= UINT32_MAX &&
+        (row.count == 1 || row.count * row.stride == jump)) {
+      rows[0] = {row.first + along.first * pitch, row.count * along.count,
+                 row.count == 1 ? jump : row.stride};
+      continue;
+    }
+    if (rows.size() * along.count > kMostRows) {
+      throw http::Error(400, fmt::format("a box may have {} rows. Use a stride.", kMostRows));
+    }
+    std::vector<Range> repeated;
+    for (uint64_t i = 0; i < along.count; ++i) {
+      for (Range one : rows)
+        repeated.push_back({one.first + along.at(i) * pitch, one.count, one.stride});
+    }
+    rows = std::move(repeated);
+  }
+  return rows;
+}
+
+std::vector<Range> parse_cells(const Catalogue& catalogue, const Call& call) {
+  const std::optional<std::string> cells = call.text("cells");
+  const std::optional<std::string> box = call.text("box");
+  if (cells && box) throw http::Error(400, "cells and box both choose cells. Give only one.");
+  if (box) return parse_box(*box, catalogue.study.mesh);
+  const uint64_t size = catalogue.layout.cells;
+  return {cells ? parse_range(*cells, "cells", size) : Range{0, size}};
+}
+
+}  // namespace
+
+double parse_percentile(std::string_view text) {
+  const double percentile = parse_real(text, "a percentile");
+  if (percentile > 0 && percentile < 100) return percentile;
+  throw http::Error(400, fmt::format("percentiles lie above 0 and below 100, unlike {}. Ask for "
+                                     "min or max.",
+                                     text));
+}
+
+Selection parse_selection(const Catalogue& catalogue, const Call& call) {
+  const Layout& layout = catalogue.layout;
+  Selection selection;
+  const std::string statistics =
+      call.text("statistics")
+          .value_or(fmt::format("p{}", fmt::join(layout.estimator.percentiles, ",p")));
+  for (const std::string_view name : http::split(statistics, ',')) {
+    selection.statistic_names.emplace_back(name);
+    selection.statistics.push_back(parse_statistic(name));
+  }
+  const std::string planes = call.text("planes").value_or("estimate");
+  const std::vector<std::string> known_planes = {"estimate", "lower", "upper", "rank_error"};
+  for (const std::string_view name : http::split(planes, ',')) {
+    selection.plane_names.emplace_back(name);
+    selection.planes.push_back(static_cast<Plane>(parse_choice(name, "plane", known_planes)));
+  }
+  const size_t most = kMostStatistics + layout.estimator.percentiles.size();
+  if (selection.statistics.size() > most || selection.planes.size() > known_planes.size()) {
+    throw http::Error(400,
+                      fmt::format("ask for {} statistics at most, and each plane once.", most));
+  }
+  selection.steps =
+      parse_steps(call.text("steps").value_or(fmt::format("0:{}", layout.steps)), layout.steps);
+  selection.rows = parse_cells(catalogue, call);
+  return selection;
+}
+
+}  // namespace quorra::query

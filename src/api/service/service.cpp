@@ -1,0 +1,228 @@
+#include "api/service/service.h"
+
+#include <fmt/format.h>
+
+#include "api/client/access.h"
+#include "api/client/tokens.h"
+#include "api/service/bookmark.h"
+#include "api/service/page.h"
+#include "api/service/routes.h"
+#include "platform/http/framing.h"
+#include "platform/http/server.h"
+#include "platform/http/text.h"
+#include "platform/os/descriptor_limit.h"
+#include "study/descriptors.h"
+
+namespace quorra {
+namespace {
+
+using namespace query;
+
+constexpr std::string_view kViewPrefix = "/view/";
+// How long a standby waits for the leader to begin its answer.
+constexpr Duration kStatusPatience = 5s;
+constexpr Duration kRelayPatience = 30s;
+
+struct Route {
+  std::string method;
+  std::string path;  // one that ends in a slash takes an argument
+  std::vector<std::string> parameters;
+  void (*answer)(Gateway&, const CallPtr&);
+  bool needs_leader = true;
+};
+
+template <Gateway::MakeInquiry make>
+void inquire(Gateway& gateway, const CallPtr& call) {
+  gateway.inquire(call, make);
+}
+
+void get_leader(Gateway&, const CallPtr& call) {
+  const Health& health = call->health;
+  call->reply(Json{{"leading", health.leading},
+                   {"leader", health.leader ? Json(health.leader->url) : Json()},
+                   {"waiting_for", health.waiting_for}});
+}
+
+void get_study(Gateway& gateway, const CallPtr& call) {
+  gateway.offload(call, [&gateway, call] { call->reply(gateway.catalogue.describe()); });
+}
+
+void get_mesh(Gateway& gateway, const CallPtr& call) {
+  gateway.offload(call, [&gateway, call] {
+    call->reply(
+        http::Response{.content_type = http::kFramedType, .bulk = gateway.catalogue.mesh()});
+  });
+}
+
+const std::vector<Route> kRoutes = {
+    {"GET", "/v1/leader", {}, get_leader, false},
+    {"GET", "/v1/study", {}, get_study, false},
+    {"GET", "/v1/mesh", {}, get_mesh, false},
+    {"GET", "/v1/status", {}, get_status},
+    {"GET", "/v1/metrics", {}, get_metrics},
+    {"GET", "/metrics", {}, get_metrics},
+    {"GET", "/v1/snapshot", {"epoch", "brief"}, get_snapshot},
+    {"GET", "/v1/epochs", {}, get_epochs},
+    {"GET",
+     "/v1/maps/",
+     {"statistics", "planes", "steps", "cells", "box", "manifest", "format", "epoch"},
+     inquire<map_inquiry>},
+    {"GET", "/v1/accuracy", {"stride", "epoch"}, inquire<accuracy_inquiry>},
+    {"GET", "/v1/gauges/", {"cell", "percentiles", "values", "epoch"}, inquire<gauge_inquiry>},
+    {"GET", "/v1/convergence/", {"epoch"}, inquire<convergence_inquiry>},
+    {"GET", "/v1/runs", {"state", "first", "limit"}, get_runs},
+    {"GET", "/v1/runs/", {}, get_runs},
+    {"GET", "/v1/attempts", {"cursor", "wait"}, get_attempts},
+    {"POST", "/v1/claims", {}, post_claims},
+    {"POST", "/v1/fences", {}, post_fences},
+    {"POST", "/v1/retries", {}, post_retries},
+    {"POST", "/v1/settings", {}, post_settings},
+    {"POST", "/v1/drain", {}, post_drain},
+};
+
+const Route& route_of(const http::Request& request) {
+  const auto route = std::ranges::find_if(kRoutes, [&](const Route& one) {
+    return one.path.ends_with('/') ? request.path.starts_with(one.path) : request.path == one.path;
+  });
+  if (route == kRoutes.end()) {
+    throw http::Error(404,
+                      fmt::format("there is no {}. See docs/reference/http-api.md.", request.path));
+  }
+  if (route->method != request.method) {
+    throw http::Error(405, fmt::format("{} takes only {}.", request.path, route->method));
+  }
+  for (const auto& [name, value] : request.parameters) {
+    if (name == kBookmarkParameter || name == kStandbysParameter) continue;
+    if (route->parameters.empty()) throw http::Error(400, request.path + " takes no parameters.");
+    parse_choice(name, "parameter", route->parameters);
+  }
+  return *route;
+}
+
+std::optional<http::Response> page_file(const http::Request& request) {
+  static const std::map<std::string, std::string> kTypes = {
+      {".html", "text/html; charset=utf-8"}, {".js", "text/javascript"}, {".css", "text/css"},
+      {".json", "application/json"},         {".svg", "image/svg+xml"},  {".png", "image/png"}};
+  const auto file = page_files().find(request.path == "/" ? "/index.html" : request.path);
+  if (file == page_files().end() || request.method != "GET") return std::nullopt;
+  const auto type = kTypes.find(std::filesystem::path(file->first).extension());
+  return http::Response{.content_type = type == kTypes.end() ? http::kFramedType : type->second,
+                        .text = std::string(file->second)};
+}
+
+http::ServerConfig server_config(const StudyDirectory& directory, const std::string& address,
+                                 const std::string& host) {
+  // No cookies are used, so letting a page read from any coordinator gives nothing away.
+  return {.bind_address = address,
+          .host = host,
+          .credentials = directory.credentials(),
+          .headers = {{"Access-Control-Allow-Origin", "*"},
+                      {"Cache-Control", "no-store"},
+                      {"Referrer-Policy", "no-referrer"},
+                      {"X-Content-Type-Options", "nosniff"}},
+          .most_connections = most_http_connections(descriptor_limit())};
+}
+
+// A client that has only a token learns from this which authority to trust, before it sends that.
+http::Error unauthorized(const ApiAccess& access) {
+  http::Error error(401,
+                    "this needs the study's secret, as a bearer token; or, in a browser, the link "
+                    "that `quorra status` prints.");
+  error.details = {{"authority", access.authority},
+                   {"signed_by_secret", authority_signature(access.secret, access.authority)},
+                   {"signed_by_viewer_token",
+                    authority_signature(viewer_token(access.secret), access.authority)}};
+  return error;
+}
+
+}  // namespace
+
+class QueryService::Router {
+ public:
+  Router(const StudyDirectory& directory, const Study& study, const std::string& bind_address,
+         const std::string& host)
+      : credentials_(directory.credentials()),
+        catalogue_(study, directory.layout(), directory.id()),
+        server_(server_config(directory, bind_address, host)),
+        viewer_token_(viewer_token(credentials_.secret)),
+        unauthorized_(unauthorized(api_access(directory))) {}
+
+  // Each calls the other from its own thread.
+  ~Router() { server_.stop(); }
+
+  const std::string& url() const { return server_.url(); }
+
+  void serve(Loop& loop, Coordinator& coordinator) {
+    gateway_.emplace(catalogue_, credentials_, loop, coordinator,
+                     [this] { server_.reclaim_bulk(); });
+    server_.start({[this](http::Request& request) { admit(request); },
+                   [this](http::Request request, http::Reply reply) {
+                     const auto call = std::make_shared<Call>(std::move(request), std::move(reply));
+                     call->attempt([&] { accept(call); });
+                   }});
+  }
+
+ private:
+  void admit(http::Request& request) const {
+    if (request.path.starts_with(kViewPrefix)) {
+      const std::string rest = request.path.substr(kViewPrefix.size());
+      const auto [token, path] = http::cut(rest, '/');
+      if (token == rest) throw http::Error(404, "the link lacks its last slash. Add one.");
+      request.bearer = token;
+      request.path = "/" + std::string(path);
+    }
+    if (same_token(request.bearer, credentials_.secret)) return;
+    if (!same_token(request.bearer, viewer_token_)) throw unauthorized_;
+    if (request.method != "GET") throw http::Error(403, "a viewer's token may only read.");
+  }
+
+  void accept(const std::shared_ptr<Call>& call) {
+    if (auto file = page_file(call->request)) return call->reply(std::move(*file));
+    const Route& route = route_of(call->request);
+    call->argument = call->request.path.substr(route.path.size());
+    gateway_->after({}, call, [this, call, &route] {
+      const Health& health = call->health = gateway_->health();
+      const bool another_leads = !health.leading && health.leader && health.leader->url != url();
+      if (route.needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
+      route.answer(*gateway_, call);
+    });
+  }
+
+  void relay(const Route& route, const Call& call) const {
+    Health health = call.health;
+    health.waiting_for =
+        fmt::format("the leader, {}, to answer or be replaced", health.leader->name);
+    const bool is_status = route.answer == get_status;
+    http::Response response = is_status
+                                  ? http::json_response(status_without_ledger(catalogue_, health))
+                                  : unavailable(health).response();
+    if (call.request.may_relay) {
+      response.upstream = {health.leader->url,
+                           route.method == "GET" ? viewer_token_ : credentials_.secret,
+                           is_status ? kStatusPatience : kRelayPatience,
+                           fmt::format("{}={}", kStandbysParameter, health.published)};
+    }
+    call.reply(std::move(response));
+  }
+
+  const Credentials credentials_;
+  const Catalogue catalogue_;
+  http::Server server_;
+  const std::string viewer_token_;
+  const http::Error unauthorized_;
+  std::optional<Gateway> gateway_;
+};
+
+QueryService::QueryService(const StudyDirectory& directory, const Study& study,
+                           const std::string& bind_address, const std::string& host)
+    : router_(std::make_unique<Router>(directory, study, bind_address, host)) {}
+
+QueryService::~QueryService() = default;
+
+const std::string& QueryService::url() const { return router_->url(); }
+
+void QueryService::serve(Loop& loop, Coordinator& coordinator) {
+  router_->serve(loop, coordinator);
+}
+
+}  // namespace quorra

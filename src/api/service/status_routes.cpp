@@ -1,0 +1,183 @@
+#include <fmt/core.h>
+
+#include "api/service/routes.h"
+
+namespace quorra::query {
+namespace {
+
+using wire::RankStats;
+
+struct RankFigure {
+  const char* name;
+  uint64_t RankStats::*value;
+  const char* metric;  // a counter if it ends in _total
+  const char* help;
+  double unit = 1;
+};
+
+constexpr RankFigure kRankFigures[] = {
+    {"values_folded", &RankStats::values_folded, "values_folded_total", "Values folded."},
+    {"syncs", &RankStats::syncs, "syncs_total", "Synced writes."},
+    {"sync_ns", &RankStats::sync_ns, "sync_seconds_total", "Time spent syncing.", 1e-9},
+    {"bytes_received", &RankStats::bytes_received, "received_bytes_total", "Bytes received."},
+    {"bytes_written", &RankStats::bytes_written, "written_bytes_total", "Bytes written to disk."},
+    {"checkpoints", &RankStats::checkpoints, "checkpoints_total", "Shard checkpoints written."},
+    {"evictions", &RankStats::evictions, "evictions_total", "Attempts evicted from staging."},
+    {"repairs", &RankStats::repairs, "repairs_total", "Damaged copies replaced."},
+    {"reads", &RankStats::reads, "reads_total", "Questions answered about one shard."},
+    {"reads_replayed", &RankStats::reads_replayed, "reads_replayed_total",
+     "Questions that needed the log replayed."},
+    {"staged_bytes", &RankStats::staged_bytes, "staged_bytes", "Staging memory in use."},
+    {"staging_budget", &RankStats::staging_budget, "staging_budget_bytes", "Staging budget."},
+    {"stored_bytes", &RankStats::stored_bytes, "stored_bytes", "Bytes on disk."},
+    {"senders", &RankStats::senders, "senders", "Open data connections."},
+};
+
+const std::vector<std::string> kRankStates = {"up",   "catching-up", "slow",
+                                              "down", "draining",    "retired"};
+
+Json node_json(const NodeCard& card, const std::string& role, const std::string& state) {
+  return {{"name", card.name}, {"role", role},    {"pid", card.pid}, {"address", card.address},
+          {"host", card.host}, {"dir", card.dir}, {"state", state}};
+}
+
+Json nodes_json(const Health& health) {
+  Json nodes = Json::array();
+  for (const NodeCard& card : health.coordinators) {
+    const bool leads = health.leader && health.leader->name == card.name;
+    nodes.push_back(node_json(card, "coordinator", leads ? "leader" : "standby"));
+    nodes.back()["url"] = card.url;
+  }
+  for (const RankHealth& rank : health.ranks) {
+    Json node = node_json(rank.card, "rank", kRankStates[static_cast<size_t>(rank.state)]);
+    node.update(
+        {{"problem", rank.problem}, {"primaries", rank.primaries}, {"backups", rank.backups}});
+    for (const RankFigure& figure : kRankFigures) {
+      node["stats"][figure.name] = rank.stats.*figure.value;
+    }
+    nodes.push_back(std::move(node));
+  }
+  return nodes;
+}
+
+// Prometheus's text format.
+class Exposition {
+ public:
+  void family(const std::string& name, const std::string& help) {
+    name_ = "quorra_" + name;
+    text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
+  }
+  void sample(double value, const std::map<std::string, std::string>& labels = {}) {
+    std::string list;
+    for (const auto& [label, text] : labels) {
+      list += fmt::format("{}{}={}", list.empty() ? "{" : ",", label, http::json_text(text));
+    }
+    text += fmt::format("{}{}{} {}\n", name_, list, list.empty() ? "" : "}", value);
+  }
+  void single(const std::string& name, const std::string& help, double value) {
+    family(name, help);
+    sample(value);
+  }
+
+  std::string text;
+
+ private:
+  std::string name_;
+};
+
+void expose_ranks(const std::vector<RankHealth>& ranks, Exposition& out) {
+  out.family("rank_state", "1 for the state that each rank is in.");
+  for (const RankHealth& rank : ranks) {
+    for (size_t state = 0; state < kRankStates.size(); ++state) {
+      out.sample(state == static_cast<size_t>(rank.state),
+                 {{"rank", rank.card.name}, {"state", kRankStates[state]}});
+    }
+  }
+  out.family("rank_shards", "Shards held.");
+  for (const RankHealth& rank : ranks) {
+    out.sample(rank.primaries, {{"rank", rank.card.name}, {"as", "primary"}});
+    out.sample(rank.backups, {{"rank", rank.card.name}, {"as", "backup"}});
+  }
+  for (const RankFigure& figure : kRankFigures) {
+    out.family(std::string("rank_") + figure.metric, figure.help);
+    for (const RankHealth& rank : ranks) {
+      out.sample(rank.stats.*figure.value * figure.unit, {{"rank", rank.card.name}});
+    }
+  }
+}
+
+http::Response metrics(Gateway& gateway, const LedgerState* ledger) {
+  const Health health = gateway.health();
+  Exposition out;
+  out.single("serving", "1 if a leader is answering.", ledger != nullptr);
+  out.single("fully_replicated", "1 if every shard has all its copies.", health.fully_replicated);
+  if (ledger) {
+    const Json runs = gateway.count_runs(*ledger);
+    out.single("epoch", "The newest published epoch.", ledger->epoch());
+    out.family("runs", "Runs in each state.");
+    for (const std::string& state : kRunStates) out.sample(runs[state], {{"state", state}});
+    out.single("resubmissions_total", "Attempts after a run's first.", runs["resubmitted"]);
+    out.single("sealed_attempts", "Attempts that await their acknowledgment.", health.sealed);
+    out.single("commit_capacity", "Runs a second that commits could sustain.",
+               health.commit_capacity);
+  }
+  const Answers::Counts& answers = gateway.answer_counts();
+  out.single("answers_gathered_total", "Answers gathered from the ranks.", answers.gathered);
+  out.single("answers_shared_total", "Requests that shared another's answer.", answers.shared);
+  out.single("answer_bytes", "Memory held by answers.", answers.bytes);
+  expose_ranks(health.ranks, out);
+  return {.content_type = "text/plain; version=0.0.4", .text = std::move(out.text)};
+}
+
+// `show` gets no ledger if none can be had: these two routes answer whatever is wrong.
+void with_any_ledger(Gateway& gateway, const CallPtr& call,
+                     std::function<void(const LedgerState*)> show) {
+  if (!call->health.serving) return show(nullptr);
+  gateway.read(
+      call, [show](const LedgerState& ledger) { show(&ledger); }, [show] { show(nullptr); });
+}
+
+}  // namespace
+
+Json status_without_ledger(const Catalogue& catalogue, const Health& health) {
+  return {{"name", catalogue.study.name},
+          {"serving", false},
+          {"waiting_for", waiting_for(health)},
+          {"url", health.leader ? Json(health.leader->url) : Json()},
+          {"leader", health.leader ? Json(health.leader->name) : Json()},
+          {"term", health.term},
+          {"epoch", nullptr},
+          {"committed", nullptr},
+          {"runs", nullptr},
+          {"settings", nullptr},
+          {"fully_replicated", false},
+          {"commit_capacity", health.commit_capacity},
+          {"nodes", nodes_json(health)}};
+}
+
+void get_status(Gateway& gateway, const CallPtr& call) {
+  with_any_ledger(gateway, call, [&gateway, call](const LedgerState* ledger) {
+    const Health health = gateway.health();
+    Json status = status_without_ledger(gateway.catalogue, health);
+    if (ledger) {
+      status.update({{"serving", true},
+                     {"waiting_for", health.waiting_for},
+                     {"bookmark", gateway.bookmark(*ledger)},
+                     {"epoch", ledger->epoch()},
+                     {"committed", ledger->at(ledger->epoch()).runs},
+                     {"runs", gateway.count_runs(*ledger)},
+                     {"settings", settings_json(ledger->settings())},
+                     {"fully_replicated", health.fully_replicated}});
+    }
+    call->reply(status);
+  });
+}
+
+void get_metrics(Gateway& gateway, const CallPtr& call) {
+  with_any_ledger(gateway, call, [&gateway, call](const LedgerState* ledger) {
+    call->reply(metrics(gateway, ledger));
+  });
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,220 @@
+#include <fmt/core.h>
+
+#include "api/service/routes.h"
+#include "study/sampling/design.h"
+
+namespace quorra::query {
+namespace {
+
+// Every rank keeps the ledger for ever, and etcd limits the size of an entry.
+constexpr size_t kMostOperations = 1000;
+constexpr size_t kMostOwnerBytes = 256;
+constexpr size_t kMostReasonBytes = 1000;
+
+const Json& list_member(const Json& body, const std::string& name) {
+  if (!body.contains(name) || !body[name].is_array() || body[name].size() > kMostOperations) {
+    throw http::Error(400, fmt::format("'{}' must be a list of up to {}.", name, kMostOperations));
+  }
+  return body[name];
+}
+
+std::string owner_in(const Json& object) {
+  std::string owner = object.value("owner", "");
+  if (owner.empty() || owner.size() > kMostOwnerBytes) {
+    throw http::Error(400, fmt::format("a claim needs an 'owner' of 1 to {} bytes, by which you "
+                                       "can tell it from another's.",
+                                       kMostOwnerBytes));
+  }
+  return owner;
+}
+
+const Attempt* find_attempt(const LedgerState& ledger, RunId run, uint32_t number) {
+  const std::span<const Attempt> attempts = ledger.attempts_at(run);
+  return number >= 1 && number <= attempts.size() ? &attempts[number - 1] : nullptr;
+}
+
+std::string why_refused(const Claim& claim, const LedgerState& ledger) {
+  if (claim.run >= ledger.settings().run_count) return "the study has no such run";
+  if (const Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt)) {
+    return attempt->open() ? "another has that attempt" : "that attempt has ended";
+  }
+  if (const RunState state = ledger.state_of(claim.run); state != RunState::kWaiting) {
+    return "the run is " + kRunStates[static_cast<size_t>(state)];
+  }
+  if (ledger.settings().paused) return "the study is paused";
+  return fmt::format("the next attempt is {}", ledger.attempts_at(claim.run).size() + 1);
+}
+
+void submit_claims(Gateway& gateway, const CallPtr& call, const std::vector<Claim>& claims) {
+  gateway.submit(call, {claims.begin(), claims.end()}, [=, &gateway](const LedgerState& ledger) {
+    const Catalogue& catalogue = gateway.catalogue;
+    Json answer = {{"timeline", gateway.timeline},
+                   {"bookmark", gateway.bookmark(ledger)},
+                   {"granted", Json::array()},
+                   {"refused", Json::array()}};
+    for (const Claim& claim : claims) {
+      const Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
+      if (attempt && attempt->open() && attempt->owner == claim.owner) {
+        answer["granted"].push_back(attempt_json(*attempt, call->health, catalogue.layout.slabs()));
+      } else {
+        answer["refused"].push_back({{"run", claim.run},
+                                     {"attempt", claim.attempt},
+                                     {"reason", why_refused(claim, ledger)}});
+      }
+    }
+    gateway.offload(call, [call, answer, &catalogue, runs = ledger.settings().run_count]() mutable {
+      const auto table = catalogue.parameters(runs);
+      for (Json& one : answer["granted"]) one["parameters"] = parameters_json(*table, one["run"]);
+      call->reply(answer);
+    });
+  });
+}
+
+std::vector<Claim> choose_claims(const LedgerState& ledger, const Catalogue& catalogue,
+                                 size_t count, const std::string& owner) {
+  const Settings& settings = ledger.settings();
+  const size_t room =
+      settings.concurrency - std::min<size_t>(settings.concurrency, ledger.running().size());
+  const size_t wanted = settings.paused ? 0 : std::min({count, room, kMostOperations});
+  std::vector<Claim> claims;
+  if (wanted == 0) return claims;
+  const auto order = catalogue.order(settings.run_count);
+  for (const RunId run : *order) {
+    if (ledger.state_of(run) != RunState::kWaiting) continue;
+    claims.push_back({run, static_cast<uint32_t>(ledger.attempts_at(run).size() + 1), owner});
+    if (claims.size() == wanted) break;
+  }
+  return claims;
+}
+
+Amend amend_in(const Json& changes) {
+  const auto whole = [&](const std::string& name, uint32_t least) {
+    return changes.contains(name) ? std::optional(whole_member(changes, name, least))
+                                  : std::nullopt;
+  };
+  Amend amend{whole("run_count", 0), whole("concurrency", 1), whole("max_attempts", 1)};
+  if (changes.contains("paused")) amend.paused = changes["paused"].get<bool>();
+  return amend;
+}
+
+void check_run_count(uint32_t count, const Settings& present, const Catalogue& catalogue) {
+  if (count < present.run_count) {
+    throw http::Error(400, fmt::format("the study has {} runs, and that number never shrinks. "
+                                       "Pause it to stop early.",
+                                       present.run_count));
+  }
+  for (const Field& field : catalogue.layout.fields) {
+    const uint32_t most = make_estimator(catalogue.layout.estimator, field.precision)->max_runs();
+    if (count > most)
+      throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
+  }
+  const ParameterTable& given = catalogue.study.design.given;
+  if (!given.names.empty() && count > given.rows.size()) {
+    throw http::Error(400, fmt::format("the file of parameters had only {} rows when the cluster "
+                                       "started. Add rows, and restart it.",
+                                       given.rows.size()));
+  }
+}
+
+}  // namespace
+
+void post_claims(Gateway& gateway, const CallPtr& call) {
+  const Json body = call->body({"claims", "count", "owner"});
+  if (!body.contains("claims")) {
+    const auto choose = [&gateway, call, count = whole_member(body, "count"),
+                         owner = owner_in(body)](const LedgerState& ledger) {
+      submit_claims(gateway, call, choose_claims(ledger, gateway.catalogue, count, owner));
+    };
+    return gateway.read(call, choose);
+  }
+  check_members(body, {"claims"});
+  std::vector<Claim> claims;
+  for (const Json& one : list_member(body, "claims")) {
+    check_members(one, {"run", "attempt", "owner"});
+    claims.push_back({whole_member(one, "run"), whole_member(one, "attempt", 1), owner_in(one)});
+  }
+  submit_claims(gateway, call, claims);
+}
+
+void post_fences(Gateway& gateway, const CallPtr& call) {
+  const Json body = call->body({"fences"});
+  std::vector<Fence> fences;
+  for (const Json& one : list_member(body, "fences")) {
+    check_members(one, {"run", "attempt", "reason", "counts"});
+    fences.push_back({whole_member(one, "run"), whole_member(one, "attempt", 1),
+                      one.value("reason", "its launcher ended it").substr(0, kMostReasonBytes),
+                      one.value("counts", true)});
+  }
+  std::vector<Operation> operations(fences.begin(), fences.end());
+  for (const Fence& fence : fences) {
+    // The leader may have ended it first, knowing less about why.
+    if (!fence.counts) operations.push_back(Pardon{fence.run, fence.attempt});
+  }
+  gateway.submit(call, operations, [=, &gateway](const LedgerState& ledger) {
+    Json attempts = Json::array();
+    for (const Fence& fence : fences) {
+      const Attempt* attempt = find_attempt(ledger, fence.run, fence.attempt);
+      if (!attempt) {
+        throw http::Error(404, fmt::format("run {} has had no attempt {}. The others were ended.",
+                                           fence.run, fence.attempt));
+      }
+      attempts.push_back(attempt_json(*attempt, call->health, gateway.catalogue.layout.slabs()));
+      attempts.back()["run_state"] = kRunStates[static_cast<size_t>(ledger.state_of(fence.run))];
+    }
+    call->reply(Json{{"attempts", attempts}});
+  });
+}
+
+void post_retries(Gateway& gateway, const CallPtr& call) {
+  const Json body = call->body({"runs"});
+  std::vector<Pardon> pardons;
+  for (const Json& run : list_member(body, "runs"))
+    pardons.push_back({whole_member({{"run", run}}, "run")});
+  gateway.submit(call, {pardons.begin(), pardons.end()},
+                 [=](const LedgerState&) { call->reply(body); });
+}
+
+void post_settings(Gateway& gateway, const CallPtr& call) {
+  const Json changes = call->body({"run_count", "concurrency", "max_attempts", "paused"});
+  const auto confirm = [call, changes](const LedgerState& ledger) {
+    const Json settings = settings_json(ledger.settings());
+    for (const auto& [name, value] : changes.items()) {
+      if (settings[name] != value)
+        throw http::Error(503, "another change came between. Try again.");
+    }
+    call->reply(settings);
+  };
+  const Amend amend = amend_in(changes);
+  gateway.read(call, [=, &gateway](const LedgerState& ledger) {
+    if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), gateway.catalogue);
+    gateway.submit(call, {amend}, confirm);
+  });
+}
+
+void post_drain(Gateway& gateway, const CallPtr& call) {
+  const Json body = call->body({"rank", "draining"});
+  const Drain drain = {body.at("rank"), body.value("draining", true)};
+  const auto confirm = [call, rank = drain.rank](const LedgerState& ledger) {
+    call->reply(Json{{"rank", rank},
+                     {"draining", ledger.members().at(rank).draining},
+                     {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
+                     {"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});
+  };
+  gateway.read(call, [=, &gateway](const LedgerState& ledger) {
+    if (!ledger.members().contains(drain.rank)) {
+      throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
+    }
+    const auto staying = std::ranges::count_if(ledger.members(), [&](const auto& member) {
+      return member.first != drain.rank && !member.second.draining;
+    });
+    const uint32_t replicas = gateway.catalogue.study.server.replicas;
+    if (drain.draining && staying < replicas) {
+      throw http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
+                                         "Add a rank first.",
+                                         drain.rank, staying, replicas));
+    }
+    gateway.submit(call, {drain}, confirm);
+  });
+}
+
+}  // namespace quorra::query

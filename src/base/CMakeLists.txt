@@ -1,1 +1,0 @@
-quorra_module(base fmt::fmt PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,172 @@
+#include "cli/node/node.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <csignal>
+
+#include "cluster/supervisor/processes.h"
+#include "study/config/study_file.h"
+#include "study/directory/trust.h"
+
+namespace quorra {
+namespace {
+
+constexpr auto kRound = 100ms;
+constexpr int kRoundsBetweenChecks = 10;
+
+Duty duty_of(const StudyRoster& roster, const std::string& name) {
+  if (auto duty = roster.duty(name)) return *duty;
+  throw UserError(fmt::format("the study has no node called {}.", name));
+}
+
+}  // namespace
+
+Node::Node(const StudyDirectory& directory, const std::string& name)
+    : directory_(directory),
+      study_(read_study(directory_)),
+      roster_(directory_),
+      duty_(duty_of(roster_, name)),
+      data_dir_(roster_.data_dir(duty_)),
+      last_presence_(roster_.presence(name)),
+      stop_requested_(catch_stop_signals()) {
+  // If it cannot be created, a role that needs the directory says so.
+  if (const Trust trust(directory_.path());
+      duty_.role != Role::kLauncher && trust.make_checked(data_dir_)) {
+    trust.check_entries(data_dir_);
+  }
+  take_data_dir();
+  exchange_with_roster();
+  housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
+}
+
+// Data outside the study's directory is named by every copy of that, so it says whose it is.
+void Node::take_data_dir() {
+  if (duty_.role != Role::kRank && duty_.role != Role::kEtcd) return;
+  const std::optional<std::filesystem::path> linked = directory_.place_outside(data_dir_);
+  if (duty_.site.data_dir.empty() && !linked) return;
+  const std::string place = linked.value_or(data_dir_);
+  std::optional<FileLock> lock = FileLock::try_take(place + ".lock");
+  const std::string owner_file = place + ".timeline";
+  const std::string owner = read_file(owner_file).value_or("");
+  const bool ours = owner == directory_.timeline();
+  if (!lock ||
+      !(ours || owner.empty() || std::ranges::count(directory_.earlier_timelines(), owner))) {
+    throw UserError(fmt::format(
+        "{} {} another copy of this study, so it was left alone.\n  Stop that copy, and put this "
+        "one's own data there.",
+        data_dir_.string(), lock ? "belongs to" : "is in use by"));
+  }
+  std::move(*lock).hold_until_exit();
+  if (!ours) replace_file(owner_file, directory_.timeline());
+}
+
+const std::string& Node::listen_host() const {
+  return duty_.site.listen.empty() ? duty_.site.host : duty_.site.listen;
+}
+
+uint16_t Node::port_of(const std::string& address) {
+  return static_cast<uint16_t>(std::atoi(address.c_str() + address.rfind(':') + 1));
+}
+
+std::unique_ptr<OsNetwork> Node::open_network(OsLoop& loop) const {
+  return bind_port(0, last_presence_.address, [&](uint16_t port) {
+    return std::make_unique<OsNetwork>(loop, directory_.credentials(),
+                                       fmt::format("{}:{}", listen_host(), port));
+  });
+}
+
+NodeCard Node::card(const OsNetwork& network) const {
+  return {.name = duty_.name,
+          .address = fmt::format("{}:{}", duty_.site.host, port_of(network.address())),
+          .host = duty_.site.host,
+          .dir = data_dir_,
+          .pid = static_cast<uint32_t>(::getpid())};
+}
+
+void Node::announce(const NodeCard& card) {
+  const std::lock_guard lock(mutex_);
+  presence_ = {card.address, card.url, card.dir, static_cast<int>(card.pid)};
+}
+
+std::map<std::string, Presence> Node::etcd_members() const {
+  const std::lock_guard lock(mutex_);
+  return etcd_members_;
+}
+
+void Node::run(OsLoop& loop, Task take_leave) {
+  try {
+    exchange_with_roster();  // so that no node is seen at work before its address is known
+  } catch (const UserError&) {
+    // The housekeeper tries again, and says why it cannot.
+  }
+  const Ticker watch(loop, kRound, [&] {
+    if (!stop_requested_) return;
+    take_leave ? std::exchange(take_leave, {})() : loop.stop();
+  });
+  loop.run();
+  loop.finish_work();
+}
+
+void Node::keep_house(const std::stop_token& stop) {
+  Restarter restarter(directory_, roster_);
+  const std::string supervisor = supervisor_name(duty_.site.host);
+  LockKeeper own_lock(directory_, roster_.lock_file(duty_.name));
+  bool supervisor_missed = false;
+  std::mutex unused;
+  std::condition_variable_any sleep;
+  for (int round = 1; !stop.stop_requested(); ++round) {
+    std::unique_lock lock(unused);
+    sleep.wait_for(lock, stop, kRound, [] { return false; });
+    try {
+      if (!own_lock.keep()) {
+        spdlog::warn("this node's lock file was deleted, and another process has taken its place");
+        ::kill(::getpid(), SIGTERM);
+        return;
+      }
+      exchange_with_roster();
+      if (round % kRoundsBetweenChecks != 0 || stop_requested_) continue;
+      if (abandoned()) {
+        ::kill(::getpid(), SIGTERM);
+        continue;
+      }
+      if (duty_.role == Role::kSupervisor) continue;
+      // It must be missed twice, so that whoever is killing everything gets to this node first.
+      restarter.reap();
+      const bool missing = !FileLock::holder(roster_.lock_file(supervisor));
+      if (std::exchange(supervisor_missed, missing) && missing) {
+        const std::lock_guard roster_lock(roster_mutex_);
+        restarter.keep(duty_of(roster_, supervisor));
+      }
+    } catch (const UserError& error) {
+      if (round % (10 * kRoundsBetweenChecks) == 1) spdlog::error(error.what());
+    }
+  }
+}
+
+void Node::exchange_with_roster() {
+  const std::lock_guard roster_lock(roster_mutex_);
+  if (duty_.role == Role::kCoordinator || duty_.role == Role::kEtcd) roster_.refresh();
+  std::unique_lock lock(mutex_);
+  if (std::exchange(changes_seen_, roster_.board().changes()) != roster_.board().changes()) {
+    etcd_members_.clear();
+    for (const Duty& duty : roster_.on_duty(study_.server)) {
+      if (duty.role == Role::kEtcd) etcd_members_[duty.name] = roster_.presence(duty.name);
+    }
+  }
+  const std::optional<Presence> presence = presence_;
+  lock.unlock();
+  if (presence && *presence != roster_.presence(duty_.name) && !directory_.is_replaced()) {
+    roster_.set(duty_.name, *presence);
+  }
+}
+
+// The study's directory has been replaced, or the `quorra run` that wanted a launcher has died.
+bool Node::abandoned() const {
+  if (directory_.is_replaced()) return true;
+  return duty_.role == Role::kLauncher &&
+         !FileLock::holder(roster_.lock_file(StudyRoster::kRunLock));
+}
+
+}  // namespace quorra

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "cluster/roster/roster.h"
+#include "platform/os/files.h"
+#include "platform/os/os_network.h"
+
+namespace quorra {
+
+// What the processes of all roles have in common: their place in the roster, and knowing when to
+// stop. A thread of its own does the file work, so that a slow shared disk holds up no loop. It
+// also restarts the host's supervisor if that has died.
+class Node {
+ public:
+  // Throws UserError if the roster has no such node.
+  Node(const StudyDirectory& directory, const std::string& name);
+
+  const StudyDirectory& directory() const { return directory_; }
+  const Study& study() const { return study_; }
+  const Duty& duty() const { return duty_; }
+  const std::filesystem::path& data_dir() const { return data_dir_; }
+  // The address to bind.
+  const std::string& listen_host() const;
+
+  // Calls `bind` with the node's index-th fixed port. If it has none, then with the port of `last`,
+  // an address or URL, so that the node is found where it was; and failing that, with 0.
+  template <class Bind>
+  auto bind_port(uint16_t index, const std::string& last, Bind bind) const {
+    if (duty_.port) return bind(static_cast<uint16_t>(duty_.port + index));
+    try {
+      return bind(port_of(last));
+    } catch (const UserError&) {
+      return bind(0);
+    }
+  }
+  const Presence& last_presence() const { return last_presence_; }
+  std::unique_ptr<OsNetwork> open_network(OsLoop& loop) const;
+  NodeCard card(const OsNetwork& network) const;
+
+  // These may be called from any thread, and do not block.
+  void announce(const NodeCard& card);
+  std::map<std::string, Presence> etcd_members() const;
+
+  // Runs the loop until it is stopped, or the process is asked to stop. In that case it
+  // calls `take_leave`, if there is one, and runs for a moment longer.
+  void run(OsLoop& loop, Task take_leave = {});
+
+ private:
+  static uint16_t port_of(const std::string& address);
+  void keep_house(const std::stop_token& stop);
+  void exchange_with_roster();
+  void take_data_dir();
+  bool abandoned() const;
+
+  StudyDirectory directory_;
+  Study study_;
+  std::mutex roster_mutex_;  // for the notices in roster_, and changes_seen_
+  StudyRoster roster_;
+  Duty duty_;
+  std::filesystem::path data_dir_;
+  Presence last_presence_;
+  const std::atomic<bool>& stop_requested_;
+  uint64_t changes_seen_ = 0;
+
+  mutable std::mutex mutex_;
+  std::optional<Presence> presence_;
+  std::map<std::string, Presence> etcd_members_;
+
+  std::jthread housekeeper_;
+};
+
+// Becomes the named node until it is asked to stop. Throws what makes it fail.
+void run_node(const std::filesystem::path& study_path, const std::string& name);
+
+}  // namespace quorra

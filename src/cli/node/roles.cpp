@@ -1,0 +1,179 @@
+// Puts each role's protocol logic on the real loop, network and disk.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "api/client/access.h"
+#include "api/service/service.h"
+#include "cli/node/node.h"
+#include "cluster/etcd/member_keeper.h"
+#include "cluster/roster/staffing.h"
+#include "cluster/supervisor/supervisor.h"
+#include "launcher/node.h"
+#include "platform/etcd/etcd_store.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/os_disk.h"
+#include "rank/rank.h"
+#include "study/directory/witness.h"
+#include "study/sizing/plan.h"
+
+namespace quorra {
+namespace {
+
+void be_rank(Node& node) {
+  const Study& study = node.study();
+  StudyRoster roster(node.directory());
+  const uint32_t known = active(roster, Role::kRank).size();
+  const Share share{
+      static_cast<uint32_t>(active(roster, Role::kRank, node.duty().site.host).size()),
+      std::max(known, study.server.ranks)};
+  const Machine machine = this_machine(node.data_dir());
+  const Needs needs = needs_of(study, node.directory().layout());
+  const unsigned threads = threads_of_rank(study, machine, share);
+  const uint64_t staging = staging_of_rank(study, needs, machine, share);
+  const RankMemory memory = memory_of_rank(study, needs, share.all, staging, threads);
+  set_buffer_ceiling(memory.buffers);
+
+  const auto disk = open_disk(node.data_dir());
+  OsLoop loop({.compute = threads});
+  const auto network = node.open_network(loop);
+  FileContacts contacts(node.directory().path());
+  std::optional<std::string> ending;
+  const auto rank = start_rank(loop, *network, *disk, contacts,
+                               {.card = node.card(*network),
+                                .study_id = node.directory().identity().study_id,
+                                .layout = node.directory().layout(),
+                                .staging_bytes = staging,
+                                .record_bytes = memory.records,
+                                .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
+                                .descriptor_limit = descriptor_limit(),
+                                .on_exit = [&](const std::string& failure) {
+                                  ending = failure;
+                                  loop.stop();
+                                }});
+  node.announce(node.card(*network));
+  node.run(loop);
+
+  if (!ending) return;
+  if (!ending->empty()) throw UserError(*ending);
+  spdlog::info("drained, and retiring");
+  Duty duty = node.duty();
+  duty.state = Duty::State::kRetired;
+  roster.set(duty);
+}
+
+EtcdOptions etcd_options(const Node& node) {
+  const ServerSpec& server = node.study().server;
+  EtcdOptions options{.credentials = node.directory().credentials()};
+  if (!server.etcd.empty()) options.external = ExternalEtcd::from_environment();
+  options.endpoints = [&node, &server] {
+    std::vector<std::string> urls = server.etcd;
+    for (const auto& [name, member] : node.etcd_members()) {
+      if (!member.url.empty()) urls.push_back(member.url);
+    }
+    return urls;
+  };
+  return options;
+}
+
+void be_coordinator(Node& node) {
+  const Study& study = node.study();
+  OsLoop loop;
+  const auto network = node.open_network(loop);
+  const auto store = make_etcd_store(loop, etcd_options(node));
+  FileWitness witness(node.directory(), node.duty().name);
+  NodeCard card = node.card(*network);
+  auto service = node.bind_port(1, node.last_presence().url, [&](uint16_t port) {
+    return std::make_unique<QueryService>(
+        node.directory(), study, fmt::format("{}:{}", node.listen_host(), port), card.host);
+  });
+  card.url = service->url();
+  const auto coordinator = start_coordinator(
+      loop, *network, *store, witness,
+      {.card = card,
+       .layout = node.directory().layout(),
+       .replicas = study.server.replicas,
+       .settings = {study.runs.count, study.runs.concurrency, study.runs.max_attempts},
+       .rank_timeout = study.server.rank_timeout,
+       .silence_timeout = study.runs.silence_timeout,
+       .step_timeout = study.runs.step_timeout,
+       .descriptor_limit = descriptor_limit(),
+       .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size())});
+  const auto served = std::move(service);  // so that it is destroyed before the coordinator
+  served->serve(loop, *coordinator);
+  node.announce(card);
+  node.run(loop, [&] { coordinator->step_down(); });
+}
+
+void be_etcd_member(Node& node) {
+  OsLoop loop;
+  const auto network = node.open_network(loop);
+  const auto roster = [&node] {
+    Roster addresses;
+    for (const auto& [name, member] : node.etcd_members()) addresses[name] = member.address;
+    return addresses;
+  };
+  const Duty& duty = node.duty();
+  const MemberKeeper keeper(loop, *network,
+                            {.name = duty.name,
+                             .directory = node.data_dir(),
+                             .host = duty.site.host,
+                             .credentials = node.directory().credentials(),
+                             .roster = roster,
+                             .listen = duty.site.listen,
+                             .first_port = static_cast<uint16_t>(duty.port ? duty.port + 1 : 0)});
+  NodeCard card = node.card(*network);
+  card.url = keeper.client_url();
+  const Ticker follow_member(loop, 50ms, [&] {
+    card.pid = keeper.member_pid() ? keeper.member_pid() : ::getpid();
+    node.announce(card);
+  });
+  node.run(loop);
+}
+
+void be_supervisor(Node& node) {
+  OsLoop loop;
+  const auto network = node.open_network(loop);
+  node.announce(node.card(*network));
+  Supervisor supervisor(loop, *network, node.directory(), node.study(), node.duty().site.host,
+                        [&] { loop.stop(); });
+  node.run(loop);
+  supervisor.stop_host();
+}
+
+void be_launcher(Node& node) {
+  node.announce({.dir = node.directory().path() / "launcher", .pid = uint32_t(::getpid())});
+  run_launcher(node.directory(), node.study(), api_access(node.directory()), catch_stop_signals());
+}
+
+}  // namespace
+
+void run_node(const std::filesystem::path& study_path, const std::string& name) {
+  catch_stop_signals();
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
+  const StudyDirectory directory(study_path);
+  directory.require_original();
+  StudyRoster roster(directory);
+  std::optional<FileLock> lock = FileLock::try_take(roster.lock_file(name));
+  if (!lock) return spdlog::info("{} is running already", name);
+  std::move(*lock).hold_until_exit();
+
+  spdlog::info("{} starts, as process {}", name, ::getpid());
+  try {
+    constexpr void (*kRoles[])(Node&) = {be_launcher, be_coordinator, be_rank, be_etcd_member,
+                                         be_supervisor};
+    check_descriptor_limit(descriptor_limit());
+    Node node(directory, name);
+    kRoles[static_cast<size_t>(node.duty().role)](node);
+  } catch (const std::exception& error) {
+    spdlog::error(error.what());
+    if (directory.is_replaced()) throw;
+    roster.refresh();
+    Presence last_words = roster.presence(name);
+    last_words.problem = error.what();
+    roster.set(name, last_words);
+    throw;
+  }
+  spdlog::info("{} stops", name);
+}
+
+}  // namespace quorra

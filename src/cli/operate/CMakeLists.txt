@@ -1,0 +1,1 @@
+quorra_module(quorra_cluster_supervisor quorra_study_sizing quorra_api_client quorra_launcher quorra_cli_report quorra_api_export quorra_rank_store quorra_api_service)

@@ -1,0 +1,102 @@
+#include "cli/operate/handover.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "api/client/access.h"
+#include "cluster/roster/gossip.h"
+#include "platform/os/os_network.h"
+#include "protocol/wire/messages.h"
+#include "study/config/study_file.h"
+
+namespace quorra {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPoll = 100ms;
+constexpr Duration kTimeToAnswer = 2s;
+
+// A coordinator answers WhoLeads, and a keeper tells its status to whoever calls.
+std::vector<std::string> answering(const StudyDirectory& directory,
+                                   const std::map<Address, std::string>& names) {
+  std::vector<std::string> alive;
+  if (names.empty()) return alive;
+  OsLoop loop;
+  OsNetwork network(loop, directory.credentials());
+  std::map<Address, std::unique_ptr<Link>> calls;
+  for (const auto& [address, name] : names) {
+    const auto hang_up = [&, called = address] {
+      calls.erase(Address(called));
+      if (calls.empty()) loop.stop();
+    };
+    Link& link = *(calls[address] = network.connect(address));
+    link.start({[&alive, hang_up, who = name](ByteView, Buffer) {
+                  alive.push_back(who);
+                  Task{hang_up}();
+                },
+                [hang_up](const std::string&) { Task{hang_up}(); }});
+    link.send(encode(wire::Message(wire::WhoLeads{})), {});
+  }
+  loop.after(kTimeToAnswer, [&] { loop.stop(); });
+  loop.run();
+  return alive;
+}
+
+std::optional<std::string> hindrance(const StudyDirectory& directory, const StudyRoster& roster,
+                                     const std::vector<Duty>& on_duty) {
+  // From the roster, since a drained host's own list of contacts is no longer kept up.
+  std::vector<std::string> urls;
+  for (const Duty& duty : on_duty) {
+    const std::string url = roster.presence(duty.name).url;
+    if (duty.role == Role::kCoordinator && !url.empty()) urls.push_back(url);
+  }
+  ApiAccess access = api_access(directory);
+  access.urls = [urls] { return urls; };
+  try {
+    const nlohmann::json status = ApiClient(access, 0ms).get("/v1/status");
+    if (status.at("serving") != true) return status.at("waiting_for").get<std::string>();
+    const std::string leader = status.at("leader").is_string() ? status.at("leader") : "";
+    if (std::ranges::count(on_duty, leader, &Duty::name)) return std::nullopt;
+    return "one of the remaining coordinators to lead";
+  } catch (const ApiError& error) {
+    if (!error.temporary()) throw;
+    return std::string("a coordinator to answer (") + error.what() + ")";
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> await_departure(const StudyDirectory& directory, StudyRoster& roster,
+                                         const std::vector<Duty>& nodes,
+                                         std::chrono::seconds patience) {
+  const ServerSpec server = read_study(directory).server;
+  for (const auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(kPoll)) {
+    std::map<Address, std::string> leaving;
+    for (const Duty& duty : nodes) {
+      if (duty.role != Role::kCoordinator && duty.role != Role::kEtcd) continue;
+      leaving[roster.presence(duty.name).address] = duty.name;
+    }
+    leaving.erase("");
+    // By address, which a node that retired long ago may have passed on.
+    for (const Duty& duty : roster.on_duty(server))
+      leaving.erase(roster.presence(duty.name).address);
+    const std::vector<std::string> alive = answering(directory, leaving);
+    if (alive.empty() || Clock::now() > deadline) return alive;
+    gossip_once(directory, roster);
+    roster.refresh();
+  }
+}
+
+std::optional<std::string> await_service(const StudyDirectory& directory, StudyRoster& roster,
+                                         std::chrono::seconds patience) {
+  const ServerSpec server = read_study(directory).server;
+  for (const auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(kPoll)) {
+    const std::optional<std::string> wanted = hindrance(directory, roster, roster.on_duty(server));
+    if (!wanted || Clock::now() > deadline) return wanted;
+    gossip_once(directory, roster);
+    roster.refresh();
+  }
+}
+
+}  // namespace quorra

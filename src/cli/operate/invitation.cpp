@@ -1,0 +1,132 @@
+#include "cli/operate/invitation.h"
+
+#include <fmt/format.h>
+
+#include <random>
+#include <thread>
+
+#include "cluster/roster/gossip.h"
+#include "platform/os/files.h"
+#include "study/directory/origin.h"
+#include "study/directory/trust.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kHeading = "quorra invitation, format 2\n";
+constexpr auto kWaitForAnAnswer = 15s;
+
+// It has no witness, so that no copy can ever found the study again.
+struct Invitation {
+  std::string secret;
+  std::string identity;
+  StudyTexts texts;
+  std::vector<Notice> notices;
+  std::vector<std::string> earlier_timelines;
+  QUORRA_FIELDS(secret, identity, texts, notices, earlier_timelines)
+};
+
+Invitation read_invitation(const fs::path& file, const Trust& trust) {
+  const std::string contents = trust.check_secret(file) ? read_file(file).value_or("") : "";
+  try {
+    if (contents.starts_with(kHeading)) {
+      return decode<Invitation>(bytes_of(contents).subspan(kHeading.size()));
+    }
+  } catch (const CorruptData&) {
+  }
+  throw UserError(
+      fmt::format("{} is missing, or is not a whole invitation.\n  Make one with "
+                  "`quorra invite` on a host of the study, and copy it here.",
+                  file.string()));
+}
+
+void found_directory(const Invitation& invitation, const fs::path& path) {
+  replace_file(path / "secret", invitation.secret + "\n", 0600);
+  record_origin(path);
+  replace_file(path / "identity", invitation.identity);
+}
+
+// Calls from a directory that is then removed, so that a refusal leaves `path` free for another
+// invitation.
+void check_a_host_answers(const Invitation& invitation, const fs::path& file,
+                          const fs::path& path) {
+  struct Trial {
+    fs::path path;
+    ~Trial() {
+      std::error_code ignored;
+      fs::remove_all(path, ignored);
+    }
+  } const trial{path / fmt::format(".invitation.{:x}", std::random_device()())};
+  found_directory(invitation, trial.path);
+  const StudyDirectory directory(trial.path);
+  StudyRoster roster(directory);
+  roster.board().merge(invitation.notices);
+  const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
+  while (gossip_once(directory, roster).empty()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw UserError(fmt::format(
+          "no host of the study \"{}\" answers at the addresses in the invitation {}.\n  Nothing "
+          "was started. The study is stopped, gone or out of this machine's reach, or has moved. "
+          "Start it, and make a new invitation with `quorra invite`.",
+          directory.identity().name, file.string()));
+    }
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+}  // namespace
+
+void write_invitation(const StudyDirectory& directory, const fs::path& file) {
+  Trust(directory.path()).check_way_to(file);
+  directory.require_original();
+  StudyRoster roster(directory);
+  Invitation invitation{directory.secret(),
+                        read_file(directory.path() / "identity").value_or(""),
+                        {directory.study_text(), read_file(directory.table_file()).value_or("")}};
+  for (const auto& [key, notice] : roster.board().notices()) invitation.notices.push_back(notice);
+  invitation.earlier_timelines = directory.earlier_timelines();
+  replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
+}
+
+void accept_invitation(const fs::path& file, const fs::path& path) {
+  const Invitation invitation = read_invitation(file, Trust(path));
+  take_directory(path);
+  if (!StudyDirectory::holds_study(path)) check_a_host_answers(invitation, file, path);
+  // Asked again, since another command may have accepted it meanwhile.
+  if (!StudyDirectory::holds_study(path)) found_directory(invitation, path);
+  const StudyDirectory directory(path);
+  if (std::ranges::count(invitation.earlier_timelines, directory.timeline_on_disk())) {
+    throw UserError(
+        fmt::format("the study has been restored since {} was last part of it.\n  Nothing was "
+                    "changed. Put this host's backup there, and use `quorra restore --invitation`.",
+                    path.string()));
+  }
+  directory.require_original();
+  if (directory.secret() != invitation.secret) {
+    throw UserError(
+        fmt::format("{} holds another study than the one that {} invites to.\n  "
+                    "Nothing was changed. Use another --dir.",
+                    path.string(), file.string()));
+  }
+  if (!fs::exists(directory.study_file())) {
+    directory.store_texts(invitation.texts.study, invitation.texts.table);
+  }
+  StudyRoster(directory).board().merge(invitation.notices);
+}
+
+Lineage lineage_to_join(const fs::path& file, const StudyDirectory& backup) {
+  const Invitation invitation = read_invitation(file, Trust(backup.path()));
+  const std::string timeline = backup.timeline_on_disk();
+  if (timeline != timeline_of(invitation.secret) &&
+      !std::ranges::count(invitation.earlier_timelines, timeline)) {
+    throw UserError(
+        fmt::format("{} is not a backup of the study that {} invites to.\n  Nothing was changed. "
+                    "Restore every host from backups that were made together.",
+                    backup.path().string(), file.string()));
+  }
+  return {invitation.secret, invitation.earlier_timelines};
+}
+
+}  // namespace quorra

@@ -1,0 +1,20 @@
+// Lets a host that cannot see a study's directory make one of its own. Throws UserError.
+#pragma once
+
+#include <filesystem>
+
+#include "study/directory/directory.h"
+
+namespace quorra {
+
+// The file holds the study's secret, so only its owner may read it.
+void write_invitation(const StudyDirectory& directory, const std::filesystem::path& file);
+
+// Makes `path` a directory of the study, or brings the one that is there up to date. A new one
+// is refused unless some host of the study answers.
+void accept_invitation(const std::filesystem::path& file, const std::filesystem::path& path);
+
+// The timeline that the file invites to. Refuses unless that is the backup's, or descends from it.
+Lineage lineage_to_join(const std::filesystem::path& file, const StudyDirectory& backup);
+
+}  // namespace quorra

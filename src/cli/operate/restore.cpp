@@ -1,0 +1,219 @@
+#include "cli/operate/restore.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/operate/invitation.h"
+#include "cluster/roster/staffing.h"
+#include "platform/env/loop.h"
+#include "platform/os/files.h"
+#include "study/directory/origin.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kWaitForOldProcesses = 30s;
+
+std::vector<Duty> serving(const StudyRoster& roster) {
+  std::vector<Duty> duties = roster.duties();
+  std::erase_if(duties, [](const Duty& duty) { return duty.state == Duty::State::kRetired; });
+  return duties;
+}
+
+// Those whose data is on another disk or host, and has not been put in nodes/ by hand.
+std::vector<Duty> ranks_outside(const StudyRoster& roster) {
+  std::vector<Duty> ranks = serving(roster);
+  std::erase_if(ranks, [&](Duty duty) {
+    const bool kept_here = std::exchange(duty.site.data_dir, {}).empty() &&
+                           uses_this_directory(roster, duty.site.host);
+    return duty.role != Role::kRank || kept_here || fs::exists(roster.data_dir(duty));
+  });
+  return ranks;
+}
+
+std::string list_of(const StudyRoster& roster, const std::vector<Duty>& ranks) {
+  std::string list;
+  for (const Duty& rank : ranks) {
+    list += fmt::format(
+        "\n    {}: on {}, in {}", rank.name, rank.site.host,
+        rank.site.data_dir.empty() ? "that host's own directory" : roster.data_dir(rank).string());
+  }
+  return list;
+}
+
+// The links, among the folders that servers and jobs write in, that lead out of the directory. A
+// copy has the same links as its original, so the two would write in the same place.
+std::vector<fs::path> links_out_of(const StudyDirectory& directory) {
+  std::vector<fs::path> entries;
+  for (const char* folder :
+       {"nodes", "roster", "locks", "witness", "coordinators", "launcher", "runs", "logs"}) {
+    entries.push_back(directory.path() / folder);
+  }
+  if (const fs::path nodes = directory.path() / "nodes"; !directory.place_outside(nodes)) {
+    std::error_code missing;
+    entries.insert(entries.end(), fs::recursive_directory_iterator(nodes, missing), {});
+  }
+  std::erase_if(entries, [&](const fs::path& entry) {
+    return !fs::is_symlink(entry) || !directory.place_outside(entry);
+  });
+  return entries;
+}
+
+void refuse_links(const StudyDirectory& copy, const std::vector<fs::path>& links) {
+  if (links.empty()) return;
+  std::string list;
+  for (const fs::path& link : links) {
+    list += fmt::format("\n    {} -> {}", link.string(), fs::read_symlink(link).string());
+  }
+  throw UserError(fmt::format(
+      "{} is a copy of a study's directory, with links that lead out of it:{}\n  Nothing was "
+      "changed, since the original may be using what they lead to. Put a copy of that in place of "
+      "each link; or, if the original is not wanted, move it away and use `quorra restore`.",
+      copy.path().string(), list));
+}
+
+void check_links_are_not_the_originals(const StudyDirectory& backup) {
+  const std::optional<fs::path> original = original_of(backup.path());
+  if (!original) return;
+  std::vector<fs::path> shared = links_out_of(backup);
+  std::erase_if(shared, [&](const fs::path& link) {
+    std::error_code missing;
+    return !fs::equivalent(link, *original / link.lexically_relative(backup.path()), missing);
+  });
+  refuse_links(backup, shared);
+}
+
+// Every host now counts as one that has stopped, whose nodes the next start may take over.
+void move_all_nodes_inside(StudyRoster& roster, bool keep_ports) {
+  for (Duty duty : serving(roster)) {
+    duty.site.data_dir.clear();
+    if (!keep_ports) duty.site.base_port = duty.port = 0;
+    roster.set(duty);
+    if (duty.role == Role::kSupervisor) FileLock::try_take(roster.lock_file(duty.name));
+  }
+}
+
+void repoint_data(StudyRoster& roster, const fs::path& data_dir) {
+  for (Duty duty : serving(roster)) {
+    if (duty.site.data_dir.empty() || !uses_this_directory(roster, duty.site.host)) continue;
+    duty.site.data_dir = fs::absolute(data_dir) / fs::path(duty.site.data_dir).filename();
+    roster.set(duty);
+  }
+}
+
+// Processes of a study that the copy was written over stop by themselves.
+void await_lock(const StudyRoster& roster, const std::string& name) {
+  const fs::path lock = roster.lock_file(name);
+  std::error_code missing;
+  if (fs::hard_link_count(lock, missing) > 1 && !missing) replace_file(lock, "");  // the original's
+  const auto deadline = std::chrono::steady_clock::now() + kWaitForOldProcesses;
+  while (const std::optional<int> pid = FileLock::holder(lock)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw UserError(
+          fmt::format("{} is held by process {}, of the study that was here before.\n  Nothing was "
+                      "changed. End that process, on whichever host it runs.",
+                      lock.string(), *pid));
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+// All that a copy says of processes is about the original's. So is etcd's data, since each timeline
+// has its own keys there, and fills them from the ranks.
+void forget_processes(const StudyDirectory& directory) {
+  const StudyRoster roster(directory);
+  await_lock(roster, StudyRoster::kRunLock);
+  for (const Duty& duty : roster.duties()) await_lock(roster, duty.name);
+  for (Duty duty : roster.duties()) {
+    duty.site.data_dir.clear();
+    if (duty.role == Role::kEtcd) fs::remove_all(roster.data_dir(duty));
+  }
+  StudyRoster::forget_processes(directory);
+  fs::remove_all(directory.path() / "coordinators");
+}
+
+Lineage new_lineage(const StudyDirectory& directory) {
+  Lineage lineage{StudyDirectory::new_secret(), directory.earlier_timelines()};
+  lineage.earlier_timelines.push_back(directory.timeline_on_disk());
+  return lineage;
+}
+
+void make_self_contained(const StudyDirectory& directory) {
+  const bool original_is_here = original_of(directory.path()).has_value();
+  forget_processes(directory);
+  StudyRoster roster(directory);
+  move_all_nodes_inside(roster, !original_is_here);
+  directory.begin_timeline(new_lineage(directory));
+}
+
+void check_data_is_not_the_originals(const StudyDirectory& backup, const RestoreOptions& options) {
+  const std::optional<fs::path> original = original_of(backup.path());
+  if (!original) return;
+  const StudyRoster roster(backup);
+  std::vector<Duty> shared = ranks_outside(roster);
+  std::erase_if(shared, [&](const Duty& rank) {
+    std::error_code ignored;
+    const fs::path was = fs::path(rank.site.data_dir).parent_path();
+    return was.empty() || !uses_this_directory(roster, rank.site.host) ||
+           (!options.data_dir.empty() && !fs::equivalent(options.data_dir, was, ignored));
+  });
+  if (shared.empty()) return;
+  throw UserError(fmt::format(
+      "{} is a copy of {}, and would take that study's data:{}\n  Nothing was changed. Name a copy "
+      "of the data with --data-dir; or, if the original is not wanted, move it away first.",
+      backup.path().string(), original->string(), list_of(roster, shared)));
+}
+
+}  // namespace
+
+void separate_copy(const StudyDirectory& copy) {
+  refuse_links(copy, links_out_of(copy));
+  const StudyRoster roster(copy);
+  if (const std::vector<Duty> outside = ranks_outside(roster); !outside.empty()) {
+    throw UserError(fmt::format(
+        "{0} is a copy of a study's directory, without the data of these ranks:{1}\n  Nothing was "
+        "started, since the original may be using that data. Copy each of those folders into "
+        "{0}/nodes; or, if the copy is to replace the original, use `quorra restore`.",
+        copy.path().string(), list_of(roster, outside)));
+  }
+  make_self_contained(copy);
+  fmt::print(stderr,
+             "note: {} is a copy, or has come from another disk. It is now a study of its own, "
+             "with a new secret, and lacks any run that the original has counted since.\n",
+             copy.path().string());
+}
+
+void restore(const StudyDirectory& backup, const RestoreOptions& options) {
+  const StudyRoster before(backup);
+  const auto runs = [&](const Duty& duty) {
+    return FileLock::holder(before.lock_file(duty.name)).has_value();
+  };
+  if (!backup.is_copy() && std::ranges::any_of(before.duties(), runs)) {
+    throw UserError(
+        fmt::format("the study in {} is running.\n  Nothing was changed. Stop it with `quorra "
+                    "down`, put the backup in its place, and then restore that.",
+                    backup.path().string()));
+  }
+  check_links_are_not_the_originals(backup);
+  if (options.invitation.empty() && ranks_outside(before).empty()) {
+    return make_self_contained(backup);
+  }
+  const Lineage next = options.invitation.empty() ? new_lineage(backup)
+                                                  : lineage_to_join(options.invitation, backup);
+  check_data_is_not_the_originals(backup, options);
+
+  forget_processes(backup);
+  StudyRoster roster(backup);
+  if (!options.data_dir.empty()) repoint_data(roster, options.data_dir);
+  backup.begin_timeline(next);
+  if (!options.invitation.empty()) return accept_invitation(options.invitation, backup.path());
+  // Kept, since a start tells by it that a rank has had data, and must not begin empty.
+  for (const Duty& duty : before.duties()) {
+    roster.set(duty.name, Presence{.dir = before.presence(duty.name).dir});
+  }
+}
+
+}  // namespace quorra

@@ -1,0 +1,96 @@
+#include "cli/operate/results.h"
+
+#include <fmt/core.h>
+
+#include "api/client/access.h"
+#include "api/service/bookmark.h"
+#include "cli/report/progress.h"
+#include "platform/base/readable.h"
+#include "platform/env/loop.h"
+#include "rank/store/mark_file.h"
+#include "study/config/study_file.h"
+#include "study/directory/witness.h"
+
+namespace quorra {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+bool is_running(const StudyDirectory& directory) try {
+  ApiClient(api_access(directory), 0ms).get("/v1/leader");
+  return true;
+} catch (const ApiError&) {
+  return false;
+}
+
+std::vector<RunId> failed_runs(const LedgerState& ledger) {
+  std::vector<RunId> failed;
+  for (RunId run = 0; run < ledger.settings().run_count; ++run) {
+    if (ledger.state_of(run) == RunState::kFailed) failed.push_back(run);
+  }
+  return failed;
+}
+
+// An epoch's number is not enough: a study that goes back to a backup reaches it again.
+bool is_in_newest_epoch(const std::string& bookmark, const Ledger& ledger) {
+  const LedgerState& state = ledger.decided();
+  for (uint64_t index = state.at(state.epoch()).index; index <= ledger.head().index; ++index) {
+    if (query::bookmark_of(ledger.head_at(index)) == bookmark) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
+  if (!directory.is_copy() && is_running(directory)) return nullptr;
+  auto started = std::make_unique<StartedStudy>(directory);
+  directory = started->directory();
+  if (!started->wait_until_ready(60s)) throw UserError("interrupted.");
+  return started;
+}
+
+// A later epoch would have been marked by a quorum of the newest ledger's voters, which
+// includes a holder.
+bool maps_file_is_current(const StudyDirectory& directory) {
+  const std::optional<uint64_t> witness = FileWitness(directory, "").read();
+  if (!witness) return false;
+  const StudyRoster roster(directory);
+  Ledger newest(directory.layout().shards());
+  std::set<RankName> seen;
+  Epoch highest = 0;
+  for (const Duty& duty : roster.duties()) {
+    const std::optional<std::string> marks = read_file(roster.data_dir(duty) / MarkFile::kName);
+    if (duty.role != Role::kRank || !marks) continue;
+    Ledger ledger(directory.layout().shards());
+    MarkFile::read(bytes_of(*marks), directory.identity().study_id, duty.name, ledger);
+    highest = std::max(highest, ledger.decided().epoch());
+    if (ledger.head().index > 0) seen.insert(duty.name);
+    if (ledger.head().index > newest.head().index) newest = std::move(ledger);
+  }
+  const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
+  const LedgerState& state = newest.decided();
+  const Standing standing{state.settings().run_count, failed_runs(state)};
+  return !seen.empty() && newest.head().index >= *witness && state.epoch() == highest &&
+         std::ranges::all_of(state.loads(), was_seen) &&
+         is_in_newest_epoch(bookmark_in_maps_file(directory, read_study(directory), standing),
+                            newest);
+}
+
+Exported export_with_progress(const StudyDirectory& directory, const Study& study,
+                              ExportOptions options) {
+  const std::string name = options.file.filename();
+  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  const Clock::time_point began = Clock::now();
+  Progress progress;
+  progress.update(0, "Writing " + name);
+  options.progress = [&](double share) {
+    if (stop_requested) throw UserError("interrupted.\n  `quorra export` writes the maps.");
+    const double left = seconds(Clock::now() - began) * (1 - share) / share;
+    progress.update(share, fmt::format("Writing {}: {:.0f}%{}", name, 100 * share,
+                                       share < 1 ? ", " + readable_time(left) + " left" : ""));
+  };
+  return export_maps(directory, study, options);
+}
+
+}  // namespace quorra

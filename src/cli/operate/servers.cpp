@@ -1,0 +1,337 @@
+#include "cli/operate/servers.h"
+
+#include <fmt/format.h>
+
+#include <iterator>
+#include <sstream>
+#include <thread>
+
+#include "api/client/access.h"
+#include "cli/report/status.h"
+#include "cluster/roster/gossip.h"
+#include "cluster/roster/staffing.h"
+#include "launcher/node.h"
+#include "study/config/study_file.h"
+#include "study/directory/trust.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+using nlohmann::json;
+
+constexpr auto kPoll = 100ms;
+constexpr auto kQuietStart = 5s;           // a start that takes longer says what it is waiting for
+constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
+constexpr auto kPatienceWithFailure = 10s;
+constexpr auto kWaitForOtherHosts = 15s;
+constexpr auto kWaitForOwnSupervisor = 10s;
+
+std::vector<Duty> running_here(const StudyRoster& roster, const std::string& host) {
+  std::vector<Duty> duties = roster.duties();
+  std::erase_if(duties, [&](const Duty& duty) {
+    return (!host.empty() && duty.site.host != host) || !local_pid(roster, duty.name);
+  });
+  return duties;
+}
+
+// On any machine.
+bool is_running(const StudyRoster& roster, const std::set<std::string>& answering) {
+  return !answering.empty() || std::ranges::any_of(roster.duties(), [&](const Duty& duty) {
+    return FileLock::holder(roster.lock_file(duty.name)).has_value();
+  });
+}
+
+void check_not_in_use(const StudyDirectory& directory, const StudyRoster& roster, const Site& here,
+                      const std::set<std::string>& answering) {
+  const Tenure tenure = roster.tenure();
+  std::string where;
+  if (const auto pid = FileLock::holder(roster.lock_file(StudyRoster::kRunLock))) {
+    where = fmt::format("process {}", *pid);
+  } else if (tenure.kind == Tenure::Kind::kRun && tenure.host != here.host &&
+             answering.contains(tenure.host) && !uses_this_directory(roster, tenure.host)) {
+    where = "on " + tenure.host;
+  } else {
+    return;
+  }
+  throw UserError(
+      fmt::format("{0} is in use by another `quorra run` ({1}).\n  Nothing was changed. Watch it "
+                  "with `quorra status --dir {0}`, or stop it first.",
+                  directory.path().string(), where));
+}
+
+std::vector<std::string> remote_command(const std::string& pattern, const std::string& host) {
+  std::istringstream stream(pattern);
+  std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
+  for (std::string& word : words) {
+    constexpr std::string_view kSlot = "{host}";
+    if (const size_t at = word.find(kSlot); at != word.npos) word.replace(at, kSlot.size(), host);
+  }
+  return words;
+}
+
+void stop_launching(const StudyDirectory& directory, const StudyRoster& roster) {
+  stop_processes(roster, {kLauncherName});
+  try {
+    end_orphaned_jobs(directory, read_study(directory));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: solvers may be left running: {}\n", error.what());
+  }
+}
+
+}  // namespace
+
+FileLock lock_for_setup(const fs::path& path) {
+  take_directory(path);
+  return FileLock::take(path / "locks" / "setup");
+}
+
+void stop_here(const StudyDirectory& directory, const std::string& host) {
+  if (directory.is_replaced()) return;  // its nodes stop by themselves, and these are another's
+  StudyRoster roster(directory);
+  // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
+  for (std::vector<Duty> left; !(left = running_here(roster, host)).empty(); roster.refresh()) {
+    std::vector<Duty> first = left;
+    std::erase_if(first, [](const Duty& duty) {
+      return duty.role != Role::kLauncher && duty.role != Role::kSupervisor;
+    });
+    stop_nodes(roster, first.empty() ? left : first);
+  }
+}
+
+void take_charge_of(const StudyDirectory& directory, StudyRoster& roster, const std::string& host,
+                    std::set<std::string>& answering) {
+  std::set<std::string> left_behind;
+  for (const Duty& duty : roster.duties()) {
+    if (was_left_behind(directory, roster, duty.name)) left_behind.insert(duty.site.host);
+  }
+  for (const std::string& each : left_behind) {
+    stop_here(directory, each);
+    answering.erase(each);
+  }
+
+  // A supervisor may be just ending, or about to take again a lock whose file was deleted.
+  const std::string name = supervisor_name(host);
+  const auto deadline = Clock::now() + kWaitForOwnSupervisor;
+  while (!local_pid(roster, name) &&
+         (answering.contains(host) || FileLock::holder(roster.lock_file(name)))) {
+    if (Clock::now() > deadline) {
+      throw UserError(fmt::format(
+          "the study's host {} is running, but not on this machine or not from this directory.\n  "
+          "Nothing was changed. Give the command where the study was started. To use it from other "
+          "machines, stop it with `quorra down`, and start it with --host auto.",
+          host));
+    }
+    std::this_thread::sleep_for(kPoll);
+    answering = gossip_once(directory, roster);
+  }
+}
+
+void bring_down(const StudyDirectory& directory) {
+  StudyRoster roster(directory);
+  stop_launching(directory, roster);
+  try {
+    roster.set(Tenure{Tenure::Kind::kDown});
+    gossip_once(directory, roster);
+  } catch (const UserError& error) {
+    fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
+  }
+  stop_here(directory);
+  const auto deadline = Clock::now() + kWaitForOtherHosts;
+  for (const Duty& duty : roster.duties()) {
+    if (duty.role != Role::kSupervisor) continue;
+    while (FileLock::holder(roster.lock_file(duty.name)) && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kPoll);
+    }
+  }
+}
+
+Supervisors::Supervisors(const StudyDirectory& directory, StudyRoster& roster,
+                         std::vector<Site> sites, std::string remote_shell)
+    : directory_(directory),
+      roster_(roster),
+      sites_(std::move(sites)),
+      remote_shell_(std::move(remote_shell)),
+      restarter_(directory, roster),
+      run_lock_(directory, roster.lock_file(StudyRoster::kRunLock)) {}
+
+void Supervisors::keep() {
+  restarter_.reap();
+  if (directory_.is_replaced()) {
+    throw UserError(fmt::format("{} has been deleted or replaced, so the study has stopped.",
+                                directory_.path().string()));
+  }
+  if (!run_lock_.keep()) {
+    throw UserError(
+        "the study's file locks/run was deleted, and another command has since taken it over.\n  "
+        "Every acknowledged run is kept. Give the command again once that one has ended.");
+  }
+  roster_.refresh();
+  if (roster_.tenure().kind == Tenure::Kind::kDown) {
+    throw UserError("the study was stopped by `quorra down`.\n  Start it again to resume it.");
+  }
+  for (const Site& site : sites_) {
+    const std::optional<Duty> duty = roster_.duty(supervisor_name(site.host));
+    if (!duty || duty->state != Duty::State::kActive) continue;
+    const bool local = &site == &sites_.front();
+    restarter_.keep(*duty, remote_command(local ? "" : remote_shell_, site.host));
+  }
+}
+
+void Supervisors::wait_until_listening() {
+  const std::string name = supervisor_name(sites_.front().host);
+  const auto deadline = Clock::now() + kPatienceWithFailure;
+  for (keep(); local_pid(roster_, name) != roster_.presence(name).pid; keep()) {
+    if (Clock::now() > deadline) {
+      throw UserError(fmt::format("{} did not start. {}\n  Its log is {}.", name,
+                                  roster_.presence(name).problem,
+                                  directory_.log_file(name).string()));
+    }
+    std::this_thread::sleep_for(kPoll / 5);
+  }
+}
+
+bool Supervisors::is_mine(const json& node) const {
+  return node["role"] != name_of(Role::kLauncher) &&
+         std::ranges::count(sites_, node["host"].get<std::string>(), &Site::host);
+}
+
+bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience) {
+  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  StatusReader reader(directory_);
+  const auto began = Clock::now();
+  auto last_progress = began, last_not_serving = began;
+  // A node that fails and restarts goes round the same few reasons, which is no progress.
+  std::set<std::string> reasons_seen, reasons_said;
+  for (; !stop_requested; std::this_thread::sleep_for(kPoll)) {
+    keep();
+    const json status = reader.read();
+    const auto now = Clock::now();
+    bool all_up = true, recovering = false;
+    std::string failures;
+    for (const json& node : status["nodes"]) {
+      recovering |= node["state"] == "recovering";
+      if (!is_mine(node)) continue;
+      all_up &= is_working(node);
+      if (is_working(node) || node["problem"] == "") continue;
+      failures += fmt::format("\n  {}: {}", node["name"].get<std::string>(),
+                              node["problem"].get<std::string>());
+    }
+    if (status["serving"] != true) last_not_serving = now;
+    if (status["serving"] == true && all_up && status["fully_replicated"] == true) return true;
+
+    const std::string wanted = status["waiting_for"];
+    const std::string reason = (wanted.empty() ? "every node and copy" : wanted) + failures;
+    if (now - last_not_serving > kGraceForStragglers) {
+      fmt::print(stderr, "warning: the study is serving, but is still waiting for {}\n", reason);
+      return true;
+    }
+    if (reasons_seen.insert(reason).second || recovering) last_progress = now;
+    if (now - began > kQuietStart && reasons_said.insert(reason).second) {
+      fmt::print(stderr, "Waiting for {}\n", reason);
+    }
+    if (patience && status["serving"] != true &&
+        now - last_progress > (failures.empty() ? *patience : kPatienceWithFailure)) {
+      throw UserError(fmt::format("the study cannot serve. It needs {}\n  The logs are in {}.",
+                                  reason, (directory_.path() / "logs").string()));
+    }
+  }
+  return false;
+}
+
+StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path, const Siting& siting,
+                           Tenure::Kind tenure)
+    : study_(read_study(study_file)), awaits_others_(siting.ranks.has_value()) {
+  if (tenure == Tenure::Kind::kRun && study_.runs.command.empty()) {
+    throw UserError(
+        fmt::format("{} has no runs.command, so there is nothing to launch.\n  Add one, or use "
+                    "`quorra up` and start the runs yourself.",
+                    study_file.string()));
+  }
+  start(path, siting, tenure);
+}
+
+StartedStudy::StartedStudy(const StudyDirectory& directory)
+    : study_(read_study(directory)), awaits_others_(false) {
+  // The roster remembers these, unless this is a copy that may be on another machine.
+  study_.server.host.clear();
+  study_.server.base_port = 0;
+  start(directory.path(), {}, Tenure::Kind::kRun);
+}
+
+void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kind tenure) {
+  catch_stop_signals();
+  const FileLock setup = lock_for_setup(path);
+  directory_ = open_or_create(path, study_, siting);
+  StudyRoster& roster = roster_.emplace(*directory_);
+  std::set<std::string> answering = gossip_once(*directory_, roster);
+  site_ = site_here(roster, study_, siting);
+  check_not_in_use(*directory_, roster, site_, answering);
+  take_charge_of(*directory_, roster, site_.host, answering);
+  check_not_another_machine(roster, site_.host, {});
+  prepare_data_dir(*directory_, site_);
+  if (!siting.group.empty()) open_to_group(path, siting.group);
+
+  // What a killed `quorra run` left behind is on its way down, so it is of no use.
+  const bool was_up = roster.tenure().kind == Tenure::Kind::kUp && is_running(roster, answering);
+  if (was_up && !siting.site.host.empty() && !running_here(roster, {}).empty() &&
+      running_here(roster, site_.host).empty()) {
+    throw UserError(
+        fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "
+                    "down` first to move it, or `quorra server` to add a host.",
+                    site_.host));
+  }
+  stop_processes(roster, {kLauncherName});
+  if (!was_up) {
+    for (const Duty& duty : running_here(roster, {})) answering.erase(duty.site.host);
+    stop_here(*directory_);
+  }
+  if (tenure == Tenure::Kind::kRun) {
+    run_lock_ = FileLock::take(roster.lock_file(StudyRoster::kRunLock));
+  }
+
+  std::vector<Site> sites = staff(*directory_, roster, study_, siting, answering);
+  if (!was_up) roster.set(Tenure{tenure, site_.host});
+  supervisors_.emplace(*directory_, roster, std::move(sites), siting.remote_shell);
+  supervisors_->keep();
+  stop_at_end_ = !was_up;
+}
+
+StartedStudy::~StartedStudy() {
+  supervisors_.reset();  // waits for any that a stop could not find yet
+  if (directory_->is_replaced()) return;
+  if (run_lock_) stop_launching(*directory_, *roster_);
+  if (stop_at_end_) bring_down(*directory_);
+}
+
+bool StartedStudy::wait_until_ready(std::chrono::seconds patience) {
+  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(patience))) {
+    return false;
+  }
+  apply_changes();
+  return true;
+}
+
+// Only what the file has changed, so that what was set by command stands.
+void StartedStudy::apply_changes() {
+  ApiClient api(api_access(*directory_));
+  const RunsSpec& runs = study_.runs;
+  const Settings applied = roster_->applied_settings().value_or(Settings{});
+  json changes = json::object();
+  if (runs.count != applied.run_count) {
+    const json now = api.post("/v1/settings", changes);
+    changes["run_count"] = std::max(runs.count, now["run_count"].get<uint32_t>());
+  }
+  if (runs.concurrency != applied.concurrency) changes["concurrency"] = runs.concurrency;
+  if (runs.max_attempts != applied.max_attempts) changes["max_attempts"] = runs.max_attempts;
+  if (!changes.empty()) api.post("/v1/settings", changes);
+  roster_->set_applied({runs.count, runs.concurrency, runs.max_attempts});
+
+  for (const Duty& duty : roster_->duties()) {
+    if (duty.role != Role::kRank || duty.state != Duty::State::kLeaving) continue;
+    api.post("/v1/drain", {{"rank", duty.name}});
+  }
+}
+
+}  // namespace quorra

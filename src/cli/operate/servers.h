@@ -1,0 +1,90 @@
+// Starts and stops a study's servers, for the commands. Everything here throws UserError.
+#pragma once
+
+#include <chrono>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+
+#include "cli/operate/opening.h"
+#include "cluster/supervisor/processes.h"
+#include "platform/os/files.h"
+
+namespace quorra {
+
+// Creates and checks the directory, and keeps other commands from changing its roster. Waits for
+// its turn.
+FileLock lock_for_setup(const std::filesystem::path& path);
+
+// For a command that will start this host's nodes, and has the setup lock. Stops those that a move
+// of the directory left behind, and refuses if the host is running where this machine cannot see
+// its processes. `answering` is from gossip_once(), and loses the hosts that are stopped.
+void take_charge_of(const StudyDirectory& directory, StudyRoster& roster, const std::string& host,
+                    std::set<std::string>& answering);
+
+// Stops the whole study: on this machine before it returns, and on others within seconds.
+void bring_down(const StudyDirectory& directory);
+// Stops the nodes that run on this machine; those of one host, if it is named.
+void stop_here(const StudyDirectory& directory, const std::string& host = {});
+
+// A command's hold on the supervisors that it starts. They outlive it.
+class Supervisors {
+ public:
+  // The first site is this machine; `remote_shell` reaches the others.
+  Supervisors(const StudyDirectory& directory, StudyRoster& roster, std::vector<Site> sites,
+              std::string remote_shell);
+
+  // Starts any supervisor that is not running.
+  void keep();
+  // Returns once this machine's supervisor can be called by others.
+  void wait_until_listening();
+  // Returns once the study is serving with these sites' nodes, saying meanwhile what it waits for;
+  // false if a stop signal came first. Gives up when nothing new has happened for `patience`.
+  bool wait_until_ready(std::optional<std::chrono::seconds> patience);
+
+ private:
+  bool is_mine(const nlohmann::json& node) const;
+
+  const StudyDirectory& directory_;
+  StudyRoster& roster_;
+  std::vector<Site> sites_;
+  std::string remote_shell_;
+  Restarter restarter_;
+  LockKeeper run_lock_;
+};
+
+// What `quorra up` and `quorra run` share: the study, opened, with its servers starting.
+class StartedStudy {
+ public:
+  // With kRun the servers end when this object or its process does, unless they were up already.
+  StartedStudy(const std::filesystem::path& study_file, const std::filesystem::path& path,
+               const Siting& siting, Tenure::Kind tenure);
+  // Resumes the study as it was last started, with the tenure of kRun.
+  explicit StartedStudy(const StudyDirectory& directory);
+  // Stops the servers that it started, unless they are to be left up.
+  ~StartedStudy();
+
+  // Waits for the servers, and hands them what the study file has changed. False if interrupted.
+  bool wait_until_ready(std::chrono::seconds patience);
+  void leave_up() { stop_at_end_ = false; }
+
+  const Study& study() const { return study_; }
+  const StudyDirectory& directory() const { return *directory_; }
+  StudyRoster& roster() { return *roster_; }
+  Supervisors& supervisors() { return *supervisors_; }
+  const Site& site() const { return site_; }
+
+ private:
+  void start(const std::filesystem::path& path, const Siting& siting, Tenure::Kind tenure);
+  void apply_changes();
+
+  Study study_;
+  bool awaits_others_;
+  std::optional<FileLock> run_lock_;
+  std::optional<StudyDirectory> directory_;
+  std::optional<StudyRoster> roster_;
+  Site site_;
+  std::optional<Supervisors> supervisors_;
+  bool stop_at_end_ = false;
+};
+
+}  // namespace quorra

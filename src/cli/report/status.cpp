@@ -1,0 +1,184 @@
+#include "cli/report/status.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "api/client/access.h"
+#include "api/client/tokens.h"
+#include "cli/report/table.h"
+#include "cluster/roster/gossip.h"
+#include "cluster/roster/staffing.h"
+#include "cluster/supervisor/processes.h"
+#include "platform/base/readable.h"
+#include "platform/os/accounts.h"
+#include "platform/os/files.h"
+#include "study/config/study_file.h"
+
+namespace quorra {
+namespace {
+
+using nlohmann::json;
+
+constexpr uintmax_t kFewestFreeBytes = 8 << 20;
+
+std::string readable_counts(const json& status) {
+  const json& runs = status["runs"];
+  std::string text =
+      fmt::format("{} of {} counted", shown(runs["committed"]), shown(runs["total"]));
+  for (const char* state : {"running", "waiting", "failed", "resubmitted"}) {
+    text += fmt::format(", {} {}", shown(runs[state]), state);
+  }
+  return text + (status["settings"]["paused"] == true ? " (paused)" : "");
+}
+
+}  // namespace
+
+StatusReader::StatusReader(const StudyDirectory& directory)
+    : directory_(directory),
+      study_(read_study(directory)),
+      roster_(directory),
+      api_(api_access(directory), std::chrono::milliseconds(0)) {}
+
+void StatusReader::call_other_hosts() {
+  const auto elsewhere = [&](const Duty& duty) {
+    return !uses_this_directory(roster_, duty.site.host);
+  };
+  if (std::ranges::any_of(active(roster_, Role::kSupervisor), elsewhere)) {
+    answering_ = gossip_once(directory_, roster_);
+  }
+}
+
+// A node whose disk is full may be unable to say so anywhere.
+std::string StatusReader::full_disk() const {
+  std::set<std::filesystem::path> disks = {directory_.path()};
+  for (const Duty& host : active(roster_, Role::kSupervisor)) {
+    if (local_pid(roster_, host.name)) disks.insert(roster_.data_dir(host).parent_path());
+  }
+  for (const std::filesystem::path& disk : disks) {
+    std::error_code error;
+    if (std::filesystem::space(disk, error).available >= kFewestFreeBytes || error) continue;
+    return fmt::format("room for {}: {}. Free some, and the study goes on", disk.string(),
+                       std::strerror(ENOSPC));
+  }
+  return "";
+}
+
+json StatusReader::ask_coordinators() {
+  json status = {{"name", study_.name},       {"serving", false}, {"url", nullptr},
+                 {"leader", nullptr},         {"epoch", nullptr}, {"committed", nullptr},
+                 {"fully_replicated", false}, {"runs", nullptr},  {"settings", nullptr},
+                 {"nodes", json::array()}};
+  try {
+    status.update(api_.get("/v1/status"));
+  } catch (const ApiError& error) {
+    status["waiting_for"] = fmt::format("a coordinator to answer ({})", error.what());
+  }
+  if (status["waiting_for"] == "") return status;
+  if (const std::string room = full_disk(); !room.empty()) {
+    status["waiting_for"] = fmt::format("{}. Also for {}", room, shown(status["waiting_for"]));
+  }
+  return status;
+}
+
+std::string StatusReader::page() {
+  if (others_can_read(STDOUT_FILENO)) {
+    return "the link that `quorra status` prints in a terminal (other users can read this file)";
+  }
+  if (api_.url().empty()) ask_coordinators();
+  return api_.url().empty() ? "" : page_link(api_.url(), directory_.secret());
+}
+
+json StatusReader::describe(const Duty& duty, const json* reported) const {
+  const Presence presence = roster_.presence(duty.name);
+  const std::optional<int> pid_here = local_pid(roster_, duty.name);
+  json node = reported ? *reported : json{{"state", "down"}};
+  node.emplace("problem", "");  // a leader reports those of ranks only
+  const bool running = uses_this_directory(roster_, duty.site.host)
+                           ? FileLock::holder(roster_.lock_file(duty.name)).has_value()
+                       : reported ? node["state"] != "down"
+                                  : answering_.contains(duty.site.host);
+  const int pid = pid_here && duty.role != Role::kEtcd ? *pid_here : presence.pid;
+  node.update({{"name", duty.name},
+               {"role", name_of(duty.role)},
+               {"pid", pid ? json(pid) : json()},
+               {"address", presence.address},
+               {"host", duty.site.host},
+               {"dir", presence.dir.empty() ? roster_.data_dir(duty).string() : presence.dir},
+               {"running", running}});
+  if (!running) {
+    node["state"] = "down";
+  } else if (!reported && duty.role == Role::kRank) {
+    const bool announced = pid == presence.pid;
+    node["state"] = announced || !presence.problem.empty() ? "waiting" : "recovering";
+  } else if (!reported) {
+    const bool failing = !presence.problem.empty();
+    node["state"] = duty.role == Role::kCoordinator || failing ? "waiting" : "up";
+  }
+  if (!presence.problem.empty()) node["problem"] = presence.problem;
+  return node;
+}
+
+json StatusReader::read() {
+  json status = ask_coordinators();
+  roster_.refresh();
+  std::map<std::string, const json*> reported;
+  for (const json& node : status["nodes"]) reported[node["name"]] = &node;
+
+  json nodes = json::array();
+  std::vector<Duty> duties = roster_.on_duty(study_.server);
+  std::ranges::stable_sort(duties, {}, &Duty::role);
+  const bool launching = FileLock::holder(roster_.lock_file(StudyRoster::kRunLock)).has_value();
+  bool any_running = false;
+  for (const Duty& duty : duties) {
+    json node = describe(duty, reported[duty.name]);
+    any_running |= node["running"] == true;
+    if (duty.role == Role::kLauncher && !launching && node["running"] == false) continue;
+    nodes.push_back(std::move(node));
+  }
+  status["nodes"] = std::move(nodes);
+  status["stopped"] = !any_running;
+  if (!any_running) {
+    status["waiting_for"] = "`quorra run` or `quorra up` to start the servers";
+  }
+  return status;
+}
+
+bool is_working(const json& node) {
+  const json& state = node["state"];
+  return state != "down" && state != "waiting" && state != "recovering" && state != "catching-up";
+}
+
+std::string readable_status(const json& status, const std::string& page) {
+  const bool serving = status["serving"];
+  std::string text = fmt::format("{}: {}\n", shown(status["name"]),
+                                 serving                     ? "serving"
+                                 : status["stopped"] == true ? "stopped"
+                                                             : "not serving");
+  if (status["waiting_for"] != "")
+    text += fmt::format("  waiting for {}\n", shown(status["waiting_for"]));
+  if (serving) {
+    text += fmt::format(
+        "  runs    {}\n  epoch   {}, {}\n  page    {}\n", readable_counts(status),
+        shown(status["epoch"]),
+        status["fully_replicated"] == true ? "fully replicated" : "copies are being made", page);
+  }
+  if (status["stopped"] == true) return text;
+
+  Table table = {{"NODE", "STATE", "PID", "ADDRESS", "SHARDS", "STAGED", "ON DISK", ""}};
+  for (const json& node : status["nodes"]) {
+    auto& row = table.emplace_back();
+    for (const char* key : {"name", "state", "pid", "address"}) row.push_back(shown(node[key]));
+    if (node.contains("stats")) {
+      row.push_back(shown(node["primaries"]) + "+" + shown(node["backups"]));
+      row.push_back(readable_bytes(node["stats"].value("staged_bytes", 0.0)));
+      row.push_back(readable_bytes(node["stats"].value("stored_bytes", 0.0)));
+    }
+    row.resize(table.front().size() - 1);
+    row.push_back(first_line(node.value("problem", "")));
+  }
+  return text + "\n" + aligned(table);
+}
+
+}  // namespace quorra

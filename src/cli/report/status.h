@@ -1,0 +1,44 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+
+#include "api/client/api_client.h"
+#include "cluster/roster/roster.h"
+
+namespace quorra {
+
+// What `quorra status --json` prints (docs/guide/operations.md): the leader's /v1/status, with the
+// nodes and failures that only the roster knows of. It works, and says why, when nothing is
+// serving.
+class StatusReader {
+ public:
+  explicit StatusReader(const StudyDirectory& directory);
+
+  // Finds out which hosts that do not share the directory are alive. Takes up to a few seconds.
+  void call_other_hosts();
+  nlohmann::json read();
+  // The same, less what the roster adds.
+  nlohmann::json ask_coordinators();
+  // The link to the live page, for printing; empty if no coordinator answers. It holds a token, so
+  // if other users can read standard output, this says how to get the link instead.
+  std::string page();
+
+ private:
+  std::string full_disk() const;
+  nlohmann::json describe(const Duty& duty, const nlohmann::json* reported) const;
+
+  const StudyDirectory& directory_;
+  Study study_;
+  StudyRoster roster_;
+  ApiClient api_;
+  std::set<std::string> answering_;
+};
+
+// Of one of the status's nodes.
+bool is_working(const nlohmann::json& node);
+
+std::string readable_status(const nlohmann::json& status, const std::string& page);
+
+}  // namespace quorra

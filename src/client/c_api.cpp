@@ -1,0 +1,105 @@
+#include <quorra/quorra.h>
+
+#include "client/run_writer.h"
+#include "study/directory/trust.h"
+
+struct quorra_run : quorra::RunWriter {
+  using RunWriter::RunWriter;
+};
+
+namespace {
+
+thread_local std::string last_message;
+thread_local const char* last_error = "";
+
+struct Free {
+  void operator()(quorra_run* run) const {
+    if (run && !run->inherited()) delete run;
+  }
+};
+
+// Nothing may be thrown past here, even while a failure is being explained.
+template <class Call>
+quorra_status answer(quorra_run* run, Call call) noexcept {
+  try {
+    if (!run) {
+      last_error = "the handle is NULL. Check the status that quorra_attach returned.";
+      return QUORRA_BAD_INPUT;
+    }
+    const quorra::RunWriter::Result failure = call();
+    if (!failure) return QUORRA_OK;
+    last_message = run->inherited() ? explain_to_child(*failure, run->run())
+                                    : explain(*failure, run->run(), run->epoch() != 0);
+    last_error = last_message.c_str();
+    return failure->status;
+  } catch (const std::exception&) {
+    last_error = "the solver is out of memory.";
+    return QUORRA_FAILED;
+  }
+}
+
+}  // namespace
+
+quorra_status quorra_attach(const quorra_options* options, const quorra_group* group,
+                            const int64_t* cell_ids, size_t count, quorra_run** run) {
+  std::unique_ptr<quorra_run, Free> made(new (std::nothrow) quorra_run(options, group));
+  if (run) *run = nullptr;
+  const quorra_status status =
+      answer(run ? made.get() : nullptr, [&] { return made->attach(cell_ids, count); });
+  if (status == QUORRA_OK) *run = made.release();
+  return status;
+}
+
+quorra_status quorra_send_f64(quorra_run* run, const char* field, int64_t step,
+                              const double* values, size_t count) {
+  return answer(run, [&] { return run->send(field, step, values, count); });
+}
+
+quorra_status quorra_send_f32(quorra_run* run, const char* field, int64_t step, const float* values,
+                              size_t count) {
+  return answer(run, [&] { return run->send(field, step, values, count); });
+}
+
+quorra_status quorra_refuse_send(quorra_run* run, const char* reason) {
+  return answer(run, [&] { return run->refuse_send(reason ? reason : "no reason was given"); });
+}
+
+quorra_status quorra_finish(quorra_run* run) {
+  return answer(run, [&] { return run->finish(); });
+}
+
+void quorra_abandon(quorra_run* run, const char* reason) {
+  if (!run) return;
+  answer(run, [&] {
+    run->abandon(reason ? reason : "no reason was given");
+    return quorra::RunWriter::Result();
+  });
+}
+
+void quorra_detach(quorra_run* run) {
+  quorra_abandon(run, "it detached before it had finished");
+  Free()(run);
+}
+
+quorra_status quorra_check_directory(const char* dir) try {
+  if (dir && quorra::check_study_directory(dir)) return QUORRA_OK;
+  last_error = "there is no such directory.";
+  return QUORRA_BAD_INPUT;
+} catch (const std::exception& error) {
+  last_message = error.what();
+  last_error = last_message.c_str();
+  return QUORRA_BAD_INPUT;
+}
+
+const char* quorra_error(void) { return last_error; }
+
+int64_t quorra_run_id(const quorra_run* run) { return run->run(); }
+int64_t quorra_attempt(const quorra_run* run) { return run->attempt(); }
+int64_t quorra_epoch(const quorra_run* run) { return run->epoch(); }
+int64_t quorra_cell_count(const quorra_run* run) { return run->layout().cells; }
+int64_t quorra_step_count(const quorra_run* run) { return run->layout().steps; }
+
+const char* quorra_field_name(const quorra_run* run, size_t index) {
+  const std::vector<quorra::Field>& fields = run->layout().fields;
+  return index < fields.size() ? fields[index].name.c_str() : nullptr;
+}

@@ -1,0 +1,82 @@
+#include "client/centres.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/convert.h"
+
+namespace quorra {
+namespace {
+
+// One rank's share.
+struct Part {
+  Fingerprinter fingerprinter;
+  uint64_t axes = 0;
+};
+
+Part own_part(const quorra_options& options, std::span<const int64_t> cell_ids, int rank) {
+  Part part{.axes = options.axes};
+  if (cell_ids.empty() || (!options.centres && options.axes == 0)) return part;
+  if (!options.centres || options.axes == 0 || options.axes > Fingerprinter::kMostAxes) {
+    throw UserError(fmt::format(
+        "rank {} gave no usable centres. Give one, two or three coordinates for each cell id",
+        rank));
+  }
+  const DefaultArithmetic arithmetic;
+  for (size_t index = 0; index < cell_ids.size(); ++index) {
+    if (cell_ids[index] < 0) continue;
+    const std::span centre(options.centres + index * options.axes, options.axes);
+    if (!std::ranges::all_of(centre, fits<float>)) {
+      throw UserError(
+          fmt::format("the centre of cell {}, on rank {}, is NaN or huge. Check the mesh",
+                      cell_ids[index], rank));
+    }
+    part.fingerprinter.add(cell_ids[index], centre);
+  }
+  return part;
+}
+
+MeshFingerprint join(std::vector<Part> parts, uint64_t cells) {
+  std::erase_if(parts, [](const Part& part) { return part.fingerprinter.cells() == 0; });
+  const DefaultArithmetic arithmetic;
+  Fingerprinter whole;
+  for (const Part& part : parts) {
+    if (part.axes == parts.front().axes) whole.add(part.fingerprinter);
+  }
+  if (whole.cells() == cells) return whole.finish(parts.front().axes);
+  throw UserError(
+      "its ranks differ in their centres. Give them on every rank that has cells, with the same "
+      "number of coordinates");
+}
+
+}  // namespace
+
+std::optional<MeshFingerprint> fingerprint_centres(Group& group, const quorra_options& options,
+                                                   std::span<const int64_t> cell_ids,
+                                                   uint64_t cells) {
+  Part part;
+  const auto failure = failure_of([&] { part = own_part(options, cell_ids, group.rank()); });
+  const bool none_given = group.agree(failure, 0, part.fingerprinter.cells() == 0).ready;
+  if (none_given) return std::nullopt;
+  const std::vector<Part> parts = group.gather(part);
+  std::optional<MeshFingerprint> mesh;
+  group.agree(failure_of([&] {
+    if (group.rank() == 0) mesh = join(parts, cells);
+  }));
+  return mesh;
+}
+
+void check_against_study(const MeshFingerprint& mesh, const StudyDirectory& directory) {
+  const DefaultArithmetic arithmetic;
+  const std::optional<MeshFingerprint> studys = directory.mesh_fingerprint();
+  const std::optional<double> distance = studys ? mesh_mismatch(mesh, *studys) : std::nullopt;
+  if (!distance) return;
+  throw UserError(fmt::format(
+      "its mesh is not the study's: its cells lie about {:.2g} from where [mesh] has the same ids, "
+      "so its values would be misplaced. If the run renumbers or moves its cells, as with "
+      "renumberMesh, make [mesh] from the result, in the solver's units, and start the study again",
+      *distance));
+}
+
+}  // namespace quorra

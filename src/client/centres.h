@@ -1,0 +1,19 @@
+// What a run does with its cells' centres, if the solver gives them.
+#pragma once
+
+#include "client/group.h"
+#include "study/directory/directory.h"
+#include "study/fingerprint.h"
+
+namespace quorra {
+
+// Collective. Returns the fingerprint of the run's mesh on the first rank, if there are centres.
+// `cell_ids` must be known to cover the study's `cells` once. Throws SharedFailure.
+std::optional<MeshFingerprint> fingerprint_centres(Group& group, const quorra_options& options,
+                                                   std::span<const int64_t> cell_ids,
+                                                   uint64_t cells);
+
+// Throws UserError if the study has a [mesh], and it is another.
+void check_against_study(const MeshFingerprint& mesh, const StudyDirectory& directory);
+
+}  // namespace quorra

@@ -1,0 +1,133 @@
+#include "client/convert.h"
+
+#include <hwy/cache_control.h>
+
+#include <algorithm>
+
+#include "platform/base/bytes.h"
+
+// Highway compiles the rest of this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "client/convert.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+template <class From, class To>
+bool convert_each(const From* in, To* out, size_t count) {
+  for (size_t i = 0; i < count; ++i) {
+    if (!fits<To>(in[i])) return false;
+    out[i] = std::is_same_v<To, float> ? narrow(in[i]) : in[i];
+  }
+  return true;
+}
+
+template <Stores kStores, class Vector, class Target, class To>
+void store(Vector values, Target target, To* out) {
+  // x86 cannot stream less than 16 bytes, and Highway would write that many all the same.
+  if constexpr (kStores == Stores::kStreamed && hn::MaxLanes(Target()) * sizeof(To) >= 16) {
+    hn::Stream(values, target, out);
+  } else {
+    hn::StoreU(values, target, out);
+  }
+}
+
+// Converts whole vectors, and says whether all the values were ordinary: they fit, and the
+// processor's conversion is the right one.
+template <Stores kStores, class From, class To, class Source, class Target>
+bool convert_vectors(Source source, Target target, const From* in, To* out, size_t count) {
+  using Narrower = std::conditional_t<sizeof(To) < sizeof(From), To, From>;
+  const auto zero = hn::Zero(source);
+  const auto largest = hn::Set(source, std::numeric_limits<Narrower>::max());
+  auto ordinary = hn::Eq(zero, zero);
+  for (size_t i = 0; i < count; i += hn::Lanes(source)) {
+    auto values = hn::LoadU(source, in + i);
+    const auto sizes = hn::Abs(values);
+    ordinary = hn::And(ordinary, hn::Le(sizes, largest));
+    if constexpr (std::is_same_v<To, float>) values = hn::Add(values, zero);  // -0 becomes 0
+    if constexpr (sizeof(To) < sizeof(From)) {
+      const auto normal = hn::Ge(sizes, hn::Set(source, std::numeric_limits<To>::min()));
+      ordinary = hn::And(ordinary, hn::Or(normal, hn::Eq(sizes, zero)));
+      store<kStores>(hn::DemoteTo(target, values), target, out + i);
+    } else if constexpr (sizeof(To) > sizeof(From)) {
+      store<kStores>(hn::PromoteTo(target, values), target, out + i);
+    } else {
+      store<kStores>(values, target, out + i);
+    }
+  }
+  return hn::AllTrue(source, ordinary);
+}
+
+template <Stores kStores, class From, class To>
+bool convert_batches(const From* in, To* out, size_t count) {
+  constexpr size_t kBatch = 256;  // what one odd value sends down the slow path
+  const hn::ScalableTag<std::common_type_t<From, To>> wider;
+  const hn::Rebind<From, decltype(wider)> source;
+  const hn::Rebind<To, decltype(wider)> target;
+  const size_t whole = count - count % hn::Lanes(wider);
+  for (size_t i = 0; i < whole; i += kBatch) {
+    const size_t batch = std::min(kBatch, whole - i);
+    if (!convert_vectors<kStores>(source, target, in + i, out + i, batch) &&
+        !convert_each(in + i, out + i, batch)) {
+      return false;
+    }
+  }
+  return convert_each(in + whole, out + whole, count - whole);
+}
+
+template <class From, class To>
+bool convert_all(const From* in, To* out, size_t count, Stores stores) {
+  constexpr size_t kStreamedFrom = 4096;  // fewer do not repay the wait at the end
+  if (stores == Stores::kCached || count < kStreamedFrom) {
+    return convert_batches<Stores::kCached>(in, out, count);
+  }
+  const size_t unaligned = -reinterpret_cast<uintptr_t>(out) % kCacheLine / sizeof(To);
+  const bool fit =
+      convert_each(in, out, unaligned) &&
+      convert_batches<Stores::kStreamed>(in + unaligned, out + unaligned, count - unaligned);
+  hwy::FlushStream();
+  return fit;
+}
+
+bool f64_to_f32(const double* in, float* out, size_t n, Stores stores) {
+  return convert_all(in, out, n, stores);
+}
+bool f32_to_f32(const float* in, float* out, size_t n, Stores stores) {
+  return convert_all(in, out, n, stores);
+}
+bool f64_to_f64(const double* in, double* out, size_t n, Stores stores) {
+  return convert_all(in, out, n, stores);
+}
+bool f32_to_f64(const float* in, double* out, size_t n, Stores stores) {
+  return convert_all(in, out, n, stores);
+}
+
+}  // namespace quorra::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace quorra {
+
+HWY_EXPORT(f64_to_f32);
+HWY_EXPORT(f32_to_f32);
+HWY_EXPORT(f64_to_f64);
+HWY_EXPORT(f32_to_f64);
+
+bool convert(const double* in, float* out, size_t count, Stores stores) {
+  return HWY_DYNAMIC_DISPATCH(f64_to_f32)(in, out, count, stores);
+}
+bool convert(const float* in, float* out, size_t count, Stores stores) {
+  return HWY_DYNAMIC_DISPATCH(f32_to_f32)(in, out, count, stores);
+}
+bool convert(const double* in, double* out, size_t count, Stores stores) {
+  return HWY_DYNAMIC_DISPATCH(f64_to_f64)(in, out, count, stores);
+}
+bool convert(const float* in, double* out, size_t count, Stores stores) {
+  return HWY_DYNAMIC_DISPATCH(f32_to_f64)(in, out, count, stores);
+}
+
+}  // namespace quorra
+#endif

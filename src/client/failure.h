@@ -1,0 +1,42 @@
+#pragma once
+
+#include <quorra/quorra.h>
+
+#include <exception>
+#include <optional>
+#include <string>
+
+#include "platform/base/codec.h"
+
+namespace quorra {
+
+// Why an attempt ends uncounted, or unheard. Thrown inside libquorra, and caught at its surface.
+struct Failure {
+  quorra_status status = QUORRA_FAILED;
+  std::string reason;  // the fact and the remedy, written to follow "run N was refused: "
+  QUORRA_FIELDS(status, reason)
+};
+
+// A Failure that every rank of the run throws from the same collective.
+struct SharedFailure : Failure {};
+
+// Call inside a catch block.
+Failure current_failure();
+
+// Runs `work`, and returns what it threw.
+template <class Work>
+std::optional<Failure> failure_of(Work&& work) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (...) {
+    return current_failure();
+  }
+}
+
+// The whole message for the user. `run` is negative if it is not known.
+std::string explain(const Failure& failure, int64_t run, bool counted);
+// The same, for a call on a handle that a forked child inherited.
+std::string explain_to_child(const Failure& failure, int64_t run);
+
+}  // namespace quorra

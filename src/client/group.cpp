@@ -1,0 +1,95 @@
+#include "client/group.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <limits>
+
+namespace quorra {
+namespace {
+
+constexpr int64_t kNobody = std::numeric_limits<int64_t>::max();
+constexpr double kWithdrawalTimeoutSeconds = 5;
+constexpr double kNoTimeout = -1;
+
+void require(bool succeeded, std::string_view collective) {
+  if (succeeded) return;
+  throw Failure{QUORRA_FAILED, fmt::format("the run's ranks could not complete their {}. Look for "
+                                           "an earlier error from MPI, or from another rank",
+                                           collective)};
+}
+
+}  // namespace
+
+// Each member becomes its minimum over the ranks.
+struct Group::Notes {
+  int64_t withdrawn_rank = kNobody;
+  int64_t failed_rank = kNobody;
+  int64_t call = 0;
+  int64_t negated_call = 0;
+  int64_t ready = 1;
+};
+
+Group::Group(const quorra_group* callbacks)
+    : callbacks_(callbacks ? *callbacks : quorra_group{.rank = 0, .size = 1}) {}
+
+Group::~Group() {
+  if (callbacks_.release) callbacks_.release(callbacks_.context);
+}
+
+void Group::check() const {
+  const bool complete = callbacks_.minimum && callbacks_.broadcast && callbacks_.exchange;
+  if (rank() >= 0 && rank() < size() && (size() == 1 || complete)) return;
+  throw UserError(
+      fmt::format("its group is not usable, as rank {} of {}. Give a rank below the size, and the "
+                  "callbacks minimum, broadcast and exchange",
+                  rank(), size()));
+}
+
+Group::Agreement Group::agree(const std::optional<Failure>& failure, int64_t call, bool ready) {
+  Notes notes{.failed_rank = failure ? rank() : kNobody,
+              .call = call,
+              .negated_call = -call,
+              .ready = ready};
+  require(compare(notes, kNoTimeout), "reduction");
+  if (notes.withdrawn_rank != kNobody) {
+    throw SharedFailure{{QUORRA_ABANDONED, fmt::format("rank {} gave it up. See that rank's output",
+                                                       notes.withdrawn_rank)}};
+  }
+  if (notes.failed_rank != kNobody) {
+    Failure first = failure.value_or(Failure{});
+    broadcast(first, static_cast<int>(notes.failed_rank));
+    throw SharedFailure{first};
+  }
+  return {notes.call, -notes.negated_call, notes.ready != 0};
+}
+
+void Group::withdraw() {
+  Notes notes{.withdrawn_rank = rank()};
+  compare(notes, kWithdrawalTimeoutSeconds);
+}
+
+bool Group::compare(Notes& notes, double timeout_s) {
+  if (size() == 1) return true;
+  auto values = std::bit_cast<std::array<int64_t, sizeof notes / sizeof(int64_t)>>(notes);
+  const int error = callbacks_.minimum(callbacks_.context, values.data(), values.size(), timeout_s);
+  notes = std::bit_cast<Notes>(values);
+  return error == 0;
+}
+
+void Group::broadcast_bytes(Bytes& bytes, int root) {
+  uint64_t length = bytes.size();
+  require(callbacks_.broadcast(callbacks_.context, &length, sizeof length, root) == 0, "broadcast");
+  bytes.resize(length);
+  require(callbacks_.broadcast(callbacks_.context, bytes.data(), length, root) == 0, "broadcast");
+}
+
+void Group::exchange(const void* out, std::span<const quorra_extent> out_extents, void* in,
+                     std::span<const quorra_extent> in_extents) {
+  if (size() == 1) return;
+  require(
+      callbacks_.exchange(callbacks_.context, out, out_extents.data(), in, in_extents.data()) == 0,
+      "exchange");
+}
+
+}  // namespace quorra

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/failure.h"
+
+namespace quorra {
+
+// The ranks of one run. Every method but the accessors is collective, and throws Failure if a
+// callback fails.
+class Group {
+ public:
+  // What the ranks found when they compared notes.
+  struct Agreement {
+    int64_t lowest_call;
+    int64_t highest_call;
+    bool ready;  // on every rank
+  };
+
+  // Takes over the callbacks' context. Null means a run of one rank.
+  explicit Group(const quorra_group* callbacks);
+  Group(const Group&) = delete;
+  ~Group();
+
+  // Throws UserError if the callbacks are incomplete.
+  void check() const;
+  int rank() const { return callbacks_.rank; }
+  int size() const { return callbacks_.size; }
+
+  // Every one of the solver's calls begins here, so ranks that have strayed into different calls
+  // still meet. Throws SharedFailure if any rank has a failure or has withdrawn.
+  Agreement agree(const std::optional<Failure>& failure, int64_t call = 0, bool ready = true);
+  // Makes the other ranks' next agree() throw. Gives up on them after a few seconds, because they
+  // may be waiting for this rank in a collective of the solver's. No other call may follow.
+  void withdraw();
+
+  // Gives every rank the root's `value`.
+  template <class T>
+  void broadcast(T& value, int root = 0) {
+    if (size() == 1) return;
+    Bytes bytes = rank() == root ? encode(value) : Bytes();
+    broadcast_bytes(bytes, root);
+    if (rank() != root) value = decode<T>(bytes);
+  }
+
+  // Gives the first rank every rank's `value`, copied as bytes. The others get nothing.
+  template <class T>
+  std::vector<T> gather(const T& value) {
+    static_assert(std::is_trivially_copyable_v<T> && sizeof(T) % 4 == 0);
+    std::vector<T> all(rank() == 0 ? size() : 0, value);
+    std::vector<quorra_extent> out(size()), in(size());
+    if (rank() != 0) out[0].size = sizeof(T);
+    for (size_t from = 1; from < all.size(); ++from) in[from] = {from * sizeof(T), sizeof(T)};
+    exchange(&value, out, all.data(), in);
+    return all;
+  }
+
+  void exchange(const void* out, std::span<const quorra_extent> out_extents, void* in,
+                std::span<const quorra_extent> in_extents);
+
+ private:
+  struct Notes;
+  bool compare(Notes& notes, double timeout_s);
+  void broadcast_bytes(Bytes& bytes, int root);
+
+  quorra_group callbacks_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "client/convert.h"
+
+namespace quorra {
+
+// A fixed way to copy some elements of one array to places in another, converting as it goes.
+// It always writes in order and reads out of order, which is the faster way round.
+class Moves {
+ public:
+  // Plans moves to places below `places`, each place at most once.
+  explicit Moves(size_t places = 0) : places_(places) {}
+
+  void add(uint32_t from, uint32_t to, uint32_t count) {
+    if (count >= kShortestSpan) return spans_.push_back({from, to, count});
+    if (sources_.empty()) sources_.assign(places_, kNoSource);
+    for (uint32_t i = 0; i < count; ++i) sources_[to + i] = from + i;
+    scattered_ += count;
+  }
+
+  // Call once, after the last add().
+  void seal() {
+    const auto first = sources_.begin();
+    const auto is_set = [](uint32_t source) { return source != kNoSource; };
+    for (auto row = first; (row = std::find_if(row, sources_.end(), is_set)) != sources_.end();) {
+      const auto end = std::find(row, row + std::min(kLongestRow, sources_.end() - row), kNoSource);
+      rows_.push_back({static_cast<uint32_t>(row - first), static_cast<uint32_t>(end - row)});
+      row = end;
+    }
+  }
+
+  // How many elements move one by one.
+  size_t scattered() const { return scattered_; }
+
+  // False if one of the values does not fit in a To. Call it under a DefaultArithmetic.
+  template <class From, class To>
+  bool apply(const From* in, To* out, Stores stores = Stores::kCached) const {
+    for (const Span& span : spans_) {
+      if (!convert(in + span.from, out + span.to, span.count, stores)) return false;
+    }
+    std::array<From, kLongestRow> gathered;
+    for (const Row& row : rows_) {
+      gather(row, in, gathered.data());
+      if (!convert(gathered.data(), out + row.to, row.count)) return false;
+    }
+    return true;
+  }
+
+  // The same for values that have been converted already.
+  template <class T>
+  void copy(const T* in, T* out) const {
+    for (const Span& span : spans_) std::copy_n(in + span.from, span.count, out + span.to);
+    for (const Row& row : rows_) gather(row, in, out + row.to);
+  }
+
+ private:
+  static constexpr uint32_t kShortestSpan = 32;
+  static constexpr ptrdiff_t kLongestRow = 1024;
+  static constexpr uint32_t kNoSource = UINT32_MAX;
+
+  struct Span {
+    uint32_t from, to, count;
+  };
+  // Consecutive places that have sources.
+  struct Row {
+    uint32_t to, count;
+  };
+
+  template <class T>
+  void gather(Row row, const T* in, T* out) const {
+    const uint32_t* sources = sources_.data() + row.to;
+    for (uint32_t i = 0; i < row.count; ++i) out[i] = in[sources[i]];
+  }
+
+  size_t places_;
+  size_t scattered_ = 0;
+  std::vector<Span> spans_;
+  std::vector<uint32_t> sources_;  // for each place; empty if there are only spans
+  std::vector<Row> rows_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,243 @@
+#include "client/run_writer.h"
+
+#include <fmt/core.h>
+
+#include "client/centres.h"
+
+namespace quorra {
+namespace {
+
+// In an agreement, a call to send is known by its slab.
+constexpr int64_t kFinishCall = -1;
+constexpr Duration kReportTimeout = 5s;
+constexpr Duration kRoomPoll = 50ms;
+constexpr size_t kLongestReason = 2000;
+constexpr char kInherited[] =
+    "this process is a forked child of the one that attached. Send and finish in the parent";
+
+}  // namespace
+
+template <class Call>
+RunWriter::Result RunWriter::guarded(Call call) {
+  if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};
+  if (ended_) return ended_;
+  try {
+    call();
+    return std::nullopt;
+  } catch (const SharedFailure& failure) {
+    if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
+    // The ranks stay until the leader knows, because one that returns may well abort them all.
+    if (failure.status == QUORRA_BAD_INPUT || failure.status == QUORRA_FAILED) {
+      if (first()) report(failure.reason);
+      failure_of([this] { group_.agree({}); });
+    }
+    end(failure);
+  } catch (...) {
+    const Failure failure = current_failure();
+    report(failure.reason);
+    end(failure);
+  }
+  return ended_;
+}
+
+RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
+  return guarded([&] {
+    group_.check();
+    agree_on_terms();
+    blocks_.emplace(layout(), group_.size());
+    schedule_.emplace(layout());
+    value_count_ = count;
+    group_.agree(failure_of([&] {
+      if (sends()) courier_.emplace(StudyDirectory(terms_.dir));
+      if (!cell_ids && count > 0)
+        throw UserError("it gave no usable cell ids. Pass an array of integers");
+    }));
+    shuffle_.emplace(group_, layout(), *blocks_, std::span(cell_ids, count));
+    check_mesh(std::span(cell_ids, count));
+    get_admitted();
+  });
+}
+
+void RunWriter::agree_on_terms() {
+  const Result failure = failure_of([this] {
+    if (!first()) return;
+    run_ = choose_run(options_);
+    terms_ = settle_terms(options_, static_cast<RunId>(run_), group_.size());
+  });
+  group_.broadcast(run_);
+  group_.agree(failure);
+  group_.broadcast(terms_);
+}
+
+// The ledger compares it with the other runs' meshes, at admission.
+void RunWriter::check_mesh(std::span<const int64_t> cell_ids) {
+  const auto mesh = fingerprint_centres(group_, options_, cell_ids, layout().cells);
+  group_.agree(failure_of([&] {
+    if (mesh) check_against_study(*mesh, StudyDirectory(terms_.dir));
+  }));
+  terms_.attempt.mesh = mesh;
+}
+
+void RunWriter::get_admitted() {
+  wire::Admitted admitted;
+  group_.agree(failure_of([&] {
+    if (!first()) return;
+    courier_->attach({terms_.attempt, layout().senders(group_.size())});
+    Vigil(*courier_, terms_, options_).until([&](const Courier::News& news) {
+      if (news.admitted) admitted = *news.admitted;
+      return news.admitted.has_value();
+    });
+  }));
+  group_.broadcast(admitted);
+  attempt_ = admitted.attempt;
+  const ShardRange block = blocks_->of(group_.rank());
+  store_.emplace(layout(), block,
+                 terms_.attempt.pinned ? std::optional(terms_.memory_bytes) : std::nullopt);
+  if (!sends()) return;
+  courier_->start_sending(admitted.routes, {terms_.attempt.token, block, store_->keep_bytes()});
+}
+
+template <class Value>
+RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* values,
+                                  size_t count) {
+  return guarded([&] {
+    wait_for_room();
+    SlabIndex slab = 0;
+    Buffer block;
+    bool rounds = false;
+    const auto is_float = [&] { return layout().value_bytes_of(slab) == sizeof(float); };
+    const Result failure = failure_of([&] {
+      if (courier_) check_not_refused(*courier_);
+      slab = schedule_->check_next(field ? field : "", step);
+      check_length(slab, values, count);
+      block = store_->take(layout().value_bytes_of(slab));
+      is_float() ? pack<float>(slab, values, block) : pack<double>(slab, values, block);
+      rounds = shuffle_->rounded() && !std::ranges::count(rounded_fields_, layout().field_of(slab));
+    });
+    if (!agree_on_call(failure, slab, !rounds)) rounded_fields_.push_back(layout().field_of(slab));
+    is_float() ? shuffle_->complete(values_in<float>(block))
+               : shuffle_->complete(values_in<double>(block));
+    schedule_->note_sent(slab);
+    // A pinned attempt has room for more only when this has been sent.
+    const bool urgent = terms_.attempt.pinned || schedule_->complete();
+    if (sends()) courier_->add({slab, std::move(block)}, urgent);
+  });
+}
+
+template RunWriter::Result RunWriter::send(const char*, int64_t, const float*, size_t);
+template RunWriter::Result RunWriter::send(const char*, int64_t, const double*, size_t);
+
+RunWriter::Result RunWriter::refuse_send(std::string_view reason) {
+  return guarded([&] {
+    wait_for_room();
+    group_.agree(Failure{QUORRA_BAD_INPUT, std::string(reason.substr(0, kLongestReason))});
+  });
+}
+
+// The ranks wait together, so that all of them notice if the attempt ends meanwhile.
+void RunWriter::wait_for_room() {
+  if (!terms_.attempt.pinned) return;
+  std::optional<Vigil> vigil;
+  if (first()) vigil.emplace(*courier_, terms_, options_);
+  const auto has_room = [this](const Courier::News& news) {
+    return store_->has_room(news.dropped_bytes);
+  };
+  for (bool all_ready = false; !all_ready;) {
+    bool ready = true;
+    const Result failure = failure_of([&] {
+      if (vigil) vigil->check();
+      if (sends()) ready = courier_->wait(kRoomPoll, has_room);
+    });
+    all_ready = group_.agree(failure, 0, ready).ready;
+  }
+}
+
+void RunWriter::check_length(SlabIndex slab, const void* values, size_t count) const {
+  if (count == value_count_ && (values || count == 0)) return;
+  throw UserError(
+      fmt::format("{} has the wrong length on rank {}: {} values for {} cell ids. Send one value "
+                  "for each id given to attach, ghost cells included",
+                  schedule_->describe(slab), group_.rank(), values ? count : 0, value_count_));
+}
+
+template <class To, class From>
+void RunWriter::pack(SlabIndex slab, const From* values, const Buffer& block) {
+  const std::optional<Shuffle::BadValue> bad = shuffle_->pack(values, values_in<To>(block));
+  if (!bad) return;
+  const DefaultArithmetic arithmetic;
+  const std::string where = fmt::format("{}, at cell {} on rank {},", schedule_->describe(slab),
+                                        bad->cell, group_.rank());
+  if (std::isfinite(bad->value)) {
+    throw UserError(
+        fmt::format("{} is {}, which is beyond the field's precision, float32. If the solver has "
+                    "not diverged, give the field precision = \"float64\"",
+                    where, bad->value));
+  }
+  throw UserError(
+      fmt::format("{} is {}. Values must be finite: see whether the solver has diverged", where,
+                  std::isnan(bad->value) ? "NaN" : "infinite"));
+}
+
+bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
+  const Group::Agreement agreement = group_.agree(failure, call, claim);
+  if (agreement.lowest_call == agreement.highest_call) return agreement.ready;
+  const auto describe = [this](int64_t one) {
+    return one == kFinishCall ? "called finish"
+                              : "sent " + schedule_->describe(static_cast<SlabIndex>(one));
+  };
+  throw SharedFailure{
+      {QUORRA_BAD_INPUT,
+       fmt::format("one rank {} while another {}. Make the same calls, in the same order, on "
+                   "every rank",
+                   describe(agreement.lowest_call), describe(agreement.highest_call))}};
+}
+
+RunWriter::Result RunWriter::finish() {
+  if (epoch_ != 0) return std::nullopt;
+  return guarded([&] {
+    wait_for_room();  // to keep in step with any rank that has strayed into send()
+    agree_on_call(failure_of([this] { schedule_->check_complete(); }), kFinishCall);
+    Epoch epoch = 0;
+    const Result failure = failure_of([&] {
+      if (!first()) return;
+      courier_->seal(rounded_fields_);
+      Vigil(*courier_, terms_, options_).until([&](const Courier::News& news) {
+        if (news.outcome) epoch = news.outcome->epoch;
+        return false;
+      });
+    });
+    epoch_ = static_cast<Epoch>(group_.agree(failure, epoch).highest_call);
+    if (epoch_ != 0) store_->allow_reuse();
+    end({QUORRA_BAD_INPUT, "it sent a step after finish. Attach anew for another run"});
+  });
+}
+
+void RunWriter::abandon(std::string_view reason) {
+  if (ended_ || inherited()) return;
+  const std::string text(reason.substr(0, kLongestReason));
+  report(group_.size() == 1 ? "the solver gave it up: " + text
+                            : fmt::format("rank {} gave it up: {}", group_.rank(), text));
+  group_.withdraw();
+  end({QUORRA_ABANDONED, text});
+}
+
+// Only a courtesy: an attempt that is never sealed can never count.
+void RunWriter::report(const std::string& reason) {
+  if (terms_.dir.empty()) return;
+  failure_of([&] {
+    if (!courier_) courier_.emplace(StudyDirectory(terms_.dir));
+    if (first()) courier_->attach({terms_.attempt, layout().senders(group_.size())});
+    courier_->abandon({terms_.attempt.token, reason});
+    courier_->wait(kReportTimeout,
+                   [](const Courier::News& news) { return news.outcome.has_value(); });
+  });
+}
+
+void RunWriter::end(const Failure& failure) {
+  ended_ = failure;
+  courier_.reset();
+  shuffle_.reset();
+  store_.reset();
+}
+
+}  // namespace quorra

@@ -1,0 +1,103 @@
+#pragma once
+
+#include "client/group.h"
+#include "client/moves.h"
+#include "client/partition.h"
+
+namespace quorra {
+
+template <class T>
+T* values_in(const Buffer& buffer) {
+  return reinterpret_cast<T*>(buffer.data());
+}
+
+// One rank's part in turning the solver's partition into blocks in global cell order.
+//
+// Values are converted first, so that doubles bound for a float32 field cross at half the size.
+// There is no exchange if every rank holds its own block. If what each other rank sends is in one
+// piece, every value goes straight to its place in the block; otherwise by way of a buffer.
+class Shuffle {
+ public:
+  struct BadValue {
+    uint64_t cell;
+    double value;
+  };
+
+  // Collective. Throws SharedFailure unless each cell has exactly one owner.
+  // `group`, `layout` and `blocks` must outlive this object.
+  Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
+          std::span<const int64_t> cell_ids);
+
+  // Begins a slab: takes this rank's values, and may fill some of its `block`.
+  template <class From, class To>
+  std::optional<BadValue> pack(const From* values, To* block) {
+    const DefaultArithmetic arithmetic;
+    To* const own = in_place_ ? block : values_in<To>(in_) + in_extents_[group_.rank()].offset;
+    if (convert_in_order<To>(values)) {
+      own_.copy(values_in<To>(converted_), own);
+      outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
+    } else if (!own_.apply(values, own, in_place_ ? Stores::kStreamed : Stores::kCached) ||
+               !outgoing_.apply(values, values_in<To>(out_))) {
+      return find_bad<To>(values);
+    }
+    rounded_ = arithmetic.has_rounded();
+    return std::nullopt;
+  }
+
+  // Whether the last pack() changed a value, which may have been a ghost cell's.
+  bool rounded() const { return rounded_; }
+
+  // Collective. Fills the rest of `block`.
+  template <class T>
+  void complete(T* block) {
+    if (!exchanges_) return;
+    exchange(sizeof(T), in_place_ ? block : values_in<T>(in_));
+    incoming_.copy(values_in<T>(in_), block);
+  }
+
+ private:
+  using Extents = std::vector<quorra_extent>;
+
+  // Scattered values are best read in order, and then gathered from a copy that is in the cache.
+  // That reads ghost cells too, so it is given up once any value does not fit.
+  template <class To, class From>
+  bool convert_in_order(const From* values) {
+    if (converted_.empty()) return false;
+    if (convert(values, values_in<To>(converted_), value_count_)) return true;
+    converted_ = {};
+    return false;
+  }
+
+  template <class To, class From>
+  BadValue find_bad(const From* values) const {
+    for (const auto& [index, sender, piece] : stretches_) {
+      for (uint32_t i = 0; i < piece.count; ++i) {
+        if (fits<To>(values[index + i])) continue;
+        return {layout_.first_cell(blocks_.of(sender).first) + piece.offset + i, values[index + i]};
+      }
+    }
+    return {};
+  }
+
+  std::vector<Piece> plan_outgoing(Extents& piece_extents);
+  std::vector<Piece> exchange_pieces(const std::vector<Piece>& pieces, Extents& piece_extents);
+  void plan_incoming(std::span<const std::span<const Piece>> pieces_by_rank);
+  void exchange(size_t value_bytes, void* in);
+
+  Group& group_;
+  const Layout& layout_;
+  const Blocks& blocks_;
+  const size_t value_count_;
+  std::vector<Stretch> stretches_;
+  Moves own_;                         // from the solver's values to the block, or to in_
+  Moves outgoing_;                    // from the solver's values to out_
+  Moves incoming_;                    // from in_ to the block
+  Extents out_extents_, in_extents_;  // in values, not bytes
+  Buffer out_, in_;
+  Buffer converted_;  // this rank's values, if most are scattered
+  bool rounded_ = false;
+  bool exchanges_ = false;
+  bool in_place_ = true;  // in_extents_ are in the block, and in_ is not needed
+};
+
+}  // namespace quorra

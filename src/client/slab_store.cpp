@@ -1,0 +1,48 @@
+#include "client/slab_store.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <utility>
+
+#include "platform/os/os_network.h"
+
+namespace quorra {
+namespace {
+
+constexpr size_t kAlignment = 64;
+constexpr size_t kSharedBytes = 8 << 20;
+
+size_t round_up(size_t size, size_t grain) { return (size + grain - 1) / grain * grain; }
+
+}  // namespace
+
+SlabStore::SlabStore(const Layout& layout, ShardRange block, std::optional<uint64_t> budget)
+    : cells_(layout.cells_in(block)), still_to_come_(layout.run_bytes(block)) {
+  if (!budget) return;
+  keep_bytes_ = *budget - std::min(*budget, cells_ * layout.widest_value_bytes());
+}
+
+SlabStore::~SlabStore() {
+  for (Buffer& buffer : shared_) {
+    if (buffer.size() < OsNetwork::kLentFrom) continue;
+    // Memory that the solver has locked cannot be replaced, and so is never freed.
+    if (madvise(buffer.data(), buffer.size(), MADV_DONTNEED) != 0) new Buffer(std::move(buffer));
+  }
+}
+
+// Slabs that are kept to the end share large buffers, which the kernel fills with huge pages.
+Buffer SlabStore::take(size_t value_bytes) {
+  const size_t size = cells_ * value_bytes;
+  taken_ += size;
+  if (keep_bytes_ || size == 0) return Buffer::allocate(size);
+  const size_t padded = round_up(size, kAlignment);
+  if (spare_.size() < padded) {
+    const size_t slabs = round_up(std::min<uint64_t>(kSharedBytes, still_to_come_), size) / size;
+    spare_ = shared_.emplace_back(Buffer::allocate(round_up(slabs * padded, getpagesize())));
+  }
+  still_to_come_ -= size;
+  return std::exchange(spare_, spare_.slice(padded, spare_.size() - padded)).slice(0, size);
+}
+
+}  // namespace quorra

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "platform/base/bytes.h"
+#include "study/layout.h"
+
+namespace quorra {
+
+// Finds the memory for a sender's block of each slab, and keeps count of it.
+class SlabStore {
+ public:
+  // `budget` is set for a pinned attempt only.
+  SlabStore(const Layout& layout, ShardRange block, std::optional<uint64_t> budget);
+  SlabStore(const SlabStore&) = delete;
+  // The kernel may still be sending from the slabs of an attempt that is not pinned, which may yet
+  // be counted. So their pages are left to it, and what reuses the memory gets fresh ones.
+  ~SlabStore();
+
+  // What the Sender may keep, so that one more slab stays within the budget.
+  std::optional<uint64_t> keep_bytes() const { return keep_bytes_; }
+  bool has_room(uint64_t dropped_bytes) const { return taken_ - dropped_bytes <= *keep_bytes_; }
+
+  Buffer take(size_t value_bytes);
+  // The attempt has been counted, so no server has any more use for its values.
+  void allow_reuse() { shared_.clear(); }
+
+ private:
+  uint64_t cells_;
+  uint64_t still_to_come_;
+  uint64_t taken_ = 0;
+  std::optional<uint64_t> keep_bytes_;
+  std::vector<Buffer> shared_;
+  Buffer spare_;  // the rest of the last of them
+};
+
+}  // namespace quorra

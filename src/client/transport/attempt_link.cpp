@@ -1,0 +1,75 @@
+#include "client/transport/attempt_link.h"
+
+namespace quorra {
+
+AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire::Attach attach,
+                         Handlers handlers)
+    : loop_(loop),
+      network_(network),
+      contacts_(contacts),
+      attach_(attach),
+      handlers_(std::move(handlers)),
+      heartbeat_(loop, 1s, [this] { report(); }) {
+  call();
+}
+
+void AttemptLink::call() {
+  leader_.emplace(loop_, network_, contacts_,
+                  LeaderLink::Handlers{[this] { introduce(); },
+                                       [this](wire::Message& message) { receive(message); }},
+                  LeaderLink::IfUnreachable::kComplain);
+}
+
+void AttemptLink::seal(std::vector<uint32_t> rounded_fields) {
+  progress_.rounded_fields = std::move(rounded_fields);
+  progress_.sealed = true;
+  report();
+}
+
+void AttemptLink::abandon(std::string reason, bool counts) {
+  if (abandon_) return;
+  abandon_ = {attach_.attempt.token, std::move(reason), counts};
+  if (leader_) leader_->send(*abandon_);
+}
+
+void AttemptLink::introduce() {
+  ++introductions_;
+  if (!leader_) return;
+  leader_->send(wire::Attach{attach_.attempt, attach_.senders, leader_->seen()});
+  if (abandon_) leader_->send(*abandon_);
+  report();
+}
+
+void AttemptLink::report() {
+  if (leader_ && admitted_ && !abandon_) leader_->send(progress_);
+}
+
+void AttemptLink::wait(const wire::RetryLater& retry) {
+  const Duration delay = std::chrono::milliseconds(retry.delay_ms);
+  if (retry.hang_up && !admitted_ && !abandon_) {
+    loop_.after(jittered(loop_, delay), lifetime_.guard([this] { call(); }));
+    return leader_.reset();
+  }
+  loop_.after(delay, lifetime_.guard([this, answered = introductions_] {
+    if (answered == introductions_) introduce();
+  }));
+}
+
+void AttemptLink::receive(wire::Message& message) {
+  const Handlers handlers = handlers_;  // a copy, because they may destroy this object
+  if (const auto* admitted = std::get_if<wire::Admitted>(&message)) {
+    if (abandon_) return leader_->send(*abandon_);
+    const bool first = !std::exchange(admitted_, true);
+    report();
+    first ? handlers.on_admitted(*admitted) : handlers.on_routes(admitted->routes);
+  } else if (const auto* routes = std::get_if<wire::Routes>(&message)) {
+    if (admitted_) handlers.on_routes(*routes);
+  } else if (const auto* retry = std::get_if<wire::RetryLater>(&message)) {
+    wait(*retry);
+  } else if (const auto* outcome = std::get_if<wire::Outcome>(&message)) {
+    leader_.reset();
+    handlers.on_outcome(*outcome);
+  }
+}
+
+}  // namespace quorra

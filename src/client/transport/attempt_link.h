@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/wire/leader_link.h"
+
+namespace quorra {
+
+// The conversation about one attempt between a run's first rank and whichever coordinator leads.
+// It survives any number of changes of leader. It may be destroyed from inside its handlers.
+class AttemptLink {
+ public:
+  struct Handlers {
+    // Called at most once.
+    std::function<void(const wire::Admitted&)> on_admitted;
+    // The leader's later word on the routes, for this rank's Sender.
+    std::function<void(const wire::Routes&)> on_routes;
+    // The last call, with or without an admission before it.
+    std::function<void(const wire::Outcome&)> on_outcome;
+  };
+
+  AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire::Attach attach,
+              Handlers handlers);
+
+  // Every rank of the run has handed over this many slabs.
+  void advance(uint32_t slabs_sent) { progress_.slabs_sent = slabs_sent; }
+  // Every rank has handed over every slab: the attempt may be committed.
+  void seal(std::vector<uint32_t> rounded_fields = {});
+  // Asks for a fence, even before admission. The outcome still decides.
+  void abandon(std::string reason, bool counts = true);
+
+  // Why no leader is answering; empty while one is.
+  std::string trouble() const { return leader_ ? leader_->trouble() : std::string(); }
+
+ private:
+  void call();
+  void wait(const wire::RetryLater& retry);
+  void introduce();
+  void receive(wire::Message& message);
+  void report();
+
+  Loop& loop_;
+  Network& network_;
+  Contacts& contacts_;
+  const wire::Attach attach_;
+  const Handlers handlers_;
+  bool admitted_ = false;
+  wire::Progress progress_;
+  std::optional<wire::Abandon> abandon_;
+  uint64_t introductions_ = 0;
+  std::optional<LeaderLink> leader_;  // until the outcome, unless it was told to hang up
+  Ticker heartbeat_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

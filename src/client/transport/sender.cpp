@@ -1,0 +1,118 @@
+#include "client/transport/sender.h"
+
+#include <algorithm>
+#include <set>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kCheckEvery = 500ms;
+constexpr Duration kAskWithin = 300ms;
+// Credit may be withheld for long, but it may also be that the routes came from a ledger that was
+// since replaced, and have a version so high that no rank corrects them.
+constexpr Duration kDoubtRoutesAfter = 30s;
+
+}  // namespace
+
+Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const Layout& layout,
+               const wire::Routes& routes, Options options)
+    : loop_(loop),
+      network_(network),
+      contacts_(contacts),
+      options_(std::move(options)),
+      retention_(layout, options_.block),
+      flushed_(options_.block.end - options_.block.first),
+      dropper_(loop, [this] { drop_surplus(); }),
+      watchdog_(loop, kCheckEvery, [this] { check_feeds(); }) {
+  follow(routes);
+}
+
+void Sender::add(std::vector<SlabValues> slabs) {
+  for (SlabValues& slab : slabs) retention_.add(std::move(slab));
+  for (auto& [primary, feed] : feeds_) feed.pump();
+}
+
+void Sender::follow(const wire::Routes& routes) {
+  if (routes.version < routes_version_) feeds_.clear();  // to offer again with the lower version
+  routes_version_ = routes.version;
+  doubt_routes_at_ = loop_.now() + jittered(loop_, kDoubtRoutesAfter);
+  routed_shards_ = 0;
+  std::set<Address> primaries;
+  for (const wire::Route& route : routes.routes) {
+    const ShardId first = std::max(route.shards.first, options_.block.first);
+    const ShardId end = std::min(route.shards.end, options_.block.end);
+    if (first >= end || route.primary.empty()) continue;
+    primaries.insert(route.primary);
+    routed_shards_ += end - first;
+  }
+  std::erase_if(feeds_, [&](const auto& feed) { return !primaries.contains(feed.first); });
+  for (const Address& primary : primaries) {
+    feeds_.try_emplace(primary, loop_, network_, primary, retention_,
+                       options_.keep_bytes.has_value(), feed_handlers());
+  }
+}
+
+Feed::Handlers Sender::feed_handlers() {
+  Feed::Handlers handlers;
+  handlers.make_offer = [this] {
+    return wire::Offer{options_.token, options_.block, routes_version_};
+  };
+  handlers.on_routes = [this](const wire::Routes& routes) {
+    if (routes.version > routes_version_) follow(routes);
+  };
+  handlers.on_flushed = [this](ShardId shard, uint32_t sequence) { note_flushed(shard, sequence); };
+  handlers.on_lost = [this] { give_up(); };
+  handlers.on_closed = [this] { ask_for_routes(); };
+  return handlers;
+}
+
+void Sender::check_feeds() {
+  bool healthy = routed_shards_ == flushed_.size();
+  size_t granted = 0;
+  for (auto& [primary, feed] : feeds_) {
+    feed.check_pulse();
+    healthy &= feed.healthy();
+    granted += feed.granted_shards();
+  }
+  if (granted >= flushed_.size()) doubt_routes_at_ = loop_.now() + kDoubtRoutesAfter;
+  if (!healthy || loop_.now() > doubt_routes_at_) ask_for_routes();
+}
+
+void Sender::ask_for_routes() {
+  if (gave_up_ || std::exchange(asking_, true)) return;
+  loop_.after(jittered(loop_, kAskWithin), lifetime_.guard([this] {
+    inquiry_.emplace(loop_, network_, contacts_, wire::GetRoutes{options_.token},
+                     [this](const wire::Routes& routes) {
+                       asking_ = false;
+                       follow(routes);
+                       inquiry_.reset();
+                     });
+  }));
+}
+
+void Sender::note_flushed(ShardId shard, uint32_t sequence) {
+  flushed_[shard - options_.block.first] = sequence;
+  if (options_.keep_bytes) dropper_.request();
+}
+
+void Sender::drop_surplus() {
+  const uint32_t flushed = std::ranges::min(flushed_);
+  while (retention_.bytes() > *options_.keep_bytes && retention_.first() < flushed) {
+    const size_t freed = retention_.drop_oldest();
+    if (options_.on_dropped) options_.on_dropped(freed);
+  }
+}
+
+void Sender::give_up() {
+  if (std::exchange(gave_up_, true)) return;
+  const wire::Abandon abandon{
+      .token = options_.token,
+      .reason =
+          "a server lost values that the solver no longer kept. It will be run again; raise "
+          "runs.client_memory to let runs survive server faults",
+      .counts = false};
+  surrender_.emplace(loop_, network_, contacts_, abandon,
+                     [this](const wire::Outcome&) { surrender_.reset(); });
+}
+
+}  // namespace quorra

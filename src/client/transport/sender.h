@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "client/transport/errand.h"
+#include "client/transport/feed.h"
+
+namespace quorra {
+
+// Gets one block of one admitted attempt to the block's primaries, whoever they are and however
+// often they fail or evict it. It knows nothing of the outcome: destroy it when that arrives.
+class Sender {
+ public:
+  struct Options {
+    Token token = 0;
+    ShardRange block;
+    // Set if and only if the attempt is pinned. Slabs that have been sent are then dropped, oldest
+    // first, while more than this is kept; if one is wanted again, the attempt is abandoned.
+    std::optional<uint64_t> keep_bytes;
+    // Optional. Told the size of each dropped slab. Must not destroy the sender.
+    std::function<void(size_t bytes)> on_dropped;
+  };
+
+  // `layout` must outlive the sender. `routes` are those of the admission.
+  Sender(Loop& loop, Network& network, Contacts& contacts, const Layout& layout,
+         const wire::Routes& routes, Options options);
+
+  // Every sender of a run is given the slabs in the same order. Those of one call share writes.
+  void add(std::vector<SlabValues> slabs);
+  // Takes the leader's word on where the primaries are.
+  void follow(const wire::Routes& routes);
+
+ private:
+  Feed::Handlers feed_handlers();
+  void check_feeds();
+  void ask_for_routes();
+  void note_flushed(ShardId shard, uint32_t sequence);
+  void drop_surplus();
+  void give_up();
+
+  Loop& loop_;
+  Network& network_;
+  Contacts& contacts_;
+  const Options options_;
+  Retention retention_;
+  std::vector<uint32_t> flushed_;  // for each shard of the block
+  uint64_t routes_version_ = 0;
+  size_t routed_shards_ = 0;
+  std::map<Address, Feed> feeds_;
+  Time doubt_routes_at_;
+  bool asking_ = false;
+  std::optional<Errand<wire::Routes>> inquiry_;
+  bool gave_up_ = false;
+  std::optional<Errand<wire::Outcome>> surrender_;
+  Deferred dropper_;
+  Ticker watchdog_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,63 @@
+#include "cluster/etcd/gossip.h"
+
+namespace quorra {
+namespace {
+
+constexpr Duration kRepeat = 1s;
+constexpr Duration kSilence = 4s;
+constexpr Duration kRedial = 200ms;
+constexpr size_t kMostQueued = 64 << 10;
+
+}  // namespace
+
+Gossip::Gossip(Loop& loop, Network& network) : loop_(loop), network_(network) {
+  network.listen(lifetime_.guard([this](std::unique_ptr<Link> link) {
+    const auto place = audience_.insert(audience_.end(), std::move(link));
+    (*place)->start({[](ByteView, Buffer) {}, [this, place](auto&) { audience_.erase(place); }});
+    told_.clear();
+  }));
+}
+
+std::vector<KeeperStatus> Gossip::exchange(const Roster& roster, const KeeperStatus& self) {
+  tell(self);
+  std::erase_if(sources_, [&](const auto& source) { return !roster.contains(source.first); });
+  std::vector<KeeperStatus> heard;
+  for (const auto& [name, address] : roster) {
+    if (name == self.name) {
+      heard.push_back(self);
+      continue;
+    }
+    Source& source = sources_[name];
+    keep_dialed(source, address);
+    if (source.link && source.status && source.status->name == name)
+      heard.push_back(*source.status);
+  }
+  return heard;
+}
+
+void Gossip::tell(const KeeperStatus& self) {
+  Bytes news = encode(self);
+  if (news == told_ && loop_.now() < told_at_ + kRepeat) return;
+  told_ = std::move(news);
+  told_at_ = loop_.now();
+  for (const auto& link : audience_) {
+    if (link->queued_bytes() < kMostQueued) link->send(told_, {});
+  }
+}
+
+void Gossip::keep_dialed(Source& source, const std::string& address) {
+  if (address != source.address) source = {address};
+  if (source.link && loop_.now() > source.link->last_heard() + kSilence) source.link.reset();
+  if (source.link || address.empty() || loop_.now() < source.dialed + kRedial) return;
+  source = {address, network_.connect(address), loop_.now()};
+  const auto on_frame = [&source](ByteView head, Buffer) {
+    try {
+      source.status = decode<KeeperStatus>(head);
+    } catch (const CorruptData&) {
+      source.link.reset();
+    }
+  };
+  source.link->start({on_frame, [&source](auto&) { source.link.reset(); }});
+}
+
+}  // namespace quorra

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "cluster/etcd/membership.h"
+#include "platform/env/network.h"
+
+namespace quorra {
+
+// Keepers' news of each other. Each dials all the others, and tells its status to all who dial it.
+class Gossip {
+ public:
+  Gossip(Loop& loop, Network& network);
+
+  // Call often. Returns `self` and the fresh statuses of the others in the roster, by name.
+  std::vector<KeeperStatus> exchange(const Roster& roster, const KeeperStatus& self);
+
+ private:
+  struct Source {
+    std::string address;
+    std::unique_ptr<Link> link;
+    Time dialed;
+    std::optional<KeeperStatus> status;
+  };
+
+  void tell(const KeeperStatus& self);
+  void keep_dialed(Source& source, const std::string& address);
+
+  Loop& loop_;
+  Network& network_;
+  std::map<std::string, Source> sources_;
+  std::list<std::unique_ptr<Link>> audience_;
+  Bytes told_;
+  Time told_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

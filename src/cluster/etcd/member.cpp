@@ -1,0 +1,136 @@
+#include "cluster/etcd/member.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <algorithm>
+
+#include "platform/etcd/gateway.h"
+#include "platform/os/certificates.h"
+#include "platform/os/os_disk.h"
+
+namespace quorra {
+namespace {
+
+constexpr char kAloneMark[] = "alone";
+constexpr char kServedMark[] = "served";
+constexpr char kData[] = "data";
+constexpr char kLog[] = "etcd.log";
+constexpr uintmax_t kMaxLogBytes = 4 << 20;
+
+std::filesystem::path find_etcd(const std::string& program) {
+  if (auto found = find_program(program); !found.empty()) return found;
+  throw UserError(
+      fmt::format("cannot find the program {}.\n  Quorra keeps its decisions in etcd, and cannot "
+                  "start without it.\n  Install Debian's etcd-server, or put etcd in PATH.",
+                  program));
+}
+
+// etcd will not listen at a name.
+std::string ip_of(const std::string& host) {
+  HostPort address{host};
+  const Endpoint bound = Endpoint::local_end_of(bind_socket(address).get());
+  char ip[NI_MAXHOST] = "";
+  getnameinfo(&bound.any, bound.size(), ip, sizeof ip, nullptr, 0, NI_NUMERICHOST);
+  return ip;
+}
+
+}  // namespace
+
+MemberProcess::MemberProcess(const KeeperOptions& options)
+    : name_(options.name),
+      directory_(std::filesystem::absolute(options.directory)),
+      program_(find_etcd(options.program)),
+      host_(options.listen.empty() ? ip_of(options.host) : options.host),
+      ip_(options.listen.empty() ? host_ : ip_of(options.listen)),
+      first_port_(options.first_port),
+      credentials_(options.credentials),
+      disk_(open_disk(directory_)),
+      was_alone_(std::ranges::count(disk_->list(), kAloneMark)),
+      client_port_(reserve_port(0)),
+      peer_port_(reserve_port(1)) {}
+
+void MemberProcess::start(const Offer& offer, bool alone) {
+  process_.reset();
+  write_certificates();
+  note_alone(alone);
+  // Go would otherwise run a thread for every core of a large host.
+  process_.emplace(command(offer, alone), std::vector<std::string>{"GOMAXPROCS=2"}, path(kLog));
+}
+
+void MemberProcess::wipe() {
+  process_.reset();
+  note_alone(false);
+  disk_->remove(kServedMark);
+  std::error_code error;
+  std::filesystem::remove_all(path(kData), error);
+  if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
+  if (first_port_ == 0) peer_port_ = reserve_port(1);
+}
+
+void MemberProcess::check_client_port() const {
+  HostPort address{ip_, client_port_.number};
+  bind_socket(address);
+}
+
+void MemberProcess::note_served() { disk_->create(kServedMark); }
+
+bool MemberProcess::data_has_served() const {
+  return std::ranges::count(disk_->list(), kServedMark);
+}
+
+void MemberProcess::trim_log() const {
+  std::error_code ignored;
+  if (std::filesystem::file_size(path(kLog), ignored) > kMaxLogBytes) {
+    std::filesystem::resize_file(path(kLog), 0, ignored);
+  }
+}
+
+MemberProcess::Port MemberProcess::reserve_port(uint16_t index) const {
+  HostPort address{ip_, static_cast<uint16_t>(first_port_ ? first_port_ + index : 0)};
+  Descriptor reservation = bind_socket(address);
+  return {std::move(reservation), address.port, "https://" + HostPort{host_, address.port}.text(),
+          "https://" + address.text()};
+}
+
+void MemberProcess::write_certificates() {
+  const Certificate issued =
+      issue_certificate(credentials_, kEtcdPurpose, {host_, ip_, "127.0.0.1"});
+  disk_->create("ca.pem")->append(std::array{bytes_of(issued.authority)});
+  disk_->create("cert.pem")->append(std::array{bytes_of(issued.certificate)});
+  disk_->create("key.pem")->append(std::array{bytes_of(issued.private_key)});
+}
+
+void MemberProcess::note_alone(bool alone) {
+  if (alone == was_alone_) return;
+  alone ? void(disk_->create(kAloneMark)) : disk_->remove(kAloneMark);
+  disk_->sync_names();
+  was_alone_ = alone;
+}
+
+std::vector<std::string> MemberProcess::command(const Offer& offer, bool alone) const {
+  std::vector<std::string> words{
+      program_, "--name=" + name_, "--data-dir=" + path(kData),
+      "--listen-client-urls=" + client_port_.listen_url, "--advertise-client-urls=" + client_url(),
+      "--listen-peer-urls=" + peer_port_.listen_url, "--initial-advertise-peer-urls=" + peer_url(),
+      "--initial-cluster=" + offer.cluster,
+      fmt::format("--initial-cluster-token={}-{}", offer.generation.number, offer.generation.token),
+      fmt::format("--initial-cluster-state={}", offer.founding ? "new" : "existing"),
+      // The keepers make their own checks, and etcd's would delay each change by five seconds.
+      "--strict-reconfig-check=false",
+      // A member's connections may leave by another address than the one where it listens.
+      "--experimental-peer-skip-client-san-verification", "--pre-vote",
+      // Even a sole member waits out an election timeout before it serves.
+      alone ? "--heartbeat-interval=40" : "--heartbeat-interval=100",
+      alone ? "--election-timeout=200" : "--election-timeout=1000",
+      "--auto-compaction-retention=30s", "--snapshot-count=5000", "--max-snapshots=2",
+      "--max-wals=2", "--logger=zap", "--log-level=error"};
+  for (const std::string port : {"--", "--peer-"}) {
+    words.insert(words.end(),
+                 {port + "client-cert-auth", port + "trusted-ca-file=" + path("ca.pem"),
+                  port + "cert-file=" + path("cert.pem"), port + "key-file=" + path("key.pem")});
+  }
+  return words;
+}
+
+}  // namespace quorra

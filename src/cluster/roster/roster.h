@@ -1,0 +1,117 @@
+// Which nodes a study should have, and where they were last seen: the notices in D/roster.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/roster/notice_board.h"
+#include "protocol/ledger/entry.h"
+#include "study/directory/directory.h"
+
+namespace quorra {
+
+// In the order in which they are stopped.
+enum class Role : uint8_t { kLauncher, kCoordinator, kRank, kEtcd, kSupervisor };
+const char* name_of(Role role);
+
+// How a host's nodes reach the network and the disk.
+struct Site {
+  std::string host;        // as others reach it; it also names the host
+  std::string listen;      // the address to bind, if that is not `host`
+  uint16_t base_port = 0;  // 0: any free ports
+  std::string data_dir;    // holds the nodes' directories; empty: the study's nodes/
+};
+
+// What a node is meant to be. Written by commands.
+struct Duty {
+  enum class State : uint8_t { kActive, kLeaving, kRetired };
+
+  std::string name;
+  Role role = Role::kRank;
+  Site site;
+  uint16_t port = 0;   // the first of its fixed ports, or 0
+  uint32_t queue = 0;  // the lowest are the first to be chosen, and the last to be drained
+  State state = State::kActive;
+};
+
+// What a node's process last said of itself.
+struct Presence {
+  Address address;
+  std::string url;  // a coordinator's HTTP service, or an etcd member's client URL
+  std::string dir;
+  int pid = 0;          // for an etcd member, that of etcd itself
+  std::string problem;  // why it ended, if it failed
+  bool operator==(const Presence&) const = default;
+};
+
+// For how long the nodes are wanted.
+struct Tenure {
+  enum class Kind : uint8_t { kDown, kUp, kRun };
+  Kind kind = Kind::kDown;
+  std::string host;  // for kRun: where the `quorra run` is whose end is theirs
+};
+
+// A study file, and what a host needs of the files that it names.
+struct StudyTexts {
+  std::string study;
+  std::string table;
+  std::optional<MeshFingerprint> mesh;
+  bool operator==(const StudyTexts&) const = default;
+  QUORRA_FIELDS(study, table, mesh)
+};
+
+// Not thread-safe. Setters throw UserError.
+class StudyRoster {
+ public:
+  explicit StudyRoster(const StudyDirectory& directory);
+
+  // Removes what a copy of the directory says of its original's processes. No roster of the
+  // directory may be in use.
+  static void forget_processes(const StudyDirectory& directory);
+
+  const std::string& timeline() const { return timeline_; }
+  NoticeBoard& board() { return board_; }
+  void refresh() { board_.refresh(); }
+
+  // Retired ones too, so that no name is used twice. In queue order.
+  std::vector<Duty> duties() const;
+  std::optional<Duty> duty(const std::string& name) const;
+  void set(const Duty& duty);
+  Presence presence(const std::string& name) const;
+  void set(const std::string& name, const Presence& presence);
+  Tenure tenure() const;
+  void set(const Tenure& tenure);
+  // The study as last started, for hosts that do not share the directory.
+  std::optional<StudyTexts> study_texts() const;
+  void set(const StudyTexts& texts);
+  // What the study file said when its settings were last handed to the coordinator.
+  std::optional<Settings> applied_settings() const;
+  void set_applied(const Settings& settings);
+
+  // The nodes that should be running. Every host offers a coordinator and an etcd member, but only
+  // a few are chosen, on as many hosts as possible; the rest are spares.
+  std::vector<Duty> on_duty(const ServerSpec& server) const;
+
+  // Whether the host should be running at all. Not for `quorra run` itself to ask.
+  bool wants(const std::string& host) const;
+
+  std::filesystem::path data_dir(const Duty& duty) const;
+  // Each node holds its lock while it runs, and `quorra run` holds kRunLock.
+  std::filesystem::path lock_file(const std::string& name) const;
+  static constexpr char kRunLock[] = "run";
+
+ private:
+  template <class T>
+  std::optional<T> read(const std::string& key) const;
+
+  std::filesystem::path path_;
+  std::string timeline_;
+  NoticeBoard board_;
+};
+
+constexpr char kLauncherName[] = "launcher";
+std::string supervisor_name(const std::string& host);
+
+}  // namespace quorra

@@ -1,0 +1,215 @@
+#include "cluster/supervisor/processes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "platform/os/argv.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
+#include "study/directory/trust.h"
+
+namespace quorra {
+namespace {
+
+using namespace std::literals;
+
+constexpr auto kFirstPause = 100ms;
+constexpr auto kLongestPause = 5s;
+constexpr auto kSoundLife = 3s;  // a node that lived this long is restarted at once
+// A launcher must end its jobs, and `quorra run` and a supervisor wait for it.
+constexpr auto kGraceOfServers = 5s;
+constexpr auto kGraceOfLauncher = 20s;
+constexpr auto kGraceOfOverseers = 45s;
+// Long enough not to hinder the deletion of a whole study, and shorter than the second for which a
+// supervisor must be missed before its nodes start another.
+constexpr auto kWaitBeforeRetaking = 500ms;
+
+std::atomic<bool> stop_requested;
+
+void request_stop(int number) {
+  stop_requested = true;
+  if (number == SIGINT) std::signal(SIGINT, SIG_DFL);
+}
+
+// Read once, because an upgrade replaces the file.
+const std::string& own_program() {
+  static const std::string path = std::filesystem::read_symlink("/proc/self/exe");
+  return path;
+}
+
+std::string shell_quoted(const std::vector<std::string>& words) {
+  std::string line = "exec";
+  for (const std::string& word : words) {
+    line += " '";
+    for (const char c : word) line += c == '\'' ? "'\\''" : std::string(1, c);
+    line += "'";
+  }
+  return line;
+}
+
+// Returns the pid. Throws UserError.
+int spawn_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
+  make_folder(log.parent_path());
+  int output = open_file(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644);
+  if (output < 0) output = open_file("/dev/null", O_WRONLY);  // a full disk stops no node
+
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&files, output, STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+
+  const std::vector<char*> argv = argv_of(words);
+  pid_t pid = 0;
+  int error = 0;
+  open_patiently([&] {
+    errno = error = posix_spawnp(&pid, argv[0], &files, &attributes, argv.data(), environ);
+    return error == 0;
+  });
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  ::close(output);
+  if (error) throw UserError(fmt::format("cannot start {}: {}.", words[0], std::strerror(error)));
+  return pid;
+}
+
+// Each word ends with a zero byte. Empty if there is no such process.
+std::string command_line_of(int pid) {
+  return read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
+}
+
+std::chrono::seconds grace_of(const std::string& name) {
+  if (name == StudyRoster::kRunLock || name.starts_with(supervisor_name(""))) {
+    return kGraceOfOverseers;
+  }
+  return name == kLauncherName ? kGraceOfLauncher : kGraceOfServers;
+}
+
+}  // namespace
+
+const std::atomic<bool>& catch_stop_signals() {
+  for (const int number : {SIGINT, SIGTERM}) std::signal(number, request_stop);
+  if (std::signal(SIGHUP, request_stop) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // under nohup
+  return stop_requested;
+}
+
+std::optional<int> local_pid(const StudyRoster& roster, const std::string& name) {
+  const int pid = FileLock::holder(roster.lock_file(name)).value_or(0);
+  if (pid == 0) return std::nullopt;
+  // On a shared file system the pid may be another machine's.
+  const bool named = command_line_of(pid).find('\0' + name + '\0') != std::string::npos;
+  return named ? std::optional(pid) : std::nullopt;
+}
+
+bool was_left_behind(const StudyDirectory& directory, const StudyRoster& roster,
+                     const std::string& name) {
+  constexpr auto kOption = "\0--dir\0"sv;
+  const std::optional<int> pid = local_pid(roster, name);
+  const std::string words = pid ? command_line_of(*pid) : "";
+  const size_t option = words.find(kOption);
+  if (option == words.npos) return false;
+  std::error_code gone;
+  return !std::filesystem::equivalent(&words[option + kOption.size()], directory.path(), gone);
+}
+
+bool LockKeeper::keep() {
+  if (!FileLock::is_lost(lock_file_)) {
+    lost_since_.reset();
+    return true;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  if (!lost_since_) lost_since_ = now;
+  if (now - *lost_since_ < kWaitBeforeRetaking || directory_.is_replaced()) return true;
+  return FileLock::retake(lock_file_);
+}
+
+void stop_processes(const StudyRoster& roster, const std::vector<std::string>& names) {
+  std::map<std::string, int> stopping;
+  for (const std::string& name : names) {
+    if (const auto pid = local_pid(roster, name)) {
+      ::kill(*pid, SIGTERM);
+      ::kill(*pid, SIGCONT);
+      stopping[name] = *pid;
+    }
+  }
+  const auto began = std::chrono::steady_clock::now();
+  for (const auto& [name, pid] : stopping) {
+    while (FileLock::holder(roster.lock_file(name)) == pid) {
+      if (std::chrono::steady_clock::now() - began > grace_of(name)) ::kill(pid, SIGKILL);
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+}
+
+void stop_nodes(const StudyRoster& roster, const std::vector<Duty>& duties) {
+  std::map<Role, std::vector<std::string>> names;
+  for (const Duty& duty : duties) names[duty.role].push_back(duty.name);
+  for (const auto& [role, of_role] : names) stop_processes(roster, of_role);
+}
+
+Restarter::Restarter(const StudyDirectory& directory, const StudyRoster& roster)
+    : directory_(directory), roster_(roster) {
+  own_program();
+}
+
+void Restarter::keep(const Duty& duty, const std::vector<std::string>& remote_shell) {
+  Child& child = children_[duty.name];
+  if (child.pid || Clock::now() < child.next_start) return;
+  if (FileLock::holder(roster_.lock_file(duty.name))) return;
+
+  std::vector<std::string> words = {own_program(), "node",  name_of(duty.role), "--name",
+                                    duty.name,     "--dir", directory_.path()};
+  if (!remote_shell.empty()) {
+    if (const char* group = std::getenv(kGroupVariable)) {  // which ssh would not pass on
+      words.insert(words.begin(), {"env", fmt::format("{}={}", kGroupVariable, group)});
+    }
+    const std::string line = shell_quoted(words);
+    words = remote_shell;
+    words.push_back(line);
+  }
+  child.started = Clock::now();
+  child.next_start = child.started + kLongestPause;  // stands only if it cannot be started
+  child.pid = spawn_detached(words, directory_.log_file(duty.name));
+}
+
+void Restarter::await_newborns() {
+  for (const auto& [name, child] : children_) {
+    while (child.pid && !FileLock::holder(roster_.lock_file(name)) &&
+           Clock::now() - child.started < kGraceOfServers) {
+      std::this_thread::sleep_for(5ms);
+      reap();
+    }
+  }
+}
+
+std::vector<std::string> Restarter::reap() {
+  std::vector<std::string> endings;
+  for (auto& [name, child] : children_) {
+    int status = 0;
+    if (child.pid == 0 || ::waitpid(child.pid, &status, WNOHANG) == 0) continue;
+    endings.push_back(WIFSIGNALED(status)
+                          ? fmt::format("{} ended: {}", name, strsignal(WTERMSIG(status)))
+                          : fmt::format("{} exited with {}", name, WEXITSTATUS(status)));
+    const auto now = Clock::now();
+    child.pid = 0;
+    child.pause = now - child.started > kSoundLife
+                      ? Clock::duration{}
+                      : std::clamp<Clock::duration>(2 * child.pause, kFirstPause, kLongestPause);
+    child.next_start = now + child.pause;
+  }
+  return endings;
+}
+
+}  // namespace quorra

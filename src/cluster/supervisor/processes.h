@@ -1,0 +1,78 @@
+// Starting and stopping `quorra node` processes. A node is running for as long as its lock is held,
+// whoever started it, so orphans need no special care.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/roster/roster.h"
+
+namespace quorra {
+
+// From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
+const std::atomic<bool>& catch_stop_signals();
+
+// The pid of the node (or, for kRunLock, of `quorra run`), if it is running on this machine.
+std::optional<int> local_pid(const StudyRoster& roster, const std::string& name);
+
+// Whether the node runs on this machine, but was started at a path from which the directory has
+// since been moved. It may still serve, but is about to stop.
+bool was_left_behind(const StudyDirectory& directory, const StudyRoster& roster,
+                     const std::string& name);
+
+// Keeps this process's lock in locks/, though a cleaner of old files may delete it.
+class LockKeeper {
+ public:
+  LockKeeper(const StudyDirectory& directory, std::filesystem::path lock_file)
+      : directory_(directory), lock_file_(std::move(lock_file)) {}
+
+  // Call it a few times a second. False if another process has taken the lock meanwhile, so that
+  // this one must stop. Throws UserError.
+  bool keep();
+
+ private:
+  const StudyDirectory& directory_;
+  std::filesystem::path lock_file_;
+  std::optional<std::chrono::steady_clock::time_point> lost_since_;
+};
+
+// Asks those of the named that run on this machine to stop, kills any that linger, and returns
+// when they have gone.
+void stop_processes(const StudyRoster& roster, const std::vector<std::string>& names);
+// The same, one role after another.
+void stop_nodes(const StudyRoster& roster, const std::vector<Duty>& duties);
+
+// Keeps nodes running, with a growing pause before it restarts one that keeps failing. Each gets a
+// session of its own and writes to its log. They outlive the Restarter.
+class Restarter {
+ public:
+  Restarter(const StudyDirectory& directory, const StudyRoster& roster);
+  ~Restarter() { await_newborns(); }
+
+  // Starts the node, unless it is running or its pause is not over. Call it a few times a second.
+  // With a `remote_shell`, such as {"ssh", "n02"}, that is given the command line to run.
+  void keep(const Duty& duty, const std::vector<std::string>& remote_shell = {});
+  // Collects the children that have ended, and says how each did.
+  std::vector<std::string> reap();
+  // Returns once each child holds its lock or has ended. Until then, a stop would overlook it.
+  void await_newborns();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Child {
+    int pid = 0;
+    Clock::time_point started;
+    Clock::duration pause{};
+    Clock::time_point next_start;
+  };
+
+  const StudyDirectory& directory_;
+  const StudyRoster& roster_;
+  std::map<std::string, Child> children_;
+};
+
+}  // namespace quorra

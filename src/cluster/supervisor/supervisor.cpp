@@ -1,0 +1,163 @@
+#include "cluster/supervisor/supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "cluster/roster/staffing.h"
+#include "platform/os/files.h"
+#include "study/config/study_file.h"
+#include "study/directory/origin.h"
+
+namespace quorra {
+namespace {
+
+constexpr size_t kHostsCalledEachSecond = 3;
+// A host is called at random, so the silence that counts grows with the number of hosts.
+constexpr Duration kHostSilence = 15s;
+constexpr Duration kSilencePerHost = 4s;
+constexpr uintmax_t kLongestLog = 64 << 20;
+
+// A full disk or process table must not stop the supervisor's other work.
+void log_failure(const Task& task) {
+  try {
+    task();
+  } catch (const UserError& error) {
+    spdlog::error(error.what());
+  }
+}
+
+}  // namespace
+
+Supervisor::Supervisor(Loop& loop, Network& network, StudyDirectory directory, Study study,
+                       std::string host, Task on_done)
+    : loop_(loop),
+      directory_(std::move(directory)),
+      study_(std::move(study)),
+      host_(std::move(host)),
+      on_done_(std::move(on_done)),
+      roster_(directory_),
+      restarter_(directory_, roster_),
+      gossip_(loop, network, roster_),
+      ticker_(loop, 100ms, [this] { tick(); }),
+      gossip_ticker_(loop, 1s,
+                     [this] {
+                       gossip_.call(host_, kHostsCalledEachSecond);
+                       log_failure([this] { relieve_silent_hosts(); });
+                     }),
+      log_ticker_(loop, 30s, [this] { trim_logs(); }) {
+  renew_origin();
+  gossip_.listen();
+  tick();
+}
+
+void Supervisor::tick() {
+  if (directory_.is_replaced()) return on_done_();
+  roster_.refresh();
+  if (!roster_.wants(host_)) return on_done_();
+  for (const std::string& ending : restarter_.reap()) spdlog::warn(ending);
+  if (changes_followed_ != roster_.board().changes()) log_failure([this] { follow_roster(); });
+  for (const std::string& name : to_stop_) {
+    if (const auto pid = local_pid(roster_, name)) ::kill(*pid, SIGTERM);
+  }
+  for (const Duty& duty : to_run_) log_failure([&] { restarter_.keep(duty); });
+}
+
+void Supervisor::follow_roster() {
+  const std::optional<StudyTexts> texts = roster_.study_texts();
+  if (texts) directory_.store_mesh_fingerprint(texts->mesh);
+  if (texts && (texts->study != study_.text || texts->table != study_.table_text)) {
+    directory_.store_texts(texts->study, texts->table);
+    study_ = read_study(directory_);
+  }
+  const std::vector<Duty> on_duty = roster_.on_duty(study_.server);
+  to_run_.clear();
+  to_stop_.clear();
+  for (const Duty& duty : roster_.duties()) {
+    const bool mine = duty.site.host == host_ && duty.role != Role::kSupervisor;
+    if (!mine || duty.role == Role::kLauncher) continue;  // the launcher is `quorra run`'s
+    if (std::ranges::count(on_duty, duty.name, &Duty::name)) {
+      to_run_.push_back(duty);
+    } else {
+      to_stop_.push_back(duty.name);
+    }
+  }
+  changes_followed_ = roster_.board().changes();
+  gossip_.call(host_, kHostsCalledEachSecond);
+  list_coordinators(on_duty);
+}
+
+void Supervisor::list_coordinators(const std::vector<Duty>& on_duty) {
+  FileContacts contacts(directory_.path());
+  for (const Duty& duty : roster_.duties()) {
+    if (duty.role != Role::kCoordinator) continue;
+    const Presence presence = roster_.presence(duty.name);
+    if (std::ranges::count(on_duty, duty.name, &Duty::name) && !presence.address.empty()) {
+      contacts.announce(duty.name, presence.address, presence.url);
+    } else {
+      contacts.withdraw(duty.name);
+    }
+  }
+}
+
+// Sends the coordinators and etcd members of a host that has long been silent to the back of the
+// queue, so that spares take over before a second host fails. Only a host that hears a majority
+// may do so, or one that was cut off would demote all the others.
+void Supervisor::relieve_silent_hosts() {
+  const Time now = loop_.now();
+  const std::vector<Duty> hosts = active(roster_, Role::kSupervisor);
+  const Duration limit = kHostSilence + kSilencePerHost * hosts.size();
+  const auto heard = [&](const std::string& host) {
+    const auto answer = gossip_.answers().find(host);
+    return host == host_ || (answer != gossip_.answers().end() && now - answer->second < limit / 2);
+  };
+  const size_t hearing = std::ranges::count_if(hosts, [&](auto& h) { return heard(h.site.host); });
+  if (hearing == hosts.size() || 2 * hearing <= hosts.size()) return watched_since_.clear();
+
+  for (Duty duty : roster_.on_duty(study_.server)) {
+    if (duty.role != Role::kCoordinator && duty.role != Role::kEtcd) continue;
+    Time& since = watched_since_.try_emplace(duty.name, now).first->second;
+    if (heard(duty.site.host)) since = now;
+    if (now - since < limit / 2) continue;
+    since = now;
+    const auto is_spare_behind = [&](const Duty& other) {
+      return other.queue > duty.queue && heard(other.site.host);
+    };
+    if (std::ranges::none_of(active(roster_, duty.role), is_spare_behind)) continue;
+    spdlog::warn("{} has gone silent; {} gives way to any spare", duty.site.host, duty.name);
+    duty.queue = roster_.duties().back().queue + 1;
+    roster_.set(duty);
+  }
+}
+
+// So that a backup from before this moment is known for one, even if it is written over these
+// files.
+void Supervisor::renew_origin() {
+  if (!directory_.is_replaced()) log_failure([this] { record_origin(directory_.path()); });
+}
+
+// Nodes append to their logs, so one can be emptied under its writer.
+void Supervisor::trim_logs() {
+  namespace fs = std::filesystem;
+  for (const Duty& duty : roster_.duties()) {
+    const fs::path log = directory_.log_file(duty.name);
+    std::error_code error;
+    if (duty.site.host != host_ || fs::file_size(log, error) < kLongestLog || error) continue;
+    fs::copy_file(log, log.string() + ".1", fs::copy_options::overwrite_existing, error);
+    fs::resize_file(log, 0, error);
+  }
+}
+
+void Supervisor::stop_host() {
+  restarter_.await_newborns();
+  if (directory_.is_replaced()) return;  // its nodes stop by themselves, and these are another's
+  std::vector<Duty> duties = roster_.duties();
+  std::erase_if(duties, [&](const Duty& duty) {
+    return duty.site.host != host_ || duty.role == Role::kSupervisor;
+  });
+  stop_nodes(roster_, duties);
+  renew_origin();
+}
+
+}  // namespace quorra

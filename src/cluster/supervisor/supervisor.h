@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/roster/gossip.h"
+#include "cluster/supervisor/processes.h"
+#include "study/directory/contacts.h"
+
+namespace quorra {
+
+// Makes one host match the roster: keeps its nodes running, stops those that are not wanted, and
+// keeps its own study directory up to date. It holds nothing that it cannot read back,
+// so it may be killed and replaced while the nodes run on.
+class Supervisor {
+ public:
+  // Calls `on_done` when the host's nodes are no longer wanted.
+  Supervisor(Loop& loop, Network& network, StudyDirectory directory, Study study, std::string host,
+             Task on_done);
+
+  // Stops the host's nodes. Blocks.
+  void stop_host();
+
+ private:
+  void tick();
+  void follow_roster();
+  void list_coordinators(const std::vector<Duty>& on_duty);
+  void relieve_silent_hosts();
+  void renew_origin();
+  void trim_logs();
+
+  Loop& loop_;
+  StudyDirectory directory_;
+  Study study_;
+  std::string host_;
+  Task on_done_;
+  StudyRoster roster_;
+  Restarter restarter_;
+  RosterGossip gossip_;
+  uint64_t changes_followed_ = 0;
+  std::vector<Duty> to_run_;
+  std::vector<std::string> to_stop_;
+  std::map<std::string, Time> watched_since_;  // by the name of a node on another host
+  Ticker ticker_;
+  Ticker gossip_ticker_;
+  Ticker log_ticker_;
+};
+
+}  // namespace quorra

@@ -1,1 +1,0 @@
-quorra_module(config quorra_study quorra_directory tomlplusplus::tomlplusplus)

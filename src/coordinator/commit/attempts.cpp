@@ -1,0 +1,366 @@
+#include "coordinator/commit/attempts.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/wire/routes.h"
+#include "study/descriptors.h"
+
+namespace quorra {
+namespace {
+
+constexpr uint32_t kRetryMilliseconds = 250;
+constexpr uint32_t kCallAgainMilliseconds = 1000;
+constexpr Duration kBetweenWarnings = 10min;
+// Solvers speak once a second.
+constexpr Duration kOutOfTouch = 3s;
+constexpr Duration kTimerPeriod = 1s;
+// New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
+constexpr uint32_t kLeastBacklog = 64;
+constexpr size_t kLongestReason = 4000;
+constexpr char kNoDescriptors[] = "the servers have no file descriptors to spare";
+
+uint32_t whole_milliseconds(Duration span) { return std::min<int64_t>(span / 1ms, UINT32_MAX); }
+
+}  // namespace
+
+void Attempts::receive(VisitorId visitor, const wire::Attach& attach) {
+  if (attach.attempt.token == 0) throw CorruptData("an attempt without a token");
+  if (attach.senders == 0 || attach.senders > reign_.config.layout.shards()) {
+    throw CorruptData("an attempt with an impossible number of senders");
+  }
+  if (!has_descriptor_for(visitor, attach.attempt.token)) {
+    warn_of_descriptors(reign_.config.card.name);
+    return reign_.visitors.send(visitor,
+                                wire::RetryLater{kCallAgainMilliseconds, kNoDescriptors, true});
+  }
+  Caller& caller = callers_[visitor];
+  if (caller.token != attach.attempt.token) {
+    caller = {.token = attach.attempt.token, .first_asked = reign_.now()};
+  }
+  caller.request = attach.attempt;
+  caller.senders = attach.senders;
+  caller.seen = attach.seen;
+  reign_.changed();
+}
+
+// Live attempts have theirs set aside, even if they have yet to find this leader. Solvers that only
+// wait must not crowd them out, nor the ranks.
+bool Attempts::has_descriptor_for(VisitorId visitor, Token token) const {
+  const LedgerState& ledger = reign_.decided();
+  const size_t most =
+      most_attempts_of_coordinator(reign_.config.descriptor_limit, roster_.views().size());
+  if (callers_.size() + ledger.running().size() < most || callers_.contains(visitor) ||
+      ledger.find(token)) {
+    return true;
+  }
+  const size_t live = std::ranges::count_if(
+      ledger.running(), [&](RunId run) { return ledger.attempts_at(run).back().token != 0; });
+  const size_t waiting = std::ranges::count_if(
+      callers_, [&](const auto& caller) { return !ledger.find(caller.second.token); });
+  return live + waiting < most;
+}
+
+LinkRoom& Attempts::link_room() {
+  if (link_room_) return *link_room_;
+  link_room_.emplace(reign_, roster_);
+  for (const auto& [visitor, caller] : callers_) {
+    if (watches_.contains(caller.token) || admitting_.contains(caller.token)) {
+      link_room_->take(caller.senders);
+    }
+  }
+  return *link_room_;
+}
+
+void Attempts::warn_of_descriptors(const std::string& node) {
+  if (reign_.now() < next_warning_) return;
+  next_warning_ = reign_.now() + kBetweenWarnings;
+  spdlog::warn(
+      "{} has too few file descriptors, so new runs wait for others to end. Raise `ulimit -Hn` "
+      "where it is started; `quorra plan` says how far",
+      node);
+}
+
+void Attempts::receive(VisitorId visitor, const wire::Abandon& abandon) {
+  Caller& caller = callers_[visitor];
+  caller.token = abandon.token;
+  caller.abandon = abandon;
+  reign_.changed();
+}
+
+void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
+  const auto caller = callers_.find(visitor);
+  if (caller == callers_.end() || !reign_.ledger.extends(caller->second.seen)) return;
+  const auto found = watches_.find(caller->second.token);
+  if (found == watches_.end()) return;
+  Watch& watch = found->second;
+  watch.visitor = visitor;
+  watch.last_heard = watch.silent_since = reign_.now();
+  if (progress.slabs_sent > watch.slabs_sent) {
+    watch.slabs_sent = progress.slabs_sent;
+    watch.last_progress = reign_.now();
+  }
+  if (progress.sealed && !watch.sealed_at) {
+    watch.sealed_at = watch.last_progress = reign_.now();
+    watch.rounded_fields = progress.rounded_fields;
+    sealed_.push_back(found->first);
+    ++seals_seen_;
+    reign_.changed();
+  }
+}
+
+void Attempts::receive(const wire::GetRoutes& request) {
+  const auto found = watches_.find(request.token);
+  if (found != watches_.end()) found->second.complaining_until = reign_.now() + 2 * kOutOfTouch;
+}
+
+bool Attempts::complaining(Token token) const {
+  const auto found = watches_.find(token);
+  return found != watches_.end() && reign_.now() < found->second.complaining_until;
+}
+
+void Attempts::forget(VisitorId visitor) { callers_.erase(visitor); }
+
+bool Attempts::in_touch(Token token) const {
+  const auto found = watches_.find(token);
+  return found != watches_.end() && callers_.contains(found->second.visitor) &&
+         found->second.last_heard > reign_.now() - kOutOfTouch;
+}
+
+void Attempts::follow_ledger() {
+  const LedgerState& ledger = reign_.decided();
+  if (std::exchange(followed_index_, ledger.index()) == ledger.index()) return;
+  const Time now = reign_.now();
+  for (RunId run : ledger.running()) {
+    if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
+      const AttemptTimers timers = ledger.timers_of(token);
+      watches_.try_emplace(token, Watch{.silent_since = now - timers.silent_ms * 1ms,
+                                        .last_progress = now - timers.idle_ms * 1ms,
+                                        .slabs_sent = timers.slabs_sent});
+    }
+  }
+  std::erase_if(watches_, [&](const auto& watch) { return !ledger.find(watch.first)->open(); });
+  std::erase_if(sealed_, [&](Token token) { return !watches_.contains(token); });
+  std::erase_if(admitting_, [&](const auto& admit) { return ledger.find(admit.first); });
+}
+
+void Attempts::step() {
+  follow_ledger();
+  link_room_.reset();
+  for (auto it = callers_.begin(); it != callers_.end();) {
+    it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
+  }
+}
+
+bool Attempts::serve(VisitorId visitor, Caller& caller) {
+  if (!reign_.ledger.extends(caller.seen)) {
+    reign_.visitors.send(visitor, wire::Behind{});
+    return true;
+  }
+  const auto watch = watches_.find(caller.token);
+  if (watch == watches_.end()) {
+    const Attempt* ended = reign_.published().find(caller.token);
+    if (ended && !ended->open()) {
+      reign_.visitors.send(visitor, wire::Outcome{ended->state == Attempt::State::kCommitted,
+                                                  ended->epoch, ended->reason});
+      return true;
+    }
+    if (caller.request && !admitting_.contains(caller.token) &&
+        !reign_.decided().find(caller.token)) {
+      consider(visitor, caller);
+    }
+    return false;
+  }
+  if (std::exchange(caller.request, std::nullopt)) {
+    watch->second.visitor = visitor;
+    watch->second.last_heard = watch->second.silent_since = reign_.now();
+    reign_.visitors.send(visitor,
+                         wire::Admitted{reign_.decided().find(caller.token)->number,
+                                        routes_of(reign_.decided()), reign_.published_head()});
+  }
+  if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
+    fence(caller.token, std::move(abandon->reason), abandon->counts);
+  }
+  return false;
+}
+
+void Attempts::consider(VisitorId visitor, Caller& caller) {
+  if (std::string reason = why_wait(caller); !reason.empty()) {
+    caller.request.reset();
+    reign_.visitors.send(visitor, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
+    return;
+  }
+  link_room().take(caller.senders);
+  admitting_[caller.token] = *caller.request;
+  sequencer_.submit(*caller.request);
+}
+
+std::vector<Token> Attempts::pinned() const {
+  std::vector<Token> tokens;
+  for (RunId run : reign_.decided().running()) {
+    const Attempt& attempt = reign_.decided().attempts_at(run).back();
+    if (attempt.pinned) tokens.push_back(attempt.token);
+  }
+  return tokens;
+}
+
+// Pinned attempts may have half of the slots. A single slot is shared by taking turns.
+bool Attempts::may_pin() const {
+  const uint32_t slots = roster_.staging_slots().value_or(1);
+  const size_t taken = pinned().size() + std::ranges::count_if(admitting_, [](const auto& admit) {
+                         return admit.second.pinned;
+                       });
+  if (slots > 1) return taken < slots / 2;
+  return taken == 0 && std::ranges::none_of(sealed_, [&](Token token) {
+           return in_touch(token) && *watches_.at(token).sealed_at < last_pinned_at_;
+         });
+}
+
+// Staging shrinks when ranks inherit shards. A pinned attempt without a slot could only wait, and
+// might meanwhile hold, on another rank, the slot that the others lack.
+void Attempts::fit_pinned_to_staging() {
+  const std::vector<Token> tokens = pinned();
+  if (tokens.empty()) return;
+  last_pinned_at_ = reign_.now();
+  const std::optional<uint32_t> slots = roster_.staging_slots();
+  if (!slots || tokens.size() < *slots) return;
+  for (Token token : std::span(tokens).subspan(*slots)) {
+    fence(token,
+          "the servers no longer have room for a run that is too big for its solver to keep. It "
+          "will be run again; raise runs.client_memory or server.staging_memory",
+          false);
+  }
+  // No slot is left for the finished attempts, so their lack of progress is not their fault.
+  for (Token token : sealed_) {
+    if (!reign_.decided().find(token)->pinned) watches_.at(token).last_progress = reign_.now();
+  }
+}
+
+std::string Attempts::why_wait(const Caller& caller) {
+  const Admit& request = *caller.request;
+  const LedgerState& ledger = reign_.decided();
+  const std::span<const Attempt> earlier = ledger.attempts_at(request.run);
+  const auto rival = earlier.empty() ? watches_.end() : watches_.find(earlier.back().token);
+  // This is a duplicate only if its rival shows a sign of life. If the rival has died, it is a
+  // retry.
+  if (rival != watches_.end() && request.claim == 0 &&
+      rival->second.last_heard <= caller.first_asked) {
+    if (!callers_.contains(rival->second.visitor) && in_order_for(kOutOfTouch) &&
+        reign_.now() - rival->second.silent_since > kOutOfTouch) {
+      fence(rival->first, "its solver went away, and another has taken up the run", true);
+    }
+    return "an earlier attempt at this run may still be alive";
+  }
+  if (caller.abandon) return {};
+  if (sealed_.size() >= std::max(kLeastBacklog, ledger.settings().concurrency)) {
+    return "the servers are behind with finished runs";
+  }
+  if (request.pinned && !may_pin()) {
+    return "this run is too big for its solver to keep, and the servers have no room for it yet";
+  }
+  if (const std::optional<RankName> rank = link_room().full_rank(caller.senders)) {
+    warn_of_descriptors(*rank);
+    return kNoDescriptors;
+  }
+  return {};
+}
+
+void Attempts::fence(Token token, std::string reason, bool counts) {
+  if (std::exchange(watches_.at(token).fencing, true)) return;
+  const Attempt& attempt = *reign_.decided().find(token);
+  reason.resize(std::min(reason.size(), kLongestReason));
+  spdlog::info("fencing attempt {} at run {}: {}", attempt.number, attempt.run, reason);
+  sequencer_.submit(Fence{attempt.run, attempt.number, std::move(reason), counts});
+}
+
+void Attempts::fence_the_dead() {
+  follow_ledger();
+  fit_pinned_to_staging();
+  if (in_order_for(std::min(kTimeToReconnect, reign_.config.silence_timeout))) {
+    for (const auto& [token, watch] : watches_) fence_if_overdue(token, watch);
+  }
+  record_timers();
+  std::ranges::stable_partition(sealed_, [this](Token token) { return in_touch(token); });
+}
+
+void Attempts::fence_if_overdue(Token token, const Watch& watch) {
+  const CoordinatorConfig& config = reign_.config;
+  // A sealed attempt is waiting on the servers, so it gets longer.
+  const Duration stall =
+      std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
+  if (reign_.now() - watch.silent_since > config.silence_timeout) {
+    // One that this leader has never heard may have died of the outage that brought it to power.
+    fence(token,
+          fmt::format("its solver was silent for {:g} s, after {} of {} sends",
+                      seconds(config.silence_timeout), watch.slabs_sent, config.layout.slabs()),
+          watch.last_heard.has_value());
+  } else if (watch.last_heard && reign_.now() - watch.last_progress > stall) {
+    fence(token,
+          fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
+                      "take that long, raise the step timeout",
+                      seconds(stall), watch.slabs_sent, config.layout.slabs()),
+          true);
+  }
+}
+
+// A timer is recorded when the ledger's figure is off by a quarter of this leader's age, or by a
+// thirtieth of the timeout. So the end of a leader loses little, and one that lasts writes little.
+void Attempts::record_timers() {
+  const Time now = reign_.now();
+  if (now - timers_recorded_at_ < kTimerPeriod || !sequencer_.is_decided(timers_ticket_)) return;
+  timers_recorded_at_ = now;
+  const auto reading = [&](Time since) {
+    return now - since < kOutOfTouch ? 0 : whole_milliseconds(now - since);
+  };
+  const auto is_off = [&](uint32_t recorded, uint32_t actual, Duration timeout) {
+    const Duration error = std::chrono::milliseconds(std::abs(int64_t{actual} - recorded));
+    return error >= std::max(kTimerPeriod / 2, std::min((now - began_) / 4, timeout / 30));
+  };
+  for (const auto& [token, watch] : watches_) {
+    const AttemptTimers recorded = reign_.decided().timers_of(token);
+    const AttemptTimers actual{token, watch.slabs_sent, reading(watch.silent_since),
+                               watch.sealed_at ? 0 : reading(watch.last_progress)};
+    if (is_off(recorded.silent_ms, actual.silent_ms, reign_.config.silence_timeout) ||
+        is_off(recorded.idle_ms, actual.idle_ms, reign_.config.step_timeout)) {
+      timers_ticket_ = sequencer_.submit(actual);
+    }
+  }
+}
+
+void Attempts::discount(Duration outage) {
+  const Time now = in_order_since_ = reign_.now();
+  for (auto& [token, watch] : watches_) {
+    watch.silent_since = std::min(now, watch.silent_since + outage);
+    // A sealed attempt has done its part, and the outage may have undone the servers' work on it.
+    watch.last_progress = watch.sealed_at ? now : std::min(now, watch.last_progress + outage);
+  }
+}
+
+void Attempts::broadcast(const wire::Message& message) {
+  for (const auto& [visitor, caller] : callers_) reign_.visitors.send_if_idle(visitor, message);
+}
+
+std::vector<uint32_t> Attempts::rounded_fields(const std::vector<Token>& tokens) const {
+  std::vector<uint32_t> fields;
+  for (uint32_t field = 0; field < reign_.config.layout.fields.size(); ++field) {
+    const auto rounded = [&](Token token) {
+      return std::ranges::count(watches_.at(token).rounded_fields, field) > 0;
+    };
+    if (std::ranges::any_of(tokens, rounded)) fields.push_back(field);
+  }
+  return fields;
+}
+
+void Attempts::rotate_sealed(size_t count) {
+  std::ranges::rotate(sealed_, sealed_.begin() + std::min<ptrdiff_t>(count, std::ssize(sealed_)));
+}
+
+std::map<RunId, uint32_t> Attempts::slabs_sent() const {
+  std::map<RunId, uint32_t> sent;
+  for (const auto& [token, watch] : watches_)
+    sent[reign_.decided().find(token)->run] = watch.slabs_sent;
+  return sent;
+}
+
+}  // namespace quorra

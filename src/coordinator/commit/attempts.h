@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/commit/link_room.h"
+#include "coordinator/log/sequencer.h"
+
+namespace quorra {
+
+// The leader's side of the conversation with solvers: admits their attempts, keeps the sealed ones
+// in order, fences the dead ones, and tells each its outcome.
+class Attempts {
+ public:
+  Attempts(Reign& reign, const Roster& roster, Sequencer& sequencer)
+      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+
+  void receive(VisitorId visitor, const wire::Attach& attach);
+  void receive(VisitorId visitor, const wire::Progress& progress);
+  void receive(VisitorId visitor, const wire::Abandon& abandon);
+  void receive(const wire::GetRoutes& request);
+  void forget(VisitorId visitor);
+
+  // Only while serving.
+  void step();
+  void fence_the_dead();
+  // The cluster or this process has been out of order for so long. That time counts against nobody.
+  void discount(Duration outage);
+  void broadcast(const wire::Message& message);
+
+  // Live, in the order in which ranks should stage them.
+  const std::vector<Token>& sealed() const { return sealed_; }
+  // The first `count` go to the back, so that attempts which have stalled hold up no others.
+  void rotate_sealed(size_t count);
+  // Of any of these sealed attempts, ascending.
+  std::vector<uint32_t> rounded_fields(const std::vector<Token>& tokens) const;
+  bool in_touch(Token token) const;
+  // One of its senders is alive, and has lately been unable to reach a rank.
+  bool complaining(Token token) const;
+  uint64_t seals_seen() const { return seals_seen_; }
+  size_t live() const { return watches_.size(); }
+  std::map<RunId, uint32_t> slabs_sent() const;
+
+ private:
+  // One channel from a solver.
+  struct Caller {
+    Token token = 0;
+    Head seen;
+    std::optional<Admit> request;  // until it has been answered
+    uint32_t senders = 0;
+    Time first_asked;
+    std::optional<wire::Abandon> abandon;  // until it has been submitted
+  };
+  // One live attempt.
+  struct Watch {
+    VisitorId visitor = 0;
+    std::optional<Time> last_heard;  // by this leader
+    Time silent_since;               // this and the next are moved on by each outage
+    Time last_progress;
+    Time complaining_until;
+    uint32_t slabs_sent = 0;
+    std::optional<Time> sealed_at;
+    std::vector<uint32_t> rounded_fields;
+    bool fencing = false;
+  };
+
+  bool has_descriptor_for(VisitorId visitor, Token token) const;
+  LinkRoom& link_room();
+  void warn_of_descriptors(const std::string& node);
+  void follow_ledger();
+  // Returns whether the caller has been told its outcome.
+  bool serve(VisitorId visitor, Caller& caller);
+  void consider(VisitorId visitor, Caller& caller);
+  std::string why_wait(const Caller& caller);
+  // The live ones, in the order in which ranks give them slots.
+  std::vector<Token> pinned() const;
+  bool may_pin() const;
+  void fit_pinned_to_staging();
+  // Whether a live solver has had this long to reach this leader, with nothing out of order.
+  bool in_order_for(Duration span) const { return reign_.now() - in_order_since_ > span; }
+  void fence_if_overdue(Token token, const Watch& watch);
+  void record_timers();
+  void fence(Token token, std::string reason, bool counts);
+
+  Reign& reign_;
+  const Roster& roster_;
+  Sequencer& sequencer_;
+  std::map<VisitorId, Caller> callers_;
+  std::map<Token, Watch> watches_;
+  std::map<Token, Admit> admitting_;
+  std::vector<Token> sealed_;
+  Time last_pinned_at_;  // when a pinned attempt was last seen to be live
+  const Time began_ = reign_.now();
+  Time in_order_since_ = began_;
+  Time timers_recorded_at_;
+  Sequencer::Ticket timers_ticket_ = 0;
+  std::optional<LinkRoom> link_room_;  // in this step
+  Time next_warning_;
+  uint64_t seals_seen_ = 0;
+  uint64_t followed_index_ = 0;
+};
+
+}  // namespace quorra

@@ -1,0 +1,238 @@
+#include "coordinator/commit/epochs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+// An epoch costs a pass over the state and a round of syncs, however few runs it has. So when runs
+// are ending quickly, a batch is given a moment to grow.
+constexpr Duration kLinger = 500ms;
+constexpr size_t kFullBatch = 64;
+constexpr uint64_t kQuickSealsPerSecond = 8;
+// A record travels in one frame.
+constexpr uint64_t kMostRecordBytes = 512 << 20;
+// A batch is chosen so that its records still fit if each run adds this much more than lately.
+constexpr double kRecordMargin = 1.15;
+// These two double each time that they strike, until an epoch commits.
+constexpr Duration kStall = 4s;
+constexpr Duration kProposalTimeout = 60s;
+// Fewer late backups than this may have a primary in common by chance.
+constexpr size_t kFewestWitnesses = 4;
+constexpr Duration kLateRecord = 500ms;
+constexpr size_t kRatesRemembered = 16;
+
+Duration doubled(Duration duration, uint32_t times) {
+  return duration * (1 << std::min(times, 6u));
+}
+
+}  // namespace
+
+void Epochs::give_up(const std::string& why) {
+  spdlog::info("gave up a proposal for epoch {}: {}", proposal_->commit.epoch, why);
+  proposal_.reset();
+}
+
+void Epochs::settle() {
+  if (!proposal_) return;
+  const Commit& commit = proposal_->commit;
+  const LedgerState& ledger = reign_.decided();
+  if (commit_ticket_ != 0) {
+    if (!sequencer_.is_decided(commit_ticket_)) return;
+    recent_rates_.push_back(double(commit.tokens.size()) /
+                            seconds(reign_.now() - proposed_at_ + 1ms));
+    if (recent_rates_.size() > kRatesRemembered) recent_rates_.pop_front();
+    commit_ticket_ = stalls_ = timeouts_ = 0;
+    return proposal_.reset();
+  }
+  if (sequencer_.reshaping() || ledger.placement_version() != proposal_->placement_version) {
+    return give_up("the placement has changed");
+  }
+  if (!std::ranges::all_of(commit.tokens,
+                           [&](Token token) { return ledger.find(token)->open(); })) {
+    return give_up("one of its attempts was fenced");
+  }
+  for (const auto& [name, shards] : ledger.loads()) {
+    const RankView& rank = roster_.at(name);
+    if (!rank.up()) return give_up(name + " is away");
+    if (rank.report.refused == commit.proposal)
+      return give_up(name + " lacks one of its attempts, or room for its records");
+  }
+  if (every_holder_has_prepared()) {
+    commit_ticket_ = sequencer_.submit(commit);
+  } else if (!every_copy_is_ready()) {
+    give_up("a copy was lost");
+  } else if (reign_.now() - proposed_at_ > doubled(kProposalTimeout, timeouts_)) {
+    ++timeouts_;
+    give_up("it took too long");
+  }
+}
+
+bool Epochs::every_copy_is_ready() const {
+  const LedgerState& ledger = reign_.decided();
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const std::vector<RankName>& holders = ledger.holders(shard);
+    if (holders.size() < reign_.config.replicas) return false;
+    for (const RankName& holder : holders) {
+      const RankView& rank = roster_.at(holder);
+      const bool ready =
+          &holder == &holders.front() ? roster_.loaded(rank, shard) : roster_.current(rank, shard);
+      if (!ready || !roster_.informed(rank)) return false;
+    }
+  }
+  return true;
+}
+
+bool Epochs::every_holder_has_prepared() const {
+  return std::ranges::all_of(reign_.decided().loads(), [this](const auto& holder) {
+    return roster_.at(holder.first).report.prepared == proposal_->commit.proposal;
+  });
+}
+
+std::map<Token, size_t> Epochs::count_whole(const LedgerState::Primaries& primaries) const {
+  std::map<Token, size_t> counts;
+  for (const auto& [name, shards] : primaries) {
+    for (Token token : roster_.at(name).report.whole) ++counts[token];
+  }
+  return counts;
+}
+
+uint64_t Epochs::most_record_bytes() const {
+  return std::min(kMostRecordBytes, roster_.record_room());
+}
+
+// A record's size depends on the data. It is about that of the values during the warm-up, or while
+// every run sets new extremes, and otherwise a seventh of that or less.
+size_t Epochs::runs_in_a_record() const {
+  uint64_t per_run = 0;
+  for (const auto& [name, shards] : reign_.decided().loads()) {
+    per_run = std::max(per_run, roster_.at(name).report.record_bytes_per_run);
+  }
+  if (per_run == 0) per_run = reign_.config.layout.run_bytes({0, 1});
+  return static_cast<size_t>(double(most_record_bytes()) / (kRecordMargin * double(per_run)));
+}
+
+size_t Epochs::batch_limit() const {
+  return std::clamp<size_t>(runs_in_a_record(), 1, 2 * kFullBatch);
+}
+
+// A batch takes all that is staged. But it never waits to fill more than half of the staging, so
+// that on a slow network the next one arrives meanwhile.
+size_t Epochs::awaited_batch() const {
+  return std::clamp<size_t>(roster_.staging_slots().value_or(1) / 2, 1, batch_limit());
+}
+
+bool Epochs::worth_waiting(size_t ready) {
+  const Time now = reign_.now();
+  if (!ready_since_) ready_since_ = now;
+  const bool quick = attempts_.seals_seen() - seal_counts_.front().second >= kQuickSealsPerSecond;
+  // Solvers that wait are solvers that do not compute, so never many of them.
+  const size_t enough = std::min({kFullBatch, awaited_batch(), attempts_.live() / 4});
+  return quick && ready < enough && now - *ready_since_ < kLinger;
+}
+
+void Epochs::propose_if_ready() {
+  const Time now = reign_.now();
+  seal_counts_.emplace_back(now, attempts_.seals_seen());
+  while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
+  const LedgerState& ledger = reign_.decided();
+  if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
+      reign_.published().epoch() != ledger.epoch() || !every_copy_is_ready()) {
+    return stalled_since_.reset();
+  }
+  const LedgerState::Primaries ranks = ledger.primaries();
+  std::map<Token, size_t> whole = count_whole(ranks);
+  std::vector<Token> batch;
+  std::ranges::copy_if(attempts_.sealed(), std::back_inserter(batch),
+                       [&](Token token) { return whole[token] == ranks.size(); });
+  if (batch.empty()) return note_stall();
+  stalled_since_.reset();
+  if (worth_waiting(batch.size())) return wake_.request();
+  ready_since_.reset();
+  batch.resize(std::min(batch.size(), batch_limit()));
+  proposal_ = {
+      {ledger.epoch() + 1, reign_.loop.random() | 1, batch, attempts_.rounded_fields(batch)},
+      ledger.placement_version(),
+      most_record_bytes()};
+  proposed_at_ = now;
+}
+
+void Epochs::note_stall() {
+  if (!stalled_since_) stalled_since_ = reign_.now();
+  if (reign_.now() - *stalled_since_ < doubled(kStall, stalls_)) return;
+  stalled_since_.reset();
+  ++stalls_;
+  attempts_.rotate_sealed(awaited_batch());
+}
+
+bool Epochs::ranks_are_waiting() const {
+  if (!proposal_) return reign_.published().epoch() != reign_.decided().epoch();
+  return every_holder_has_prepared();
+}
+
+std::vector<RankName> Epochs::unprepared() const {
+  if (!proposal_) return {};
+  const auto short_of = [this](ProposalId wire::Report::*stage) {
+    std::vector<RankName> names;
+    for (const auto& [name, shards] : reign_.decided().loads()) {
+      if (roster_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
+    }
+    return names;
+  };
+  // A backup cannot prepare until its primaries have folded, and have sent their records.
+  if (std::vector<RankName> late = short_of(&wire::Report::folded); !late.empty()) return late;
+  const std::vector<RankName> late = short_of(&wire::Report::prepared);
+  const std::optional<RankName> supplier = common_supplier(late);
+  return supplier ? std::vector{*supplier} : late;
+}
+
+std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& late) const {
+  const LedgerState& ledger = reign_.decided();
+  if (late.size() < kFewestWitnesses || 2 * late.size() > ledger.loads().size() ||
+      reign_.now() - proposed_at_ < kLateRecord) {
+    return std::nullopt;
+  }
+  std::map<RankName, std::set<RankName>> circles;  // each primary with its backups
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const std::vector<RankName>& holders = ledger.holders(shard);
+    circles[holders.front()].insert(holders.begin(), holders.end());
+  }
+  std::optional<RankName> found;
+  for (const auto& [primary, circle] : circles) {
+    if (2 * late.size() <= circle.size() || !std::ranges::includes(circle, late)) continue;
+    if (std::exchange(found, primary)) return std::nullopt;
+  }
+  return found;
+}
+
+std::vector<RankName> Epochs::starved() const {
+  std::vector<RankName> names;
+  if (!stalled_since_) return names;
+  const LedgerState::Primaries ranks = reign_.decided().primaries();
+  std::map<Token, size_t> whole = count_whole(ranks);
+  const size_t up = roster_.count_up();
+  for (const auto& [name, shards] : ranks) {
+    const std::vector<Token>& held = roster_.at(name).report.whole;
+    const std::set<Token> has(held.begin(), held.end());
+    // One late attempt may be its solver's fault, but not several, nor one that is trying.
+    size_t late = 0;
+    bool complaint = false;
+    for (Token token : attempts_.sealed()) {
+      if (has.contains(token) || !attempts_.in_touch(token)) continue;
+      late += 2 * whole[token] > ranks.size();
+      // A small mesh has too few primaries to compare, so ranks that have none count as well.
+      complaint =
+          complaint || (attempts_.complaining(token) && 2 * (ranks.size() - whole[token]) < up);
+    }
+    if (late >= 3 || complaint) names.push_back(name);
+  }
+  return names;
+}
+
+double Epochs::capacity() const {
+  return recent_rates_.empty() ? 0 : std::ranges::max(recent_rates_);
+}
+
+}  // namespace quorra

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "coordinator/commit/attempts.h"
+
+namespace quorra {
+
+// Turns sealed attempts into epochs, one proposal at a time.
+class Epochs {
+ public:
+  Epochs(Reign& reign, const Roster& roster, Sequencer& sequencer, Attempts& attempts)
+      : reign_(reign), roster_(roster), sequencer_(sequencer), attempts_(attempts) {}
+
+  // Commits the proposal if every holder has prepared it, or gives it up if one never will.
+  void settle();
+  void propose_if_ready();
+
+  const std::optional<wire::Proposal>& proposal() const { return proposal_; }
+  // Every rank has prepared an epoch, and has nothing to fold until it is published.
+  bool ranks_are_waiting() const;
+  // The ranks that the proposal is waiting for, of their own doing.
+  std::vector<RankName> unprepared() const;
+  // While there is nothing to propose: the ranks that lack attempts which most others have.
+  std::vector<RankName> starved() const;
+  // Runs a second; 0 until known.
+  double capacity() const;
+
+ private:
+  bool every_copy_is_ready() const;
+  bool every_holder_has_prepared() const;
+  // For each sealed attempt, how many of the primaries hold it whole.
+  std::map<Token, size_t> count_whole(const LedgerState::Primaries& primaries) const;
+  uint64_t most_record_bytes() const;
+  size_t runs_in_a_record() const;
+  // The one primary, if there is one, of whose backups most are `late`, while no other rank is.
+  std::optional<RankName> common_supplier(const std::vector<RankName>& late) const;
+  size_t batch_limit() const;
+  size_t awaited_batch() const;
+  bool worth_waiting(size_t ready);
+  void note_stall();
+  void give_up(const std::string& why);
+
+  Reign& reign_;
+  const Roster& roster_;
+  Sequencer& sequencer_;
+  Attempts& attempts_;
+  std::optional<wire::Proposal> proposal_;
+  Sequencer::Ticket commit_ticket_ = 0;  // once the proposal has been submitted
+  Time proposed_at_;
+  std::optional<Time> ready_since_;
+  std::optional<Time> stalled_since_;
+  uint32_t stalls_ = 0;    // since the last epoch
+  uint32_t timeouts_ = 0;  // likewise
+  std::deque<std::pair<Time, uint64_t>> seal_counts_;
+  std::deque<double> recent_rates_;
+  Deferred wake_{reign_.loop, [this] { reign_.changed(); }, 20ms};
+};
+
+}  // namespace quorra

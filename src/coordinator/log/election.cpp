@@ -1,0 +1,151 @@
+#include "coordinator/log/election.h"
+
+#include <algorithm>
+
+#include "coordinator/log/etcd_value.h"
+
+namespace quorra {
+namespace {
+
+constexpr Duration kLeaseLifetime = 3s;
+constexpr Duration kRenewalPeriod = 700ms;
+constexpr Duration kPollPeriod = 300ms;
+// The leader's own writes tell it if it has been deposed, so it polls only for news of the others.
+constexpr Duration kLeadersPollPeriod = 1s;
+constexpr Duration kOutOfTouch = kLeaseLifetime + 1s;
+
+// A solver complains a few times a second, and stops as soon as it hears the leader. One alone may
+// well be at fault itself.
+constexpr Duration kComplaintsToDepose = 1500ms;
+constexpr Duration kLoneComplaintsToDepose = 5s;
+constexpr Duration kComplaintsForgotten = 1s;
+
+struct Bid {
+  NodeCard card;
+  uint64_t spell = 0;
+  QUORRA_FIELDS(card, spell)
+};
+
+}  // namespace
+
+Election::Election(Loop& loop, MetaStore& store, NodeCard card, Task changed)
+    : loop_(loop),
+      store_(store),
+      card_(std::move(card)),
+      changed_(std::move(changed)),
+      lease_ticker_(loop, kRenewalPeriod, [this] { keep_lease(); }),
+      poll_ticker_(loop, kPollPeriod, [this] {
+        if (!in_touch()) leader_.reset();
+        if (!lease_is_fresh()) keep_lease();
+        if (!mandate_ || loop_.now() - *last_answer_ >= kLeadersPollPeriod) poll();
+      }) {
+  loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
+}
+
+bool Election::in_touch() const {
+  return last_answer_ && loop_.now() - *last_answer_ < kOutOfTouch;
+}
+
+void Election::resign(Duration pause) {
+  bid_.clear();
+  abstain_until_ = loop_.now() + pause;
+  if (pause > Duration{}) {
+    lease_ = 0;
+    if (mandate_) {
+      store_.transact({.expect = {{keys::kLeader, mandate_}}, .erase_prefixes = {keys::kLeader}},
+                      [](const auto&) {});
+    }
+  }
+  set_mandate(std::nullopt);
+}
+
+void Election::hear_complaint(const Address& leader, uint64_t solver) {
+  if (!leader_ || leader_->address != leader) return;
+  const Time now = loop_.now();
+  if (complaints_.about != leader || now - complaints_.last > kComplaintsForgotten) {
+    complaints_ = {.about = leader, .first = now, .first_solver = solver};
+  }
+  complaints_.last = now;
+  complaints_.from_several |= solver != complaints_.first_solver;
+}
+
+bool Election::leader_is_cut_off() const {
+  return leader_->address == complaints_.about &&
+         loop_.now() - complaints_.last < kComplaintsForgotten &&
+         complaints_.last - complaints_.first >=
+             (complaints_.from_several ? kComplaintsToDepose : kLoneComplaintsToDepose);
+}
+
+void Election::keep_lease() {
+  if (std::exchange(leasing_, true)) return;
+  const Time until = loop_.now() + kLeaseLifetime;
+  if (lease_ == 0) {
+    store_.grant_lease(kLeaseLifetime,
+                       lifetime_.guard([this, until](std::optional<MetaStore::Lease> lease) {
+                         leasing_ = false;
+                         lease_fresh_until_ = until;
+                         lease_ = lease.value_or(0);
+                         poll();
+                       }));
+    return;
+  }
+  store_.renew_lease(lease_, lifetime_.guard([this, until](std::optional<bool> renewed) {
+    leasing_ = false;
+    if (renewed == true) lease_fresh_until_ = until;
+    if (renewed == false) lease_ = 0;
+  }));
+}
+
+void Election::poll() {
+  if (!std::exchange(polling_, true)) write({});
+}
+
+void Election::write(MetaStore::Transaction transaction) {
+  transaction.read_prefixes = {keys::kCluster};
+  store_.transact(std::move(transaction),
+                  lifetime_.guard([this](const std::optional<MetaStore::Result>& result) {
+                    polling_ = false;
+                    if (result) observe(*result);
+                  }));
+}
+
+void Election::observe(const MetaStore::Result& result) {
+  last_answer_ = loop_.now();
+  std::optional<std::string> holder;
+  leader_.reset();
+  coordinators_.clear();
+  for (const auto& [key, value] : result.values) {
+    if (key == keys::kLeader) {
+      holder = value;
+      if (const auto bid = from_etcd<Bid>(value)) leader_ = bid->card;
+    } else if (key == keys::kPublished) {
+      published_ = std::max(published_, from_etcd<uint64_t>(value).value_or(0));
+    } else if (const auto card = from_etcd<NodeCard>(value); key.starts_with(keys::kCoordinators)) {
+      if (card) coordinators_.push_back(*card);
+    }
+  }
+  if (mandate_ && holder != mandate_) bid_.clear();
+  set_mandate(holder == bid_ ? holder : std::nullopt);
+  if (lease_ == 0) return;
+
+  MetaStore::Transaction next;
+  const std::string my_key = keys::kCoordinators + card_.name;
+  if (std::exchange(registered_, lease_) != lease_ || !result.values.contains(my_key)) {
+    next.puts.push_back({my_key, to_etcd(card_), lease_});
+  }
+  // There is no need to wait for the lease of an earlier spell or process of this same node.
+  const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
+  if (!mandate_ && (vacant || leader_is_cut_off()) && lease_is_fresh() &&
+      loop_.now() >= abstain_until_) {
+    if (bid_.empty()) bid_ = to_etcd(Bid{card_, loop_.random()});
+    next.expect.push_back({keys::kLeader, holder});
+    next.puts.push_back({keys::kLeader, bid_, lease_});
+  }
+  if (!next.puts.empty() && !std::exchange(polling_, true)) write(std::move(next));
+}
+
+void Election::set_mandate(std::optional<std::string> mandate) {
+  if (std::exchange(mandate_, std::move(mandate)) != mandate_) changed_();
+}
+
+}  // namespace quorra

@@ -1,0 +1,137 @@
+#include "coordinator/log/etcd_ledger.h"
+
+#include <fmt/core.h>
+
+#include "coordinator/log/election.h"
+#include "coordinator/log/etcd_value.h"
+
+namespace quorra {
+namespace {
+
+const std::string kHead = "ledger/head";
+const std::string kEntries = "ledger/entries/";
+constexpr Duration kRetryPause = 50ms;
+constexpr uint64_t kPageEntries = 1000;
+
+// The key of the excerpt that follows `head`, and the prefix of the thousand keys around it.
+std::string key_after(const Head& head) { return fmt::format("{}{:020}", kEntries, head.index); }
+std::string page_after(const Head& head) {
+  return fmt::format("{}{:017}", kEntries, head.index / kPageEntries);
+}
+
+std::optional<std::string> lookup(const std::map<std::string, std::string>& values,
+                                  const std::string& key) {
+  const auto found = values.find(key);
+  return found == values.end() ? std::nullopt : std::optional(found->second);
+}
+
+// Stops at whatever is damaged or does not attach, which rewrite() then replaces.
+// Returns whether it has got to the next page.
+bool merge_page(Ledger& ledger, const std::map<std::string, std::string>& values) {
+  const std::string page = page_after(ledger.head());
+  for (const auto& [key, value] : values) {
+    if (!key.starts_with(page)) continue;
+    const std::optional<Excerpt> excerpt = from_etcd<Excerpt>(value);
+    if (!excerpt || !ledger.merge(*excerpt)) break;
+  }
+  return page_after(ledger.head()) > page;
+}
+
+void clear(Ledger& ledger) { ledger = Ledger(ledger.decided().shards()); }
+
+}  // namespace
+
+void LedgerPreview::catch_up(uint64_t published) {
+  if (published / kPageEntries <= ledger_.head().index / kPageEntries ||
+      std::exchange(reading_, true))
+    return;
+  store_.transact({.read_prefixes = {page_after(ledger_.head())}},
+                  lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
+                    reading_ = false;
+                    if (!result) return;
+                    // A page that does not go on from the last means that etcd has been rewritten.
+                    merge_page(ledger_, result->values) ? catch_up(published) : clear(ledger_);
+                  }));
+}
+
+void EtcdLedger::insist(MetaStore::Transaction transaction,
+                        std::function<void(bool, const Values&)> done) {
+  MetaStore::Transaction fenced = transaction;
+  fenced.expect.push_back({keys::kLeader, mandate_});
+  fenced.read_prefixes.push_back(keys::kLeader);
+  store_.transact(
+      std::move(fenced), lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
+        if (!result) {
+          loop_.after(kRetryPause, lifetime_.guard([=, this] { insist(transaction, done); }));
+        } else if (lookup(result->values, keys::kLeader) != mandate_) {
+          deposed_("its lease has ended");
+        } else {
+          done(result->succeeded, result->values);
+        }
+      }));
+}
+
+void EtcdLedger::confirm(Task done) {
+  insist({}, [done](bool, const Values&) { done(); });
+}
+
+void EtcdLedger::load(Ledger& ledger, Task done) {
+  read_rest(ledger, [this, &ledger, done, previewed = ledger.head().index > 0] {
+    if (head_ || !previewed) return done();
+    clear(ledger);
+    read_rest(ledger, done);
+  });
+}
+
+// A page at a time: etcd cannot list a long study's entries before the request times out.
+void EtcdLedger::read_rest(Ledger& ledger, Task done) {
+  const std::string page = page_after(ledger.head());
+  insist({.read_prefixes = {kHead, page}}, [=, this, &ledger](bool, const Values& values) {
+    head_value_ = lookup(values, kHead);
+    if (merge_page(ledger, values)) return read_rest(ledger, done);
+    if (head_value_.value_or(to_etcd(Head{})) == to_etcd(ledger.head())) head_ = ledger.head();
+    done();
+  });
+}
+
+void EtcdLedger::advance(MetaStore::Transaction transaction, const Head& head, Task done) {
+  const std::string value = to_etcd(head);
+  transaction.expect.push_back({kHead, head_value_});
+  transaction.puts.push_back({kHead, value});
+  transaction.read_prefixes.push_back(kHead);
+  insist(std::move(transaction), [=, this](bool, const Values& values) {
+    // The head is right if this try succeeded, or an earlier one whose answer was lost.
+    if (lookup(values, kHead) != value) return deposed_("etcd's ledger has gone backwards");
+    head_value_ = value;
+    head_ = head;
+    done();
+  });
+}
+
+void EtcdLedger::write(const Excerpt& excerpt, Task done) {
+  Head head = excerpt.after;
+  for (const Entry& entry : excerpt.entries) head = Ledger::next_head(head, entry);
+  advance({.puts = {{key_after(excerpt.after), to_etcd(excerpt)},
+                    {keys::kPublished, to_etcd(excerpt.entries.back().published)}}},
+          head, std::move(done));
+}
+
+void EtcdLedger::append(const Entry& entry, Task done) {
+  write({head_.value(), {entry}}, std::move(done));
+}
+
+void EtcdLedger::rewrite(const Ledger& ledger, Task done) {
+  if (head_ == ledger.head()) return done();
+  const Task go_on = [this, &ledger, done] { rewrite(ledger, done); };
+  if (!head_ || !ledger.extends(*head_)) return advance({.erase_prefixes = {kEntries}}, {}, go_on);
+  Excerpt chunk{*head_};
+  size_t bytes = 0;
+  for (uint64_t index = head_->index + 1; index <= ledger.head().index; ++index) {
+    bytes += encode(ledger.entry(index)).size();
+    if (bytes > kMostBytesPerWrite && !chunk.entries.empty()) break;
+    chunk.entries.push_back(ledger.entry(index));
+  }
+  write(chunk, go_on);
+}
+
+}  // namespace quorra

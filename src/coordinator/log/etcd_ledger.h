@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "platform/env/meta_store.h"
+#include "protocol/ledger/ledger.h"
+
+namespace quorra {
+
+// The ledger's copy in etcd, as one leader sees it. Every request is fenced by that leader's
+// mandate, and repeated until it is answered. If the mandate or the head turns out not to be what
+// it should, `deposed` is called instead of `done`. One write at a time.
+class EtcdLedger {
+ public:
+  // Leaves room in etcd's requests for the encoding.
+  static constexpr size_t kMostBytesPerWrite = 600 << 10;
+
+  EtcdLedger(Loop& loop, MetaStore& store, std::string mandate,
+             std::function<void(const std::string& why)> deposed)
+      : loop_(loop), store_(store), mandate_(std::move(mandate)), deposed_(std::move(deposed)) {}
+
+  // Makes `ledger` what etcd has. What is in it already saves reading, if etcd's head proves it.
+  void load(Ledger& ledger, Task done);
+  // Makes etcd's copy equal to `ledger`, which must not change meanwhile.
+  void rewrite(const Ledger& ledger, Task done);
+  void append(const Entry& entry, Task done);
+  // Checks that the mandate held at some moment after this call.
+  void confirm(Task done);
+
+ private:
+  using Values = std::map<std::string, std::string>;
+
+  void read_rest(Ledger& ledger, Task done);
+  void insist(MetaStore::Transaction transaction, std::function<void(bool, const Values&)> done);
+  // Moves the head key from its present value to `head`, along with the rest of the transaction.
+  void advance(MetaStore::Transaction transaction, const Head& head, Task done);
+  void write(const Excerpt& excerpt, Task done);
+
+  Loop& loop_;
+  MetaStore& store_;
+  const std::string mandate_;
+  std::function<void(const std::string&)> deposed_;
+  std::optional<std::string> head_value_;
+  std::optional<Head> head_;  // nothing, if etcd's entries do not add up to its head key
+  Lifetime lifetime_;
+};
+
+// A standby's reading of the ledger, so that a takeover reads only the last page or two, however
+// long the study. Nothing vouches for what it has read: that is left to EtcdLedger::load().
+class LedgerPreview {
+ public:
+  LedgerPreview(MetaStore& store, uint32_t shards) : store_(store), ledger_(shards) {}
+
+  // Call now and then. It reads each page once, when that has been published whole.
+  void catch_up(uint64_t published);
+  Ledger take() && { return std::move(ledger_); }
+
+ private:
+  MetaStore& store_;
+  Ledger ledger_;
+  bool reading_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "coordinator/log/sequencer.h"
+
+namespace quorra {
+
+// Shows readers the published ledger, once the leader has proved that it still led after they
+// asked. Also keeps their pins.
+class Readers {
+ public:
+  Readers(Reign& reign, const Roster& roster, const Sequencer& sequencer, EtcdLedger& etcd)
+      : reign_(reign), roster_(roster), sequencer_(sequencer), etcd_(etcd) {}
+  // Turns away the readers that still wait.
+  ~Readers();
+
+  // The reader waits until `ticket` is published.
+  void add(Coordinator::Reader reader, Sequencer::Ticket ticket);
+  // Returns true if every rank must now be sent a directive, numbered `sequence`.
+  bool step(uint64_t sequence);
+
+  // Renews any longer pin too, so that a snapshot in use outranks newer ones that are idle.
+  void pin(Epoch epoch, Duration lifetime);
+  // Those that would last longest come first.
+  std::vector<Epoch> pins();
+
+ private:
+  struct Waiting {
+    Coordinator::Reader reader;
+    Sequencer::Ticket ticket = 0;
+    uint64_t round = 0;  // the first that begins after the request
+    Time deadline;
+  };
+  struct Pin {
+    Duration lifetime{};
+    Time until;
+  };
+  struct Round {
+    uint64_t sequence = 0;
+    bool etcd_agrees = false;
+  };
+
+  bool enough_echo(uint64_t sequence) const;
+
+  Reign& reign_;
+  const Roster& roster_;
+  const Sequencer& sequencer_;
+  EtcdLedger& etcd_;
+  std::vector<Waiting> waiting_;
+  std::optional<Round> round_;
+  uint64_t rounds_done_ = 0;
+  std::map<Epoch, Pin> pins_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "coordinator/log/etcd_ledger.h"
+#include "coordinator/roster.h"
+
+namespace quorra {
+
+// Finds the newest ledger, and proves that nothing later can have been published, although etcd
+// and some ranks may have forgotten things. docs/internals/protocol.md gives the argument.
+class Takeover {
+ public:
+  Takeover(Reign& reign, Roster& roster, EtcdLedger& etcd, std::optional<uint64_t> witness);
+
+  void step();
+  void receive(VisitorId visitor, const wire::Entries& entries);
+
+  // The reign's ledger is the true one, and etcd has it. If it is empty, the study may be founded.
+  bool complete() const { return stage_ == Stage::kComplete; }
+  // The study looks new, but only a coordinator on the host that created it may found it.
+  bool needs_founder() const;
+  const std::string& waiting_for() const { return waiting_for_; }
+
+ private:
+  enum class Stage { kLoading, kCanvassing, kRewriting, kComplete };
+
+  // Which answers count: all, or only those that the last roll call confirmed.
+  enum class Answers { kAll, kConfirmed };
+
+  void outbid(Term seen);
+  void call_the_roll();
+  bool is_newer(const Head& a, const Head& b) const;
+  bool has_answered(const RankView& rank, Answers answers = Answers::kAll) const;
+  // Returns whether no rank has a newer ledger.
+  bool fetch_newest();
+  // Each of these returns what is missing, or nothing if all is well.
+  std::string doubt(Answers answers) const;
+  std::string doubt_about_founding() const;
+  std::string doubt_about(const Electorate& electorate, Answers answers) const;
+
+  Reign& reign_;
+  Roster& roster_;
+  EtcdLedger& etcd_;
+  const std::optional<uint64_t> witness_;
+  Stage stage_ = Stage::kLoading;
+  VisitorId fetching_from_ = 0;
+  uint64_t roll_call_ = 0;
+  std::set<VisitorId> called_;  // the ranks that had promised when it began
+  std::string waiting_for_ = "etcd to answer";
+};
+
+}  // namespace quorra

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "coordinator/log/sequencer.h"
+
+namespace quorra {
+
+// A change of voters cannot be taken back: once it is decided, nothing later is published without
+// the new voters. And a machine that has lost its power seems to be up for seconds. So ranks are
+// asked for a sign of life before each change.
+class VoterCheck {
+ public:
+  VoterCheck(const Reign& reign, const Roster& roster, const Sequencer& sequencer)
+      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+
+  // Whether an operation that leads to these voters may be submitted now. If not, ask again at each
+  // step. No `Place` or `Appoint` may be undecided.
+  bool allows(const std::set<RankName>& voters);
+  // Whether, since the last call, there is a new reason to have every rank report.
+  bool wants_reports() { return std::exchange(wants_reports_, false); }
+
+ private:
+  bool heard_since(const RankName& name, Time asked) const;
+  bool decisive_since(const Electorate& electorate, Time asked) const;
+
+  const Reign& reign_;
+  const Roster& roster_;
+  const Sequencer& sequencer_;
+  std::map<std::set<RankName>, Time> asked_;  // about each change that is wanted
+  bool wants_reports_ = false;
+};
+
+}  // namespace quorra

@@ -1,0 +1,109 @@
+#include "coordinator/placement/copy_watch.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kDeadline = 30s;
+// Of a longer time between two steps, this process may have been paused for the rest.
+constexpr Duration kLongestStep = 1s;
+constexpr Duration kRecordingStep = 3s;
+constexpr Epoch kNotBegun = UINT32_MAX;
+
+}  // namespace
+
+void CopyWatch::step(const Work& work) {
+  const Duration elapsed =
+      std::min(kLongestStep, reign_.now() - std::exchange(last_step_, reign_.now()));
+  std::map<RankName, Worker> before = std::exchange(workers_, {});
+  for (const auto& [name, copies] : work) {
+    const RankView& rank = roster_.at(name);
+    if (!rank.up()) continue;
+    if (!before.contains(name)) before[name] = resume(name, copies);
+    workers_[name] = follow(std::move(before[name]), rank, copies, elapsed);
+  }
+  record_timers();
+}
+
+CopyWatch::Worker CopyWatch::resume(const RankName& name,
+                                    const std::vector<wire::Copy>& copies) const {
+  const CopyTimer& recorded = reign_.decided().members().at(name).copying;
+  Worker worker{.idle = recorded.idle_ms * 1ms};
+  for (const wire::Copy& copy : copies) {
+    Furthest& best = worker.copies[copy.shard] = measure(roster_.at(name), copy);
+    best.doubts_source = recorded.doubts_source;
+    // A download may begin again under a new leader, and to repeat it is no progress.
+    best.downloaded = std::max(best.downloaded, recorded.downloaded);
+  }
+  return worker;
+}
+
+void CopyWatch::record_timers() {
+  if (!reign_.serving() || !sequencer_.is_decided(timers_ticket_)) return;
+  for (const auto& [name, member] : reign_.decided().members()) {
+    if (!roster_.at(name).up()) continue;
+    CopyTimer timer{name};
+    if (const auto worker = workers_.find(name); worker != workers_.end()) {
+      const auto& [copies, idle] = worker->second;
+      timer.idle_ms = std::min(idle, kDeadline) / kRecordingStep * (kRecordingStep / 1ms);
+      timer.doubts_source =
+          std::ranges::any_of(std::views::values(copies), &Furthest::doubts_source);
+      for (const auto& [shard, best] : copies) {
+        if (timer.idle_ms > 0) timer.downloaded = std::max(timer.downloaded, best.downloaded);
+      }
+    }
+    if (timer != member.copying) timers_ticket_ = sequencer_.submit(std::move(timer));
+  }
+}
+
+CopyWatch::Furthest CopyWatch::measure(const RankView& rank, const wire::Copy& copy) const {
+  const wire::Holding* holding = rank.holding(copy.shard);
+  if (!holding) return {.stored_lag = kNotBegun, .loaded_lag = kNotBegun};
+  const Epoch epoch = reign_.decided().epoch();
+  const Epoch loaded_lag = holding->loaded ? epoch - *holding->loaded : kNotBegun;
+  return {holding->downloaded, holding->rebuilt, epoch - holding->stored,
+          copy.load ? loaded_lag : 0};
+}
+
+CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
+                                    const std::vector<wire::Copy>& copies, Duration elapsed) const {
+  Worker after;
+  bool unfinished = false;
+  bool advanced = false;
+  for (const wire::Copy& copy : copies) {
+    const Furthest now = measure(rank, copy);
+    Furthest best = before.copies.try_emplace(copy.shard, now).first->second;
+    unfinished |= now.stored_lag != 0 || now.loaded_lag != 0;
+    advanced |= now.downloaded > best.downloaded || now.rebuilt > best.rebuilt ||
+                now.stored_lag < best.stored_lag || now.loaded_lag < best.loaded_lag;
+    best = {std::max(best.downloaded, now.downloaded), std::max(best.rebuilt, now.rebuilt),
+            std::min(best.stored_lag, now.stored_lag), std::min(best.loaded_lag, now.loaded_lag),
+            best.doubts_source};
+    if (before.idle > kDeadline / 2 && now.stored_lag != 0 &&
+        !std::exchange(best.doubts_source, true)) {
+      best.downloaded = 0;  // from another source, it begins again
+    }
+    after.copies[copy.shard] = best;
+  }
+  if (unfinished && !advanced) after.idle = before.idle + elapsed;
+  return after;
+}
+
+bool CopyWatch::doubts_source(const RankName& rank, ShardId shard) const {
+  const auto worker = workers_.find(rank);
+  if (worker == workers_.end()) return reign_.decided().members().at(rank).copying.doubts_source;
+  const auto copy = worker->second.copies.find(shard);
+  return copy != worker->second.copies.end() && copy->second.doubts_source;
+}
+
+std::vector<RankName> CopyWatch::stuck() const {
+  std::vector<RankName> names;
+  for (const auto& [name, worker] : workers_) {
+    if (worker.idle > kDeadline) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace quorra

@@ -1,0 +1,186 @@
+#include "coordinator/placement/targets.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+// Bounds the copying, and the extra states in memory, of one round.
+constexpr int kMostArriving = 4;
+// The parts of rebuilding a shard, by roughly how much each slows a rank's other such work.
+constexpr int kWorkToSend = 1;
+constexpr int kWorkToLoad = 2;
+constexpr int kWorkToReceive = 3;
+
+bool among(const RankName& rank, const Holders& holders) {
+  return std::ranges::find(holders, rank) != holders.end();
+}
+
+Holders without(Holders holders, const RankName& rank) {
+  std::erase(holders, rank);
+  return holders;
+}
+
+}  // namespace
+
+TargetChooser::TargetChooser(const LedgerState& ledger, Candidates candidates, uint32_t replicas)
+    : ledger_(ledger), candidates_(std::move(candidates)), replicas_(replicas) {
+  for (const auto& [name, candidate] : candidates_) loads_[name];
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) count(ledger.holders(shard), 1);
+}
+
+void TargetChooser::count(const Holders& holders, int weight) {
+  for (const RankName& rank : holders) {
+    (rank == holders.front() ? loads_[rank].primaries : loads_[rank].backups) += weight;
+    pairings_[{holders.front(), rank}] += weight;
+  }
+}
+
+bool TargetChooser::shares_host(const RankName& rank, const Holders& others) const {
+  return std::ranges::any_of(others, [&](const RankName& other) {
+    return other != rank && candidates_.contains(other) &&
+           candidates_.at(other).host == candidates_.at(rank).host;
+  });
+}
+
+int TargetChooser::clashes(const Holders& holders) const {
+  return static_cast<int>(std::ranges::count_if(
+      holders, [&](const RankName& rank) { return shares_host(rank, holders); }));
+}
+
+std::optional<RankName> TargetChooser::pick_backup(ShardId shard, const Holders& holders,
+                                                   bool urgent) const {
+  std::optional<RankName> best;
+  std::tuple<bool, int64_t, int, int, int> lowest;
+  for (const auto& [name, candidate] : candidates_) {
+    if (among(name, holders)) continue;
+    const auto copy = candidate.copies.find(shard);
+    const auto pairing = pairings_.find({holders.empty() ? "" : holders.front(), name});
+    const std::tuple cost{shares_host(name, holders),
+                          copy == candidate.copies.end() ? 1 : -int64_t{copy->second},
+                          urgent ? loads_.at(name).rebuilding : 0, loads_.at(name).backups,
+                          pairing == pairings_.end() ? 0 : pairing->second};
+    if (!best || cost < lowest) std::tie(best, lowest) = std::pair(name, cost);
+  }
+  return best;
+}
+
+std::vector<Place> TargetChooser::found() {
+  std::vector<RankName> ranks;
+  for (const auto& [name, candidate] : candidates_) ranks.push_back(name);
+  std::ranges::stable_sort(ranks, {}, &RankName::size);  // rank-9 before rank-10
+  const uint64_t shards = ledger_.shards();
+  std::vector<Place> places(shards);
+  // Ranks take turns, so that each one's backups land on many others.
+  for (uint64_t turn = 0; turn * ranks.size() < shards; ++turn) {
+    for (uint64_t rank = 0; rank < ranks.size(); ++rank) {
+      const auto shard = static_cast<ShardId>(rank * shards / ranks.size() + turn);
+      if (shard >= (rank + 1) * shards / ranks.size()) continue;
+      Holders holders{ranks[rank]};
+      while (holders.size() < std::min<size_t>(replicas_, ranks.size())) {
+        holders.push_back(*pick_backup(shard, holders));
+      }
+      count(holders, 1);
+      places[shard] = {shard, std::move(holders)};
+    }
+  }
+  return places;
+}
+
+std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
+                                                 const std::set<RankName>& failed) {
+  std::vector<Holders> staying(ledger_.shards());
+  std::vector<bool> urgent(ledger_.shards());
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    const Holders& present = ledger_.holders(shard);
+    std::ranges::copy_if(present, std::back_inserter(staying[shard]), [&](const RankName& rank) {
+      return candidates_.contains(rank) || keep.contains(rank);
+    });
+    urgent[shard] =
+        std::ranges::any_of(present, [&](const RankName& rank) { return failed.contains(rank); });
+    if (!urgent[shard] || staying[shard].empty()) continue;
+    const RankName& source = staying[shard].front();
+    loads_[source].rebuilding += kWorkToSend + (source == present.front() ? 0 : kWorkToLoad);
+  }
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    Holders holders = replace_missing(shard, std::move(staying[shard]), urgent[shard]);
+    if (holders != ledger_.holders(shard)) moves_[shard] = std::move(holders);
+  }
+  return moves_;
+}
+
+Holders TargetChooser::replace_missing(ShardId shard, Holders holders, bool urgent) {
+  const Holders& present = ledger_.holders(shard);
+  while (holders.size() < replicas_) {
+    const std::optional<RankName> next = pick_backup(shard, holders, urgent);
+    if (!next) break;
+    if (urgent) loads_[*next].rebuilding += kWorkToReceive;
+    holders.push_back(*next);
+  }
+  // With nobody to take its place, a holder stays: it may come back, and it is still a voter.
+  for (const RankName& rank : present) {
+    if (holders.size() < replicas_ && !among(rank, holders)) holders.push_back(rank);
+  }
+  count(present, -1);
+  count(holders, 1);
+  return holders;
+}
+
+void TargetChooser::move(ShardId shard, Holders holders, const RankName& receiver) {
+  count(ledger_.holders(shard), -1);
+  count(holders, 1);
+  ++loads_[receiver].arriving;
+  moves_[shard] = std::move(holders);
+}
+
+bool TargetChooser::move_a_primary() {
+  const auto neediest = std::ranges::min_element(
+      candidates_, {}, [this](const auto& rank) { return loads_.at(rank.first).primaries; });
+  const RankName& receiver = neediest->first;
+  if (loads_[receiver].arriving >= kMostArriving) return false;
+  std::optional<Place> best;
+  std::tuple<bool, int, bool, bool> highest;
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    const Holders& present = ledger_.holders(shard);
+    const int donor_load = loads_[present.front()].primaries;
+    if (moves_.contains(shard) || donor_load < loads_[receiver].primaries + 2) continue;
+    // The receiver takes its own place, or that of a holder on its host, or the primary's.
+    const auto neighbour = std::ranges::find_if(
+        present, [&](const RankName& rank) { return shares_host(receiver, {rank}); });
+    Holders holders = without(present, among(receiver, present)     ? receiver
+                                       : neighbour != present.end() ? *neighbour
+                                                                    : present.front());
+    holders.insert(holders.begin(), receiver);
+    const std::tuple merit{ledger_.home(shard) == receiver, donor_load,
+                           ledger_.home(shard) != present.front(), among(receiver, present)};
+    if (!best || merit >= highest)
+      std::tie(best, highest) = std::pair(Place{shard, holders}, merit);
+  }
+  if (best) move(best->shard, std::move(best->holders), receiver);
+  return best.has_value();
+}
+
+void TargetChooser::move_backups() {
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    const Holders& present = ledger_.holders(shard);
+    for (size_t i = 1; i < present.size() && !moves_.contains(shard); ++i) {
+      Holders holders = without(present, present[i]);
+      const RankName receiver = *pick_backup(shard, holders);
+      holders.push_back(receiver);
+      const bool evens = loads_[present[i]].backups >= loads_[receiver].backups + 2;
+      const int gain = clashes(present) - clashes(holders);
+      if ((gain > 0 || (gain == 0 && evens)) && loads_[receiver].arriving < kMostArriving) {
+        move(shard, std::move(holders), receiver);
+      }
+    }
+  }
+}
+
+std::map<ShardId, Holders> TargetChooser::balance() {
+  for (auto& [name, candidate] : candidates_) candidate.copies.clear();  // only loads matter here
+  while (move_a_primary()) continue;
+  if (moves_.empty()) move_backups();
+  return moves_;
+}
+
+}  // namespace quorra

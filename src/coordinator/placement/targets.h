@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/ledger/state.h"
+
+namespace quorra {
+
+using Holders = std::vector<RankName>;
+
+// Decides where shards should be. Pure: it moves nothing, and knows only what it is told.
+class TargetChooser {
+ public:
+  // A rank that may be given shards, and may keep those that it has.
+  struct Candidate {
+    std::string host;
+    std::map<ShardId, Epoch> copies;  // what it already has, and up to which epoch
+  };
+  using Candidates = std::map<RankName, Candidate>;
+
+  TargetChooser(const LedgerState& ledger, Candidates candidates, uint32_t replicas);
+
+  // Contiguous primaries, with each rank's backups spread over the others.
+  std::vector<Place> found();
+  // Moves that keep the holders that are candidates or in `keep`, and replace the rest if they can.
+  // Commits wait until those in `failed` are replaced, so that work is spread as thinly as can be.
+  std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
+                                    const std::set<RankName>& failed);
+  // A round of moves towards even loads and separate hosts. Every holder must be a candidate.
+  std::map<ShardId, Holders> balance();
+
+ private:
+  struct Load {
+    int primaries = 0;
+    int backups = 0;
+    int arriving = 0;
+    int rebuilding = 0;  // its work for the shards that commits are waiting for
+  };
+
+  void count(const Holders& holders, int weight);
+  bool shares_host(const RankName& rank, const Holders& others) const;
+  int clashes(const Holders& holders) const;
+  std::optional<RankName> pick_backup(ShardId shard, const Holders& holders,
+                                      bool urgent = false) const;
+  Holders replace_missing(ShardId shard, Holders holders, bool urgent);
+  bool move_a_primary();
+  void move_backups();
+  void move(ShardId shard, Holders holders, const RankName& receiver);
+
+  const LedgerState& ledger_;
+  Candidates candidates_;
+  uint32_t replicas_;
+  std::map<RankName, Load> loads_;
+  std::map<std::pair<RankName, RankName>, int> pairings_;  // (primary, backup)
+  std::map<ShardId, Holders> moves_;
+};
+
+}  // namespace quorra

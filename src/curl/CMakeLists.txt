@@ -1,1 +1,0 @@
-quorra_module(curl quorra_os CURL::libcurl)

@@ -1,1 +1,0 @@
-quorra_module(directory quorra_os quorra_wire quorra_study)

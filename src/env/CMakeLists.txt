@@ -1,1 +1,0 @@
-quorra_module(env quorra_base)

@@ -1,3 +1,0 @@
-pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET netcdf)
-pkg_check_modules(hdf5 REQUIRED IMPORTED_TARGET hdf5)
-quorra_module(export quorra_http quorra_mesh PkgConfig::netcdf PkgConfig::hdf5)

@@ -1,1 +1,0 @@
-quorra_module(ledger quorra_study)

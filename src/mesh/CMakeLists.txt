@@ -1,3 +1,0 @@
-find_package(pugixml REQUIRED)
-find_package(ZLIB REQUIRED)
-quorra_module(mesh quorra_directory pugixml::pugixml ZLIB::ZLIB)

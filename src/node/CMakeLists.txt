@@ -1,2 +1,0 @@
-quorra_module(node quorra_supervisor quorra_plan quorra_etcd quorra_rank quorra_coordinator
-              quorra_query quorra_launcher)

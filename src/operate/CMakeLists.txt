@@ -1,1 +1,0 @@
-quorra_module(operate quorra_supervisor quorra_plan quorra_http quorra_launcher quorra_report quorra_export quorra_store quorra_query)

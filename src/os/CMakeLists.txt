@@ -1,4 +1,0 @@
-quorra_module(os quorra_env OpenSSL::SSL)
-# Otherwise Asio exports its symbols from the solver's library, and chooses its allocator by the
-# order of each file's includes, so that memory from one is freed by the other.
-target_compile_definitions(quorra_os PUBLIC ASIO_DISABLE_VISIBILITY ASIO_DISABLE_STD_ALIGNED_ALLOC)

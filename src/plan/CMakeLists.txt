@@ -1,1 +1,0 @@
-quorra_module(plan quorra_study)

@@ -1,0 +1,1 @@
+quorra_module(fmt::fmt PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,73 @@
+#include "platform/base/bytes.h"
+
+#if __x86_64__ && __has_include(<xxh_x86dispatch.h>)
+#include <xxh_x86dispatch.h>  // the same functions, on the widest vectors that the processor has
+#else
+#include <xxhash.h>
+#endif
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <new>
+
+#include "platform/base/errors.h"
+#include "platform/base/pool.h"
+
+namespace quorra {
+namespace {
+
+constexpr size_t kPooledFrom = 64 << 10;
+
+// Rounds up, so that buffers of similar sizes can stand in for each other.
+size_t size_class(size_t size) {
+  static const size_t page = Pool::page_bytes();
+  const size_t grain =
+      std::max(page, static_cast<size_t>(double(std::bit_floor(size)) * kBufferRounding));
+  return (size + grain - 1) / grain * grain;
+}
+
+Pool& pool() {
+  static auto* const instance = new Pool;  // Never destroyed: threads may outlive main().
+  return *instance;
+}
+
+}  // namespace
+
+uint64_t checksum(ByteView bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+Buffer Buffer::allocate(size_t size) {
+  Buffer buffer;
+  buffer.size_ = size;
+  if (size >= kPooledFrom) {
+    const size_t taken = size_class(size);
+    buffer.data_.reset(pool().take(taken), [taken](std::byte* memory) {
+      pool().give_back({memory, taken});
+    });
+  } else if (size > 0) {
+    const std::align_val_t alignment{size % kDiskBlock == 0 ? kDiskBlock : kCacheLine};
+    buffer.data_.reset(static_cast<std::byte*>(operator new(size, alignment)),
+                       [alignment](std::byte* memory) { operator delete(memory, alignment); });
+  }
+  return buffer;
+}
+
+Buffer Buffer::copy_of(ByteView bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());  // ranges::copy goes byte by byte
+  return buffer;
+}
+
+Buffer Buffer::slice(size_t offset, size_t size) const {
+  QUORRA_CHECK(offset <= size_ && size <= size_ - offset);
+  Buffer part;
+  part.data_ = {data_, data() + offset};
+  part.size_ = size;
+  return part;
+}
+
+void set_buffer_ceiling(size_t bytes) { pool().set_ceiling(bytes); }
+
+}  // namespace quorra

@@ -1,0 +1,107 @@
+#include "platform/base/pool.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <new>
+#include <utility>
+
+namespace quorra {
+namespace {
+
+constexpr size_t kHugePage = 2 << 20;
+// Some stretches of idle pages are always too short to be of use, so the pool needs some slack.
+constexpr size_t kMostSlack = 256 << 20;
+
+void unmap(const std::vector<MutableBytes>& blocks) {
+  for (MutableBytes block : blocks) munmap(block.data(), block.size());
+}
+
+// Huge pages for small buffers too were slower on a virtual machine (journal/data-path.md).
+std::byte* map_pages(size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return nullptr;
+  // Small pages come more cheaply all at once than one fault at a time.
+  madvise(memory, size, size >= kHugePage ? MADV_HUGEPAGE : MADV_POPULATE_WRITE);
+  return static_cast<std::byte*>(memory);
+}
+
+}  // namespace
+
+size_t Pool::page_bytes() { return getpagesize(); }
+
+std::byte* Pool::take(size_t size) {
+  std::unique_lock lock(mutex_);
+  used_ += size;
+  const size_t former_peak = std::exchange(peak_, std::max(peak_, used_));
+  const auto fit = by_size_.lower_bound({size, nullptr});
+  if (fit != by_size_.end()) return cut_from_idle(fit->second, size).data();
+  const std::vector<MutableBytes> surplus = trim(peak_ + slack() - used_);
+  lock.unlock();
+  unmap(surplus);
+  if (std::byte* memory = map_pages(size)) return memory;
+  lock.lock();
+  used_ -= size;
+  peak_ = std::max(former_peak, used_);
+  throw std::bad_alloc();
+}
+
+void Pool::give_back(MutableBytes block) {
+  const std::lock_guard lock(mutex_);
+  used_ -= block.size();
+  add_idle(block);
+}
+
+void Pool::set_ceiling(size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  ceiling_ = bytes;
+  peak_ = used_;
+  unmap(trim(0));
+}
+
+size_t Pool::slack() const {
+  const size_t headroom = std::max(ceiling_ - std::min(ceiling_, peak_), kLeastBufferSlack);
+  return std::min({peak_ / 8, kMostSlack, headroom}) / page_bytes() * page_bytes();
+}
+
+// The shortest stretches go first, since a longer one can do all that they can.
+std::vector<MutableBytes> Pool::trim(size_t keep) {
+  std::vector<MutableBytes> surplus;
+  while (idle_ > keep) {
+    const auto [size, start] = *by_size_.begin();
+    surplus.push_back(cut_from_idle(start, std::min(size, idle_ - keep)));
+  }
+  return surplus;
+}
+
+void Pool::add_idle(MutableBytes block) {
+  if (block.empty()) return;
+  std::byte* start = block.data();
+  size_t size = block.size();
+  if (by_start_.contains(start + size)) size += remove_idle(start + size).size();
+  if (auto below = by_start_.lower_bound(start); below != by_start_.begin()) {
+    if (--below; below->first + below->second == start) {
+      start = below->first;
+      size += remove_idle(start).size();
+    }
+  }
+  by_start_.emplace(start, size);
+  by_size_.emplace(size, start);
+  idle_ += size;
+}
+
+MutableBytes Pool::remove_idle(std::byte* start) {
+  const size_t size = by_start_.extract(start).mapped();
+  by_size_.erase({size, start});
+  idle_ -= size;
+  return {start, size};
+}
+
+MutableBytes Pool::cut_from_idle(std::byte* start, size_t size) {
+  const MutableBytes stretch = remove_idle(start);
+  add_idle(stretch.first(stretch.size() - size));
+  return stretch.last(size);
+}
+
+}  // namespace quorra

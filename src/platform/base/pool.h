@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "platform/base/bytes.h"
+
+namespace quorra {
+
+// The memory behind large Buffers: a heap of pages that are kept when freed. It cuts and joins
+// them, so that what one size has freed serves any other. Thread-safe.
+class Pool {
+ public:
+  static size_t page_bytes();
+  // `size` is a multiple of page_bytes(). Throws std::bad_alloc.
+  std::byte* take(size_t size);
+  void give_back(MutableBytes block);
+  // See set_buffer_ceiling().
+  void set_ceiling(size_t bytes);
+
+ private:
+  size_t slack() const;
+  // Takes idle pages off the books until at most `keep` bytes are left, and returns them.
+  std::vector<MutableBytes> trim(size_t keep);
+  void add_idle(MutableBytes block);
+  MutableBytes remove_idle(std::byte* start);
+  MutableBytes cut_from_idle(std::byte* start, size_t size);
+
+  std::mutex mutex_;
+  // Stretches of idle pages. No two adjoin.
+  std::map<std::byte*, size_t> by_start_;
+  std::set<std::pair<size_t, std::byte*>> by_size_;
+  size_t idle_ = 0;
+  size_t used_ = 0;
+  size_t peak_ = 0;  // of used_
+  size_t ceiling_ = SIZE_MAX;
+};
+
+}  // namespace quorra

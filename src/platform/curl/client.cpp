@@ -1,0 +1,103 @@
+#include "platform/curl/client.h"
+
+#include <curl/curl.h>
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+
+#include "platform/base/errors.h"
+
+namespace quorra::curl {
+namespace {
+
+constexpr long kMostIdle = 4;
+
+static_assert(CURL_POLL_IN == CURL_CSELECT_IN && CURL_POLL_OUT == CURL_CSELECT_OUT);
+
+}  // namespace
+
+// One of libcurl's sockets, which libcurl closes.
+struct Client::Watch {
+  Watch(OsLoop& loop, int socket) : descriptor(loop.context(), socket) {}
+  ~Watch() { descriptor.release(); }
+
+  asio::posix::stream_descriptor descriptor;
+  int wanted = 0;  // CURL_POLL_IN, CURL_POLL_OUT or both
+  int awaited = 0;
+  Lifetime lifetime;
+};
+
+Client::Call::Call(Client& client, Request request, Done done)
+    : client_(client), transfer_(client.tls_), done_(std::move(done)) {
+  transfer_.prepare(std::move(request));
+  curl_easy_setopt(transfer_.handle_, CURLOPT_PRIVATE, this);
+  QUORRA_CHECK(curl_multi_add_handle(client_.multi_, transfer_.handle_) == CURLM_OK);
+}
+
+Client::Call::~Call() { curl_multi_remove_handle(client_.multi_, transfer_.handle_); }
+
+Client::Client(OsLoop& loop, Tls tls)
+    : loop_(loop), tls_(std::move(tls)), multi_((Transfer::initialise(), curl_multi_init())) {
+  QUORRA_CHECK(multi_ != nullptr);
+  curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMostIdle);
+  curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, on_socket);
+  curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
+  curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, on_timer);
+  curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
+}
+
+Client::~Client() { curl_multi_cleanup(multi_); }
+
+int Client::on_socket(void*, int socket, int wanted, void* self, void*) {
+  Client& client = *static_cast<Client*>(self);
+  if (wanted == CURL_POLL_REMOVE) {
+    client.watches_.erase(socket);
+    return 0;
+  }
+  std::unique_ptr<Watch>& watch = client.watches_[socket];
+  if (!watch) watch = std::make_unique<Watch>(client.loop_, socket);
+  watch->wanted = wanted;
+  client.await(socket, CURL_POLL_IN);
+  client.await(socket, CURL_POLL_OUT);
+  return 0;
+}
+
+int Client::on_timer(void*, long milliseconds, void* self) {
+  Client& client = *static_cast<Client*>(self);
+  client.timer_.emplace();
+  if (milliseconds < 0) return 0;
+  client.loop_.after(std::chrono::milliseconds(milliseconds),
+                     client.timer_->guard([&client] { client.act(CURL_SOCKET_TIMEOUT, 0); }));
+  return 0;
+}
+
+// Acts each time the socket is ready for `event`, for as long as libcurl wants that.
+void Client::await(int socket, int event) {
+  using Descriptor = asio::posix::stream_descriptor;
+  if (!watches_.contains(socket)) return;
+  Watch& watch = *watches_.at(socket);
+  if (!(watch.wanted & event) || (watch.awaited & event)) return;
+  watch.awaited |= event;
+  watch.descriptor.async_wait(
+      event == CURL_POLL_IN ? Descriptor::wait_read : Descriptor::wait_write,
+      watch.lifetime.guard([this, &watch, socket, event](std::error_code) {
+        watch.awaited &= ~event;
+        if (watch.wanted & event) act(socket, event);
+        await(socket, event);
+      }));
+}
+
+void Client::act(int socket, int event) {
+  int count = 0;
+  curl_multi_socket_action(multi_, socket, event, &count);
+  while (const CURLMsg* ended = curl_multi_info_read(multi_, &count)) {
+    Call* call = nullptr;
+    curl_easy_getinfo(ended->easy_handle, CURLINFO_PRIVATE, &call);
+    // Not at once, because the callback may destroy us.
+    loop_.after({}, call->lifetime_.guard([call, code = ended->data.result] {
+      std::exchange(call->done_, nullptr)(call->transfer_.finish(code));
+    }));
+  }
+}
+
+}  // namespace quorra::curl

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "platform/curl/transfer.h"
+#include "platform/os/os_loop.h"
+
+namespace quorra::curl {
+
+// Makes any number of requests at once, on a loop, and keeps a few idle connections for the next.
+// Destroy it before the loop.
+class Client {
+ public:
+  // A request under way. It has no time limit: destroy it to give up, which is allowed inside its
+  // callback too. Destroy it before its Client.
+  class Call {
+   public:
+    using Done = std::function<void(Response)>;
+
+    // `done` is called from the loop, once.
+    Call(Client& client, Request request, Done done);
+    ~Call();
+
+    // Whether any of the request may have reached the server.
+    bool has_sent() const { return transfer_.sent_; }
+
+   private:
+    friend Client;
+
+    Client& client_;
+    Transfer transfer_;
+    Done done_;
+    Lifetime lifetime_;
+  };
+
+  Client(OsLoop& loop, Tls tls);
+  Client(const Client&) = delete;
+  ~Client();
+
+ private:
+  struct Watch;
+
+  static int on_socket(void*, int socket, int wanted, void* self, void*);
+  static int on_timer(void*, long milliseconds, void* self);
+  void await(int socket, int event);
+  void act(int socket, int event);
+
+  OsLoop& loop_;
+  const Tls tls_;
+  void* const multi_;
+  std::map<int, std::unique_ptr<Watch>> watches_;
+  std::optional<Lifetime> timer_;
+};
+
+}  // namespace quorra::curl

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "platform/base/bytes.h"
+
+namespace quorra {
+
+// The disk is full or failing. After one from a write or a sync, the file's contents are unknown.
+class DiskError : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Blocking. Any thread may read while one appends. An open file stays readable when removed.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual uint64_t size() const = 0;
+  // Throws CorruptData if the file ends too soon.
+  virtual void read(uint64_t offset, MutableBytes out) const = 0;
+  virtual void append(std::span<const ByteView> pieces) = 0;
+  // Makes the contents survive a power cut. Once it has failed, it always fails.
+  virtual void sync() = 0;
+  // Makes later reads come from the medium: a cache may hold bytes that a failed sync never stored.
+  virtual void drop_cache() = 0;
+};
+
+// One flat directory. Blocking and thread-safe.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual std::vector<std::string> list() const = 0;
+  // Throws CorruptData if there is no such file.
+  virtual std::shared_ptr<File> open(const std::string& name) = 0;
+  // Replaces any file of that name.
+  virtual std::shared_ptr<File> create(const std::string& name) = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  // Does nothing if there is no such file.
+  virtual void remove(const std::string& name) = 0;
+  // Makes earlier creations, renames and removals survive a power cut.
+  virtual void sync_names() = 0;
+};
+
+}  // namespace quorra

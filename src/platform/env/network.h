@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/base/bytes.h"
+#include "platform/env/loop.h"
+
+namespace quorra {
+
+using Address = std::string;  // host:port
+
+// Of a frame's head, and of its bulk. A head may hold the whole ledger of the longest study.
+constexpr size_t kMaxFramePartBytes = size_t{2} << 30;
+
+// A node never gives its last descriptors to callers, so that it can always open a file or dial.
+constexpr size_t kSpareDescriptors = 64;
+
+// An ordered, authenticated connection between two nodes of one study. It may break at any time,
+// or go silent without breaking. Destroying it closes it and drops what is unsent; no handler is
+// called afterwards. It may be destroyed from inside its own handlers.
+class Link {
+ public:
+  struct Handlers {
+    // `bulk` is the sender's pieces, joined. It was received in place: keep it instead of copying.
+    std::function<void(ByteView head, Buffer bulk)> on_frame;
+    // Called at most once: the link failed to open, was refused, broke or was closed by the peer.
+    std::function<void(const std::string& reason)> on_closed;
+    // Optional. Called when queued_bytes() has fallen to zero after a send.
+    Task on_drained;
+  };
+
+  virtual ~Link() = default;
+  // Call once, before returning to the loop.
+  virtual void start(Handlers handlers) = 0;
+  // Never blocks, and may be called before the link has opened. Callers bound the queue.
+  virtual void send(Bytes head, std::vector<Buffer> bulk) = 0;
+  virtual size_t queued_bytes() const = 0;
+  // When bytes last arrived, even part of a frame; at first, when the link was made.
+  virtual Time last_heard() const = 0;
+};
+
+class Network {
+ public:
+  using Acceptor = std::function<void(std::unique_ptr<Link>)>;
+
+  virtual ~Network() = default;
+  virtual std::unique_ptr<Link> connect(const std::string& address) = 0;
+  // Starts accepting at this node's address. `accept` sees only peers that hold the secret.
+  virtual void listen(Acceptor accept) = 0;
+};
+
+}  // namespace quorra

@@ -1,0 +1,69 @@
+#include "platform/http/request_parser.h"
+
+#include <fmt/core.h>
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include "platform/http/text.h"
+
+namespace quorra::http {
+namespace {
+
+namespace beast = boost::beast::http;
+
+constexpr uint32_t kMostHeadBytes = 32 << 10;
+constexpr uint64_t kMostBodyBytes = 1 << 20;
+
+std::string_view plain(boost::beast::string_view text) { return {text.data(), text.size()}; }
+
+}  // namespace
+
+struct RequestParser::Beast : beast::request_parser<beast::string_body> {};
+
+RequestParser::RequestParser() : beast_(std::make_unique<Beast>()) {
+  beast_->header_limit(kMostHeadBytes);
+  beast_->body_limit(kMostBodyBytes);
+}
+
+RequestParser::~RequestParser() = default;
+
+RequestParser::Progress RequestParser::consume(std::string& input) {
+  while (!beast_->is_done()) {
+    if (input.empty()) return Progress::kNeedsMore;
+    const bool had_head = beast_->is_header_done();
+    boost::beast::error_code error;
+    input.erase(0, beast_->put(boost::asio::const_buffer(input.data(), input.size()), error));
+    // The second test is for headers and chunk sizes that never end.
+    if (error == beast::error::need_more && input.size() <= kMostHeadBytes) {
+      return Progress::kNeedsMore;
+    }
+    if (error == beast::error::body_limit || error == beast::error::header_limit ||
+        error == beast::error::need_more) {
+      throw Error(413,
+                  fmt::format("a request may have {} bytes of headers and {} of body. Split it.",
+                              kMostHeadBytes, kMostBodyBytes));
+    }
+    if (error) throw Error(400, fmt::format("this is not an HTTP request: {}.", error.message()));
+    if (!had_head && beast_->is_header_done()) {
+      take_head();
+      return Progress::kHasHead;
+    }
+  }
+  request_.body = std::move(beast_->get().body());
+  return Progress::kDone;
+}
+
+void RequestParser::take_head() {
+  const auto& head = beast_->get();
+  request_.method = plain(head.method_string());
+  request_.bearer = cut(plain(head[beast::field::authorization]), ' ').second;
+  request_.dialled = plain(head[kUrlHeader]);
+  request_.relayed = plain(head[beast::field::via]).ends_with(" quorra");
+  request_.may_relay = head[beast::field::max_forwards] != "0";
+  parse_target(plain(head.target()), request_);
+}
+
+bool RequestParser::keep_alive() const { return beast_->is_done() && beast_->keep_alive(); }
+
+}  // namespace quorra::http

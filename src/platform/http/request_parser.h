@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "platform/http/message.h"
+
+namespace quorra::http {
+
+// Reads one request, as its bytes arrive.
+class RequestParser {
+ public:
+  enum class Progress { kNeedsMore, kHasHead, kDone };
+
+  RequestParser();
+  ~RequestParser();
+
+  // Removes what it uses from `input`. Stops once at kHasHead, before any of the body.
+  // Throws Error.
+  Progress consume(std::string& input);
+  // From kHasHead on; with its body at kDone.
+  Request& request() { return request_; }
+  bool keep_alive() const;
+
+ private:
+  struct Beast;
+  void take_head();
+
+  std::unique_ptr<Beast> beast_;
+  Request request_;
+};
+
+}  // namespace quorra::http

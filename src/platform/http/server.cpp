@@ -1,0 +1,202 @@
+#include "platform/http/server.h"
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "platform/http/connection.h"
+#include "platform/os/address.h"
+#include "platform/os/certificates.h"
+#include "platform/os/os_loop.h"
+
+namespace quorra::http {
+namespace {
+
+using asio::ip::tcp;
+
+asio::ssl::context tls_context(const Certificate& certificate, bool serves) {
+  asio::ssl::context context(serves ? asio::ssl::context::tls_server
+                                    : asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  if (serves) {
+    context.use_certificate_chain(asio::buffer(certificate.certificate));
+    context.use_private_key(asio::buffer(certificate.private_key), asio::ssl::context::pem);
+  } else {
+    context.add_certificate_authority(asio::buffer(certificate.authority));
+    context.set_verify_mode(asio::ssl::verify_peer);
+  }
+  return context;
+}
+
+tcp::acceptor listen_at(asio::io_context& context, HostPort& address) {
+  Descriptor socket = bind_socket(address);
+  const bool v4 = Endpoint::local_end_of(socket.get()).any.sa_family == AF_INET;
+  tcp::acceptor acceptor(context, v4 ? tcp::v4() : tcp::v6(), socket.release());
+  acceptor.listen();
+  return acceptor;
+}
+
+// Lets replies find the server's loop for as long as there is one.
+struct Mailbox {
+  void post(Task task) {
+    const std::lock_guard lock(mutex);
+    if (loop) loop->after({}, std::move(task));
+  }
+  void close() {
+    const std::lock_guard lock(mutex);
+    loop = nullptr;
+  }
+
+  Loop* loop;
+  std::mutex mutex;
+};
+
+}  // namespace
+
+class Server::Listener final : public Connection::Owner {
+ public:
+  explicit Listener(ServerConfig config)
+      : config_(std::move(config)),
+        address_(HostPort::parse(config_.bind_address)),
+        acceptor_(listen_at(loop_.context(), address_)),
+        url_(config_.credentials.tls ? "https://" : "http://") {
+    if (!config_.host.empty()) address_.host = config_.host;
+    url_ += address_.text();
+    for (const auto& [name, value] : config_.headers) headers_ += name + ": " + value + "\r\n";
+    // Browsers reach a cluster through a tunnel, under the last two names.
+    const Certificate certificate = issue_certificate(config_.credentials, kTlsPurpose,
+                                                      {address_.host, "localhost", "127.0.0.1"});
+    serving_tls_ = tls_context(certificate, true);
+    asking_tls_ = tls_context(certificate, false);
+  }
+
+  ~Listener() override { stop(); }
+
+  void stop() {
+    mailbox_->close();
+    loop_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  const std::string& url() const { return url_; }
+
+  void start(Handlers handlers) {
+    handlers_ = std::move(handlers);
+    accept();
+    thread_ = std::thread([this] { loop_.run(); });
+  }
+
+  void reclaim_bulk() {
+    mailbox_->post([this] {
+      drop_first([](const Connection& one) { return one.holds_bulk() && one.dawdling(); });
+    });
+  }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this](std::error_code error, tcp::socket tcp) {
+      if (error == asio::error::operation_aborted) return;
+      if (error || connections_.size() >= config_.most_connections) make_room();
+      if (error) return loop_.after(10ms, [this] { accept(); });  // out of descriptors
+      auto socket = std::make_unique<Socket>(std::move(tcp), *serving_tls_);
+      const uint64_t id = next_id_++;
+      connections_.try_emplace(id, *this, id, std::move(socket))
+          .first->second.start(!config_.credentials.tls);
+      accept();
+    });
+  }
+
+  // Everyone is a stranger at first, so strangers keep a quarter of the places.
+  void make_room() {
+    const auto is_stranger = [](const Connection& one) {
+      return one.phase() == Connection::Phase::kStranger;
+    };
+    const size_t strangers = std::ranges::count_if(
+        connections_, [&](const auto& one) { return is_stranger(one.second); });
+    const bool crowding = 4 * strangers > connections_.size();
+    drop_first([&](const Connection& one) { return is_stranger(one) == crowding; });
+  }
+
+  // Drops the least deserving of the connections that are `eligible`. Returns false if none is.
+  bool drop_first(const std::function<bool(const Connection&)>& eligible) {
+    std::optional<std::tuple<Connection::Phase, Time, uint64_t>> first;
+    for (const auto& [id, connection] : connections_) {
+      const std::tuple standing(connection.phase(), connection.since(), id);
+      if (eligible(connection) && (!first || standing < first)) first = standing;
+    }
+    if (first) drop(std::get<uint64_t>(*first));
+    return first.has_value();
+  }
+
+  void respond(uint64_t id, Response response) {
+    if (!connections_.contains(id)) return;
+    while (unsent_text_bytes() + response.text.size() > config_.most_text_bytes &&
+           drop_first([](const Connection& one) { return one.text_bytes() > 0; })) {
+    }
+    connections_.at(id).respond(std::move(response));
+  }
+
+  size_t unsent_text_bytes() const {
+    size_t bytes = 0;
+    for (const auto& [id, connection] : connections_) bytes += connection.text_bytes();
+    return bytes;
+  }
+
+  void enforce_deadlines() {
+    for (auto next = connections_.begin(); next != connections_.end();) {
+      (next++)->second.enforce_deadline();
+    }
+  }
+
+  void admit(Request& request) override {
+    if (!request.dialled.empty() && request.dialled != url_) {
+      throw Error(kMisdirected, "something at " + request.dialled +
+                                    " passes connections on to a coordinator elsewhere");
+    }
+    handlers_.admit(request);
+  }
+
+  void handle(uint64_t id, Request request) override {
+    const auto replied = std::make_shared<std::atomic_flag>();
+    handlers_.handle(std::move(request),
+                     [this, id, replied, mailbox = mailbox_](Response response) {
+                       if (replied->test_and_set()) return;
+                       mailbox->post([this, id, response = std::move(response)]() mutable {
+                         respond(id, std::move(response));
+                       });
+                     });
+  }
+
+  void drop(uint64_t id) override { connections_.erase(id); }
+
+  std::unique_ptr<Socket> new_socket() override {
+    return std::make_unique<Socket>(tcp::socket(loop_.context()), *asking_tls_);
+  }
+
+  const std::string& common_headers() const override { return headers_; }
+
+  ServerConfig config_;
+  std::optional<asio::ssl::context> serving_tls_;
+  std::optional<asio::ssl::context> asking_tls_;
+  OsLoop loop_;
+  std::shared_ptr<Mailbox> mailbox_{new Mailbox{&loop_}};
+  HostPort address_;
+  tcp::acceptor acceptor_;
+  std::string url_;
+  std::string headers_;
+  Handlers handlers_;
+  std::map<uint64_t, Connection> connections_;
+  uint64_t next_id_ = 0;
+  Ticker deadlines_{loop_, 250ms, [this] { enforce_deadlines(); }};
+  std::thread thread_;
+};
+
+Server::Server(ServerConfig config) : listener_(std::make_unique<Listener>(std::move(config))) {}
+Server::~Server() = default;
+
+const std::string& Server::url() const { return listener_->url(); }
+void Server::start(Handlers handlers) { listener_->start(std::move(handlers)); }
+void Server::stop() { listener_->stop(); }
+void Server::reclaim_bulk() { listener_->reclaim_bulk(); }
+
+}  // namespace quorra::http

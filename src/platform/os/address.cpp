@@ -1,0 +1,103 @@
+#include "platform/os/address.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+
+#include "platform/base/errors.h"
+
+namespace quorra {
+
+HostPort HostPort::parse(const std::string& text) {
+  const size_t colon = text.rfind(':');
+  if (colon != std::string::npos && colon > 0) {
+    HostPort address{text.substr(0, colon)};
+    if (address.host.starts_with('[') && address.host.ends_with(']')) {
+      address.host = address.host.substr(1, colon - 2);
+    }
+    const char* end = text.data() + text.size();
+    const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, address.port);
+    if (error == std::errc() && stop == end) return address;
+  }
+  throw NetworkError(fmt::format("\"{}\" is not an address of the form host:port", text));
+}
+
+std::string HostPort::text() const {
+  const bool v6 = host.find(':') != std::string::npos;
+  return (v6 ? "[" + host + "]" : host) + ":" + std::to_string(port);
+}
+
+bool HostPort::is_numeric() const {
+  in6_addr ignored;
+  return inet_pton(AF_INET, host.c_str(), &ignored) || inet_pton(AF_INET6, host.c_str(), &ignored);
+}
+
+Endpoint Endpoint::local_end_of(int socket) {
+  Endpoint endpoint;
+  socklen_t size = sizeof endpoint;
+  getsockname(socket, &endpoint.any, &size);
+  return endpoint;
+}
+
+Endpoint Endpoint::remote_end_of(int socket) {
+  Endpoint endpoint;
+  socklen_t size = sizeof endpoint;
+  if (getpeername(socket, &endpoint.any, &size) != 0) throw NetworkError(error_text());
+  return endpoint;
+}
+
+bool Endpoint::is_loopback() const {
+  if (any.sa_family == AF_INET) return ntohl(v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  return IN6_IS_ADDR_LOOPBACK(&v6.sin6_addr);
+}
+
+std::vector<Endpoint> resolve(const HostPort& address) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const std::string port = std::to_string(address.port);
+  addrinfo* found = nullptr;
+  if (getaddrinfo(address.host.c_str(), port.c_str(), &hints, &found) != 0) return {};
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* entry = found; entry; entry = entry->ai_next) {
+    std::memcpy(&endpoints.emplace_back().v6, entry->ai_addr, entry->ai_addrlen);
+  }
+  freeaddrinfo(found);
+  std::ranges::stable_partition(endpoints, [](auto& end) { return end.any.sa_family == AF_INET; });
+  return endpoints;
+}
+
+Descriptor open_socket(const Endpoint& endpoint) {
+  Descriptor opened(socket(endpoint.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // Loopback has no congestion, but BBR would still pace it, with a timer for each packet. Anyone
+  // may choose Reno. Once a socket has connected, its pacing can no longer be turned off.
+  constexpr std::string_view kUnpaced = "reno";
+  if (opened && endpoint.is_loopback()) {
+    setsockopt(opened.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+  }
+  return opened;
+}
+
+Descriptor bind_socket(HostPort& address) {
+  std::string problem = "the host name is unknown";
+  for (const Endpoint& endpoint : resolve(address)) {
+    Descriptor socket = open_socket(endpoint);
+    const int on = 1;
+    if (socket && setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
+        bind(socket.get(), &endpoint.any, endpoint.size()) == 0) {
+      address.port = Endpoint::local_end_of(socket.get()).port();
+      return socket;
+    }
+    problem = error_text();
+  }
+  throw UserError(
+      fmt::format("cannot listen at {}: {}.\n  This node has not started.\n  Name an "
+                  "address of this machine, with a free port, or with port 0 for any.",
+                  address.text(), problem));
+}
+
+}  // namespace quorra

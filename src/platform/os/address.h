@@ -1,0 +1,50 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "platform/os/descriptor.h"
+
+namespace quorra {
+
+// A connection could not be made, or has broken or been closed.
+class NetworkError : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct HostPort {
+  // From "host:port" or "[host]:port". Throws NetworkError.
+  static HostPort parse(const std::string& text);
+  std::string text() const;
+  bool is_numeric() const;
+
+  std::string host;
+  uint16_t port = 0;
+};
+
+union Endpoint {
+  static Endpoint local_end_of(int socket);
+  static Endpoint remote_end_of(int socket);
+  socklen_t size() const { return any.sa_family == AF_INET ? sizeof v4 : sizeof v6; }
+  uint16_t port() const { return ntohs(any.sa_family == AF_INET ? v4.sin_port : v6.sin6_port); }
+  bool is_loopback() const;
+
+  sockaddr_in6 v6{};
+  sockaddr_in v4;
+  sockaddr any;
+};
+
+// IPv4 first; none if the name is unknown. Blocks, unless the address is numeric.
+std::vector<Endpoint> resolve(const HostPort& address);
+
+// A TCP socket that never blocks and closes on exec, or nothing (see errno).
+Descriptor open_socket(const Endpoint& endpoint);
+
+// Binds a socket to `address`, and sets its port if that was 0. Until it listens, it only reserves
+// the port: another socket with SO_REUSEADDR may listen there. Throws UserError.
+Descriptor bind_socket(HostPort& address);
+
+}  // namespace quorra

@@ -1,0 +1,39 @@
+#include "platform/os/credentials.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <sys/random.h>
+
+#include <cerrno>
+
+#include "platform/base/codec.h"
+
+namespace quorra {
+
+Digest keyed_digest(ByteView key, ByteView message) {
+  Digest digest;
+  const void* key_data = key.empty() ? digest.data() : key.data();  // OpenSSL refuses null.
+  QUORRA_CHECK(HMAC(EVP_sha256(), key_data, key.size(),
+                    reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                    reinterpret_cast<unsigned char*>(digest.data()), nullptr));
+  return digest;
+}
+
+Digest derive_key(const Credentials& credentials, std::string_view purpose) {
+  const std::vector<std::string> context{"quorra", std::string(purpose), credentials.study_id};
+  return keyed_digest(bytes_of(credentials.secret), encode(context));
+}
+
+bool same_secret(ByteView a, ByteView b) {
+  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+void fill_random(MutableBytes out) {
+  while (!out.empty()) {
+    const ssize_t count = getrandom(out.data(), out.size(), 0);
+    QUORRA_CHECK(count > 0 || errno == EINTR);
+    if (count > 0) out = out.subspan(count);
+  }
+}
+
+}  // namespace quorra

@@ -1,0 +1,218 @@
+#include "platform/os/files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <mutex>
+#include <random>
+#include <utility>
+
+#include "platform/base/errors.h"
+#include "platform/os/descriptor.h"
+#include "platform/os/descriptor_limit.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void fail(std::string_view action, const fs::path& path, int error) {
+  throw UserError(
+      fmt::format("cannot {} {}: {}.\n  Check that its disk has room, and that you may "
+                  "write there.",
+                  action, path.string(), std::strerror(error)));
+}
+
+void sync_name_of(const fs::path& path) {
+  const int folder = open_file(fs::absolute(path).parent_path().c_str(), O_RDONLY);
+  if (folder < 0) return;
+  ::fsync(folder);
+  ::close(folder);
+}
+
+void make_folder_of(const fs::path& path) {
+  const fs::path folder = fs::absolute(path).parent_path();
+  if (!make_folder(folder)) fail("create", folder, errno);
+}
+
+bool write_all(int descriptor, std::string_view contents) {
+  while (!contents.empty()) {
+    const ssize_t written = ::write(descriptor, contents.data(), contents.size());
+    if (written < 0 && errno != EINTR) return false;
+    if (written > 0) contents.remove_prefix(written);
+  }
+  return true;
+}
+
+void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
+  make_folder_of(path);
+  const fs::path folder = fs::absolute(path).parent_path();
+  const fs::path draft =
+      folder / fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
+  const Descriptor file(open_file(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode));
+  if (!file) fail("write", path, errno);
+  const bool done = write_all(file.get(), contents(file.get())) &&
+                    (!sync || ::fsync(file.get()) == 0) &&
+                    ::rename(draft.c_str(), path.c_str()) == 0;
+  const int error = errno;
+  if (!done) {
+    ::unlink(draft.c_str());
+    fail("write", path, error);
+  }
+}
+
+// Closing any descriptor of a file drops the process's lock on it, so these must not be opened.
+std::mutex held_mutex;
+std::map<int, fs::path> held_by_descriptor;
+
+// The caller has held_mutex.
+std::optional<int> descriptor_holding(const fs::path& path) {
+  for (const auto& [descriptor, held] : held_by_descriptor) {
+    if (held == path) return descriptor;
+  }
+  return std::nullopt;
+}
+
+struct flock whole_file() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+}
+
+}  // namespace
+
+bool make_folder(const fs::path& folder) {
+  if (::access(folder.c_str(), F_OK) == 0) return true;
+  const fs::path above = fs::absolute(folder).parent_path();
+  struct stat status;
+  if (!make_folder(above) || ::stat(above.c_str(), &status) != 0) return false;
+  const bool shared = (status.st_mode & 07777) == kOpenToGroup;
+  if (::mkdir(folder.c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
+  sync_name_of(folder);
+  return true;
+}
+
+std::optional<std::string> read_file(const fs::path& path) {
+  const int descriptor = open_file(path.c_str(), O_RDONLY);
+  if (descriptor < 0) return std::nullopt;
+  std::string contents;
+  char block[16384];
+  ssize_t size;
+  while ((size = TEMP_FAILURE_RETRY(::read(descriptor, block, sizeof block))) > 0) {
+    contents.append(block, size);
+  }
+  const int error = errno;
+  ::close(descriptor);
+  errno = error;
+  return size == 0 ? std::optional(contents) : std::nullopt;
+}
+
+std::map<std::string, std::string> read_folder(const fs::path& folder) {
+  std::map<std::string, std::string> files;
+  std::error_code error;
+  for (fs::directory_iterator entry = open_folder(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with('.')) continue;
+    if (auto contents = read_file(entry->path())) files[name] = std::move(*contents);
+  }
+  return files;
+}
+
+void replace_file(const fs::path& path, std::string_view contents, int mode) {
+  replace(
+      path, [=](int) { return contents; }, mode, true);
+  sync_name_of(path);
+}
+
+void replace_file(const fs::path& path, const std::function<std::string(int)>& contents) {
+  replace(path, contents, 0644, true);
+  sync_name_of(path);
+}
+
+void replace_hint(const fs::path& path, std::string_view contents) {
+  replace(
+      path, [=](int) { return contents; }, 0644, false);
+}
+
+FileLock::FileLock(const fs::path& path) : path_(path) {
+  make_folder_of(path);
+  descriptor_ = open_file(path.c_str(), O_RDWR | O_CREAT, 0640);
+  if (descriptor_ < 0) fail("open", path, errno);
+}
+
+FileLock::FileLock(FileLock&& other) noexcept
+    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+
+FileLock& FileLock::operator=(FileLock other) noexcept {
+  std::swap(path_, other.path_);
+  std::swap(descriptor_, other.descriptor_);
+  return *this;
+}
+
+FileLock::~FileLock() {
+  if (descriptor_ < 0) return;
+  const std::lock_guard guard(held_mutex);
+  held_by_descriptor.erase(descriptor_);
+  ::close(descriptor_);
+}
+
+bool FileLock::lock(int command) {
+  struct flock range = whole_file();
+  if (TEMP_FAILURE_RETRY(::fcntl(descriptor_, command, &range)) != 0) {
+    if (errno != EACCES && errno != EAGAIN) fail("lock", path_, errno);
+    return false;
+  }
+  const std::lock_guard guard(held_mutex);
+  held_by_descriptor[descriptor_] = path_;
+  return true;
+}
+
+std::optional<FileLock> FileLock::try_take(const fs::path& path) {
+  FileLock lock(path);
+  return lock.lock(F_SETLK) ? std::optional(std::move(lock)) : std::nullopt;
+}
+
+FileLock FileLock::take(const fs::path& path) {
+  FileLock lock(path);
+  lock.lock(F_SETLKW);
+  return lock;
+}
+
+bool FileLock::is_lost(const fs::path& path) {
+  const std::lock_guard guard(held_mutex);
+  const std::optional<int> descriptor = descriptor_holding(path);
+  if (!descriptor) return false;
+  struct stat named, held;
+  if (::stat(path.c_str(), &named) != 0) return errno == ENOENT;
+  if (::fstat(*descriptor, &held) != 0) return errno == ESTALE;
+  return named.st_ino != held.st_ino;
+}
+
+bool FileLock::retake(const fs::path& path) {
+  std::optional<int> descriptor;
+  {
+    // The new file takes over the old descriptor, which some FileLock may still own.
+    const FileLock fresh(path);
+    const std::lock_guard guard(held_mutex);
+    descriptor = descriptor_holding(path);
+    if (!descriptor) return false;
+    if (::dup3(fresh.descriptor_, *descriptor, O_CLOEXEC) < 0) fail("lock", path, errno);
+  }
+  struct flock range = whole_file();
+  return TEMP_FAILURE_RETRY(::fcntl(*descriptor, F_SETLK, &range)) == 0;
+}
+
+std::optional<int> FileLock::holder(const fs::path& path) {
+  const std::lock_guard guard(held_mutex);
+  if (descriptor_holding(path)) return ::getpid();
+  const int descriptor = open_file(path.c_str(), O_RDONLY);
+  if (descriptor < 0) return lacks_descriptors(errno) ? std::optional(0) : std::nullopt;
+  struct flock range = whole_file();
+  const bool held = ::fcntl(descriptor, F_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+  ::close(descriptor);
+  return held ? std::optional(std::max(range.l_pid, 0)) : std::nullopt;
+}
+
+}  // namespace quorra

@@ -1,0 +1,78 @@
+#include "platform/os/handshake.h"
+
+#include <fmt/core.h>
+
+#include "platform/os/os_network.h"
+
+namespace quorra {
+namespace {
+
+constexpr std::array<char, 6> kMagic{'Q', 'U', 'O', 'R', 'R', 'A'};
+
+ByteView raw(const auto& value) { return std::as_bytes(std::span(&value, 1)); }
+
+[[noreturn]] void refuse(std::string_view why) {
+  throw HandshakeError(fmt::format("{}: {}", kHandshakeRefused, why));
+}
+
+}  // namespace
+
+LinkKey::LinkKey(const Credentials& credentials)
+    : key(derive_key(credentials, "link")),
+      study(checksum(bytes_of(credentials.study_id))),
+      tls(credentials.tls) {}
+
+Handshake::Handshake(const LinkKey& key, Side side, const RawEndpoint& listener)
+    : key_(key.key), mine_{kMagic, key.version, key.study, side, key.tls, listener} {
+  fill_random(mine_.nonce);
+  if (side == Side::kDialer) say(raw(mine_));
+}
+
+MutableBytes Handshake::gap() {
+  const size_t end = received_ < sizeof(Hello) ? sizeof(Hello) : sizeof(Greeting);
+  return std::as_writable_bytes(std::span(&theirs_, 1)).first(end).subspan(received_);
+}
+
+void Handshake::filled(size_t count) {
+  if (count == 0) return;
+  received_ += count;
+  if (received_ == sizeof(Hello)) on_hello();
+  if (received_ == sizeof(Greeting)) on_proof();
+}
+
+void Handshake::on_hello() {
+  const Hello& hello = theirs_.hello;
+  if (hello.magic != kMagic) throw HandshakeError("the peer is not a Quorra process");
+  if (mine_.side == Side::kListener) say(raw(mine_));
+  if (hello.version != mine_.version) {
+    refuse(fmt::format("the peer speaks protocol {}, not {}; use one release of Quorra throughout",
+                       hello.version, mine_.version));
+  }
+  // TCP can connect a socket to itself, when it dials a free port of its own host.
+  if (hello.side == mine_.side) throw HandshakeError("nothing is listening there");
+  if (hello.study != mine_.study) refuse("the peer belongs to another study");
+  if (hello.tls != mine_.tls) refuse("one side uses TLS and the other does not; make them agree");
+  // Whoever took over a dead node's port could pass the proofs on, and then own the connection.
+  if (!mine_.tls && hello.listener != mine_.listener) {
+    refuse("the connection passes through a proxy or address translation, which needs TLS on");
+  }
+  if (mine_.side == Side::kListener) say(proof_by(Side::kListener));
+}
+
+void Handshake::on_proof() {
+  const Side other = mine_.side == Side::kDialer ? Side::kListener : Side::kDialer;
+  if (!same_secret(theirs_.proof, proof_by(other))) {
+    refuse("the peer has a different secret; use the one in this study's directory");
+  }
+  if (mine_.side == Side::kDialer) say(proof_by(Side::kDialer));
+}
+
+Digest Handshake::digest(std::string_view label) const {
+  const bool dialing = mine_.side == Side::kDialer;
+  std::string transcript(text_of(raw(dialing ? mine_ : theirs_.hello)));
+  transcript += text_of(raw(dialing ? theirs_.hello : mine_));
+  transcript += label;
+  return keyed_digest(key_, bytes_of(transcript));
+}
+
+}  // namespace quorra

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <stdexcept>
+
+#include "platform/os/credentials.h"
+
+namespace quorra {
+
+// Raise it with any change to frames or messages that an older process would misread.
+constexpr uint16_t kProtocolVersion = 5;
+
+// An IPv6 address (or an IPv4 one mapped to it) and a port, in network order.
+using RawEndpoint = std::array<std::byte, 18>;
+
+// What handshakes need of the credentials, worked out once.
+struct LinkKey {
+  explicit LinkKey(const Credentials& credentials);
+
+  Digest key;
+  uint64_t study;
+  bool tls;
+  uint16_t version = kProtocolVersion;
+};
+
+// The message says why, and begins with kHandshakeRefused if trying again cannot help.
+class HandshakeError : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// One side of the exchange in which both prove that they hold the secret (docs/guide/security.md).
+// It does no I/O.
+class Handshake {
+ public:
+  enum class Side : uint8_t { kDialer = 1, kListener = 2 };
+
+  // `listener` is the listening end of the connection, as this side sees it.
+  Handshake(const LinkKey& key, Side side, const RawEndpoint& listener);
+
+  // Where the peer's next bytes belong. Empty once the peer has proved itself.
+  MutableBytes gap();
+  // Notes that the gap's first `count` bytes have been filled. Throws HandshakeError.
+  void filled(size_t count);
+  // Bytes that must now be sent, even after an error: they tell the peer what is wrong.
+  Bytes take_output() { return std::move(output_); }
+  // Known only to the two sides, and new for each connection.
+  Digest session_key() const { return digest("session"); }
+
+ private:
+  // The size and the first two members must be the same in every version.
+  struct Hello {
+    std::array<char, 6> magic;
+    uint16_t version;
+    uint64_t study;
+    Side side;
+    uint8_t tls;
+    RawEndpoint listener;
+    std::array<std::byte, 28> nonce;
+  };
+  struct Greeting {
+    Hello hello;
+    Digest proof;
+  };
+  static_assert(sizeof(Greeting) == 96);
+
+  void on_hello();
+  void on_proof();
+  void say(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
+  Digest digest(std::string_view label) const;
+  Digest proof_by(Side side) const { return digest(side == Side::kDialer ? "dialer" : "listener"); }
+
+  const Digest key_;
+  Hello mine_;
+  Greeting theirs_{};
+  size_t received_ = 0;
+  Bytes output_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,202 @@
+#include "platform/os/os_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+#include <mutex>
+#include <ranges>
+
+#include "platform/base/errors.h"
+#include "platform/os/descriptor_limit.h"
+
+namespace quorra {
+namespace {
+
+// Large transfers bypass the page cache, which costs more than a copy does, and whose backlog of
+// dirty pages would hold up small syncs (journal/disk-path.md). They go in whole blocks.
+constexpr size_t kDirectReadFrom = 64 << 10;
+constexpr size_t kDirectWriteFrom = 128 << 10;
+
+// Aligned memory for this thread's transfers.
+MutableBytes transfer_room() {
+  thread_local const Buffer room = Buffer::allocate(2 << 20);
+  return room.writable();
+}
+
+bool is_aligned(const std::byte* memory) {
+  return reinterpret_cast<uintptr_t>(memory) % kDiskBlock == 0;
+}
+
+// Copies pieces out as one stream.
+class Gatherer {
+ public:
+  explicit Gatherer(std::span<const ByteView> pieces) {
+    for (ByteView piece : pieces | std::views::reverse) {
+      left_ += piece.size();
+      if (!pieces_.empty() && piece.data() + piece.size() == pieces_.back().data()) {
+        pieces_.back() = {piece.data(), piece.size() + pieces_.back().size()};
+      } else if (!piece.empty()) {
+        pieces_.push_back(piece);
+      }
+    }
+  }
+
+  size_t left() const { return left_; }
+
+  // The next bytes, as far as they lie in whole aligned blocks already. They are not taken.
+  std::vector<iovec> blocks_in_place() const {
+    std::vector<iovec> parts;
+    for (ByteView piece : pieces_ | std::views::reverse | std::views::take(IOV_MAX)) {
+      const size_t blocks = piece.size() / kDiskBlock * kDiskBlock;
+      if (blocks == 0 || !is_aligned(piece.data())) break;
+      parts.push_back({const_cast<std::byte*>(piece.data()), blocks});
+      if (blocks < piece.size()) break;
+    }
+    return parts;
+  }
+
+  void skip(size_t count) {
+    left_ -= count;
+    for (; count > 0 && count >= pieces_.back().size(); pieces_.pop_back()) {
+      count -= pieces_.back().size();
+    }
+    if (count > 0) pieces_.back() = pieces_.back().subspan(count);
+  }
+
+  // The next bytes, up to `most` and to what fits in transfer_room(), where they are put.
+  ByteView take(size_t most) {
+    const MutableBytes out = transfer_room().first(std::min({most, left_, transfer_room().size()}));
+    for (size_t filled = 0; filled < out.size();) {
+      const size_t count = std::min(pieces_.back().size(), out.size() - filled);
+      std::copy_n(pieces_.back().data(), count, out.data() + filled);
+      filled += count;
+      skip(count);
+    }
+    return out;
+  }
+
+ private:
+  std::vector<ByteView> pieces_;  // the last first, and joined where they adjoin
+  size_t left_ = 0;
+};
+
+class OsFile final : public File {
+ public:
+  OsFile(Descriptor file, std::filesystem::path path)
+      : file_(std::move(file)), path_(std::move(path)) {}
+
+  uint64_t size() const override {
+    struct stat status;
+    if (fstat(file_.get(), &status) != 0) throw_disk_error("examine", path_, errno);
+    return status.st_size;
+  }
+
+  void read(uint64_t offset, MutableBytes out) const override {
+    const bool possible = offset < INT64_MAX - kDiskBlock - out.size();
+    Descriptor direct = out.size() >= kDirectReadFrom ? open_direct() : Descriptor();
+    while (!out.empty()) {
+      const ssize_t count = !possible ? 0
+                            : direct  ? read_direct(direct, offset, out)
+                                      : pread(file_.get(), out.data(), out.size(), offset);
+      if (count > 0) {
+        out = out.subspan(count);
+        offset += count;
+      } else if (count == 0) {
+        throw CorruptData(path_.string() + " ends too soon");
+      } else if (errno != EINTR && !std::exchange(direct, Descriptor())) {
+        throw_disk_error("read", path_, errno);
+      }
+    }
+  }
+
+  void append(std::span<const ByteView> pieces) override {
+    Gatherer source(pieces);
+    uint64_t end = size();
+    if (Descriptor direct = source.left() >= kDirectWriteFrom ? open_direct() : Descriptor()) {
+      write_cached(source.take(-end % kDiskBlock), end);
+      while (source.left() >= kDiskBlock) {
+        if (write_in_place(direct, source, end)) continue;
+        const ByteView blocks = source.take(source.left() / kDiskBlock * kDiskBlock);
+        const size_t count =
+            std::max<ssize_t>(pwrite(direct.get(), blocks.data(), blocks.size(), end), 0);
+        end += count;
+        write_cached(blocks.subspan(count), end);  // Succeeds where it could not, or tells why.
+      }
+    }
+    while (source.left() > 0) write_cached(source.take(SIZE_MAX), end);
+  }
+
+  void sync() override {
+    std::lock_guard lock(sync_mutex_);  // The kernel tells only one caller of each failure.
+    if (failure_ == 0 && fdatasync(file_.get()) != 0) failure_ = errno;
+    if (failure_ != 0) throw_disk_error("sync", path_, failure_);
+  }
+
+  void drop_cache() override { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+ private:
+  // Nothing, if the file system has no direct I/O. It works on a removed file too.
+  Descriptor open_direct() const {
+    const std::string self = fmt::format("/proc/self/fd/{}", file_.get());
+    return Descriptor(open(self.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
+  }
+
+  // Like pread().
+  static ssize_t read_direct(const Descriptor& direct, uint64_t offset, MutableBytes out) {
+    if (offset % kDiskBlock == 0 && is_aligned(out.data()) && out.size() >= kDiskBlock) {
+      return pread(direct.get(), out.data(), out.size() & -kDiskBlock, offset);
+    }
+    const MutableBytes room = transfer_room();
+    const size_t skipped = offset % kDiskBlock;
+    const size_t wanted =
+        std::min(room.size(), (skipped + out.size() + kDiskBlock - 1) & -kDiskBlock);
+    const ssize_t count = pread(direct.get(), room.data(), wanted, offset - skipped);
+    if (count <= static_cast<ssize_t>(skipped)) return std::min<ssize_t>(count, 0);
+    return std::copy_n(&room[skipped], std::min(count - skipped, out.size()), out.data()) -
+           out.data();
+  }
+
+  // False if nothing could be written without a copy.
+  static bool write_in_place(const Descriptor& direct, Gatherer& source, uint64_t& end) {
+    const std::vector<iovec> parts = source.blocks_in_place();
+    const ssize_t count =
+        parts.empty() ? 0 : pwritev(direct.get(), parts.data(), parts.size(), end);
+    if (count <= 0) return false;
+    source.skip(count);
+    end += count;
+    return true;
+  }
+
+  void write_cached(ByteView bytes, uint64_t& end) {
+    while (!bytes.empty()) {
+      const ssize_t count = pwrite(file_.get(), bytes.data(), bytes.size(), end);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) throw_disk_error("write", path_, errno);
+      bytes = bytes.subspan(count);
+      end += count;
+    }
+  }
+
+  const Descriptor file_;
+  const std::filesystem::path path_;
+  std::mutex sync_mutex_;
+  int failure_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path) {
+  return std::make_shared<OsFile>(std::move(file), std::move(path));
+}
+
+void throw_disk_error(std::string_view action, const std::filesystem::path& path, int code) {
+  const char* remedy = lacks_descriptors(code) ? ". The disk may be sound: raise `ulimit -Hn`" : "";
+  throw DiskError(
+      fmt::format("cannot {} {}: {}{}", action, path.string(), error_text(code), remedy));
+}
+
+}  // namespace quorra

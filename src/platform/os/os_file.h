@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "platform/env/disk.h"
+#include "platform/os/descriptor.h"
+
+namespace quorra {
+
+// `file` is open for reading and writing. `path` is only for messages.
+std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path);
+
+[[noreturn]] void throw_disk_error(std::string_view action, const std::filesystem::path& path,
+                                   int code);
+
+}  // namespace quorra

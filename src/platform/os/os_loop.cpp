@@ -1,0 +1,123 @@
+#include "platform/os/os_loop.h"
+
+#include <sched.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <map>
+
+#include "platform/os/credentials.h"
+#include "platform/os/thread_pool.h"
+
+namespace quorra {
+namespace {
+
+// A third of the usual share of a busy core: enough that checkpoints and viewers never starve.
+constexpr int kLowPriority = 5;
+constexpr unsigned kLookupThreads = 4;
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::max(1u, std::thread::hardware_concurrency());
+}
+
+}  // namespace
+
+struct OsLoop::Parts {
+  explicit Parts(LaneSizes sizes)
+      : lanes{{"compute", sizes.compute ? sizes.compute : usable_cores()},
+              {"commit-disk", sizes.commit_disk},
+              {"background", sizes.background, kLowPriority},
+              {"query", sizes.query, kLowPriority}} {}
+
+  void schedule(Time due, Task task) {
+    const auto position = timed_tasks.emplace(due, std::move(task));
+    if (position == timed_tasks.begin()) set_alarm();
+  }
+
+  void set_alarm() {
+    alarm.expires_at(timed_tasks.begin()->first);
+    alarm.async_wait([this](std::error_code cancelled) {
+      if (!cancelled) release_due_tasks();
+    });
+  }
+
+  void release_due_tasks() {
+    const Time now = Time::clock::now();
+    while (!timed_tasks.empty() && timed_tasks.begin()->first <= now) {
+      asio::post(context, std::move(timed_tasks.extract(timed_tasks.begin()).mapped()));
+    }
+    if (!timed_tasks.empty()) set_alarm();
+  }
+
+  void offload(ThreadPool& pool, Task work, Task done) {
+    pool.submit([this, work = std::move(work), done = std::move(done)]() mutable {
+      std::exchange(work, nullptr)();  // What it captured is freed here, not on the loop.
+      if (done) asio::post(context, std::exchange(done, nullptr));
+    });
+  }
+
+  std::set<int> sockets;  // outlives the tasks that may own them
+  asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
+  asio::steady_timer alarm{context};
+  std::multimap<Time, Task> timed_tasks;  // Unlike Asio's timers, it keeps ties in order.
+  ThreadPool lanes[4];                    // by Lane
+  ThreadPool lookups{"lookup", kLookupThreads};
+};
+
+OsLoop::OsLoop(LaneSizes lanes) : parts_(std::make_unique<Parts>(lanes)) {}
+
+OsLoop::~OsLoop() {
+  finish_work();
+  std::exchange(parts_->timed_tasks, {});  // Their destructors may still use the loop.
+}
+
+void OsLoop::run() {
+  parts_->context.run();
+  parts_->context.restart();
+}
+
+void OsLoop::stop() { parts_->context.stop(); }
+
+void OsLoop::finish_work() {
+  for (ThreadPool& lane : parts_->lanes) lane.finish();
+  parts_->lookups.finish();
+}
+
+Time OsLoop::now() const { return Time::clock::now(); }
+
+uint64_t OsLoop::random() {
+  uint64_t value = 0;
+  fill_random(std::as_writable_bytes(std::span(&value, 1)));
+  return value;
+}
+
+void OsLoop::after(Duration delay, Task task) {
+  if (delay <= Duration::zero()) return asio::post(context(), std::move(task));
+  const Time start = now();
+  const Time due = start + std::min(delay, Time::max() - start);
+  if (context().get_executor().running_in_this_thread()) {
+    return parts_->schedule(due, std::move(task));
+  }
+  asio::post(context(), [this, due, task = std::move(task)]() mutable {
+    parts_->schedule(due, std::move(task));
+  });
+}
+
+void OsLoop::offload(Lane lane, Task work, Task done) {
+  parts_->offload(parts_->lanes[static_cast<size_t>(lane)], std::move(work), std::move(done));
+}
+
+void OsLoop::offload_lookup(Task work, Task done) {
+  parts_->offload(parts_->lookups, std::move(work), std::move(done));
+}
+
+asio::io_context& OsLoop::context() { return parts_->context; }
+
+std::set<int>& OsLoop::sockets() { return parts_->sockets; }
+
+}  // namespace quorra

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <functional>
+#include <memory>
+
+#include "platform/base/bytes.h"
+#include "platform/os/address.h"
+#include "platform/os/os_loop.h"
+
+namespace quorra {
+
+// Bytes in order. No call blocks, and any may throw NetworkError.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  // Both return how many bytes they took, which is less than was offered only if they would block.
+  virtual size_t read(std::span<const iovec> parts) = 0;
+  virtual size_t write(std::span<const iovec> parts) = 0;
+  // Pushes out what write() took but could not yet send. True if nothing is left.
+  virtual bool flush() { return true; }
+
+  size_t read_into(MutableBytes bytes);
+  size_t write_from(ByteView bytes);
+};
+
+// A connected TCP socket, with TCP_NODELAY and keepalive. It never raises SIGPIPE.
+class Socket final : public Stream {
+ public:
+  // Gets a socket, or else null and the reason.
+  using Dialed = std::function<void(std::unique_ptr<Socket>, const std::string& problem)>;
+
+  // Tries each of the address's endpoints in turn. Dropping the handle cancels it.
+  [[nodiscard]] static std::shared_ptr<void> dial(OsLoop& loop, const std::string& address,
+                                                  Dialed done);
+  Socket(OsLoop& loop, Descriptor socket);
+  ~Socket() override { loop_sockets_.erase(number_); }
+
+  size_t read(std::span<const iovec> parts) override;
+  size_t write(std::span<const iovec> parts) override { return write(parts, false); }
+  // With `more`, the last bytes may wait to share a packet with those of the next write.
+  size_t write(std::span<const iovec> parts, bool more);
+
+  // Each calls `ready` once, unless the socket is destroyed first. An error counts as ready.
+  void when_readable(Task ready) { wait(Waitable::wait_read, std::move(ready)); }
+  void when_writable(Task ready) { wait(Waitable::wait_write, std::move(ready)); }
+
+  // Makes the socket readable only once so many bytes have arrived.
+  void set_low_water(size_t bytes);
+  size_t unread_bytes() const;
+  int number() const { return number_; }
+
+ private:
+  using Waitable = asio::posix::stream_descriptor;
+  void wait(Waitable::wait_type type, Task ready);
+
+  std::set<int>& loop_sockets_;
+  const int number_;
+  Waitable waitable_;
+  size_t low_water_ = 1;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

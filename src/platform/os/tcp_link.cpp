@@ -1,0 +1,222 @@
+#include "platform/os/tcp_link.h"
+
+#include <cstring>
+
+#include "platform/base/errors.h"
+
+namespace quorra {
+namespace {
+
+constexpr Duration kOpeningDeadline = 10s;
+// One turn on the loop moves about this many bytes, in at most this many reads.
+constexpr size_t kTurnBytes = 1 << 20;
+constexpr size_t kTurnReads = 4;
+constexpr size_t kTurnPieces = 256;
+// Heads and small frames are read through a buffer on the stack, so that idle links cost little.
+constexpr size_t kScratchBytes = 16 << 10;
+// While bulk is arriving, the loop sleeps until this much of it has, or the rest.
+constexpr size_t kLowWater = 512 << 10;
+
+RawEndpoint raw_endpoint(const Endpoint& endpoint) {
+  RawEndpoint raw{};
+  if (endpoint.any.sa_family == AF_INET) {
+    raw[10] = raw[11] = std::byte{0xff};
+    std::memcpy(&raw[12], &endpoint.v4.sin_addr, 4);
+  } else {
+    std::memcpy(&raw[0], &endpoint.v6.sin6_addr, 16);
+  }
+  const uint16_t port = htons(endpoint.port());
+  std::memcpy(&raw[16], &port, sizeof port);
+  return raw;
+}
+
+// Cuts `parts` down to at most `most` bytes.
+std::span<iovec> limit(std::span<iovec> parts, size_t most) {
+  size_t used = 0;
+  for (; used < parts.size() && most > 0; most -= parts[used++].iov_len) {
+    parts[used].iov_len = std::min(parts[used].iov_len, most);
+  }
+  return parts.first(used);
+}
+
+}  // namespace
+
+TcpLink::TcpLink(OsLoop& loop, const LinkKey& key)
+    : loop_(loop), key_(key), last_heard_(loop.now()) {
+  loop_.after(kOpeningDeadline, lifetime_.guard([this] {
+    if (stage_ == Stage::kOpening) close("the peer did not answer in time");
+  }));
+}
+
+TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const std::string& address, bool lends)
+    : TcpLink(loop, key) {
+  dialing_ = Socket::dial(loop, address, [this, address, lends](auto socket, const auto& problem) {
+    dialing_.reset();
+    if (!socket) return close("cannot connect to " + address + ": " + problem);
+    socket_ = std::move(socket);
+    if (lends) lender_.emplace(*socket_);
+    task (&TcpLink::greet)();
+  });
+}
+
+TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, Descriptor socket,
+                 std::function<void(bool)> vetted)
+    : TcpLink(loop, key) {
+  vetted_ = std::move(vetted);
+  socket_ = std::make_unique<Socket>(loop, std::move(socket));
+  socket_->when_readable(task(&TcpLink::greet));
+}
+
+void TcpLink::start(Handlers handlers) {
+  handlers_ = std::make_shared<Handlers>(std::move(handlers));
+  if (stage_ == Stage::kOpen) loop_.after({}, task(&TcpLink::receive));
+}
+
+void TcpLink::send(Bytes head, std::vector<Buffer> bulk) {
+  if (stage_ == Stage::kClosed) return;
+  outgoing_.push(std::move(head), std::move(bulk));
+  // Waiting for the next turn lets the frames of this one share a system call.
+  if (stage_ == Stage::kOpen && !std::exchange(transmitting_, true)) {
+    loop_.after({}, task(&TcpLink::transmit));
+  }
+}
+
+Time TcpLink::last_heard() const {
+  if (holding_off_ && socket_) {
+    const size_t unread = socket_->unread_bytes();
+    if (std::exchange(unread_seen_, unread) != unread) last_heard_ = loop_.now();
+  }
+  return last_heard_;
+}
+
+Task TcpLink::task(Step step) {
+  return lifetime_.guard([this, step] {
+    if (stage_ == Stage::kClosed) return;
+    try {
+      (this->*step)();
+    } catch (const NetworkError& error) {
+      close(error.what());
+    }
+  });
+}
+
+void TcpLink::close(const std::string& reason) {
+  stage_ = Stage::kClosed;
+  dialing_.reset();
+  tls_.reset();
+  lender_.reset();
+  socket_.reset();
+  incoming_ = {};
+  outgoing_ = {};
+  if (vetted_) return std::exchange(vetted_, nullptr)(false);
+  if (const auto handlers = handlers_; handlers && handlers->on_closed) handlers->on_closed(reason);
+}
+
+Stream& TcpLink::stream() {
+  if (tls_) return *tls_;
+  return lender_ ? static_cast<Stream&>(*lender_) : *socket_;
+}
+
+void TcpLink::greet() {
+  if (!handshake_) {
+    const int number = socket_->number();
+    handshake_ = std::make_unique<Handshake>(
+        key_, vetted_ ? Handshake::Side::kListener : Handshake::Side::kDialer,
+        raw_endpoint(vetted_ ? Endpoint::local_end_of(number) : Endpoint::remote_end_of(number)));
+  }
+  try {
+    while (!handshake_->gap().empty()) {
+      say_handshake();
+      const size_t count = socket_->read_into(handshake_->gap());
+      if (count == 0) return socket_->when_readable(task(&TcpLink::greet));
+      handshake_->filled(count);
+    }
+  } catch (const HandshakeError& error) {
+    say_handshake();
+    return close(error.what());
+  }
+  say_handshake();
+  if (!key_.tls) return finish_opening();
+  tls_ = std::make_unique<TlsStream>(*socket_, handshake_->session_key(), !vetted_);
+  open_tls();
+}
+
+void TcpLink::say_handshake() {
+  const Bytes output = handshake_->take_output();
+  if (socket_->write_from(output) < output.size()) throw NetworkError("no room in a new socket");
+}
+
+void TcpLink::open_tls() {
+  if (tls_->open()) return finish_opening();
+  if (tls_->flush()) return socket_->when_readable(task(&TcpLink::open_tls));
+  socket_->when_writable(task(&TcpLink::open_tls));
+}
+
+void TcpLink::finish_opening() {
+  stage_ = Stage::kOpen;
+  handshake_.reset();
+  last_heard_ = loop_.now();
+  if (handlers_) loop_.after({}, task(&TcpLink::receive));
+  transmitting_ = outgoing_.bytes() > 0;
+  if (transmitting_) loop_.after({}, task(&TcpLink::transmit));
+  if (vetted_) std::exchange(vetted_, nullptr)(true);
+}
+
+void TcpLink::receive() {
+  std::byte scratch[kScratchBytes];
+  for (size_t reads = 0, total = 0; reads < kTurnReads && total < kTurnBytes; ++reads) {
+    const MutableBytes gap = incoming_.bulk_gap();
+    iovec parts[] = {{gap.data(), gap.size()}, {scratch, sizeof scratch}};
+    const size_t room = std::min(gap.size(), kTurnBytes) + sizeof scratch;
+    const size_t count = stream().read(limit(parts, room));
+    if (count > 0) last_heard_ = loop_.now();
+    const size_t in_place = std::min(count, gap.size());
+    incoming_.filled(in_place);
+    if (!deliver({scratch, count - in_place})) return;
+    if (count < room) return await_input();
+    total += count;
+  }
+  loop_.after({}, task(&TcpLink::receive));
+}
+
+bool TcpLink::deliver(ByteView input) {
+  const auto handlers = handlers_;
+  bool alive = true;
+  auto note_alive = lifetime_.guard([&alive] { alive = true; });
+  while (alive) {
+    std::optional<Frame> frame;
+    try {
+      frame = incoming_.next(input);
+    } catch (const CorruptData& error) {
+      throw NetworkError(error.what());
+    }
+    if (!frame) break;
+    alive = false;
+    handlers->on_frame(frame->head, std::move(frame->bulk));
+    note_alive();
+  }
+  return alive;
+}
+
+void TcpLink::await_input() {
+  // TLS may already hold most of a record that the frame still lacks.
+  const size_t held = tls_ ? 2 * kScratchBytes : 0;
+  const size_t missing = incoming_.bulk_gap().size();
+  holding_off_ = missing > held + kScratchBytes;
+  unread_seen_ = 0;
+  socket_->set_low_water(holding_off_ ? std::min(missing - held, kLowWater) : 1);
+  socket_->when_readable(task(&TcpLink::receive));
+}
+
+void TcpLink::transmit() {
+  iovec room[kTurnPieces];
+  const std::span<iovec> parts = limit(outgoing_.peek(room), kTurnBytes + kScratchBytes);
+  if (!parts.empty()) outgoing_.drop(stream().write(parts));
+  if (!stream().flush() || outgoing_.bytes() > 0) {
+    return socket_->when_writable(task(&TcpLink::transmit));
+  }
+  transmitting_ = false;
+  if (const auto handlers = handlers_; handlers && handlers->on_drained) handlers->on_drained();
+}
+
+}  // namespace quorra

@@ -1,0 +1,181 @@
+#include "platform/os/tls.h"
+
+#include <fmt/core.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <cstring>
+
+#include "platform/os/openssl.h"
+
+namespace quorra {
+namespace {
+
+// So many bytes of records go in one system call, instead of OpenSSL's 16 KiB.
+constexpr size_t kWriteBatch = 256 << 10;
+constexpr size_t kReadBatch = 64 << 10;
+
+std::string openssl_problem() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason ? reason : "unknown error";
+}
+
+std::shared_ptr<SSL_CTX> new_context() {
+  std::shared_ptr context = own(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  // A client without the shared key would otherwise take any certificate instead.
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_default_read_buffer_len(context.get(), kReadBatch);
+  return context;
+}
+
+}  // namespace
+
+// OpenSSL's way into a TlsStream. Its own socket layer would raise SIGPIPE.
+struct TlsStream::Callbacks {
+  static BIO_METHOD* transport() {
+    static BIO_METHOD* const method = [] {
+      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "quorra");
+      BIO_meth_set_read_ex(made, read);
+      BIO_meth_set_write_ex(made, write);
+      BIO_meth_set_ctrl(
+          made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+      return made;
+    }();
+    return method;
+  }
+
+  static SSL_CTX* shared_key_context() {
+    static SSL_CTX* const context = [] {
+      const auto made = new_context();
+      SSL_CTX_set_ciphersuites(made.get(), "TLS_AES_128_GCM_SHA256");
+      SSL_CTX_set_psk_server_callback(made.get(), give_key);
+      SSL_CTX_set_psk_client_callback(made.get(), give_name_and_key);
+      SSL_CTX_up_ref(made.get());  // Never freed: threads may outlive main().
+      return made.get();
+    }();
+    return context;
+  }
+
+  static int read(BIO* bio, char* data, size_t size, size_t* count) {
+    auto& self = *static_cast<TlsStream*>(BIO_get_data(bio));
+    BIO_clear_retry_flags(bio);
+    *count = 0;
+    try {
+      *count = self.wire_.read_into({reinterpret_cast<std::byte*>(data), size});
+      if (*count == 0) BIO_set_retry_read(bio);
+    } catch (const NetworkError& error) {
+      self.wire_problem_ = error.what();
+    }
+    return *count > 0;
+  }
+
+  static int write(BIO* bio, const char* data, size_t size, size_t* count) {
+    auto& self = *static_cast<TlsStream*>(BIO_get_data(bio));
+    if (self.sealed_size_ + size > self.sealed_.size()) {
+      const Buffer larger = Buffer::allocate(2 * kWriteBatch + self.sealed_size_ + size);
+      std::copy_n(self.sealed_.data(), self.sealed_size_, larger.data());
+      self.sealed_ = larger;
+    }
+    std::memcpy(self.sealed_.data() + self.sealed_size_, data, size);
+    self.sealed_size_ += * count = size;
+    return 1;
+  }
+
+  static unsigned give_key(SSL* session, const char*, unsigned char* key, unsigned room) {
+    const auto& self = *static_cast<TlsStream*>(SSL_get_app_data(session));
+    QUORRA_CHECK(room >= self.key_.size());
+    std::memcpy(key, self.key_.data(), self.key_.size());
+    return self.key_.size();
+  }
+
+  static unsigned give_name_and_key(SSL* session, const char*, char* name, unsigned name_room,
+                                    unsigned char* key, unsigned room) {
+    std::snprintf(name, name_room, "quorra");
+    return give_key(session, name, key, room);
+  }
+};
+
+TlsStream::TlsStream(Stream& wire, const Digest& key, bool is_client)
+    : wire_(wire), session_(SSL_new(Callbacks::shared_key_context())), key_(key) {
+  BIO* transport = BIO_new(Callbacks::transport());
+  QUORRA_CHECK(session_ && transport);
+  BIO_set_data(transport, this);
+  BIO_set_init(transport, 1);
+  SSL_set_bio(session_, transport, transport);
+  SSL_set_app_data(session_, this);
+  // The server has no certificate, so it can go on only with the shared key.
+  if (!is_client) SSL_set_verify(session_, SSL_VERIFY_NONE, nullptr);
+  is_client ? SSL_set_connect_state(session_) : SSL_set_accept_state(session_);
+}
+
+TlsStream::~TlsStream() { SSL_free(session_); }
+
+bool TlsStream::open() {
+  ERR_clear_error();
+  const bool done = SSL_do_handshake(session_) == 1;
+  if (!done) expect_would_block();
+  return flush() && done;
+}
+
+size_t TlsStream::read(std::span<const iovec> parts) {
+  size_t total = 0;
+  for (const iovec& part : parts) {
+    for (MutableBytes gap{static_cast<std::byte*>(part.iov_base), part.iov_len}; !gap.empty();) {
+      const size_t count = read_some(gap);
+      // A failure waits for the next call, so that what arrived before it is delivered.
+      if (count == 0 && (total == 0 || SSL_get_error(session_, 0) == SSL_ERROR_SSL)) {
+        expect_would_block();
+      }
+      if (count == 0) return total;
+      gap = gap.subspan(count);
+      total += count;
+    }
+  }
+  return total;
+}
+
+size_t TlsStream::read_some(MutableBytes out) {
+  size_t count = 0;
+  ERR_clear_error();
+  SSL_read_ex(session_, out.data(), out.size(), &count);
+  return count;
+}
+
+size_t TlsStream::write(std::span<const iovec> parts) {
+  if (!flush()) return 0;
+  size_t total = 0;
+  for (const iovec& part : parts) {
+    for (size_t done = 0, count = 0; done < part.iov_len; done += count, total += count) {
+      if (sealed_size_ >= kWriteBatch && !flush()) return total;
+      if (!SSL_write_ex(session_, static_cast<const char*>(part.iov_base) + done,
+                        std::min(part.iov_len - done, kWriteBatch), &count)) {
+        throw NetworkError("TLS: " + openssl_problem());
+      }
+    }
+  }
+  return total;
+}
+
+bool TlsStream::flush() {
+  sent_ += wire_.write_from(sealed_.view().first(sealed_size_).subspan(sent_));
+  if (sent_ < sealed_size_) return false;
+  sealed_ = {};
+  sent_ = sealed_size_ = 0;
+  return true;
+}
+
+void TlsStream::expect_would_block() {
+  if (!wire_problem_.empty()) throw NetworkError(wire_problem_);
+  const int error = SSL_get_error(session_, 0);
+  if (error == SSL_ERROR_ZERO_RETURN) throw NetworkError("closed by the peer");
+  if (error != SSL_ERROR_WANT_READ) throw NetworkError("TLS: " + openssl_problem());
+}
+
+}  // namespace quorra

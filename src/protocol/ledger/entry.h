@@ -1,0 +1,170 @@
+// The ledger is the study's whole history of decisions. This is what it can say.
+//
+// An operation that is not valid when its turn comes does nothing, so whoever submits one reads
+// the state afterwards to learn what happened.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "platform/base/codec.h"
+#include "platform/env/network.h"
+#include "study/fingerprint.h"
+#include "study/ids.h"
+
+namespace quorra {
+
+// Where to find one process.
+struct NodeCard {
+  std::string name;
+  Address address;
+  std::string host;  // copies of a shard go to different hosts where possible
+  std::string dir;
+  uint32_t pid = 0;
+  std::string url;  // a coordinator's HTTP service
+  QUORRA_FIELDS(name, address, host, dir, pid, url)
+};
+
+// Introduces a rank, or a new process of a known one.
+struct Enlist {
+  NodeCard card;
+  uint64_t incarnation = 0;  // random, new for each process
+  QUORRA_FIELDS(card, incarnation)
+};
+
+// A draining rank gives its shards to others, and retires when it has none.
+struct Drain {
+  RankName rank;
+  bool draining = true;
+  QUORRA_FIELDS(rank, draining)
+};
+
+struct Place {
+  ShardId shard = 0;
+  std::vector<RankName> holders;  // the primary, then the backups
+  QUORRA_FIELDS(shard, holders)
+};
+
+// What may change while a study runs. The run count never shrinks.
+struct Settings {
+  uint32_t run_count = 0;
+  uint32_t concurrency = 0;
+  uint32_t max_attempts = 0;
+  bool paused = false;  // no new claims
+  QUORRA_FIELDS(run_count, concurrency, max_attempts, paused)
+};
+
+// A launcher opens the next attempt at a waiting run, before it starts the solver.
+struct Claim {
+  RunId run = 0;
+  uint32_t attempt = 0;  // 1, 2, ...: valid only if it is the next, so repeating it is harmless
+  std::string owner;     // the launcher's own note, by which it can find the job again
+  QUORRA_FIELDS(run, attempt, owner)
+};
+
+// A solver attaches. If it may not, its token is recorded as refused, so that the answer stands.
+struct Admit {
+  RunId run = 0;
+  Token token = 0;
+  uint32_t claim = 0;   // the claimed attempt that this solver was started for, or 0
+  bool pinned = false;  // the solver cannot keep the whole run, so ranks must never evict it
+  std::optional<MeshFingerprint> mesh;  // if the solver gave its cells' centres
+  QUORRA_FIELDS(run, token, claim, pinned, mesh)
+};
+
+// Ends an open attempt, so that it can never be committed.
+struct Fence {
+  RunId run = 0;
+  uint32_t attempt = 0;
+  std::string reason;
+  bool counts = true;  // against max_attempts; false when Quorra or the machine was at fault
+  QUORRA_FIELDS(run, attempt, reason, counts)
+};
+
+// Decides the next epoch. Valid only if every one of the attempts is live.
+struct Commit {
+  Epoch epoch = 0;
+  ProposalId proposal = 0;
+  std::vector<Token> tokens;
+  // The float32 fields to which one of them sent a value that is not a float.
+  std::vector<uint32_t> rounded_fields;
+  QUORRA_FIELDS(epoch, proposal, tokens, rounded_fields)
+};
+
+// An attempt that has been fenced no longer counts against max_attempts.
+struct Pardon {
+  RunId run = 0;
+  uint32_t attempt = 0;  // 0 for all that the run has had so far
+  QUORRA_FIELDS(run, attempt)
+};
+
+// Changes only the settings that it names, so that two changes at once cannot undo each other.
+struct Amend {
+  std::optional<uint32_t> run_count;
+  std::optional<uint32_t> concurrency;
+  std::optional<uint32_t> max_attempts;
+  std::optional<bool> paused;
+  QUORRA_FIELDS(run_count, concurrency, max_attempts, paused)
+};
+
+// Names the arbiters: ranks that vote on the ledger even if they hold no shard.
+struct Appoint {
+  std::vector<RankName> arbiters;
+  QUORRA_FIELDS(arbiters)
+};
+
+// How long a live attempt has been silent, and how long it has made no progress, while the study
+// was in order. It is there for the next leader, which goes on counting from it.
+struct AttemptTimers {
+  Token token = 0;
+  uint32_t slabs_sent = 0;
+  uint32_t silent_ms = 0;
+  uint32_t idle_ms = 0;
+  QUORRA_FIELDS(token, slabs_sent, silent_ms, idle_ms)
+};
+
+// Likewise, how long a rank's copying and loading have made no progress.
+struct CopyTimer {
+  RankName rank;
+  uint32_t idle_ms = 0;
+  bool doubts_source = false;  // it has been given another already
+  uint64_t downloaded = 0;     // the furthest that any of its downloads had come
+  bool operator==(const CopyTimer&) const = default;
+  QUORRA_FIELDS(rank, idle_ms, doubts_source, downloaded)
+};
+
+// Likewise, how long a rank has been silent.
+struct SilenceTimer {
+  RankName rank;
+  uint32_t silent_ms = 0;
+  QUORRA_FIELDS(rank, silent_ms)
+};
+
+using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon,
+                               Amend, Appoint, AttemptTimers, CopyTimer, SilenceTimer>;
+
+struct Entry {
+  Term term = 0;
+  std::vector<Operation> operations;
+  uint64_t published = 0;  // how many entries were published when this one was made
+  QUORRA_FIELDS(term, operations, published)
+};
+
+// Names a ledger by its last entry. The hash covers every entry. The empty ledger is all zeros.
+struct Head {
+  uint64_t index = 0;
+  Term term = 0;
+  uint64_t hash = 0;
+  bool operator==(const Head&) const = default;
+  QUORRA_FIELDS(index, term, hash)
+};
+
+// Consecutive entries, and the ledger that they extend.
+struct Excerpt {
+  Head after;
+  std::vector<Entry> entries;
+  QUORRA_FIELDS(after, entries)
+};
+
+}  // namespace quorra

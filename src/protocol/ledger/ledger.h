@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/ledger/electorate.h"
+#include "protocol/ledger/state.h"
+
+namespace quorra {
+
+// A hash-chained list of entries in memory, with the state at its head and at its published prefix.
+// Entries beyond that prefix are decided, but a leader that never saw them may yet replace them.
+class Ledger {
+ public:
+  explicit Ledger(uint32_t shards) : shards_(shards), decided_(shards), published_(shards) {}
+
+  const Head& head() const { return heads_.back(); }
+  const Head& head_at(uint64_t index) const { return heads_.at(index); }
+  // `index` counts from 1.
+  const Entry& entry(uint64_t index) const { return entries_.at(index - 1); }
+  // Whether the ledger named by `head` is a prefix of this one.
+  bool extends(const Head& head) const {
+    return head.index < heads_.size() && heads_[head.index] == head;
+  }
+  // What a ledger that ends at `head` lacks: everything, unless it is a prefix of this one.
+  Excerpt excerpt_after(const Head& head) const;
+
+  const LedgerState& decided() const { return decided_; }
+  const LedgerState& published() const { return published_; }
+
+  // The electorates of the last published entry and of all later ones, oldest first.
+  std::span<const Electorate> electorates() const;
+
+  static Head next_head(const Head& previous, const Entry& entry);
+  // Also publishes as far as the entry says was published.
+  void append(Entry entry);
+  // Takes in the excerpt, replacing any entries that disagree with it. Returns the number of old
+  // entries kept; or nothing, unchanged, if it does not attach or would replace published ones.
+  std::optional<uint64_t> merge(const Excerpt& excerpt);
+  void publish_through(uint64_t index);
+
+ private:
+  void truncate(uint64_t length);
+
+  uint32_t shards_;
+  std::vector<Entry> entries_;
+  std::vector<Head> heads_{1};
+  std::vector<Electorate> electorates_;
+  LedgerState decided_;
+  LedgerState published_;
+};
+
+}  // namespace quorra

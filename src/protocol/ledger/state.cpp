@@ -1,0 +1,244 @@
+#include "protocol/ledger/state.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace quorra {
+
+void LedgerState::apply(const Entry& entry) {
+  ++index_;
+  for (const Operation& operation : entry.operations) {
+    std::visit([this](const auto& chosen) { apply(chosen); }, operation);
+  }
+}
+
+RunState LedgerState::state_of(RunId run) const {
+  const std::span<const Attempt> attempts = attempts_at(run);
+  if (attempts.empty()) return RunState::kWaiting;
+  if (attempts.back().open()) return RunState::kRunning;
+  if (attempts.back().state == Attempt::State::kCommitted) return RunState::kCommitted;
+  const auto strikes = std::ranges::count_if(attempts, &Attempt::counts);
+  return strikes >= settings_.max_attempts ? RunState::kFailed : RunState::kWaiting;
+}
+
+std::span<const Attempt> LedgerState::attempts_at(RunId run) const {
+  const auto found = attempts_.find(run);
+  return found == attempts_.end() ? std::span<const Attempt>() : found->second;
+}
+
+const Attempt* LedgerState::find(Token token) const {
+  if (const auto found = admitted_.find(token); found != admitted_.end()) {
+    return &attempts_at(found->second.first)[found->second.second - 1];
+  }
+  const auto found = refused_.find(token);
+  return found == refused_.end() ? nullptr : &found->second;
+}
+
+AttemptTimers LedgerState::timers_of(Token token) const {
+  const auto found = timers_.find(token);
+  return found == timers_.end() ? AttemptTimers{token} : found->second;
+}
+
+bool LedgerState::holds(const RankName& rank, ShardId shard) const {
+  return std::ranges::find(placement_[shard], rank) != placement_[shard].end();
+}
+
+LedgerState::Primaries LedgerState::primaries() const {
+  Primaries shards_of;
+  for (ShardId shard = 0; shard < shards(); ++shard) {
+    if (!placement_[shard].empty()) shards_of[placement_[shard].front()].push_back(shard);
+  }
+  return shards_of;
+}
+
+bool LedgerState::retired(const RankName& rank) const {
+  const auto found = members_.find(rank);
+  return found != members_.end() && found->second.draining && !loads_.contains(rank) &&
+         !arbiters_.contains(rank);
+}
+
+void LedgerState::apply(const Enlist& enlist) {
+  Member& member = members_[enlist.card.name];
+  if (member.card.address != enlist.card.address) placement_version_ = index_;
+  member.card = enlist.card;
+  member.incarnation = enlist.incarnation;
+  member.enlisted_at = index_;
+  member.silent_ms = 0;
+  member.copying = {enlist.card.name};
+}
+
+void LedgerState::apply(const Drain& drain) {
+  if (members_.contains(drain.rank)) members_[drain.rank].draining = drain.draining;
+}
+
+void LedgerState::apply(const Place& place) {
+  const std::set<RankName> distinct(place.holders.begin(), place.holders.end());
+  const auto is_member = [this](const RankName& rank) { return members_.contains(rank); };
+  if (place.shard >= placement_.size() || distinct.empty() ||
+      distinct.size() != place.holders.size() || !std::ranges::all_of(distinct, is_member)) {
+    return;
+  }
+  for (const RankName& rank : placement_[place.shard]) {
+    if (--loads_[rank] == 0) loads_.erase(rank);
+  }
+  if (homes_[place.shard].empty()) homes_[place.shard] = place.holders.front();
+  placement_[place.shard] = place.holders;
+  for (const RankName& rank : place.holders) ++loads_[rank];
+  placement_version_ = index_;
+}
+
+void LedgerState::apply(const Settings& settings) {
+  if (settings.run_count >= settings_.run_count) settings_ = settings;
+}
+
+void LedgerState::apply(const Amend& amend) {
+  apply(Settings{amend.run_count.value_or(settings_.run_count),
+                 amend.concurrency.value_or(settings_.concurrency),
+                 amend.max_attempts.value_or(settings_.max_attempts),
+                 amend.paused.value_or(settings_.paused)});
+}
+
+void LedgerState::apply(const Claim& claim) {
+  if (settings_.paused || claim.run >= settings_.run_count ||
+      state_of(claim.run) != RunState::kWaiting ||
+      claim.attempt != attempts_at(claim.run).size() + 1) {
+    return;
+  }
+  open_attempt(claim.run).owner = claim.owner;
+}
+
+std::string LedgerState::why_refused(const Admit& admit) const {
+  if (admit.run >= settings_.run_count) {
+    return fmt::format("the study has only {} runs, with ids from 0. Raise runs.count to add more",
+                       settings_.run_count);
+  }
+  const std::span<const Attempt> attempts = attempts_at(admit.run);
+  const Attempt* last = attempts.empty() ? nullptr : &attempts.back();
+  if (last && last->state == Attempt::State::kCommitted) {
+    return fmt::format("it is already in the manifest, since epoch {}. It need not be run again",
+                       last->epoch);
+  }
+  if (last && last->state == Attempt::State::kLive) {
+    return fmt::format("attempt {} at it is still running. Give each solver its own run id",
+                       last->number);
+  }
+  if (admit.claim != 0 && !(last && last->open() && last->number == admit.claim)) {
+    return fmt::format("attempt {} had been given up before it attached. The launcher will retry",
+                       admit.claim);
+  }
+  return {};
+}
+
+void LedgerState::apply(const Admit& admit) {
+  if (admit.token == 0 || find(admit.token)) return;
+  if (std::string reason = why_refused(admit); !reason.empty()) {
+    refused_[admit.token] = {.run = admit.run,
+                             .token = admit.token,
+                             .state = Attempt::State::kFenced,
+                             .reason = std::move(reason)};
+    return;
+  }
+  Attempt& attempt =
+      running_.contains(admit.run) ? attempts_[admit.run].back() : open_attempt(admit.run);
+  attempt.token = admit.token;
+  attempt.pinned = admit.pinned;
+  attempt.state = Attempt::State::kLive;
+  admitted_[admit.token] = {admit.run, attempt.number};
+  if (admit.mesh) hold_to_one_mesh(attempt, *admit.mesh);
+}
+
+// An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
+void LedgerState::hold_to_one_mesh(const Attempt& attempt, const MeshFingerprint& mesh) {
+  if (runs_on_mesh_.empty()) mesh_ = mesh;
+  const std::optional<double> distance = mesh_mismatch(mesh, mesh_);
+  if (!distance) return void(runs_on_mesh_.insert(attempt.run));
+  apply(
+      Fence{attempt.run, attempt.number,
+            fmt::format("its mesh is not that of run {}: cells with the same ids lie about {:.2g} "
+                        "apart, so the maps would mix different places. Give every run the same "
+                        "mesh, numbered in the same way. If that run's was the wrong one, and it "
+                        "has been counted, start again in a new directory",
+                        *runs_on_mesh_.begin(), *distance)});
+}
+
+void LedgerState::apply(const Fence& fence) {
+  if (!running_.contains(fence.run)) return;
+  Attempt& attempt = attempts_[fence.run].back();
+  if (attempt.number != fence.attempt) return;
+  attempt.reason = fence.reason;
+  attempt.counts = fence.counts;
+  runs_on_mesh_.erase(fence.run);
+  end(attempt, Attempt::State::kFenced);
+}
+
+void LedgerState::apply(const Commit& commit) {
+  const auto is_live = [this](Token token) {
+    const Attempt* attempt = find(token);
+    return attempt && attempt->state == Attempt::State::kLive;
+  };
+  const std::set<Token> distinct(commit.tokens.begin(), commit.tokens.end());
+  if (commit.epoch != epoch() + 1 || distinct.empty() || distinct.size() != commit.tokens.size() ||
+      !std::ranges::all_of(distinct, is_live)) {
+    return;
+  }
+  for (Token token : commit.tokens) {
+    Attempt& attempt = attempts_[find(token)->run].back();
+    attempt.epoch = commit.epoch;
+    manifest_.push_back(attempt.run);
+    end(attempt, Attempt::State::kCommitted);
+  }
+  for (const uint32_t field : commit.rounded_fields) first_rounded_.emplace(field, commit.epoch);
+  epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size()), index_});
+}
+
+std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
+  std::set<uint32_t> fields;
+  for (const auto& [field, first] : first_rounded_) {
+    if (first <= epoch) fields.insert(field);
+  }
+  return fields;
+}
+
+void LedgerState::apply(const Pardon& pardon) {
+  if (!attempts_.contains(pardon.run)) return;
+  for (Attempt& attempt : attempts_[pardon.run]) {
+    if (pardon.attempt == 0 || pardon.attempt == attempt.number) attempt.counts = false;
+  }
+}
+
+void LedgerState::apply(const Appoint& appoint) {
+  const auto is_member = [this](const RankName& rank) { return members_.contains(rank); };
+  if (loads_.empty() || !std::ranges::all_of(appoint.arbiters, is_member)) return;
+  arbiters_ = {appoint.arbiters.begin(), appoint.arbiters.end()};
+  placement_version_ = index_;
+}
+
+void LedgerState::apply(const AttemptTimers& timers) {
+  const Attempt* attempt = find(timers.token);
+  if (attempt && attempt->open()) timers_[timers.token] = timers;
+}
+
+void LedgerState::apply(const CopyTimer& timer) {
+  if (members_.contains(timer.rank)) members_[timer.rank].copying = timer;
+}
+
+void LedgerState::apply(const SilenceTimer& timer) {
+  if (members_.contains(timer.rank)) members_[timer.rank].silent_ms = timer.silent_ms;
+}
+
+Attempt& LedgerState::open_attempt(RunId run) {
+  std::vector<Attempt>& attempts = attempts_[run];
+  running_.insert(run);
+  attempts.push_back({.run = run, .number = static_cast<uint32_t>(attempts.size() + 1)});
+  return attempts.back();
+}
+
+void LedgerState::end(Attempt& attempt, Attempt::State state) {
+  attempt.state = state;
+  running_.erase(attempt.run);
+  timers_.erase(attempt.token);
+  ended_.emplace_back(attempt.run, attempt.number);
+}
+
+}  // namespace quorra

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/ledger/entry.h"
+
+namespace quorra {
+
+struct Attempt {
+  enum class State : uint8_t { kClaimed, kLive, kCommitted, kFenced };
+
+  RunId run = 0;
+  uint32_t number = 0;  // 0 for a token that was refused at the door
+  Token token = 0;      // 0 until a solver attaches
+  std::string owner;    // from the Claim, if there was one
+  State state = State::kClaimed;
+  bool pinned = false;
+  Epoch epoch = 0;      // when committed
+  std::string reason;   // when fenced
+  bool counts = false;  // when fenced: against max_attempts
+
+  bool open() const { return state == State::kClaimed || state == State::kLive; }
+};
+
+enum class RunState : uint8_t { kWaiting, kRunning, kCommitted, kFailed };
+
+struct Member {
+  NodeCard card;
+  uint64_t incarnation = 0;
+  uint64_t enlisted_at = 0;  // the index of the entry that introduced that process
+  bool draining = false;
+  uint32_t silent_ms = 0;  // from the last SilenceTimer for that process
+  CopyTimer copying;       // the last for that process
+};
+
+struct EpochRecord {
+  ProposalId proposal = 0;
+  uint32_t runs = 0;   // the manifest's length at this epoch
+  uint64_t index = 0;  // of the entry that decided it
+};
+
+// What the ledger's entries add up to. Pointers into it last until the next apply().
+class LedgerState {
+ public:
+  explicit LedgerState(uint32_t shards) : placement_(shards), homes_(shards) {}
+  void apply(const Entry& entry);
+
+  // The number of entries applied.
+  uint64_t index() const { return index_; }
+  const Settings& settings() const { return settings_; }
+
+  Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
+  const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
+  // Whether `proposal` is the one that was decided as `epoch`.
+  bool decided(Epoch epoch, ProposalId proposal) const {
+    return epoch < epochs_.size() && epochs_[epoch].proposal == proposal;
+  }
+  std::span<const RunId> manifest(Epoch epoch) const { return {manifest_.data(), at(epoch).runs}; }
+
+  // The fields in which some run of that manifest had a value rounded.
+  std::set<uint32_t> rounded_fields(Epoch epoch) const;
+
+  RunState state_of(RunId run) const;
+  // In order: the last is number size().
+  std::span<const Attempt> attempts_at(RunId run) const;
+  // The attempt with this token, or null.
+  const Attempt* find(Token token) const;
+  // The last that were recorded for a live attempt; zeros if there are none.
+  AttemptTimers timers_of(Token token) const;
+  // The runs whose last attempt is open.
+  const std::set<RunId>& running() const { return running_; }
+  // Every (run, attempt number) that has been committed or fenced, in order. Only ever grows.
+  const std::vector<std::pair<RunId, uint32_t>>& ended() const { return ended_; }
+
+  const std::map<RankName, Member>& members() const { return members_; }
+  // The primary, then the backups. Empty only before the study is founded.
+  const std::vector<RankName>& holders(ShardId shard) const { return placement_[shard]; }
+  bool holds(const RankName& rank, ShardId shard) const;
+  // Its first primary. Shards at home are contiguous, which keeps flows few.
+  const RankName& home(ShardId shard) const { return homes_[shard]; }
+  uint32_t shards() const { return static_cast<uint32_t>(placement_.size()); }
+  // The ranks that hold any shard, with the number that each holds.
+  const std::map<RankName, uint32_t>& loads() const { return loads_; }
+  // The ranks that are primaries, with the shards of each.
+  using Primaries = std::map<RankName, std::vector<ShardId>>;
+  Primaries primaries() const;
+  const std::set<RankName>& arbiters() const { return arbiters_; }
+  bool retired(const RankName& rank) const;
+  // The index of the last entry that changed a shard's holders, the arbiters or a rank's address.
+  uint64_t placement_version() const { return placement_version_; }
+
+ private:
+  void apply(const Enlist& enlist);
+  void apply(const Drain& drain);
+  void apply(const Place& place);
+  void apply(const Settings& settings);
+  void apply(const Amend& amend);
+  void apply(const Claim& claim);
+  void apply(const Admit& admit);
+  void apply(const Fence& fence);
+  void apply(const Commit& commit);
+  void apply(const Pardon& pardon);
+  void apply(const Appoint& appoint);
+  void apply(const AttemptTimers& timers);
+  void apply(const CopyTimer& timer);
+  void apply(const SilenceTimer& timer);
+
+  std::string why_refused(const Admit& admit) const;
+  void hold_to_one_mesh(const Attempt& attempt, const MeshFingerprint& mesh);
+  Attempt& open_attempt(RunId run);
+  void end(Attempt& attempt, Attempt::State state);
+
+  uint64_t index_ = 0;
+  Settings settings_;
+  std::vector<EpochRecord> epochs_{1};
+  std::vector<RunId> manifest_;
+  std::map<uint32_t, Epoch> first_rounded_;  // by field
+  std::map<RunId, std::vector<Attempt>> attempts_;
+  std::map<Token, std::pair<RunId, uint32_t>> admitted_;
+  std::map<Token, Attempt> refused_;
+  std::set<RunId> running_;
+  std::map<Token, AttemptTimers> timers_;
+  std::vector<std::pair<RunId, uint32_t>> ended_;
+  // The runs, live or committed, that gave a fingerprint, and the one that they all match.
+  std::set<RunId> runs_on_mesh_;
+  MeshFingerprint mesh_;
+  std::map<RankName, Member> members_;
+  std::vector<std::vector<RankName>> placement_;
+  std::vector<RankName> homes_;
+  std::map<RankName, uint32_t> loads_;
+  std::set<RankName> arbiters_;
+  uint64_t placement_version_ = 0;
+};
+
+}  // namespace quorra

@@ -1,0 +1,1 @@
+quorra_module(quorra_protocol_ledger quorra_platform_env)

@@ -1,0 +1,26 @@
+#include "protocol/wire/channel.h"
+
+namespace quorra {
+
+Channel::Channel(std::unique_ptr<Link> link, Handlers handlers) : link_(std::move(link)) {
+  const auto close = lifetime_.guard([this, on_closed = handlers.on_closed](std::string reason) {
+    link_.reset();
+    on_closed(reason);
+  });
+  const auto receive = [close = close, on_message = std::move(handlers.on_message)](
+                           ByteView head, Buffer bulk) mutable {
+    try {
+      auto message = decode<wire::Message>(head);
+      on_message(message, std::move(bulk));
+    } catch (const CorruptData& error) {
+      close(std::string("malformed message: ") + error.what());
+    }
+  };
+  link_->start({receive, close, std::move(handlers.on_drained)});
+}
+
+void Channel::send(const wire::Message& message, std::vector<Buffer> bulk) {
+  if (link_) link_->send(encode(message), std::move(bulk));
+}
+
+}  // namespace quorra

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "platform/env/network.h"
+#include "protocol/wire/messages.h"
+
+namespace quorra {
+
+// Builds a visitor for std::visit from lambdas.
+template <class... Cases>
+struct Overloaded : Cases... {
+  using Cases::operator()...;
+};
+template <class... Cases>
+Overloaded(Cases...) -> Overloaded<Cases...>;
+
+// A Link that speaks in messages. Like a Link, it may be destroyed from inside its handlers.
+class Channel {
+ public:
+  struct Handlers {
+    // May throw CorruptData, before it has changed anything, to have the channel closed.
+    std::function<void(wire::Message& message, Buffer bulk)> on_message;
+    // Called at most once, also for a malformed message. The channel is dead from then on.
+    std::function<void(const std::string& reason)> on_closed;
+    Task on_drained;
+  };
+
+  Channel(std::unique_ptr<Link> link, Handlers handlers);
+
+  void send(const wire::Message& message, std::vector<Buffer> bulk = {});
+  size_t queued_bytes() const { return link_ ? link_->queued_bytes() : 0; }
+  Time last_heard() const { return link_ ? link_->last_heard() : Time{}; }
+
+ private:
+  std::unique_ptr<Link> link_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,99 @@
+#include "protocol/wire/leader_link.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kSilence = 2500ms;  // the leader speaks at least once a second
+constexpr Duration kFirstPause = 10ms;
+constexpr Duration kLongestPause = 200ms;
+constexpr Duration kTick = 250ms;
+constexpr uint32_t kTicksBeforeScouting = 5;
+
+}  // namespace
+
+LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
+                       IfUnreachable if_unreachable)
+    : loop_(loop),
+      network_(network),
+      contacts_(contacts),
+      handlers_(std::move(handlers)),
+      if_unreachable_(if_unreachable),
+      watchdog_(loop, kTick, [this] { watch(); }) {
+  loop_.after({}, lifetime_.guard([this] { dial(); }));
+}
+
+void LeaderLink::send(const wire::Message& message) {
+  if (channel_) channel_->send(message);
+}
+
+void LeaderLink::watch() {
+  if (channel_ && loop_.now() - channel_->last_heard() > kSilence) hang_up("no answer");
+  if (++ticks_without_leader_ < kTicksBeforeScouting) return;
+  if (!scout_) scout_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this));
+  const auto others = [this] {
+    std::vector<Address> known = contacts_.coordinators();
+    std::erase(known, address_);
+    return known;
+  };
+  scout_->ask(others, if_unreachable_ == IfUnreachable::kComplain);
+}
+
+void LeaderLink::hear_of(const Address& leader, bool first_hand) {
+  // A standby's word may be old, so it is no reason to leave a leader that has spoken.
+  if (!channel_ || leader == address_ || (trouble_.empty() && !first_hand)) return;
+  suggested_ = leader;
+  failures_ = 0;
+  hang_up("another leads");
+}
+
+void LeaderLink::note(const Head& published) {
+  if (published.index > seen_.index) seen_ = published;
+}
+
+void LeaderLink::dial() {
+  address_ = std::exchange(suggested_, {});
+  if (address_.empty()) {
+    const std::vector<Address> known = contacts_.coordinators();
+    if (known.empty()) return hang_up("none is listed in the study's directory");
+    address_ = known[turn_++ % known.size()];
+  }
+  channel_.emplace(network_.connect(address_),
+                   Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
+                                     [this](const std::string& reason) { hang_up(reason); }});
+  Task(handlers_.on_connected)();
+}
+
+void LeaderLink::receive(wire::Message& message) {
+  if (const auto* redirect = std::get_if<wire::Redirect>(&message)) {
+    suggested_ = redirect->leader;
+    return hang_up("it does not lead");
+  }
+  ticks_without_leader_ = 0;  // even one that is behind is no cause for complaint to the standbys
+  scout_.reset();
+  if (std::holds_alternative<wire::Behind>(message)) {
+    return hang_up("it is behind what this run has seen, as if the study had been rolled back");
+  }
+  failures_ = 0;
+  turn_ = 0;
+  trouble_.clear();
+  if (const auto* admitted = std::get_if<wire::Admitted>(&message)) note(admitted->published);
+  if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
+    note(list->published);
+    if (std::exchange(learnt_, list->addresses) != list->addresses) contacts_.learn(learnt_);
+    return;
+  }
+  const auto on_message = handlers_.on_message;  // a copy, because it may destroy this object
+  on_message(message);
+}
+
+void LeaderLink::hang_up(const std::string& reason) {
+  trouble_ = "coordinator " + address_ + ": " + reason;
+  channel_.reset();
+  const Duration pause = std::min(kLongestPause, kFirstPause * (1 << std::min(failures_++, 10u)));
+  const bool follow_at_once = !suggested_.empty() && failures_ == 1;
+  loop_.after(follow_at_once ? Duration{} : pause, lifetime_.guard([this] { dial(); }));
+}
+
+}  // namespace quorra

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "platform/env/contacts.h"
+#include "protocol/wire/scout.h"
+
+namespace quorra {
+
+// Keeps a channel to whichever coordinator leads: follows redirects, and moves on from one that
+// closes or goes silent. It never gives up. It may be destroyed from inside its handlers.
+class LeaderLink {
+ public:
+  struct Handlers {
+    // A new channel is open, and nothing sent earlier is known to have arrived: say it all again.
+    Task on_connected;
+    std::function<void(wire::Message& message)> on_message;
+  };
+
+  // What to do about a leader that the standbys name, but that stays unheard. A complaint asks them
+  // to take its place.
+  enum class IfUnreachable { kWait, kComplain };
+
+  LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
+             IfUnreachable if_unreachable = IfUnreachable::kWait);
+
+  // Dropped if there is no channel at the moment.
+  void send(const wire::Message& message);
+  // Why the last channel ended; empty once a leader has spoken on the present one.
+  const std::string& trouble() const { return trouble_; }
+  // The furthest that any leader has said is published.
+  const Head& seen() const { return seen_; }
+
+ private:
+  void watch();
+  void hear_of(const Address& leader, bool first_hand);
+  void note(const Head& published);
+  void dial();
+  void receive(wire::Message& message);
+  void hang_up(const std::string& reason);
+
+  Loop& loop_;
+  Network& network_;
+  Contacts& contacts_;
+  Handlers handlers_;
+  const IfUnreachable if_unreachable_;
+  std::optional<Channel> channel_;
+  Address address_;
+  Address suggested_;
+  uint32_t ticks_without_leader_ = 0;
+  std::optional<Scout> scout_;
+  std::vector<Address> learnt_;
+  Head seen_;
+  uint64_t turn_ = 0;
+  uint32_t failures_ = 0;
+  std::string trouble_ = "no coordinator has answered yet";
+  Ticker watchdog_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

@@ -1,0 +1,353 @@
+// Every message between Quorra's processes. Each states a fact or a wish in full, so that any of
+// them may be repeated, and a new link starts afresh. docs/internals/protocol.md tells the whole
+// story.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "estimator/estimator.h"
+#include "protocol/ledger/entry.h"
+#include "study/layout.h"
+
+namespace quorra::wire {
+
+// ---- Anyone and a coordinator ----
+
+// Sent by a coordinator that does not lead, to whoever speaks to it. `leader` may be empty.
+struct Redirect {
+  Address leader;
+  QUORRA_FIELDS(leader)
+};
+
+// Answered by any coordinator with a Redirect, in which the leader names itself.
+struct WhoLeads {
+  Address unreachable;  // from a solver: a leader that it has been unable to reach for some seconds
+  QUORRA_FIELDS(unreachable)
+};
+
+// Sent by the leader to solvers and ranks, about once a second. The leader comes first.
+struct Coordinators {
+  std::vector<Address> addresses;
+  Head published;  // all zeros until the leader serves
+  QUORRA_FIELDS(addresses, published)
+};
+
+// The leader's ledger lacks an entry that the caller has seen published. It has been deposed, or
+// every disk of the study has been rolled back.
+struct Behind {
+  QUORRA_FIELDS()
+};
+
+// ---- A run's first rank and the leader ----
+
+// Opens every link. Answered by Admitted, RetryLater, Behind or Outcome; a token's Outcome never
+// changes.
+struct Attach {
+  Admit attempt;
+  uint32_t senders = 1;  // each will have a link to the primaries of its block of shards
+  Head seen;             // the furthest that any leader has told this solver is published
+  QUORRA_FIELDS(attempt, senders, seen)
+};
+
+struct Route {
+  ShardRange shards;
+  Address primary;
+  QUORRA_FIELDS(shards, primary)
+};
+
+// Where every shard's primary is. From the leader, believe it; from a rank, only if it is newer.
+struct Routes {
+  uint64_t version = 0;
+  std::vector<Route> routes;
+  QUORRA_FIELDS(version, routes)
+};
+
+struct Admitted {
+  uint32_t attempt = 0;
+  Routes routes;
+  Head published;
+  QUORRA_FIELDS(attempt, routes, published)
+};
+
+// Send Attach again after this long.
+struct RetryLater {
+  uint32_t delay_ms = 0;
+  std::string reason;
+  bool hang_up = false;  // meanwhile, since the leader has no descriptor for a waiting solver
+  QUORRA_FIELDS(delay_ms, reason, hang_up)
+};
+
+// Once admitted: after each Attach, once a second, and at once on sealing.
+struct Progress {
+  uint32_t slabs_sent = 0;
+  bool sealed = false;  // every rank of the run has handed over every step of every field
+  // Once sealed: the float32 fields to which the run sent a value that is not a float.
+  std::vector<uint32_t> rounded_fields;
+  QUORRA_FIELDS(slabs_sent, sealed, rounded_fields)
+};
+
+// Asks for the attempt to be fenced. May follow Attach at once. The Outcome still decides.
+struct Abandon {
+  Token token = 0;
+  std::string reason;
+  bool counts = true;  // see Fence
+  QUORRA_FIELDS(token, reason, counts)
+};
+
+struct Outcome {
+  bool counted = false;
+  Epoch epoch = 0;
+  std::string reason;  // when not counted; written to follow "run N was refused: "
+  QUORRA_FIELDS(counted, epoch, reason)
+};
+
+// From any sender, on a short-lived link, when a primary cannot be reached. Answered by Routes.
+// A sender whose pinned data is lost sends Abandon in the same way, and is answered by Outcome.
+struct GetRoutes {
+  Token token = 0;
+  QUORRA_FIELDS(token)
+};
+
+// ---- A sender and a primary ----
+
+// Opens every link: the sender has this attempt's values for these shards.
+struct Offer {
+  Token token = 0;
+  ShardRange shards;
+  uint64_t routes_version = 0;  // the rank sends Routes whenever it knows newer ones
+  QUORRA_FIELDS(token, shards, routes_version)
+};
+
+struct Wanted {
+  ShardId shard = 0;
+  uint32_t held = 0;  // the rank has the slabs of sequence numbers below this one
+  QUORRA_FIELDS(shard, held)
+};
+
+// The rank's credit: it has set room aside for the whole run of exactly these shards. Each Grant
+// replaces the last, and is sent only when the set changes or what was held is lost; an empty one
+// means stop. The sender goes on from `held` for each shard; the rank ignores what it has already.
+struct Grant {
+  std::vector<Wanted> shards;
+  QUORRA_FIELDS(shards)
+};
+
+// The bulk is one slab's values for the cells of `shards`, in the field's precision.
+struct Values {
+  ShardRange shards;
+  uint32_t sequence = 0;  // 0, 1, ...: the slabs in the order in which the solver sent them
+  SlabIndex slab = 0;
+  QUORRA_FIELDS(shards, sequence, slab)
+};
+
+// From a rank, once a second, to senders and to ranks that fetch from it, which open with one.
+struct Alive {
+  QUORRA_FIELDS()
+};
+
+// ---- A rank and the leader ----
+
+// Opens every link.
+struct Hello {
+  Enlist rank;
+  QUORRA_FIELDS(rank)
+};
+
+// Asks the rank to sync a promise to follow no lower term. Answered by a Report.
+struct Lead {
+  Term term = 0;
+  uint64_t roll_call = 0;  // for the rank to echo
+  QUORRA_FIELDS(term, roll_call)
+};
+
+// Asks a rank for its ledger, during a takeover.
+struct GetEntries {
+  Head after;
+  QUORRA_FIELDS(after)
+};
+
+struct Entries {
+  Term term = 0;
+  Excerpt excerpt;
+  QUORRA_FIELDS(term, excerpt)
+};
+
+struct Proposal {
+  Commit commit;
+  uint64_t placement_version = 0;
+  // A rank refuses a proposal of several runs if the record of any shard would be larger.
+  uint64_t most_record_bytes = 0;
+  QUORRA_FIELDS(commit, placement_version, most_record_bytes)
+};
+
+// Bring a shard up to date from `source`, and keep it even if the placement does not say so yet.
+struct Copy {
+  ShardId shard = 0;
+  RankName source;
+  bool load = false;    // in memory too, ready to be its primary
+  bool urgent = false;  // commits are waiting for it
+  bool operator==(const Copy&) const = default;
+  QUORRA_FIELDS(shard, source, load, urgent)
+};
+
+// All that the leader wants of one rank.
+struct Directive {
+  Term term = 0;
+  uint64_t sequence = 0;
+  Head published;
+  std::optional<Proposal> proposal;
+  std::vector<Token> sealed;  // in the order in which they should be staged
+  std::vector<Copy> copies;
+  std::vector<Epoch> pins;  // keep what is needed to read these epochs
+  bool settled = false;     // every shard has all its copies, so stray ones may be deleted
+  QUORRA_FIELDS(term, sequence, published, proposal, sealed, copies, pins, settled)
+};
+
+struct Holding {
+  ShardId shard = 0;
+  Epoch stored = 0;             // synced files rebuild the shard up to this decided epoch
+  std::optional<Epoch> loaded;  // the decided epoch that is in memory
+  uint64_t downloaded = 0;      // bytes so far, of a checkpoint that it lacks
+  uint32_t rebuilt = 0;         // slabs so far, of a state that it is loading
+  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt)
+};
+
+// Totals since the rank's process began, and present levels.
+struct RankStats {
+  uint64_t values_folded = 0;
+  uint64_t syncs = 0;
+  uint64_t sync_ns = 0;
+  uint64_t bytes_received = 0;
+  uint64_t bytes_written = 0;
+  uint64_t checkpoints = 0;
+  uint64_t evictions = 0;
+  uint64_t repairs = 0;
+  uint64_t reads = 0;
+  uint64_t reads_replayed = 0;  // of an epoch that was not in memory
+  uint64_t staged_bytes = 0;
+  uint64_t staging_budget = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t senders = 0;
+  QUORRA_FIELDS(values_folded, syncs, sync_ns, bytes_received, bytes_written, checkpoints,
+                evictions, repairs, reads, reads_replayed, staged_bytes, staging_budget,
+                stored_bytes, senders)
+};
+
+// All that a rank has to tell the leader.
+struct Report {
+  Term promised = 0;       // synced
+  uint64_t roll_call = 0;  // of the last Lead in that term
+  uint64_t sequence = 0;   // of the last Directive in that term
+  Head head;               // its ledger in memory, to which the rest refers
+  Head marked;             // its ledger on disk
+  bool vouched = false;    // this process has caught up with a published ledger, and forgot nothing
+  std::vector<Holding> holdings;
+  std::vector<Token> whole;  // sealed attempts that are fully staged for all its primary shards
+  ProposalId folded = 0;     // its primary shards have this proposal's record, synced
+  ProposalId prepared = 0;   // every shard that it holds has this proposal's record, synced
+  ProposalId refused = 0;
+  uint64_t record_budget = 0;            // its memory for one epoch's records, of all its shards
+  uint64_t record_bytes_per_run = 0;     // the most in any primary shard's last fold; 0 before any
+  std::optional<uint64_t> most_senders;  // links from solvers, for which it has descriptors
+  std::vector<RankName> unreachable;
+  std::string problem;  // if set, the rank has stopped working, and says why
+  RankStats stats;
+  QUORRA_FIELDS(promised, roll_call, sequence, head, marked, vouched, holdings, whole, folded,
+                prepared, refused, record_budget, record_bytes_per_run, most_senders, unreachable,
+                problem, stats)
+};
+
+// The rank computes on the ballast, syncs it to its disk, and sends the message back without it.
+// The time that this takes shows whether a rank that was slow has recovered.
+struct Probe {
+  uint64_t id = 0;
+  Bytes ballast;
+  QUORRA_FIELDS(id, ballast)
+};
+
+// ---- Two ranks ----
+
+// The bulk is a shard's log record that was asked for, and perhaps some that follow it.
+struct Record {
+  ShardId shard = 0;
+  Epoch checkpoint = 0;  // the sender's newest
+  QUORRA_FIELDS(shard, checkpoint)
+};
+
+// Answered by Record, as soon as a proposal's has been made; or by NotHeld if a decided one is not
+// in the log. A later request for the same shard replaces one that is still waiting.
+struct GetRecord {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  ProposalId proposal = 0;
+  QUORRA_FIELDS(shard, epoch, proposal)
+};
+
+// Answered by CheckpointPart or NotHeld.
+struct GetCheckpoint {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  uint64_t offset = 0;
+  bool urgent = false;  // as in Copy
+  bool verify = false;  // the last one that it fetched was damaged, so check the whole file first
+  QUORRA_FIELDS(shard, epoch, offset, urgent, verify)
+};
+
+// The bulk is the next part of a checkpoint file.
+struct CheckpointPart {
+  ShardId shard = 0;
+  Epoch epoch = 0;
+  uint64_t offset = 0;
+  uint64_t file_bytes = 0;
+  QUORRA_FIELDS(shard, epoch, offset, file_bytes)
+};
+
+struct NotHeld {
+  ShardId shard = 0;
+  Epoch checkpoint = 0;  // the sender's newest
+  QUORRA_FIELDS(shard, checkpoint)
+};
+
+// ---- A reader and any holder ----
+
+// Puts one question to some steps of one field of one shard, at a published epoch. The newest
+// epochs come from a primary's memory; others, and all of a backup's, are rebuilt from disk.
+// Readers bound how many they have outstanding, and keep each answer to tens of megabytes.
+struct Read {
+  uint64_t id = 0;
+  Epoch epoch = 0;
+  ProposalId proposal = 0;
+  ShardId shard = 0;
+  uint32_t field = 0;
+  std::vector<uint32_t> steps;
+  Question question;
+  // A MapQuestion is asked `rows` times, each `row_pitch` cells further on, and the answers joined.
+  uint32_t rows = 1;
+  uint64_t row_pitch = 0;
+  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch)
+};
+
+// The bulk is the estimator's answer for each step, joined.
+struct Answer {
+  enum class Status : uint8_t {
+    kOk,
+    kUnavailable,  // ask another holder, or again later
+    kGone,         // this holder no longer keeps that epoch
+    kBadQuestion,
+  };
+  uint64_t id = 0;
+  Status status = Status::kOk;
+  std::string reason;
+  std::vector<uint32_t> sizes;  // of each step's answer
+  QUORRA_FIELDS(id, status, reason, sizes)
+};
+
+using Message =
+    std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress, Abandon,
+                 Outcome, GetRoutes, Offer, Grant, Values, Alive, Hello, Lead, GetEntries, Entries,
+                 Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart, NotHeld, Read,
+                 Answer, Probe, WhoLeads, Behind>;
+
+}  // namespace quorra::wire

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "protocol/ledger/state.h"
+#include "protocol/wire/messages.h"
+
+namespace quorra {
+
+wire::Routes routes_of(const LedgerState& ledger);
+
+}  // namespace quorra

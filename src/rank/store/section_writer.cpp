@@ -1,0 +1,32 @@
+#include "rank/store/section_writer.h"
+
+#include "platform/env/disk.h"
+
+namespace quorra {
+
+SectionWriter::SectionWriter(std::span<Section> rows, Bytes& scratch)
+    : rows_(rows), pending_(scratch) {
+  pending_.clear();
+}
+
+void SectionWriter::end_section() {
+  rows_[ended_++] = Section::of(ByteView(pending_).subspan(section_start_));
+  if (pending_.size() >= kPaddedFrom) {
+    const size_t blocks = pending_.size() / kDiskBlock * kDiskBlock;
+    pieces_.push_back(Buffer::copy_of(ByteView(pending_).first(blocks)));
+    pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(blocks));
+  }
+  section_start_ = pending_.size();
+}
+
+std::vector<Buffer> SectionWriter::finish() {
+  QUORRA_CHECK(ended_ == rows_.size());
+  if (!pieces_.empty()) {
+    rows_.back().padding = static_cast<uint16_t>(-pending_.size() % kDiskBlock);
+    pending_.resize(pending_.size() + rows_.back().padding);
+  }
+  if (!pending_.empty()) pieces_.push_back(Buffer::copy_of(pending_));
+  return std::move(pieces_);
+}
+
+}  // namespace quorra

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "rank/store/bundle.h"
+
+namespace quorra {
+
+// Turns consecutive sections of a bundle into pieces. It checks and copies each while it is in the
+// processor's cache. Long pieces are whole disk blocks, which are written without another copy.
+class SectionWriter {
+ public:
+  // It fills `rows` of the bundle's table. `scratch` is its own until finish().
+  SectionWriter(std::span<Section> rows, Bytes& scratch);
+
+  // Append a section's contents to this, and then call end_section().
+  Bytes& out() { return pending_; }
+  void end_section();
+  // Once every row has had its section.
+  std::vector<Buffer> finish();
+
+ private:
+  std::span<Section> rows_;
+  size_t ended_ = 0;
+  Bytes& pending_;
+  size_t section_start_ = 0;  // in pending_
+  std::vector<Buffer> pieces_;
+};
+
+}  // namespace quorra

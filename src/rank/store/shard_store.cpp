@@ -1,0 +1,297 @@
+#include "rank/store/shard_store.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstdio>
+#include <set>
+
+namespace quorra {
+namespace {
+
+// Pins may hold this many older checkpoints, each with its log.
+constexpr size_t kMostPinnedCheckpoints = 2;
+
+std::vector<ByteView> views_of(std::span<const Buffer> pieces) {
+  std::vector<ByteView> views;
+  for (const Buffer& piece : pieces) views.push_back(piece.view());
+  return views;
+}
+
+Epoch epoch_of(const BundlePtr& checkpoint) { return checkpoint ? checkpoint->label().epoch : 0; }
+
+std::optional<BundleHeader> header_at(const File& file, uint64_t offset, uint64_t study_id) {
+  try {
+    std::byte raw[BundleHeader::kBytes];
+    file.read(offset, raw);
+    return parse_header(study_id, raw);
+  } catch (const CorruptData&) {
+    return std::nullopt;
+  }
+}
+
+// The first offset from this one on at which a record might begin, or else the file's size.
+uint64_t find_record_mark(const File& file, uint64_t offset) {
+  const Bytes mark = encode(BundleKind::kRecord);
+  for (Bytes chunk; offset + mark.size() <= file.size(); offset += chunk.size() - mark.size() + 1) {
+    chunk.resize(std::min<uint64_t>(1 << 16, file.size() - offset));
+    file.read(offset, chunk);
+    const size_t found = text_of(chunk).find(text_of(mark));
+    if (found != std::string_view::npos) return offset + found;
+  }
+  return file.size();
+}
+
+}  // namespace
+
+std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volume) {
+  std::map<ShardId, std::shared_ptr<ShardStore>> stores;
+  for (const std::string& name : volume.disk.list()) {
+    ShardId shard = 0;
+    uint64_t serial = 0;
+    if (std::sscanf(name.c_str(), "shard-%9" SCNu32 "-%18" SCNu64, &shard, &serial) != 2) continue;
+    volume.next_file = std::max(volume.next_file.load(), serial + 1);
+    auto& store = stores[shard];
+    if (!store) store = std::make_shared<ShardStore>(volume, shard);
+    // The last process may have died before its sync, or after one that failed.
+    const std::shared_ptr<File> file = volume.disk.open(name);
+    file->sync();
+    file->drop_cache();
+    if (!store->scan(name, file)) volume.disk.remove(name);
+  }
+  volume.disk.sync_names();
+  return stores;
+}
+
+bool ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file) {
+  bool any = false;
+  for (uint64_t offset = 0; offset < file->size();) {
+    const std::optional<BundleHeader> header = header_at(*file, offset, volume_.study_id);
+    if (!header) {  // torn or damaged; later records may still be sound
+      offset = find_record_mark(*file, offset + 1);
+      continue;
+    }
+    if (header->total_bytes() > file->size() - offset) break;
+    auto bundle = std::make_shared<StoredBundle>(file, name, offset, *header, volume_.study_id);
+    offset += bundle->bytes();
+    if (header->label.shard != shard_ || header->sections != volume_.slabs || !bundle->verify()) {
+      ++volume_.damage_found;
+      continue;
+    }
+    index(file, std::move(bundle));
+    any = true;
+  }
+  return any;
+}
+
+void ShardStore::index(const std::shared_ptr<File>& file, BundlePtr bundle) {
+  const std::lock_guard lock(mutex_);
+  StoredFile& stored = files_[bundle->file_name()];
+  stored.file = file;
+  stored.bytes += bundle->bytes();
+  stored.bundles.push_back(bundle);
+  const BundleLabel& label = bundle->label();
+  if (label.kind == BundleKind::kCheckpoint) {
+    checkpoints_.emplace(label.epoch, bundle);
+  } else {
+    records_.emplace(std::pair(label.epoch, label.proposal), bundle);
+  }
+}
+
+BundlePtr ShardStore::checkpoint(const LedgerState& ledger, Epoch epoch) const {
+  const std::lock_guard lock(mutex_);
+  for (auto it = checkpoints_.upper_bound(epoch); it != checkpoints_.begin();) {
+    const BundlePtr& bundle = (--it)->second;
+    if (!bundle->damaged() && ledger.decided(it->first, bundle->label().proposal)) return bundle;
+  }
+  return nullptr;
+}
+
+BundlePtr ShardStore::record(Epoch epoch, ProposalId proposal) const {
+  const std::lock_guard lock(mutex_);
+  for (auto [copy, end] = records_.equal_range({epoch, proposal}); copy != end; ++copy) {
+    if (!copy->second->damaged()) return copy->second;
+  }
+  return nullptr;
+}
+
+std::vector<BundlePtr> ShardStore::records(const LedgerState& ledger, Epoch after,
+                                           Epoch through) const {
+  std::vector<BundlePtr> chain;
+  for (Epoch epoch = after + 1; epoch <= through; ++epoch) {
+    BundlePtr next = record(epoch, ledger.at(epoch).proposal);
+    if (!next) break;
+    chain.push_back(std::move(next));
+  }
+  return chain;
+}
+
+Epoch ShardStore::stored(const LedgerState& ledger) const {
+  Epoch last = epoch_of(checkpoint(ledger, ledger.epoch()));
+  // A rank asks this of every shard after every event, so it is one walk and not records().
+  const std::lock_guard lock(mutex_);
+  for (auto it = records_.lower_bound({last + 1, 0}); it != records_.end(); ++it) {
+    const auto [epoch, proposal] = it->first;
+    if (epoch > last + 1) break;
+    if (ledger.decided(epoch, proposal) && !it->second->damaged()) last = epoch;
+  }
+  return last;
+}
+
+std::optional<Recipe> ShardStore::recipe(const LedgerState& ledger, Epoch epoch) const {
+  Recipe recipe{checkpoint(ledger, epoch)};
+  const Epoch base = epoch_of(recipe.checkpoint);
+  recipe.records = records(ledger, base, epoch);
+  if (base + recipe.records.size() < epoch) return std::nullopt;
+  return recipe;
+}
+
+uint64_t ShardStore::log_bytes_after(Epoch epoch) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = 0;
+  for (auto it = records_.lower_bound({epoch + 1, 0}); it != records_.end(); ++it) {
+    bytes += it->second->bytes();
+  }
+  return bytes;
+}
+
+size_t ShardStore::file_count() const {
+  const std::lock_guard lock(mutex_);
+  return files_.size();
+}
+
+uint64_t ShardStore::total_bytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = 0;
+  for (const auto& [name, stored] : files_) bytes += stored.bytes;
+  return bytes;
+}
+
+std::vector<std::string> ShardStore::truncate(const LedgerState& ledger,
+                                              std::span<const Epoch> pins) {
+  const Epoch newest = epoch_of(checkpoint(ledger, ledger.epoch()));
+  std::map<Epoch, Epoch> kept;  // from a checkpoint's epoch, to the last that is read from it
+  for (Epoch pin : pins) {
+    if (pin >= newest) continue;
+    const Epoch base = epoch_of(checkpoint(ledger, pin));
+    if (!record(pin, ledger.at(pin).proposal) && base != pin) continue;
+    if (kept.contains(base) || kept.size() < kMostPinnedCheckpoints) {
+      kept[base] = std::max(kept[base], pin);
+    }
+  }
+  kept[newest] = UINT32_MAX;
+  const auto needed = [&](const BundlePtr& bundle) {
+    const Epoch epoch = bundle->label().epoch;
+    if (bundle->damaged()) return false;
+    if (bundle->label().kind == BundleKind::kCheckpoint) {
+      return epoch > newest || kept.contains(epoch);
+    }
+    return std::ranges::any_of(
+        kept, [&](auto span) { return span.first < epoch && epoch <= span.second; });
+  };
+
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> names;
+  for (const auto& [name, stored] : files_) {
+    if (name != log_name_ && std::ranges::none_of(stored.bundles, needed)) names.insert(name);
+  }
+  if (names.empty()) return {};
+  const auto goes = [&](const auto& entry) { return names.contains(entry.second->file_name()); };
+  std::erase_if(checkpoints_, goes);
+  std::erase_if(records_, goes);
+  for (const std::string& name : names) files_.erase(name);
+  return {names.begin(), names.end()};
+}
+
+std::string ShardStore::new_file_name(std::string_view kind) {
+  return fmt::format("shard-{}-{}.{}", shard_, volume_.next_file++, kind);
+}
+
+void ShardStore::append(std::span<const BundleHeader> headers, std::span<const Buffer> pieces,
+                        uint64_t file_limit) {
+  const std::lock_guard writing(writing_);
+  if (destroyed_) return;
+  std::shared_ptr<File> log = std::move(log_);  // if anything fails, it is never used again
+  if (!log) {
+    const std::string name = new_file_name("log");
+    log = volume_.disk.create(name);
+    volume_.disk.sync_names();
+    const std::lock_guard lock(mutex_);
+    log_name_ = name;
+  }
+  uint64_t offset = log->size();
+  log->append(views_of(pieces));
+  log->sync();
+  for (const BundleHeader& header : headers) {
+    index(log, std::make_shared<StoredBundle>(log, log_name_, offset, header, volume_.study_id));
+    offset += header.total_bytes();
+    volume_.bytes_written += header.total_bytes();
+  }
+  if (offset < file_limit) {
+    log_ = std::move(log);
+  } else {
+    const std::lock_guard lock(mutex_);
+    log_name_.clear();
+  }
+}
+
+ShardStore::Draft ShardStore::begin_checkpoint() {
+  std::string name = new_file_name("checkpoint");
+  return {volume_.disk.create(name), name};
+}
+
+void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
+  draft.file->append(views_of(pieces));
+  for (const Buffer& piece : pieces) volume_.bytes_written += piece.size();
+}
+
+bool ShardStore::adopt(const Draft& draft) {
+  draft.file->sync();
+  volume_.disk.sync_names();
+  bool adopted = scan(draft.name, draft.file);
+  const std::lock_guard writing(writing_);
+  adopted = adopted && !destroyed_;
+  if (!adopted) volume_.disk.remove(draft.name);
+  return adopted;
+}
+
+void ShardStore::scrub() {
+  std::map<std::string, StoredFile> files;
+  {
+    const std::lock_guard lock(mutex_);
+    files = files_;
+  }
+  const std::vector<std::string> listed = volume_.disk.list();
+  for (const auto& [name, stored] : files) {
+    const bool vanished = std::ranges::find(listed, name) == listed.end();
+    if (vanished) {
+      const std::lock_guard writing(writing_);
+      if (name == log_name_) log_.reset();
+    }
+    stored.file->drop_cache();
+    for (const BundlePtr& bundle : stored.bundles) {
+      if (vanished) {
+        bundle->condemn();
+      } else if (!bundle->damaged() && !bundle->verify()) {
+        ++volume_.damage_found;
+      }
+    }
+  }
+}
+
+void ShardStore::destroy() {
+  const std::lock_guard writing(writing_);
+  destroyed_ = true;
+  log_.reset();
+  std::map<std::string, StoredFile> files;
+  {
+    const std::lock_guard lock(mutex_);
+    files.swap(files_);
+    checkpoints_.clear();
+    records_.clear();
+  }
+  for (const auto& [name, stored] : files) volume_.disk.remove(name);
+}
+
+}  // namespace quorra

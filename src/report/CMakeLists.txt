@@ -1,1 +1,0 @@
-quorra_module(report quorra_supervisor quorra_http)

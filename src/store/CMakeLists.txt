@@ -1,1 +1,0 @@
-quorra_module(store quorra_ledger quorra_env)

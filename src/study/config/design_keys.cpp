@@ -1,0 +1,131 @@
+#include "study/config/design_keys.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "platform/os/files.h"
+#include "study/sampling/placeholders.h"
+
+namespace quorra {
+namespace {
+
+using Kind = Distribution::Kind;
+
+constexpr double kLeastMass = 1e-9;
+const std::vector<std::string> kBuiltInPlaceholders = {"run", "attempt", "home"};
+
+Distribution read_distribution(StudySection section) {
+  Distribution law;
+  if (!section.has("distribution")) {
+    section.refuse("distribution",
+                   "is missing.\n  It is uniform, normal, lognormal or extreme-value.");
+  }
+  section.get_choice("distribution", law.kind, {"uniform", "normal", "lognormal", "extreme-value"});
+  section.get("min", law.min);
+  section.get("max", law.max);
+  if (law.kind == Kind::kUniform) {
+    section.finish({"min", "max"});
+  } else {
+    static const std::map<Kind, std::pair<std::string, std::string>> kKeys = {
+        {Kind::kNormal, {"mean", "sd"}},
+        {Kind::kLognormal, {"median", "sigma"}},
+        {Kind::kExtremeValue, {"location", "scale"}}};
+    const auto& [location, scale] = kKeys.at(law.kind);
+    section.get(location, law.location);
+    section.get(scale, law.scale);
+    if (law.kind == Kind::kExtremeValue) section.get("shape", law.shape);
+    section.finish({location, scale});
+    if (law.scale <= 0) section.refuse(scale, "must be positive.");
+    if (law.kind == Kind::kLognormal && law.location <= 0) {
+      section.refuse(location, "must be positive.");
+    }
+  }
+  if (!(law.min < law.max)) section.refuse("max", "must be above min.");
+  if (!(law.mass() > kLeastMass)) {
+    section.refuse("min", "and max leave almost nothing of the distribution.\n  Widen them.");
+  }
+  return law;
+}
+
+bool contains(const std::vector<std::string>& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+void read_table(StudySection& design, const std::filesystem::path& table_copy, Study& study) {
+  std::string name;
+  design.get("table", name);
+  const std::filesystem::path file = table_copy.empty() ? study.home / name : table_copy;
+  const std::optional<std::string> text = read_file(file);
+  if (!text) {
+    design.refuse("table", fmt::format("names {}, which cannot be read: {}.", file.string(),
+                                       std::strerror(errno)));
+  }
+  study.table_text = *text;
+  const ParameterTable& table = study.design.given = parse_csv(*text, file.string());
+  if (table.rows.size() < study.runs.count) {
+    design.refuse("table", fmt::format("has only {} rows, but runs.count is {}.\n  Add rows to the "
+                                       "end of {}, or ask for fewer runs.",
+                                       table.rows.size(), study.runs.count, name));
+  }
+  for (const std::string& column : table.names) {
+    if (!contains(kBuiltInPlaceholders, column)) continue;
+    design.refuse("table", fmt::format("has a column called {0}, but {{{0}}} is Quorra's own "
+                                       "placeholder.\n  Rename the column.",
+                                       column));
+  }
+}
+
+}  // namespace
+
+void read_design(StudySection design, StudySection parameters,
+                 const std::filesystem::path& table_copy, Study& study) {
+  study.design.seed = study.estimator.seed;
+  design.get_choice("sampling", study.design.sampling, {"monte-carlo", "latin-hypercube", "sobol"});
+  if (design.has("table")) read_table(design, table_copy, study);
+  design.finish();
+  for (const std::string& name : parameters.keys()) {
+    if (!is_identifier(name)) {
+      parameters.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits or _.");
+    }
+    if (contains(kBuiltInPlaceholders, name) || contains(study.design.given.names, name)) {
+      parameters.refuse(name, "is the name of another placeholder.\n  Rename the parameter.");
+    }
+    study.design.parameters.push_back({name, read_distribution(parameters.section(name))});
+  }
+}
+
+void check_placeholders(const StudySection& runs, const Study& study) {
+  std::vector<std::string> known = draw_parameters(study.design, 0, 0).names;
+  known.insert(known.end(), kBuiltInPlaceholders.begin(), kBuiltInPlaceholders.end());
+  const auto check = [&](const std::string& key, const std::string& text) {
+    if (text.find_first_of(" \n") != text.npos) return;  // a script, with braces of its own
+    for (const std::string& name : placeholders_in(text)) {
+      if (contains(known, name)) continue;
+      runs.refuse(key, fmt::format("uses {{{0}}}, but there is no such parameter.\n  Add "
+                                   "[parameters.{0}], or use one of: {1}.",
+                                   name, fmt::join(known, ", ")));
+    }
+  };
+  for (const std::string& argument : study.runs.command) check("command", argument);
+  for (const std::string& link : study.runs.links) check("links", link);
+  for (const auto& [name, value] : study.runs.environment) check("environment", value);
+}
+
+void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs) {
+  const uint32_t count = std::min(before.runs.count, after.runs.count);
+  const ParameterTable old_table = draw_parameters(before.design, planned_runs, count);
+  const ParameterTable new_table = draw_parameters(after.design, planned_runs, count);
+  for (uint32_t run = 0; run < count; ++run) {
+    if (old_table.describe(run) == new_table.describe(run)) continue;
+    throw UserError(fmt::format(
+        "the study file changes the parameters of run {}.\n  They were: {}\n  They would be: {}\n"
+        "  The maps would mix two different studies, so nothing was started. Undo the change, or "
+        "use a new directory.",
+        run, old_table.describe(run), new_table.describe(run)));
+  }
+}
+
+}  // namespace quorra

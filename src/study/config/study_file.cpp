@@ -1,0 +1,232 @@
+#include "study/config/study_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <thread>
+
+#include "estimator/kept_series.h"
+#include "platform/os/files.h"
+#include "study/config/design_keys.h"
+#include "study/config/geometry.h"
+#include "study/config/section.h"
+
+namespace quorra {
+namespace {
+
+constexpr int64_t kMostCells = int64_t{1} << 40;
+constexpr int64_t kMostSteps = 1'000'000;
+constexpr int64_t kMostRuns = 100'000'000;
+constexpr int64_t kMostRanks = 4096;
+constexpr size_t kMostFields = 1000;
+constexpr double kMostSeries = 1e13;
+// The maps name their variables after the fields, beside these.
+const std::set<std::string> kReservedNames = {"cell",       "cell_x",     "cell_y", "cell_z",
+                                              "failed_run", "percentile", "run",    "step",
+                                              "threshold",  "time"};
+const std::set<std::string> kReservedPrefixes = {"parameter_", "failed_parameter_"};
+const std::set<std::string> kReservedSuffixes = {
+    "_lower", "_upper",      "_rank_error",       "_min",
+    "_max",   "_exceedance", "_exceedance_lower", "_exceedance_upper"};
+
+template <class T>
+void sort_without_repeats(std::vector<T>& values) {
+  std::ranges::sort(values);
+  values.erase(std::unique(values.begin(), values.end()), values.end());
+}
+
+bool is_field_name(const std::string& name) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '_' || c == '.'; };
+  return !name.empty() && std::isalpha(static_cast<unsigned char>(name[0])) &&
+         std::ranges::all_of(name, allowed);
+}
+
+std::vector<FieldSpec> read_fields(StudySection section) {
+  std::vector<FieldSpec> fields;
+  const std::vector<std::string> names = section.keys();
+  for (const std::string& name : names) {
+    const auto names_a_bound_of = [&](const std::string& other) {
+      return name.starts_with(other) && kReservedSuffixes.contains(name.substr(other.size()));
+    };
+    if (!is_field_name(name)) {
+      section.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits, _ or .");
+    }
+    if (kReservedNames.contains(name) || std::ranges::any_of(names, names_a_bound_of)) {
+      section.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
+    }
+    for (const std::string& prefix : kReservedPrefixes) {
+      if (!name.starts_with(prefix)) continue;
+      section.refuse(name, fmt::format("could clash with a parameter in the maps, whose names "
+                                       "begin with {}.\n  Rename the field.",
+                                       prefix));
+    }
+    StudySection table = section.section(name);
+    FieldSpec& field = fields.emplace_back(FieldSpec{.name = name});
+    table.get("units", field.units);
+    table.get_choice("precision", field.precision, {"float32", "float64"});
+    table.finish();
+  }
+  return fields;
+}
+
+void read_estimator(StudySection& top, EstimatorSpec& estimator) {
+  top.get_choice("estimator", estimator.kind, {"bracketed", "bracketed-wide", "compact"});
+  top.get("seed", estimator.seed, 0, INT64_MAX);
+  top.get("gauges", estimator.gauges);
+  top.get("percentiles", estimator.percentiles);
+  const auto inside = [](double p) { return p > 0 && p < 100; };
+  if (estimator.percentiles.empty() || !std::ranges::all_of(estimator.percentiles, inside)) {
+    top.refuse("percentiles",
+               "must list at least one number, each above 0 and below 100.\n"
+               "  The minimum and the maximum are always kept.");
+  }
+  sort_without_repeats(estimator.percentiles);
+  if (estimator.percentiles.size() > 250) {
+    top.refuse("percentiles", "may list at most 250.\n  Any others can still be read afterwards.");
+  }
+  sort_without_repeats(estimator.gauges);
+}
+
+SlurmSpec read_slurm(StudySection section) {
+  SlurmSpec slurm;
+  section.get("options", slurm.options);
+  section.get("poll_interval", slurm.poll_interval);
+  section.get("submit_interval", slurm.submit_interval);
+  section.finish();
+  return slurm;
+}
+
+RunsSpec read_runs(StudySection section) {
+  RunsSpec runs{.concurrency = std::max(1u, std::thread::hardware_concurrency())};
+  section.get("count", runs.count, 1, kMostRuns);
+  section.get("concurrency", runs.concurrency, 1, kMostRuns);
+  section.get("command", runs.command);
+  section.get_choice("scheduler", runs.scheduler, {"local", "slurm"});
+  runs.slurm = read_slurm(section.section("slurm"));
+  StudySection environment = section.section("environment");
+  for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
+  section.get("templates", runs.templates);
+  section.get("links", runs.links);
+  section.get("stop_early", runs.stop_early);
+  section.get("exit_timeout", runs.exit_timeout);
+  section.get("max_attempts", runs.max_attempts, 1, 1'000'000);
+  section.get("silence_timeout", runs.silence_timeout);
+  section.get("step_timeout", runs.step_timeout);
+  section.get_size("client_memory", runs.client_memory);
+  section.finish({"count"});
+  return runs;
+}
+
+ServerSpec read_server(StudySection section) {
+  ServerSpec server;
+  section.get("ranks", server.ranks, 1, kMostRanks);
+  server.replicas = std::min(server.replicas, server.ranks);
+  section.get("replicas", server.replicas, 1, kMostRanks);
+  section.get("coordinators", server.coordinators, 1, 9);
+  section.get("etcd", server.etcd);
+  if (!server.etcd.empty()) server.etcd_members = 0;
+  section.get("etcd_members", server.etcd_members, 1, 7);
+  section.get("host", server.host);
+  section.get("base_port", server.base_port, 1024, 65000);
+  section.get("tls", server.tls);
+  section.get("threads", server.threads, 1, 1024);
+  section.get_size("staging_memory", server.staging_memory);
+  section.get("checkpoint_log_ratio", server.checkpoint_log_ratio);
+  section.get("rank_timeout", server.rank_timeout);
+  section.get("pin_lifetime", server.pin_lifetime);
+  section.finish();
+
+  if (server.replicas > server.ranks) {
+    section.refuse("replicas", fmt::format("is {}, but there are only {} ranks to hold them.\n"
+                                           "  Raise server.ranks, or lower server.replicas.",
+                                           server.replicas, server.ranks));
+  }
+  if (!server.etcd.empty() && server.etcd_members > 0) {
+    section.refuse("etcd_members", "asks for a new etcd, but server.etcd names one.\n  Keep one.");
+  }
+  if (server.checkpoint_log_ratio <= 0) section.refuse("checkpoint_log_ratio", "must be positive.");
+  return server;
+}
+
+void check_sizes(const StudySection& top, const Study& study) {
+  if (study.fields.empty() || study.fields.size() > kMostFields) {
+    top.refuse("fields",
+               fmt::format("must hold from 1 to {} tables, such as [fields.depth].", kMostFields));
+  }
+  const double series = static_cast<double>(study.cells) * study.steps * study.fields.size();
+  if (series > kMostSeries) {
+    top.refuse("cells", fmt::format("x steps x fields is {:.3g}, more than any cluster could hold."
+                                    "\n  Check them, or send fewer steps.",
+                                    series));
+  }
+  const std::vector<uint64_t>& gauges = study.estimator.gauges;
+  if (!gauges.empty() && gauges.back() >= study.cells) {
+    top.refuse("gauges", fmt::format("names cell {}, but cell ids run from 0 to {}.", gauges.back(),
+                                     study.cells - 1));
+  }
+  if (const uint64_t most = most_gauges(study.estimator, study.cells); gauges.size() > most) {
+    top.refuse("gauges", fmt::format("names {} cells, and each keeps all of its values.\n"
+                                     "  Name at most {}, to stay within 1% of the state.",
+                                     gauges.size(), most));
+  }
+}
+
+toml::table parse_toml(const std::string& text, const std::string& file) {
+  try {
+    return toml::parse(text, file);
+  } catch (const toml::parse_error& error) {
+    throw UserError(fmt::format("{}:{}: this is not valid TOML.\n  {}", file,
+                                error.source().begin.line, error.description()));
+  }
+}
+
+}  // namespace
+
+Study parse_study(const std::string& text, const std::string& file,
+                  const std::filesystem::path& home, const std::filesystem::path& table_copy) {
+  const toml::table table = parse_toml(text, file);
+  StudySection top(table, file);
+  Study study{.home = home, .text = text};
+  top.get("name", study.name);
+  top.get("cells", study.cells, 1, kMostCells);
+  top.get("steps", study.steps, 1, kMostSteps);
+  read_estimator(top, study.estimator);
+  const StudySection mesh = top.section("mesh");
+  const StudySection time = top.section("time");
+  const StudySection fields = top.section("fields");
+  const StudySection runs = top.section("runs");
+  const StudySection design = top.section("design");
+  const StudySection parameters = top.section("parameters");
+  const StudySection server = top.section("server");
+  top.finish({"name", "cells", "steps"});
+
+  study.fields = read_fields(fields);
+  if (top.has("mesh")) study.mesh = read_mesh_table(mesh, study);
+  if (top.has("time")) study.time = read_time_table(time);
+  study.runs = read_runs(runs);
+  read_design(design, parameters, table_copy, study);
+  check_placeholders(runs, study);
+  study.server = read_server(server);
+  study.estimator.planned_runs = study.runs.count;
+  check_sizes(top, study);
+  return study;
+}
+
+Study read_study(const std::filesystem::path& file) {
+  const std::optional<std::string> text = read_file(file);
+  if (!text) {
+    throw UserError(
+        fmt::format("cannot read the study file {}: {}.", file.string(), std::strerror(errno)));
+  }
+  return parse_study(*text, file, std::filesystem::absolute(file).lexically_normal().parent_path());
+}
+
+Study read_study(const StudyDirectory& directory) {
+  Study study = parse_study(directory.study_text(), directory.study_file(),
+                            directory.identity().home, directory.table_file());
+  if (study.mesh && !study.mesh->is_grid()) study.mesh->file = directory.mesh_file(*study.mesh);
+  return study;
+}
+
+}  // namespace quorra

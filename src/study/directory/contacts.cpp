@@ -1,0 +1,77 @@
+#include "study/directory/contacts.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "platform/base/errors.h"
+#include "platform/os/files.h"
+
+namespace quorra {
+namespace {
+
+constexpr char kLearnt[] = "learnt";
+
+}  // namespace
+
+FileContacts::FileContacts(const std::filesystem::path& study_path)
+    : folder_(study_path / "coordinators") {}
+
+std::vector<Address> FileContacts::coordinators() {
+  std::vector<Address> addresses;
+  for (const Contact& contact : read()) addresses.push_back(contact.address);
+  return addresses;
+}
+
+std::vector<std::string> FileContacts::urls() const {
+  std::vector<std::string> urls;
+  for (const Contact& contact : read()) {
+    if (!contact.url.empty()) urls.push_back(contact.url);
+  }
+  return urls;
+}
+
+void FileContacts::learn(const std::vector<Address>& coordinators) {
+  const std::string lines = fmt::format("{}\n", fmt::join(coordinators, "\n"));
+  try {
+    if (read_file(folder_ / kLearnt) != lines) replace_hint(folder_ / kLearnt, lines);
+  } catch (const UserError&) {
+    // A solver may be unable to write here. Redirects still lead it to the leader.
+  }
+}
+
+void FileContacts::announce(const std::string& name, const Address& address,
+                            const std::string& url) {
+  const std::string line = fmt::format("{} {}\n", address, url);
+  if (read_file(folder_ / name) != line) replace_file(folder_ / name, line);
+}
+
+void FileContacts::withdraw(const std::string& name) {
+  std::error_code ignored;
+  std::filesystem::remove(folder_ / name, ignored);
+}
+
+std::vector<FileContacts::Contact> FileContacts::read() const {
+  std::vector<Contact> contacts;
+  const auto add = [&](const std::string& contents) {
+    std::istringstream lines(contents);
+    for (std::string line; std::getline(lines, line);) {
+      Contact contact;
+      std::istringstream(line) >> contact.address >> contact.url;
+      if (contact.address.empty()) continue;
+      const auto known = std::ranges::find(contacts, contact.address, &Contact::address);
+      if (known == contacts.end()) {
+        contacts.push_back(contact);
+      } else if (!contact.url.empty()) {
+        known->url = contact.url;
+      }
+    }
+  };
+  std::map<std::string, std::string> files = read_folder(folder_);
+  add(files[kLearnt]);
+  for (const auto& [name, contents] : files) add(contents);
+  return contacts;
+}
+
+}  // namespace quorra

@@ -1,0 +1,235 @@
+#include "study/directory/directory.h"
+
+#include <fmt/format.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <iterator>
+#include <sstream>
+
+#include "platform/os/files.h"
+#include "study/directory/origin.h"
+#include "study/directory/trust.h"
+#include "study/directory/witness.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
+// take an older study's files for damaged ones.
+constexpr std::string_view kIdentityHeading = "quorra study, format 2\n";
+constexpr char kEarlierTimelinesFile[] = "restored-from";
+constexpr size_t kShortestSecret = 32;
+
+template <class T>
+T unguessable() {
+  T value;
+  QUORRA_CHECK(::getrandom(&value, sizeof value, 0) == sizeof value);
+  return value;
+}
+
+std::string must_read(const fs::path& file) {
+  if (auto contents = read_file(file)) return *contents;
+  throw UserError(
+      fmt::format("cannot read {}: {}.\n  The study cannot be used without it. Restore it, or copy "
+                  "it from another host of the study.",
+                  file.string(), std::strerror(errno)));
+}
+
+void write_identity(const fs::path& path, const Identity& identity) {
+  Bytes bytes = encode(identity);
+  Encoder(bytes).put(checksum(bytes));
+  replace_file(path / "identity", fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
+}
+
+Identity read_identity(const fs::path& path) {
+  const fs::path file = path / "identity";
+  std::error_code error;
+  if (!check_study_directory(path) || (!fs::exists(file, error) && !error)) {
+    throw UserError(
+        fmt::format("there is no study in {}.\n  Name the directory that was given to `quorra run` "
+                    "or `quorra up` as --dir.",
+                    path.string()));
+  }
+  const std::string contents = must_read(file);
+  if (contents.starts_with(kIdentityHeading) &&
+      contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
+    const ByteView bytes = bytes_of(contents).subspan(kIdentityHeading.size());
+    const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
+    if (checksum(body) == decode<uint64_t>(bytes.last(sizeof(uint64_t)))) {
+      return decode<Identity>(body);
+    }
+  }
+  if (contents.starts_with("quorra study, format 1\n")) {
+    throw UserError(fmt::format(
+        "the study in {} was made by Quorra 0.1, whose files this version cannot use.\n  Nothing "
+        "was changed. Finish or export it with that version. Its maps.nc needs no Quorra.",
+        path.string()));
+  }
+  throw UserError(
+      fmt::format("{} is damaged, or from another version of Quorra.\n  The study cannot be used "
+                  "without it. Restore it, or copy it from another host of the study.",
+                  file.string()));
+}
+
+std::string read_secret(const fs::path& path) {
+  const fs::path file = path / "secret";
+  std::string secret = must_read(file);
+  secret.erase(secret.find_last_not_of(" \r\n") + 1);
+  if (secret.size() < kShortestSecret) {
+    throw UserError(
+        fmt::format("{} is too short to be the study's secret.\n  Restore it.", file.string()));
+  }
+  return secret;
+}
+
+// The links on the way are checked first, since the result no longer shows them.
+fs::path resolved(const fs::path& path) {
+  return Trust(path).check(path) ? fs::canonical(path) : fs::absolute(path);
+}
+
+// By its name, a host can tell that its copy is of a mesh that has since been replaced.
+fs::path mesh_copy(const fs::path& path, ByteView encoded_fingerprint) {
+  return path / "meshes" / fmt::format("{:016x}.vtu", checksum(encoded_fingerprint));
+}
+
+Identity revised(Identity identity, const Study& study) {
+  identity.home = study.home;
+  identity.client_memory = study.runs.client_memory;
+  return identity;
+}
+
+}  // namespace
+
+std::string timeline_of(const std::string& secret) {
+  const Digest digest = derive_key({.secret = secret}, "timeline");
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(8), ""));
+}
+
+StudyDirectory::StudyDirectory(const fs::path& path)
+    : path_(resolved(path)),
+      identity_(read_identity(path_)),
+      is_copy_(!is_original(path_)),
+      secret_(read_secret(path_)) {
+  if (is_copy_) secret_ = new_secret();
+}
+
+bool StudyDirectory::holds_study(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(path / "identity", error);
+}
+
+StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
+  replace_file(path / "secret", new_secret() + "\n", 0600);
+  record_origin(path);
+  if (!study.table_text.empty()) replace_file(path / "design.csv", study.table_text);
+  replace_file(path / "study.toml", study.text);
+  FileWitness::begin(path);
+  const Identity identity{.study_id = unguessable<uint64_t>(),
+                          .name = study.name,
+                          .layout = study.fresh_layout(),
+                          .tls = study.server.tls};
+  write_identity(path, revised(identity, study));
+  return StudyDirectory(path);
+}
+
+void StudyDirectory::store_texts(const std::string& study, const std::string& table) const {
+  if (!table.empty() && read_file(table_file()) != table) replace_file(table_file(), table);
+  if (read_file(study_file()) != study) replace_file(study_file(), study);
+}
+
+void StudyDirectory::store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const {
+  const fs::path file = path_ / "fingerprint";
+  const std::string contents(mesh ? text_of(encode(*mesh)) : "");
+  if (read_file(file).value_or("") != contents) replace_file(file, contents);
+}
+
+std::optional<MeshFingerprint> StudyDirectory::mesh_fingerprint() const {
+  const fs::path file = path_ / "fingerprint";
+  const std::string contents = fs::exists(file) ? must_read(file) : "";
+  if (contents.empty()) return std::nullopt;
+  try {
+    return decode<MeshFingerprint>(bytes_of(contents));
+  } catch (const CorruptData&) {
+    throw UserError(fmt::format(
+        "{} is damaged, so no run's mesh can be checked. Start the study again, which rewrites it.",
+        file.string()));
+  }
+}
+
+void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fingerprint) const {
+  const fs::path copy = mesh_copy(path_, encode(fingerprint));
+  if (file == copy) return;
+  const std::string contents = must_read(file);
+  if (read_file(copy) != contents) replace_file(copy, contents);
+}
+
+fs::path StudyDirectory::mesh_file(const MeshSpec& mesh) const {
+  const fs::path copy = mesh_copy(path_, bytes_of(read_file(path_ / "fingerprint").value_or("")));
+  std::error_code error;
+  return fs::exists(copy, error) ? copy : mesh.file;
+}
+
+void StudyDirectory::revise(const Study& study) {
+  store_texts(study.text, study.table_text);
+  const Identity identity = revised(identity_, study);
+  if (encode(identity) != encode(identity_)) write_identity(path_, identity);
+  identity_ = identity;
+}
+
+std::string StudyDirectory::new_secret() {
+  return fmt::format("{:016x}", fmt::join(unguessable<std::array<uint64_t, 4>>(), ""));
+}
+
+// If this is cut short, the directory is still a copy.
+void StudyDirectory::begin_timeline(const Lineage& lineage) const {
+  fs::remove(path_ / "origin");
+  fs::remove(path_ / "authority.pem");
+  replace_file(path_ / kEarlierTimelinesFile,
+               fmt::format("{}\n", fmt::join(lineage.earlier_timelines, "\n")));
+  const auto mode = static_cast<int>(fs::status(path_ / "secret").permissions());  // for a group
+  replace_file(path_ / "secret", lineage.secret + "\n", mode);
+  record_origin(path_);
+}
+
+std::vector<std::string> StudyDirectory::earlier_timelines() const {
+  std::istringstream lines(read_file(path_ / kEarlierTimelinesFile).value_or(""));
+  return {std::istream_iterator<std::string>(lines), {}};
+}
+
+std::string StudyDirectory::timeline_on_disk() const { return timeline_of(read_secret(path_)); }
+
+void StudyDirectory::require_original() const {
+  if (!is_copy_) return;
+  throw UserError(fmt::format(
+      "{} is a copy of a study's directory, so it is not let into that study.\n  Use the original. "
+      "If the copy is to replace it, give `quorra restore` first. Another host joins with `quorra "
+      "invite`.",
+      path_.string()));
+}
+
+bool StudyDirectory::is_replaced() const try {
+  if (!fs::exists(path_ / "identity")) return true;
+  return is_original(path_) ? read_secret(path_) != secret_ : !is_copy_;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+std::optional<fs::path> StudyDirectory::place_outside(const fs::path& entry) const {
+  std::error_code error;
+  const fs::path place = fs::weakly_canonical(entry, error);
+  const bool within = std::ranges::mismatch(path_, place).in1 == path_.end();
+  return error || within ? std::nullopt : std::optional(place);
+}
+
+std::string StudyDirectory::id() const { return fmt::format("{:016x}", identity_.study_id); }
+
+Credentials StudyDirectory::credentials() const { return {timeline(), secret_, identity_.tls}; }
+
+std::string StudyDirectory::study_text() const { return must_read(study_file()); }
+
+}  // namespace quorra

@@ -1,0 +1,110 @@
+#include "study/directory/origin.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <iomanip>
+#include <sstream>
+
+#include "platform/base/errors.h"
+#include "platform/os/descriptor.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kOriginFile[] = "origin";
+// On NFS, a file that another host has just replaced is stale until it is opened again.
+constexpr int kTriesIfStale = 3;
+
+// A birth time or a file system's id is 0 if this host is not told it.
+struct Origin {
+  uint64_t inode = 0;
+  uint64_t birth_ns = 0;
+  uint64_t folder_inode = 0;  // since hard links share all the rest
+  uint64_t file_system = 0;
+  fs::path path;
+};
+
+[[noreturn]] void fail(const fs::path& study_path, int error) {
+  throw UserError(fmt::format("cannot read {}: {}.\n  The study cannot be used without it.",
+                              (study_path / kOriginFile).string(), error_text(error)));
+}
+
+Origin observe(int file, const fs::path& study_path) {
+  struct statx about_file {};
+  struct stat about_folder {};
+  struct statvfs about_disk {};
+  if (::statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &about_file) != 0 ||
+      ::stat(study_path.c_str(), &about_folder) != 0 || ::fstatvfs(file, &about_disk) != 0) {
+    fail(study_path, errno);
+  }
+  const statx_timestamp birth = about_file.stx_btime;
+  return {about_file.stx_ino,
+          about_file.stx_mask & STATX_BTIME ? birth.tv_sec * 1'000'000'000ull + birth.tv_nsec : 0,
+          about_folder.st_ino, about_disk.f_fsid, fs::weakly_canonical(fs::absolute(study_path))};
+}
+
+// What the file says, and what is so. Nothing if it is missing or damaged.
+std::optional<std::pair<Origin, Origin>> recorded_and_observed(const fs::path& study_path) {
+  for (int tries = 1;; ++tries) {
+    const Descriptor file(open_file((study_path / kOriginFile).c_str(), O_RDONLY));
+    if (!file && errno == ENOENT) return std::nullopt;
+    char text[2 * PATH_MAX];
+    const ssize_t size = file ? TEMP_FAILURE_RETRY(::read(file.get(), text, sizeof text)) : -1;
+    if (size < 0 && errno == ESTALE && tries < kTriesIfStale) continue;
+    if (size < 0) fail(study_path, errno);
+    Origin recorded;
+    std::istringstream words(std::string(text, size));
+    words >> recorded.inode >> recorded.birth_ns >> recorded.folder_inode >> recorded.file_system >>
+        recorded.path;
+    if (!words) return std::nullopt;
+    return std::pair(recorded, observe(file.get(), study_path));
+  }
+}
+
+bool agree_if_known(uint64_t a, uint64_t b) { return a == b || a == 0 || b == 0; }
+
+bool are_twins(const fs::path& one, const fs::path& other) {
+  std::error_code error;
+  if (fs::equivalent(one, other, error) || error) return false;
+  const std::optional<std::string> secret = read_file(one / "secret");
+  return secret && secret == read_file(other / "secret");
+}
+
+}  // namespace
+
+void record_origin(const fs::path& study_path) {
+  replace_file(study_path / kOriginFile, [&](int file) {
+    const Origin origin = observe(file, study_path);
+    return fmt::format("{} {} {} {} {}\n", origin.inode, origin.birth_ns, origin.folder_inode,
+                       origin.file_system, (std::ostringstream() << origin.path).str());
+  });
+}
+
+bool is_original(const fs::path& study_path) {
+  const auto found = recorded_and_observed(study_path);
+  if (!found) return false;
+  const auto& [then, now] = *found;
+  if (then.inode != now.inode || then.folder_inode != now.folder_inode ||
+      !agree_if_known(then.birth_ns, now.birth_ns)) {
+    return false;
+  }
+  // A snapshot keeps all of those, but is mounted elsewhere. The file system's id is not compared
+  // otherwise, because some change theirs at each boot.
+  return then.path == now.path ||
+         (agree_if_known(then.file_system, now.file_system) && !are_twins(then.path, now.path));
+}
+
+std::optional<fs::path> original_of(const fs::path& study_path) {
+  const auto found = recorded_and_observed(study_path);
+  if (!found || !are_twins(found->first.path, study_path)) return std::nullopt;
+  return found->first.path;
+}
+
+}  // namespace quorra

@@ -1,0 +1,176 @@
+#include "study/mesh/mesh.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <map>
+#include <utility>
+
+#include "platform/base/errors.h"
+#include "platform/os/files.h"
+#include "study/mesh/vtu_file.h"
+
+namespace quorra {
+namespace {
+
+using Indices = std::span<const uint32_t>;
+
+// Axis-aligned cells, which number their corners in another order than quads and hexahedra.
+constexpr uint32_t kPixel = 8;
+constexpr uint32_t kVoxel = 11;
+
+std::vector<uint32_t> read_indices(const VtuFile& file, const char* name) {
+  const pugi::xml_node array = file.piece().child("Cells").find_child_by_attribute("Name", name);
+  std::vector<uint32_t> indices;
+  if (!array) return indices;
+  for (const double number : file.numbers(array)) {
+    if (!(number <= UINT32_MAX)) throw CorruptData("it is too large for 32-bit indices");
+    indices.push_back(std::max(number, 0.0));  // cells without faces have an offset of -1
+  }
+  return indices;
+}
+
+// Hands out consecutive stretches of an array, given where each ends.
+class Stretches {
+ public:
+  explicit Stretches(std::vector<uint32_t> all) : all_(std::move(all)) {}
+
+  Indices up_to(uint32_t end) {
+    if (end <= start_ || end > all_.size()) throw CorruptData("its offsets are out of order");
+    const uint32_t start = std::exchange(start_, end);
+    return Indices(all_).subspan(start, end - start);
+  }
+
+ private:
+  std::vector<uint32_t> all_;
+  uint32_t start_ = 0;
+};
+
+void check_points(Indices points, const Mesh& mesh) {
+  if (std::ranges::max(points) >= mesh.points.size() / 3) {
+    throw CorruptData(fmt::format("cell {} names a point that it lacks", mesh.types.size()));
+  }
+}
+
+void check_faces(Indices stream, const Mesh& mesh) {
+  size_t faces = 0;
+  Indices rest = stream.subspan(1);
+  for (; !rest.empty() && rest[0] >= 3 && rest[0] < rest.size(); ++faces) {
+    check_points(rest.subspan(1, rest[0]), mesh);
+    rest = rest.subspan(rest[0] + 1);
+  }
+  if (!rest.empty() || faces != stream[0]) {
+    throw CorruptData(fmt::format("cell {} has malformed faces", mesh.types.size()));
+  }
+}
+
+void check_shape(uint32_t type, Indices cell, const Mesh& mesh) {
+  static const std::map<uint32_t, size_t> kCorners = {
+      {kVertex, 1},      {kLine, 2},  {kTriangle, 3},   {kPixel, 4}, {kQuad, 4},
+      {kTetrahedron, 4}, {kVoxel, 8}, {kHexahedron, 8}, {kWedge, 6}, {kPyramid, 5}};
+  if (type == kPolyhedron) return check_faces(cell, mesh);
+  const auto corners = kCorners.find(type);
+  if (type != kPolygon && (corners == kCorners.end() || corners->second != cell.size())) {
+    throw CorruptData(fmt::format("cell {} has VTK type {} and {} points, so it is no linear cell",
+                                  mesh.types.size(), type, cell.size()));
+  }
+  check_points(cell, mesh);
+}
+
+void add_cell(uint32_t type, Indices cell, Mesh& mesh) {
+  check_shape(type, cell, mesh);
+  const auto first = mesh.connectivity.insert(mesh.connectivity.end(), cell.begin(), cell.end());
+  if (type == kPixel || type == kVoxel) {
+    for (size_t face = 0; face < cell.size(); face += 4)
+      std::swap(first[face + 2], first[face + 3]);
+    ++type;
+  }
+  mesh.types.push_back(static_cast<CellType>(type));
+  mesh.offsets.push_back(mesh.connectivity.size());
+}
+
+Mesh parse_mesh(const VtuFile& file) {
+  Mesh mesh{.points = file.numbers(file.piece().child("Points").child("DataArray"))};
+  const auto finite = [](double x) { return std::isfinite(x); };
+  if (mesh.points.size() % 3 != 0 || !std::ranges::all_of(mesh.points, finite)) {
+    throw CorruptData("its points are not triples of finite numbers");
+  }
+  const std::vector<uint32_t> types = read_indices(file, "types");
+  const std::vector<uint32_t> ends = read_indices(file, "offsets");
+  const std::vector<uint32_t> face_ends = read_indices(file, "faceoffsets");
+  Stretches corners(read_indices(file, "connectivity"));
+  Stretches faces(read_indices(file, "faces"));
+  for (size_t cell = 0; cell < types.size(); ++cell) {
+    const bool polyhedron = types[cell] == kPolyhedron;
+    if (cell >= ends.size() || (polyhedron && cell >= face_ends.size())) {
+      throw CorruptData("it lacks 'offsets', or 'faceoffsets' for its polyhedra");
+    }
+    const Indices points = corners.up_to(ends[cell]);
+    add_cell(types[cell], polyhedron ? faces.up_to(face_ends[cell]) : points, mesh);
+  }
+  return mesh;
+}
+
+// Calls `visit` with each of a cell's points; with a polyhedron's, once for each face that has it.
+template <class Visit>
+void visit_points(const Mesh& mesh, size_t id, Visit visit) {
+  const auto visit_all = [&](Indices some) {
+    for (const uint32_t point : some) visit(&mesh.points[size_t{3} * point]);
+  };
+  if (mesh.types[id] != kPolyhedron) return visit_all(mesh.cell(id));
+  for (Indices rest = mesh.cell(id).subspan(1); !rest.empty(); rest = rest.subspan(rest[0] + 1)) {
+    visit_all(rest.subspan(1, rest[0]));
+  }
+}
+
+}  // namespace
+
+std::array<double, 3> Mesh::centre(size_t id) const {
+  std::array<double, 3> sum{};
+  size_t count = 0;
+  visit_points(*this, id, [&](const double* point) {
+    for (size_t axis = 0; axis < 3; ++axis) sum[axis] += point[axis];
+    ++count;
+  });
+  return {sum[0] / count, sum[1] / count, sum[2] / count};
+}
+
+std::array<double, 3> Mesh::widths(size_t id) const {
+  std::array<double, 3> low = centre(id), high = low;
+  visit_points(*this, id, [&](const double* point) {
+    for (size_t axis = 0; axis < 3; ++axis) {
+      low[axis] = std::min(low[axis], point[axis]);
+      high[axis] = std::max(high[axis], point[axis]);
+    }
+  });
+  return {high[0] - low[0], high[1] - low[1], high[2] - low[2]};
+}
+
+std::array<std::array<double, 3>, 2> Mesh::bounds() const {
+  std::array<double, 3> low = {INFINITY, INFINITY, INFINITY};
+  std::array<double, 3> high = {-INFINITY, -INFINITY, -INFINITY};
+  for (size_t i = 0; i < points.size(); ++i) {
+    low[i % 3] = std::min(low[i % 3], points[i]);
+    high[i % 3] = std::max(high[i % 3], points[i]);
+  }
+  return {low, high};
+}
+
+Mesh read_mesh(const std::filesystem::path& file, uint64_t cells) try {
+  std::optional<std::string> contents = read_file(file);
+  if (!contents) throw CorruptData(std::strerror(errno));
+  Mesh mesh = parse_mesh(VtuFile(std::move(*contents)));
+  if (mesh.types.size() != cells) {
+    throw CorruptData(fmt::format("it has {} cells, and the study {}", mesh.types.size(), cells));
+  }
+  return mesh;
+} catch (const CorruptData& error) {
+  throw UserError(fmt::format(
+      "cannot use the mesh {}: {}.\n  Maps cannot be drawn on it. Point mesh.file at a VTK "
+      "unstructured grid (.vtu) with the solver's cells, in the order of their ids.",
+      file.string(), error.what()));
+}
+
+}  // namespace quorra

@@ -1,0 +1,35 @@
+#include "study/mesh/study_fingerprint.h"
+
+#include "study/mesh/mesh.h"
+
+namespace quorra {
+namespace {
+
+MeshFingerprint fingerprint_of_grid(const MeshSpec& grid, uint64_t cells) {
+  Fingerprinter fingerprinter;
+  std::vector<double> centre(grid.shape.size());
+  for (uint64_t id = 0; id < cells; ++id) {
+    for (size_t axis = 0; axis < centre.size(); ++axis) centre[axis] = grid.centre(id, axis);
+    fingerprinter.add(id, centre, grid.spacing);
+  }
+  return fingerprinter.finish(centre.size());
+}
+
+MeshFingerprint fingerprint_of_mesh(const Mesh& mesh) {
+  Fingerprinter fingerprinter;
+  for (size_t id = 0; id < mesh.types.size(); ++id) {
+    fingerprinter.add(id, mesh.centre(id), mesh.widths(id));
+  }
+  // A flat mesh says nothing of z, where a solver may have a layer of cells, or the bed.
+  const auto [low, high] = mesh.bounds();
+  return fingerprinter.finish(low[2] == high[2] ? 2 : 3);
+}
+
+}  // namespace
+
+MeshFingerprint fingerprint_of(const MeshSpec& spec, uint64_t cells) {
+  return spec.is_grid() ? fingerprint_of_grid(spec, cells)
+                        : fingerprint_of_mesh(read_mesh(spec.file, cells));
+}
+
+}  // namespace quorra

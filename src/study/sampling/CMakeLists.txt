@@ -1,0 +1,2 @@
+find_package(Boost REQUIRED)
+quorra_module(quorra_platform_base fmt::fmt Boost::headers)

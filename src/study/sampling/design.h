@@ -1,0 +1,35 @@
+// The design of experiments: which parameters each run gets, and in what order runs start.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "study/sampling/distribution.h"
+#include "study/sampling/table.h"
+
+namespace quorra {
+
+enum class Sampling : uint8_t { kMonteCarlo, kLatinHypercube, kSobol };
+
+struct Parameter {
+  std::string name;
+  Distribution distribution;
+};
+
+struct Design {
+  Sampling sampling = Sampling::kSobol;
+  uint64_t seed = 0;
+  std::vector<Parameter> parameters;  // drawn independently of each other
+  ParameterTable given;               // further columns, from the user's CSV file
+};
+
+// The parameters of runs 0 to count - 1. A run's row does not depend on `count`, so a study can be
+// extended: each `planned_runs` consecutive runs are one Latin hypercube. Throws UserError if the
+// user's file has too few rows.
+ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint32_t count);
+
+// Runs 0 to count - 1, shuffled, because a sorted sweep is the estimator's worst case.
+std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count);
+
+}  // namespace quorra

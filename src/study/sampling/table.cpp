@@ -1,0 +1,128 @@
+#include "study/sampling/table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include "platform/base/errors.h"
+
+namespace quorra {
+namespace {
+
+using Row = std::vector<std::string>;
+
+constexpr std::string_view kBlanks = " \t\r";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // spreadsheets write one
+
+// Removes one field from the front of `text`, leaving the comma or newline that ends it.
+std::string take_field(std::string_view& text, std::string_view source) {
+  const auto skip = [&text](size_t count) { text.remove_prefix(std::min(count, text.size())); };
+  skip(text.find_first_not_of(kBlanks));
+  std::string field;
+  for (bool first = true; text.starts_with('"'); first = false) {
+    const size_t close = text.find('"', 1);
+    if (close == text.npos) {
+      throw UserError(fmt::format("{} has a quote that is never closed, at: {:.40}", source, text));
+    }
+    if (!first) field += '"';
+    field += text.substr(1, close - 1);
+    skip(close + 1);
+  }
+  const std::string_view bare = text.substr(0, text.find_first_of(",\n"));
+  skip(bare.size());
+  return field.append(bare.substr(0, bare.find_last_not_of(kBlanks) + 1));
+}
+
+std::vector<Row> split_rows(std::string_view text, std::string_view source) {
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  std::vector<Row> rows;
+  while (!text.empty()) {
+    Row row = {take_field(text, source)};
+    while (text.starts_with(',')) {
+      text.remove_prefix(1);
+      row.push_back(take_field(text, source));
+    }
+    if (!text.empty()) text.remove_prefix(1);
+    if (row != Row{""}) rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+void check_names(const Row& names, std::string_view source) {
+  std::set<std::string_view> seen;
+  for (const std::string& name : names) {
+    if (is_identifier(name) && seen.insert(name).second) continue;
+    throw UserError(
+        fmt::format("{} has a column called \"{}\". Its first row must give each column a name of "
+                    "its own, of letters, digits and underscores, and separate them by commas.",
+                    source, name));
+  }
+}
+
+void drop_run_column(ParameterTable& table, std::string_view source) {
+  table.names.erase(table.names.begin());
+  for (size_t run = 0; run < table.rows.size(); ++run) {
+    Row& row = table.rows[run];
+    if (row.front() != std::to_string(run)) {
+      throw UserError(
+          fmt::format("{} has run \"{}\" where run {} belongs. Runs are its rows, counted from 0: "
+                      "put them in order, or remove the column.",
+                      source, row.front(), run));
+    }
+    row.erase(row.begin());
+  }
+}
+
+}  // namespace
+
+std::optional<std::vector<double>> ParameterTable::numbers(size_t column) const {
+  std::vector<double> values;
+  for (const Row& row : rows) {
+    const std::optional<double> value = parse_number(row[column]);
+    if (!value) return std::nullopt;
+    values.push_back(*value);
+  }
+  return values;
+}
+
+std::string ParameterTable::describe(size_t run) const {
+  Row pairs;
+  for (size_t column = 0; column < names.size(); ++column) {
+    pairs.push_back(names[column] + '=' + rows.at(run)[column]);
+  }
+  return fmt::to_string(fmt::join(pairs, ", "));
+}
+
+bool is_identifier(std::string_view name) {
+  const auto allowed = [](unsigned char letter) { return std::isalnum(letter) || letter == '_'; };
+  return !name.empty() && std::ranges::all_of(name, allowed) && !std::isdigit(name.front());
+}
+
+std::optional<double> parse_number(std::string_view text) {
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return value;
+}
+
+ParameterTable parse_csv(std::string_view text, std::string_view source) {
+  const std::vector<Row> rows = split_rows(text, source);
+  if (rows.empty()) {
+    throw UserError(
+        fmt::format("{} is empty. It needs a row of names, then a row for each run.", source));
+  }
+  check_names(rows.front(), source);
+  ParameterTable table = {rows.front(), {rows.begin() + 1, rows.end()}};
+  for (size_t run = 0; run < table.rows.size(); ++run) {
+    if (table.rows[run].size() == table.names.size()) continue;
+    throw UserError(fmt::format("{} has {} columns, but its row for run {} has {}: {}", source,
+                                table.names.size(), run, table.rows[run].size(),
+                                fmt::join(table.rows[run], ",")));
+  }
+  if (table.names.front() == "run") drop_run_column(table, source);
+  return table;
+}
+
+}  // namespace quorra

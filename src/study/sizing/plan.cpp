@@ -1,0 +1,221 @@
+#include "study/sizing/plan.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <fstream>
+
+#include "platform/base/readable.h"
+#include "study/descriptors.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kWarmUpRuns = 32;  // whose values are kept, and so logged, whole
+constexpr double kCodeBytes = 0.5;
+constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
+
+// Enough, for each replica, for the usual records of a batch that fills the staging.
+constexpr double kRecordsPerStagedByte = 1.0 / 6;
+constexpr double kLeastRecordBytes = 32e6;
+constexpr double kWorstRecordGrowth = 1.25;  // a value, its code and its share of a header
+// A checkpoint and a reader may each hold on to a state that has been replaced.
+constexpr uint32_t kLingeringStates = 2;
+constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
+constexpr double kProgramBytes = 48e6;   // code, the ledger, sockets and messages
+constexpr double kThreadBytes = 16e6;    // its stack, and the codes that it is writing
+
+double with_records(const Study& study, double staging) {
+  return staging * (1 + study.server.replicas * kRecordsPerStagedByte);
+}
+
+double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
+  const auto estimator = make_estimator(layout.estimator, field.precision);
+  const Slab sample{.cells = static_cast<uint32_t>(std::min<uint64_t>(layout.cells, 1 << 16))};
+  const size_t bytes =
+      std::max(estimator->state_bytes(sample, std::min(runs, kWarmUpRuns)),
+               estimator->state_bytes(sample, std::min(runs, estimator->max_runs())));
+  return static_cast<double>(bytes) / sample.cells * layout.cells * layout.steps;
+}
+
+// The lowest limit of this process's control group and those above it, as Slurm and containers set.
+double cgroup_memory_limit() {
+  double limit = HUGE_VAL;
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    const bool unified = line.starts_with("0::");
+    if (!unified && line.find(":memory:") == std::string::npos) continue;
+    fs::path group = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
+    for (const fs::path& part : fs::path(line.substr(line.rfind(':') + 1))) {
+      group /= part.relative_path();
+      std::ifstream file(group / (unified ? "memory.max" : "memory.limit_in_bytes"));
+      if (double bytes; file >> bytes) limit = std::min(limit, bytes);
+    }
+  }
+  return limit;
+}
+
+}  // namespace
+
+Needs needs_of(const Study& study, const Layout& layout) {
+  const uint32_t runs = study.runs.count;
+  Needs needs{.run = static_cast<double>(layout.run_bytes({0, layout.shards()})),
+              .shards = layout.shards()};
+  for (const Field& field : layout.fields) needs.state += state_bytes(layout, field, runs);
+  needs.memory = 2 * needs.state + needs.run;
+  needs.staging = needs.run * std::min(study.runs.concurrency, runs);
+  const double whole_log =
+      needs.run * std::min(runs, kWarmUpRuns) + kCodeBytes * layout.cells * layout.slabs() * runs;
+  const double longest_log = study.server.checkpoint_log_ratio * needs.state;
+  needs.disk =
+      study.server.replicas * (whole_log < longest_log ? whole_log : needs.state + longest_log);
+  return needs;
+}
+
+Machine this_machine(const fs::path& data) {
+  Machine machine;
+  if (cpu_set_t cores; sched_getaffinity(0, sizeof cores, &cores) == 0) {
+    machine.cores = CPU_COUNT(&cores);
+  }
+  machine.memory = std::min(cgroup_memory_limit(),
+                            static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE));
+  std::error_code error;
+  fs::path existing = fs::absolute(data);
+  while (!fs::exists(existing, error) && existing.has_relative_path()) {
+    existing = existing.parent_path();
+  }
+  machine.free_disk = static_cast<double>(fs::space(existing, error).available);
+  return machine;
+}
+
+unsigned threads_of_rank(const Study& study, const Machine& machine, Share share) {
+  if (study.server.threads) return study.server.threads;
+  const uint32_t ranks = std::max(share.here, 1u);
+  return (machine.cores + ranks - 1) / ranks;
+}
+
+uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
+                         Share share) {
+  if (study.server.staging_memory) return study.server.staging_memory;
+  const double spare = machine.memory - 2 * needs.state * share.fraction();
+  const double budget =
+      kSpareMemoryForStaging * spare / with_records(study, std::max(share.here, 1u));
+  return static_cast<uint64_t>(std::max(budget, needs.run / share.all));
+}
+
+RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
+                          unsigned threads) {
+  const double primaries = std::ceil(double(needs.shards) / ranks);
+  const double run = needs.run * primaries / needs.shards;
+  const double staged = std::max(run, double(staging));
+  const double records = std::max({with_records(study, staged) - staged, kLeastRecordBytes,
+                                   study.server.replicas * kWorstRecordGrowth * run});
+  const double states = (2 * primaries + kLingeringStates) * needs.state / needs.shards;
+  const double buffers =
+      (states + staged + records) * (1 + kBufferRounding) + kTransferBytes + kLeastBufferSlack;
+  return {uint64_t(records), uint64_t(buffers),
+          uint64_t(buffers + kProgramBytes + threads * kThreadBytes)};
+}
+
+uint32_t solver_ranks_in(const std::vector<std::string>& command) {
+  for (size_t i = 1; i + 1 < command.size(); ++i) {
+    if (command[i] != "-n" && command[i] != "-np" && command[i] != "--ntasks") continue;
+    return std::max(1, std::atoi(command[i + 1].c_str()));
+  }
+  return 1;
+}
+
+// A sender has a flow to each rank that holds part of its block.
+std::vector<uint32_t> flows_of_run(const Layout& layout, uint32_t solver_ranks) {
+  const uint32_t senders = layout.senders(solver_ranks);
+  std::vector<uint32_t> flows(layout.home_ranks);
+  for (uint32_t sender = 0; sender < senders; ++sender) {
+    const ShardRange block = layout.block(sender, senders);
+    for (uint32_t rank = 0; rank < layout.home_ranks; ++rank) {
+      const ShardRange home = layout.block(rank, layout.home_ranks);
+      flows[rank] += std::max(block.first, home.first) < std::min(block.end, home.end);
+    }
+  }
+  return flows;
+}
+
+size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t solver_ranks) {
+  const size_t runs = std::min(study.runs.concurrency, study.runs.count);
+  const size_t ranks = study.server.ranks;
+  // A rank that inherits shards may also inherit all of their senders.
+  const size_t flows = std::min(2 * std::ranges::max(flows_of_run(layout, solver_ranks)),
+                                layout.senders(solver_ranks));
+  const size_t shards = std::min<size_t>(
+      layout.shards(),
+      std::ceil(double(layout.shards()) * study.server.replicas / std::max<size_t>(ranks - 1, 1)));
+  size_t limit = kFewestDescriptors;
+  while (most_senders_of_rank(limit, ranks, kFilesPerShard * shards) < runs * flows ||
+         most_attempts_of_coordinator(limit, ranks) < runs) {
+    limit += kSpareDescriptors;
+  }
+  return limit;
+}
+
+std::string descriptor_warning(size_t needed, size_t limit) {
+  if (limit >= needed) return "";
+  return fmt::format(
+      "warning: a server may need {0} file descriptors, and the limit here is {1}.\n  Runs will "
+      "wait their turn if the servers are short of them. Have `ulimit -Hn` raised to {0}, or lower "
+      "runs.concurrency.\n",
+      needed, limit);
+}
+
+void check_descriptor_limit(size_t limit) {
+  if (limit >= kFewestDescriptors) return;
+  throw UserError(
+      fmt::format("a process may have only {} file descriptors here, and a node needs at least {}."
+                  "\n  It was not started. Have `ulimit -Hn` raised; `quorra plan` says how far.",
+                  limit, kFewestDescriptors));
+}
+
+void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share) {
+  const double least = needs.memory * share.fraction();
+  if (least > machine.memory) {
+    throw UserError(fmt::format(
+        "the study cannot fit: the {} ranks on this machine need {} of memory, and it has {}.\n"
+        "  Spread server.ranks over at least {:.0f} such machines (--hosts), "
+        "or lower cells or steps,\n  or choose a smaller estimator or precision.",
+        share.here, readable_bytes(least), readable_bytes(machine.memory),
+        std::ceil(needs.memory / machine.memory)));
+  }
+  const double staged = std::min<double>(study.server.staging_memory, needs.staging / share.all);
+  const double spare = machine.memory - 2 * needs.state * share.fraction();
+  if (with_records(study, staged) * share.here > spare) {
+    throw UserError(fmt::format(
+        "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "
+        "machine,\n  which has {} to spare for that and their records. Lower it, or leave it out.",
+        readable_bytes(study.server.staging_memory), share.here, readable_bytes(spare)));
+  }
+}
+
+void check_disk(const Needs& needs, const Machine& machine, Share share) {
+  if (needs.disk * share.fraction() <= machine.free_disk) return;
+  throw UserError(
+      fmt::format("the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "
+                  "free.\n  Name a larger disk with --data-dir, or lower "
+                  "server.checkpoint_log_ratio.",
+                  share.here, readable_bytes(needs.disk * share.fraction()),
+                  readable_bytes(machine.free_disk)));
+}
+
+void check_run_count(const Layout& layout, uint32_t runs) {
+  for (const Field& field : layout.fields) {
+    const uint32_t most = make_estimator(layout.estimator, field.precision)->max_runs();
+    if (runs <= most) continue;
+    throw UserError(fmt::format(
+        "runs.count is {}, but this study's estimator can count only {} runs.\n  Nothing was "
+        "started. Lower runs.count.",
+        runs, most));
+  }
+}
+
+}  // namespace quorra

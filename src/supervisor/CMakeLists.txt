@@ -1,1 +1,0 @@
-quorra_module(supervisor quorra_roster quorra_config spdlog::spdlog)

@@ -1,1 +1,0 @@
-quorra_module(wire quorra_ledger quorra_env)

@@ -1,0 +1,248 @@
+// What a viewer gets while ranks fail, and while other viewers hoard memory.
+#include <gmock/gmock.h>
+
+#include "api/service/answers.h"
+#include "simulated/node.h"
+
+namespace quorra::query {
+namespace {
+
+using simulated::Node;
+using Status = wire::Answer::Status;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+// Answers each Read with its shard's number, as one digit.
+struct FakeRank {
+  FakeRank(simulated::Fabric& fabric, const std::string& name) : node(fabric, name) {
+    node.listen([this](std::unique_ptr<Link> link) {
+      const size_t index = channels.size();
+      const auto on_message = [this, index](wire::Message& message, Buffer) {
+        if (auto* read = std::get_if<wire::Read>(&message)) answer(channels[index], *read);
+      };
+      channels.emplace_back(std::move(link), Channel::Handlers{on_message, [](auto&) {}});
+    });
+  }
+
+  void answer(Channel& channel, const wire::Read& read) {
+    ++reads;
+    if (hung) return;
+    channel.send(wire::Answer{read.id, status, "it says no", {claimed_size}},
+                 {Buffer::copy_of(bytes_of(std::to_string(read.shard)))});
+  }
+
+  Node node;
+  std::deque<Channel> channels;
+  Status status = Status::kOk;
+  uint32_t claimed_size = 1;
+  int reads = 0;
+  bool hung = false;  // it still sends heartbeats
+  Ticker heartbeat{node, 1s, [this] {
+                     for (Channel& channel : channels) channel.send(wire::Alive{});
+                   }};
+};
+
+// Its body starts with each shard's digit.
+class DigitInquiry : public Inquiry {
+ public:
+  explicit DigitInquiry(size_t bytes) : text_(bytes, '.') {}
+  size_t memory(const Snapshot&) const override { return text_.size(); }
+  std::vector<wire::Read> plan(const Snapshot&) override {
+    return {{.shard = 0, .steps = {0}}, {.shard = 1, .steps = {0}}};
+  }
+  void take(size_t part, size_t, ByteView answer) override { text_[part] = text_of(answer)[0]; }
+  Buffer finish() override { return Buffer::copy_of(bytes_of(text_)); }
+
+ private:
+  std::string text_;
+};
+
+struct Gathering : testing::Test {
+  static constexpr size_t kBudget = 100;
+
+  Gathering() { gatherer.learn(placement); }
+
+  void ask(const std::string& question = "map", size_t bytes = 2) {
+    answers.get(
+        question, {.epoch = newest, .recent = true}, std::make_unique<DigitInquiry>(bytes),
+        [this](const http::Response& response) { responses.push_back(response); },
+        [=, this] { gateway.after(1ms, [=, this] { ask(question, bytes); }); });
+  }
+  // Each one's body, or else its status.
+  std::vector<std::string> outcomes_after(Duration time) {
+    world.run_for(time);
+    std::vector<std::string> outcomes;
+    for (const http::Response& one : responses) {
+      outcomes.emplace_back(one.bulk ? text_of(one.bulk->view()).substr(0, 2)
+                                     : std::to_string(one.status));
+    }
+    return outcomes;
+  }
+  void move_every_shard_to_c() {
+    placement = std::make_shared<Placement>(Placement{2, {{"c"}, {"c"}}});
+  }
+
+  simulated::World world{1};
+  simulated::Fabric fabric{world};
+  Node gateway{fabric, "gateway"};
+  FakeRank a{fabric, "a"}, b{fabric, "b"}, c{fabric, "c"};
+  std::shared_ptr<Placement> placement{new Placement{1, {{"a", "b"}, {"b", "a"}}}};
+  Gatherer gatherer{gateway, gateway, [this] { gatherer.learn(placement); }};
+  Epoch newest = 1;
+  Task reclaim = [] {};
+  Answers answers{gateway, gatherer, kBudget, [this] { reclaim(); }};
+  std::vector<http::Response> responses;
+};
+
+TEST_F(Gathering, BackupAnswersAtOnceForADeadPrimary) {
+  a.node.kill();
+  ask();
+  EXPECT_THAT(outcomes_after(100ms), ElementsAre("01"));
+}
+
+TEST_F(Gathering, BackupAnswersForAFrozenPrimary) {
+  a.node.pause();
+  ask();
+  EXPECT_THAT(outcomes_after(Gatherer::kSilence + 1s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, OnlyTheFirstViewerWaitsForAFrozenPrimary) {
+  a.node.pause();
+  ask();
+  world.run_for(Gatherer::kSilence + 1s);
+  ask("another map");
+  EXPECT_THAT(outcomes_after(100ms), SizeIs(2));
+
+  a.node.resume();
+  world.run_for(2s);
+  a.reads = 0;
+  ask("a third");
+  world.run_for(100ms);
+  EXPECT_EQ(a.reads, 1);
+}
+
+TEST_F(Gathering, OldEpochIsFoundThoughItsShardMovesBackDuringTheSearch) {
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  c.status = b.status = Status::kGone;
+  ask();
+  gatherer.learn(std::make_shared<Placement>(Placement{3, {{"a"}, {"a"}}}));
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, RankWithAHungDiskHoldsUpNoViewerOnceItsShardsHaveMoved) {
+  a.hung = true;
+  for (; newest <= Answers::kMostRecentEpochs; ++newest) ask();
+  world.run_for(20s);
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "01", "01"));
+}
+
+TEST_F(Gathering, RequestOutlastsAFailover) {
+  a.node.kill();
+  b.status = Status::kUnavailable;
+  ask();
+  world.run_for(Gatherer::kPatience / 2);
+  move_every_shard_to_c();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, ShardWithNoCopyGivesNoPartOfTheMap) {
+  gatherer.learn(std::make_shared<Placement>(Placement{2, {{"a"}, {"b"}}}));
+  b.node.kill();
+  ask();
+  ASSERT_THAT(outcomes_after(Gatherer::kPatience + 1s), ElementsAre("503"));
+  EXPECT_THAT(responses[0].text, HasSubstr("shard 1"));
+}
+
+TEST_F(Gathering, EpochIsGoneOnlyOnceEveryHolderSaysSo) {
+  a.status = Status::kGone;
+  ask();
+  world.run_for(1s);
+  b.status = Status::kGone;
+  ++newest;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
+}
+
+TEST_F(Gathering, EpochFromBeforeAMoveIsReadFromThoseThatHeldItThen) {
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  c.status = Status::kGone;
+  a.node.kill();
+  ask();
+  world.run_for(1s);
+  b.status = Status::kUnavailable;  // it has deleted its copies
+  ++newest;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
+}
+
+TEST_F(Gathering, FirstHoldersAreRememberedThroughManyMoves) {
+  for (uint64_t version = 2; version < 20; ++version) {
+    const Address retired = "retired-" + std::to_string(version);
+    gatherer.learn(std::make_shared<Placement>(Placement{version, {{retired, "c"}, {"c"}}}));
+  }
+  gatherer.learn(std::make_shared<Placement>(Placement{20, {{"c"}, {"c"}}}));
+  c.status = Status::kGone;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, FormerHolderWithAHungDiskIsNotAwaitedForEver) {
+  move_every_shard_to_c();
+  gatherer.learn(placement);
+  c.status = Status::kGone;
+  a.hung = true;
+  ask();
+  EXPECT_THAT(outcomes_after(30s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, MalformedAnswerIsNeverPassedOn) {
+  a.claimed_size = 2;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("503"));
+}
+
+TEST_F(Gathering, ViewersOfOneEpochShareOneGatheringAndTheNextEpochGetsItsOwn) {
+  ask();
+  ask();
+  world.run_for(1s);
+  ask();
+  world.run_for(1s);
+  EXPECT_EQ(a.reads, 1);
+  ++newest;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "01", "01", "01"));
+  EXPECT_EQ(a.reads, 2);
+}
+
+TEST_F(Gathering, UnsentAnswersCountAgainstTheBudgetUntilTheyAreReclaimed) {
+  ask("hoarded", 80);
+  world.run_for(1s);
+  ask("large", 80);
+  ask("small", 10);
+  ASSERT_EQ(outcomes_after(1s).size(), 2);
+  EXPECT_EQ(answers.counts().bytes, 90);
+  reclaim = [this] { responses.clear(); };
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+  responses.clear();
+  world.run_for(10s);
+  EXPECT_EQ(answers.counts().bytes, 0);
+}
+
+TEST_F(Gathering, ViewersOfASlowRankHoldFewOfItsStatesAndThenShareTheNewest) {
+  a.node.pause();
+  for (; newest <= 10; ++newest) ask();
+  world.run_for(2s);
+  EXPECT_EQ(b.reads, Answers::kMostRecentEpochs);
+  a.node.resume();
+  EXPECT_EQ(outcomes_after(100ms), std::vector<std::string>(10, "01"));
+  EXPECT_EQ(b.reads, Answers::kMostRecentEpochs + 1);
+}
+
+}  // namespace
+}  // namespace quorra::query

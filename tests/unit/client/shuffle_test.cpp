@@ -1,0 +1,86 @@
+#include "client/shuffle.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "synthetic/thread_group.h"
+
+namespace quorra {
+namespace {
+
+using Partition = std::vector<std::vector<int64_t>>;
+
+Layout layout_of(uint64_t cells, uint32_t servers) {
+  Layout layout{.cells = cells, .steps = 1, .fields = {{"a"}, {"b", Precision::kFloat64}}};
+  layout.cut_into_shards(servers);
+  return layout;
+}
+
+// Deals stretches of up to `longest` cells to random ranks, some with a ghost cell after them.
+Partition random_partition(std::mt19937& random, uint64_t cells, int ranks, uint64_t longest) {
+  std::vector<std::vector<int64_t>> stretches;
+  for (uint64_t cell = 0; cell < cells;) {
+    auto& stretch = stretches.emplace_back(std::min(cells - cell, 1 + random() % longest));
+    for (int64_t& id : stretch) id = cell++;
+    if (random() % 4 == 0) stretch.push_back(-1);
+  }
+  std::ranges::shuffle(stretches, random);
+  Partition partition(ranks);
+  for (const auto& stretch : stretches) {
+    std::ranges::copy(stretch, std::back_inserter(partition[random() % ranks]));
+  }
+  return partition;
+}
+
+template <class From, class To>
+void expect_block_in_order(Shuffle& shuffle, const std::vector<int64_t>& ids, uint64_t first_cell,
+                           uint64_t cells, From ghost) {
+  std::vector<From> values;
+  for (const int64_t id : ids) values.push_back(id < 0 ? ghost : id);
+  std::vector<To> block(cells), expected(cells);
+  std::iota(expected.begin(), expected.end(), first_cell);
+  EXPECT_FALSE(shuffle.pack(values.data(), block.data()));
+  shuffle.complete(block.data());
+  EXPECT_EQ(block, expected);
+}
+
+void expect_shuffled(const Layout& layout, const Partition& partition, bool may_exchange) {
+  synthetic::run_as_threads(partition.size(), [&](synthetic::Rank rank) {
+    if (!may_exchange) rank.group.exchange = nullptr;
+    Group group(&rank.group);
+    const Blocks blocks(layout, group.size());
+    const ShardRange block = blocks.of(group.rank());
+    const std::vector<int64_t>& ids = partition[group.rank()];
+    Shuffle shuffle(group, layout, blocks, ids);
+    const uint64_t first = layout.first_cell(block.first);
+    for (const float ghost : {-1.f, NAN, -1.f}) {
+      expect_block_in_order<double, float>(shuffle, ids, first, layout.cells_in(block), ghost);
+      expect_block_in_order<float, double>(shuffle, ids, first, layout.cells_in(block), ghost);
+    }
+  });
+}
+
+TEST(Shuffle, AnyPartitionBecomesBlocksInCellOrder) {
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const Layout layout = layout_of(1 + random() % (seed % 2 ? 5000 : 50), 1 + random() % 5);
+    const int ranks = 1 + random() % 9;
+    expect_shuffled(layout, random_partition(random, layout.cells, ranks, 1 << random() % 13),
+                    true);
+  }
+}
+
+TEST(Shuffle, RanksThatHoldTheirBlocksExchangeNothing) {
+  const Layout layout = layout_of(5000, 2);
+  Partition partition(4);
+  for (int64_t cell = layout.cells - 1; cell >= 0; --cell) {
+    partition[Blocks(layout, 4).rank_for(layout.shard_of(cell))].push_back(cell);
+  }
+  expect_shuffled(layout, partition, false);
+}
+
+}  // namespace
+}  // namespace quorra

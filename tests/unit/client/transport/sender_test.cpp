@@ -1,0 +1,157 @@
+#include "client/transport/sender.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "fake_server.h"
+#include "simulated/directory.h"
+
+namespace quorra {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr size_t kShardBytes = 256 << 10;
+
+// Shards 2 to 5 of a study, of which `left` is first the primary of two and `right` of two.
+struct Sending : testing::Test {
+  void start(std::optional<uint64_t> keep_bytes = {}) {
+    sender.emplace(solver, solver, contacts, layout,
+                   wire::Routes{1, {{{0, 4}, "left"}, {{4, 8}, "right"}}},
+                   Sender::Options{7, {2, 6}, keep_bytes, [this](size_t n) { dropped += n; }});
+    world.run_for(100ms);
+  }
+
+  // Every byte tells its slab and shard.
+  void add(std::initializer_list<SlabIndex> slabs) {
+    for (const SlabIndex slab : slabs) {
+      const Buffer values = Buffer::allocate(4 * kShardBytes);
+      for (int shard = 2; shard < 6; ++shard) {
+        std::memset(values.data() + (shard - 2) * kShardBytes, 10 * slab + shard, kShardBytes);
+      }
+      sender->add({{slab, values}});
+    }
+  }
+
+  // Each frame that `rank` gets in the next second, as "sequence:first byte-last byte".
+  std::vector<std::string> frames(FakeServer& rank) {
+    world.run_for(1s);
+    std::vector<std::string> found;
+    for (const auto& [values, bulk] : rank.take<wire::Values>()) {
+      EXPECT_EQ(bulk.size(), (values.shards.end - values.shards.first) * kShardBytes);
+      found.push_back(fmt::format("{}:{}-{}", values.sequence,
+                                  static_cast<int>(bulk.view().front()),
+                                  static_cast<int>(bulk.view().back())));
+    }
+    return found;
+  }
+
+  simulated::World world{1};
+  simulated::Fabric fabric{world};
+  simulated::Node solver{fabric, "solver"};
+  FakeServer left{fabric, "left"}, right{fabric, "right"}, leader{fabric, "leader"};
+  simulated::SimulatedContacts contacts{{"leader"}};
+  Layout layout{.cells = 8 * kShardBytes / 4,
+                .steps = 9,
+                .fields = {{"depth"}},
+                .shard_cells = kShardBytes / 4};
+  std::optional<Sender> sender;
+  size_t dropped = 0;
+};
+
+TEST_F(Sending, NothingGoesWithoutCreditAndNeighboursShareAFrame) {
+  start();
+  add({1, 2});
+  EXPECT_THAT(frames(left), IsEmpty());
+  left.say(wire::Grant{{{2, 0}, {3, 0}}});
+  EXPECT_THAT(frames(left), ElementsAre("0:12-13", "1:22-23"));
+  left.say(wire::Grant{});
+  world.run_for(1s);
+  add({3});
+  EXPECT_THAT(frames(left), IsEmpty());
+  EXPECT_EQ(leader.links, 0);
+}
+
+TEST_F(Sending, EvictedShardIsSentAgainFromWhatIsHeld) {
+  start();
+  left.say(wire::Grant{{{2, 0}, {3, 0}}});
+  add({1, 2, 3});
+  frames(left);
+  left.say(wire::Grant{{{2, 2}, {3, 0}}});
+  EXPECT_THAT(frames(left), ElementsAre("0:13-13", "1:23-23", "2:32-33"));
+}
+
+TEST_F(Sending, StalledPrimaryHoldsUpNoOther) {
+  start();
+  left.say(wire::Grant{{{2, 0}, {3, 0}}});
+  right.say(wire::Grant{{{4, 0}, {5, 0}}});
+  left.node.pause();
+  add({1, 2, 3, 4, 5, 6, 7, 8});
+  EXPECT_THAT(frames(right), SizeIs(8));
+}
+
+TEST_F(Sending, SilentPrimaryIsReplacedOnTheLeadersWord) {
+  start();
+  add({1});
+  leader.answer = wire::Routes{2, {{{0, 8}, "right"}}};
+  left.node.cut_power();
+  world.run_for(2s);
+  EXPECT_EQ(leader.links, 0);
+  world.run_for(10s);  // too short for it to doubt the new routes as well
+  EXPECT_EQ(leader.links, 1);
+  right.say(wire::Grant{{{2, 0}, {3, 0}, {4, 0}, {5, 0}}});
+  EXPECT_THAT(frames(right), ElementsAre("0:12-15"));
+  world.run_for(60s);
+  EXPECT_EQ(leader.links, 1);
+}
+
+TEST_F(Sending, OnlyNewerRoutesFromARankAreFollowed) {
+  FakeServer heir(fabric, "heir");
+  start();
+  left.say(wire::Routes{1, {{{0, 8}, "heir"}}});
+  world.run_for(1s);
+  EXPECT_EQ(heir.links, 0);
+  left.say(wire::Routes{2, {{{0, 8}, "heir"}}});
+  world.run_for(1s);
+  EXPECT_THAT(heir.take<wire::Offer>(), SizeIs(1));
+  EXPECT_EQ(leader.links, 0);
+}
+
+TEST_F(Sending, BrokenOrSenselessLinkIsRedialled) {
+  start();
+  left.hang_up();
+  right.say(wire::Grant{{{7, 0}}});
+  world.run_for(1s);
+  EXPECT_THAT(left.take<wire::Offer>(), SizeIs(2));
+  EXPECT_THAT(right.take<wire::Offer>(), SizeIs(2));
+}
+
+TEST_F(Sending, PinnedRunDropsOnlyWhatAllHaveAndGivesUpBlamelessIfThatIsLost) {
+  start(4 * kShardBytes);
+  left.say(wire::Grant{{{2, 0}, {3, 0}}});
+  add({1, 2, 3});
+  frames(left);
+  EXPECT_EQ(dropped, 0);
+  right.say(wire::Grant{{{4, 0}, {5, 0}}});
+  frames(right);
+  EXPECT_EQ(dropped, 2 * 4 * kShardBytes);
+
+  left.say(wire::Grant{{{2, 1}, {3, 1}}});  // as if it had crossed the values on their way
+  EXPECT_THAT(frames(left), IsEmpty());
+  EXPECT_EQ(leader.links, 0);
+
+  leader.answer = wire::Routes{1, {{{0, 4}, "left"}, {{4, 8}, "right"}}};
+  left.hang_up();
+  world.run_for(1s);
+  left.say(wire::Grant{{{2, 0}, {3, 0}}});
+  world.run_for(1s);
+  const auto abandons = leader.take<wire::Abandon>();
+  ASSERT_THAT(abandons, SizeIs(1));
+  EXPECT_EQ(abandons[0].first.token, 7);
+  EXPECT_FALSE(abandons[0].first.counts);
+}
+
+}  // namespace
+}  // namespace quorra

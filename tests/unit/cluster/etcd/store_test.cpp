@@ -1,0 +1,147 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "cluster/etcd/child_process.h"
+#include "platform/etcd/gateway.h"
+#include "platform/os/address.h"
+#include "platform/os/certificates.h"
+#include "unit/cluster/etcd/keepers.h"
+
+namespace quorra {
+namespace {
+
+using namespace std::string_literals;
+
+class EtcdStore : public Keepers {
+ protected:
+  void SetUp() override {
+    start("a");
+    ASSERT_TRUE(serve({"a"}));
+  }
+
+  // The value of one of the member's flags.
+  std::string flag(const std::string& name) {
+    std::ifstream words(fmt::format("/proc/{}/cmdline", keeper("a").member_pid()));
+    for (std::string word; std::getline(words, word, '\0');) {
+      if (word.starts_with(name + "=")) return word.substr(name.size() + 1);
+    }
+    return "";
+  }
+
+  std::string file_in_flag(const std::string& name) {
+    return (std::ostringstream() << std::ifstream(flag(name)).rdbuf()).str();
+  }
+
+  bool answers(const std::string& url, const curl::Tls& tls) {
+    curl::Client client(loop, tls);
+    std::optional<bool> answered;
+    const curl::Client::Call call(client, {.url = url + "/version", .body = ""},
+                                  [&](auto response) {
+                                    answered = response.status == 405;  // It wants a GET.
+                                  });
+    EXPECT_TRUE(run_until(loop, [&] { return answered.has_value(); }));
+    return answered.value();
+  }
+};
+
+TEST_F(EtcdStore, TransactionsActOnlyIfEveryExpectationHolds) {
+  const std::string odd = "\0\xff\xff"s;
+  EXPECT_TRUE(insist({.expect = {{"k"}}, .puts = {{"k", ""}, {odd, odd}, {"p/1", "1"}}}).succeeded);
+  const auto refused = insist({.expect = {{"k"}}, .puts = {{"k", "x"}}, .read_prefixes = {odd}});
+  EXPECT_FALSE(refused.succeeded);
+  EXPECT_EQ(refused.values, (Values{{odd, odd}}));
+  EXPECT_FALSE(insist({.expect = {{"absent", ""}}}).succeeded);
+  EXPECT_FALSE(insist({.expect = {{"k", ""}, {"p/1", "2"}}}).succeeded);
+  const auto accepted = insist({.expect = {{"k", ""}, {"p/1", "1"}},
+                                .erase_prefixes = {"p/", odd},
+                                .puts = {{"p0", "ab"}},
+                                .read_prefixes = {""}});
+  EXPECT_TRUE(accepted.succeeded);
+  EXPECT_EQ(accepted.values, (Values{{"k", ""}, {"p0", "ab"}}));
+}
+
+TEST_F(EtcdStore, ReadsFarMoreThanOneTransactionCanWrite) {
+  Values written;
+  for (char key = 'a'; key < 'g'; ++key) put({key}, written[{key}] = std::string(1'000'000, key));
+  EXPECT_TRUE(everything() == written);
+}
+
+TEST_F(EtcdStore, ALeasedKeyGoesWhenRenewalsStop) {
+  const auto lasting = await(*store, &MetaStore::grant_lease, 600s).value();
+  const auto brief = await(*store, &MetaStore::grant_lease, 2s).value();
+  insist({.puts = {{"lasting", "", lasting}, {"brief", "", brief}}});
+  ASSERT_TRUE(run_until(loop, [&] { return !everything().contains("brief"); }));
+  EXPECT_EQ(await(*store, &MetaStore::renew_lease, lasting), true);
+  EXPECT_EQ(await(*store, &MetaStore::renew_lease, brief), false);
+  EXPECT_FALSE(await(*store, &MetaStore::transact, {.puts = {{"brief", "", brief}}}));
+  EXPECT_EQ(everything(), (Values{{"lasting", ""}}));
+}
+
+TEST_F(EtcdStore, NeitherPortAnswersWithoutTheSecret) {
+  const Certificate real = issue_certificate(credentials, kEtcdPurpose, {});
+  const Certificate forged = issue_certificate({"study", "guess"}, kEtcdPurpose, {});
+  const curl::Tls member = {real.authority, real.certificate, real.private_key};
+  for (const std::string& url : {flag("--listen-client-urls"), flag("--listen-peer-urls")}) {
+    EXPECT_TRUE(answers(url, member)) << url;
+    EXPECT_FALSE(answers(url, {real.authority, forged.certificate, forged.private_key})) << url;
+    EXPECT_FALSE(answers(url, {file_in_flag("--trusted-ca-file")})) << url;
+    EXPECT_FALSE(answers("http" + url.substr(5), member)) << url;
+    EXPECT_FALSE(answers(url, {"", file_in_flag("--cert-file"), file_in_flag("--key-file")}));
+  }
+}
+
+TEST_F(EtcdStore, CanBeReachedAsAnExternalOneWithCertificatesFromFiles) {
+  const auto with = [&](const std::string& key_file) {
+    const ExternalEtcd files = {.ca_file = flag("--trusted-ca-file"),
+                                .certificate_file = flag("--cert-file"),
+                                .key_file = key_file};
+    const std::vector urls = {flag("--listen-client-urls") + "/"};
+    return make_etcd_store(loop, {credentials, [urls] { return urls; }, files});
+  };
+  put("k", "v");
+  EXPECT_EQ(everything(with(flag("--key-file")).get()), (Values{{"k", "v"}}));
+  EXPECT_THROW(with("/no/such/file"), UserError);
+}
+
+using ExternalStore = Keepers;
+
+TEST_F(ExternalStore, LogsInAndKeepsStudiesApart) {
+  HostPort client{"127.0.0.1"}, peer{"127.0.0.1"};
+  const Descriptor reserved[] = {bind_socket(client), bind_socket(peer)};
+  const std::string url = "http://" + client.text();
+  const std::vector<std::string> command{find_program("etcd"),
+                                         "--data-dir=" + (scratch.path / "data").string(),
+                                         "--listen-client-urls=" + url,
+                                         "--advertise-client-urls=" + url,
+                                         "--listen-peer-urls=http://" + peer.text(),
+                                         "--bcrypt-cost=4"};
+  const ChildProcess etcd(command, {}, scratch.path / "log");
+  const auto options = [&](std::string study, ExternalEtcd external) {
+    return EtcdOptions{{study}, [&] { return std::vector{"nonsense"s, url}; }, external};
+  };
+  everything(make_etcd_store(loop, options("one", {})).get());
+  Gateway admin(loop, options("", {}));
+  const auto administer = [&](const std::string& method, Json body) {
+    std::optional<bool> done;
+    admin.call(
+        {method, body}, [](auto&) { return 0; }, [&](auto reply) { done = reply.has_value(); });
+    EXPECT_TRUE(run_until(loop, [&] { return done.has_value(); }) && *done) << method;
+  };
+  administer("auth/user/add", {{"name", "root"}, {"password", "pw"}});
+  administer("auth/user/grant", {{"user", "root"}, {"role", "root"}});
+  administer("auth/enable", Json::object());
+
+  store = make_etcd_store(loop, options("one", {"root", "pw"}));
+  put("k", "v");
+  EXPECT_EQ(everything(), (Values{{"k", "v"}}));
+  EXPECT_EQ(everything(make_etcd_store(loop, options("on", {"root", "pw"})).get()), Values{});
+  EXPECT_FALSE(await(*make_etcd_store(loop, options("one", {"root", "no"})), &MetaStore::transact,
+                     {.read_prefixes = {""}}));
+}
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,137 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "platform/base/errors.h"
+#include "platform/os/credentials.h"
+#include "platform/os/os_disk.h"
+#include "unit/platform/os/harness.h"
+
+namespace quorra {
+namespace {
+
+using testing::ElementsAre;
+
+void append(File& file, std::string_view text) { file.append(std::vector{bytes_of(text)}); }
+
+std::string contents(const File& file) {
+  Bytes bytes(file.size());
+  file.read(0, bytes);
+  return std::string(text_of(bytes));
+}
+
+class RealDisk : public testing::Test {
+ protected:
+  ScratchDirectory scratch;
+  std::unique_ptr<Disk> disk = open_disk(scratch.path / "a" / "b");
+};
+
+TEST_F(RealDisk, KeepsAppendsOfAnyShape) {
+  Bytes source(24 << 20);
+  fill_random(source);
+  std::mt19937 random(1);
+  auto file = disk->create("log");
+  for (ByteView rest = source; !rest.empty();) {
+    const bool tiny = random() % 4 == 0;
+    std::vector<ByteView> pieces(tiny ? 3000 : random() % 4);
+    for (ByteView& piece : pieces) {
+      piece = rest.first(std::min<size_t>(rest.size(), random() % (tiny ? 9 : 1 << random() % 23)));
+      rest = rest.subspan(piece.size());
+    }
+    file->append(pieces);
+    ASSERT_EQ(file->size(), source.size() - rest.size());
+    if (random() % 8 == 0) file = disk->open("log");
+  }
+  EXPECT_TRUE(contents(*file) == text_of(source));
+  file->sync();
+  file->drop_cache();
+  EXPECT_TRUE(contents(*disk->open("log")) == text_of(source));
+}
+
+TEST_F(RealDisk, KeepsAppendsThatAreMostlyAlignedBlocks) {
+  const Buffer source = Buffer::allocate(4 << 20);
+  fill_random(source.writable());
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 30; ++trial) {
+    const auto file = disk->create("log");
+    std::string expected;
+    for (int turn = 0; turn < 3; ++turn) {
+      std::vector<ByteView> pieces(trial == 0 ? 1500 : 1 + random() % 4);
+      for (ByteView& piece : pieces) {
+        const auto ragged = [&] { return trial > 0 && random() % 8 == 0 ? random() % 999 : 0; };
+        const size_t offset = random() % 500 * kDiskBlock + ragged();
+        piece = source.view().subspan(offset, random() % (trial ? 80 : 4) * kDiskBlock + ragged());
+        expected += text_of(piece);
+      }
+      file->append(pieces);
+    }
+    ASSERT_TRUE(contents(*file) == expected) << trial;
+  }
+}
+
+TEST_F(RealDisk, ReadersSeeEveryFinishedAppendWhileOthersGoOn) {
+  Bytes source(16 << 20);
+  fill_random(source);
+  const auto file = disk->create("log");
+  std::atomic<size_t> finished = 0;
+  const std::jthread writer([&] {
+    for (std::mt19937 random(1); finished < source.size();) {
+      const size_t size = std::min<size_t>(random() % 300'000, source.size() - finished);
+      file->append(std::array{ByteView(source).subspan(finished, size)});
+      finished += size;
+    }
+  });
+  std::mt19937 random(2);
+  for (size_t end = 0; end < source.size();) {
+    end = finished;
+    Bytes tail(std::min<size_t>(end, random() % 100'000));
+    file->read(end - tail.size(), tail);
+    ASSERT_TRUE(text_of(ByteView(source).first(end)).ends_with(text_of(tail)));
+  }
+}
+
+TEST_F(RealDisk, AnOpenFileOutlivesItsReplacementAndRemoval) {
+  const auto old = disk->create("x");
+  append(*old, "old");
+  append(*disk->create("x"), "new");
+  disk->rename("x", "y");
+  disk->sync_names();
+  EXPECT_THAT(disk->list(), ElementsAre("y"));
+  const auto renamed = disk->open("y");
+  disk->remove("y");
+  disk->remove("y");
+  EXPECT_EQ(contents(*old) + contents(*renamed), "oldnew");
+}
+
+TEST_F(RealDisk, MissingBytesAreCorruptData) {
+  EXPECT_THROW(disk->open("absent"), CorruptData);
+  const auto file = disk->create("x");
+  append(*file, "abc");
+  Bytes out(2);
+  EXPECT_THROW(file->read(2, out), CorruptData);
+  EXPECT_THROW(file->read(UINT64_MAX, out), CorruptData);
+}
+
+TEST_F(RealDisk, RunningOutOfRoomIsADiskError) {
+  rlimit before;
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit small{100'000, before.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  EXPECT_THROW(append(*disk->create("x"), std::string(1 << 20, 'x')), DiskError);
+  setrlimit(RLIMIT_FSIZE, &before);
+}
+
+TEST_F(RealDisk, AdmitsOneUserAtATime) {
+  EXPECT_THAT([&] { open_disk(scratch.path / "a" / "b"); },
+              testing::ThrowsMessage<UserError>(testing::HasSubstr("another process")));
+  disk.reset();
+  EXPECT_NO_THROW(open_disk(scratch.path / "a" / "b"));
+}
+
+}  // namespace
+}  // namespace quorra

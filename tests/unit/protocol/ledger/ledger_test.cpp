@@ -1,0 +1,106 @@
+#include "protocol/ledger/ledger.h"
+
+#include <gmock/gmock.h>
+
+namespace quorra {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using State = Attempt::State;
+
+class LedgerTest : public testing::Test {
+ protected:
+  LedgerTest() { append({Settings{.run_count = 10, .max_attempts = 2}}); }
+  void append(std::vector<Operation> operations, Term term = 1) {
+    ledger.append({term, std::move(operations)});
+  }
+  const LedgerState& state() const { return ledger.decided(); }
+  std::vector<RunId> manifest() const {
+    const auto runs = state().manifest(state().epoch());
+    return {runs.begin(), runs.end()};
+  }
+
+  Ledger ledger{2};
+};
+
+TEST_F(LedgerTest, AnAttemptMustMatchTheMeshOfThoseThatAreLiveOrCommitted) {
+  const auto admit = [](RunId run, Token token, double sum) {
+    return Admit{.run = run, .token = token, .mesh = MeshFingerprint{{{{sum}, 0.1}}}};
+  };
+  append({admit(0, 100, 5), admit(1, 101, 5.05), Fence{0, 1}, admit(2, 102, 9)});
+  EXPECT_THAT(state().find(102)->reason, HasSubstr("its mesh is not that of run 1"));
+  append({Fence{1, 1}, admit(2, 103, 9), Commit{1, 7, {103}}, admit(0, 104, 5), Admit{3, 105},
+          Commit{2, 8, {104}}, Commit{2, 9, {105}}});
+  EXPECT_THAT(manifest(), ElementsAre(2, 3));
+}
+
+TEST_F(LedgerTest, AtMostOneAttemptAtARunEntersTheManifest) {
+  append({Admit{3, 100}, Admit{3, 101}, Commit{1, 7, {100}}, Admit{3, 102}, Commit{2, 9, {101}},
+          Commit{2, 9, {100}}});
+  EXPECT_THAT(manifest(), ElementsAre(3));
+  EXPECT_THAT(state().find(101)->reason, HasSubstr("still running"));
+  EXPECT_THAT(state().find(102)->reason, HasSubstr("already in the manifest"));
+}
+
+TEST_F(LedgerTest, AFencedAttemptTakesItsWholeProposalWithIt) {
+  append({Admit{1, 100}, Admit{2, 101}, Fence{2, 1, "died"}, Commit{1, 7, {100, 101}}});
+  EXPECT_THAT(manifest(), IsEmpty());
+  EXPECT_EQ(state().find(100)->state, State::kLive);
+}
+
+TEST_F(LedgerTest, AnOutcomeNeverChanges) {
+  append({Admit{1, 100}, Commit{1, 7, {100}}, Fence{1, 1, "late"}, Admit{11, 101},
+          Settings{.run_count = 20}, Admit{11, 101}});
+  EXPECT_EQ(state().find(100)->state, State::kCommitted);
+  EXPECT_EQ(state().find(101)->state, State::kFenced);
+}
+
+TEST_F(LedgerTest, AZombieCannotTakeItsSuccessorsClaim) {
+  append({Claim{1, 1}, Fence{1, 1, "lost"}, Claim{1, 2}, Admit{1, 100, 1}, Admit{1, 101, 2}});
+  EXPECT_EQ(state().find(100)->state, State::kFenced);
+  EXPECT_EQ(state().find(101)->number, 2);
+}
+
+TEST_F(LedgerTest, OnlyTheSolversOwnFailuresUseUpItsAttempts) {
+  append({Claim{1, 1}, Fence{1, 1, "crash"}, Claim{1, 2}, Fence{1, 2, "outage", false}});
+  EXPECT_EQ(state().state_of(1), RunState::kWaiting);
+  append({Claim{1, 3}, Claim{1, 3}, Fence{1, 3, "crash"}, Claim{1, 4}});
+  EXPECT_EQ(state().state_of(1), RunState::kFailed);
+}
+
+TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
+  Ledger rival = ledger;
+  append({Admit{1, 100}, Commit{1, 7, {100}}});
+  rival.append({2, {Admit{2, 101}, Commit{1, 9, {101}}}});
+  Ledger published = ledger;
+  published.publish_through(2);
+
+  EXPECT_EQ(ledger.merge(rival.excerpt_after(ledger.head())), 1);
+  EXPECT_THAT(manifest(), ElementsAre(2));
+  EXPECT_EQ(published.merge(rival.excerpt_after(published.head())), std::nullopt);
+  EXPECT_TRUE(published.decided().decided(1, 7));
+}
+
+TEST_F(LedgerTest, AnArbiterVotesWithoutShardsAndRetiresOnlyOnceDismissed) {
+  append({Enlist{{"a"}}, Enlist{{"b"}}, Place{0, {"a"}}, Appoint{{"b"}}, Drain{"b"}});
+  EXPECT_THAT(ledger.electorates().back().voters, ElementsAre("a", "b"));
+  EXPECT_FALSE(ledger.decided().retired("b"));
+  append({Appoint{}});
+  EXPECT_TRUE(ledger.decided().retired("b"));
+}
+
+TEST_F(LedgerTest, OldVotersCountUntilTheirReplacementIsPublished) {
+  append({Enlist{{"a"}}, Enlist{{"b"}}, Place{0, {"a"}}, Place{1, {"a"}}});
+  append({Place{0, {"b"}}, Place{1, {"b"}}});
+  ledger.publish_through(2);
+  ASSERT_EQ(ledger.electorates().size(), 2);
+  EXPECT_THAT(ledger.electorates()[0].voters, ElementsAre("a"));
+  ledger.publish_through(3);
+  ASSERT_EQ(ledger.electorates().size(), 1);
+  EXPECT_THAT(ledger.electorates()[0].voters, ElementsAre("b"));
+}
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,137 @@
+#include "rank/store/shard_store.h"
+
+#include <gmock/gmock.h>
+
+#include "rank/store/mark_file.h"
+#include "simulated/disk.h"
+
+namespace quorra {
+namespace {
+
+constexpr uint64_t kStudy = 42;
+constexpr uint64_t kOneFilePerRecord = 1;
+constexpr uint64_t kOneFile = UINT64_MAX;
+
+ProposalId proposal_of(Epoch epoch) { return 1000 + epoch; }
+
+class ShardStoreTest : public testing::Test {
+ protected:
+  ShardStoreTest() {
+    ledger.append({1, {Settings{.run_count = 100}}});
+    for (Epoch epoch = 1; epoch <= 8; ++epoch) {
+      ledger.append({1, {Admit{epoch, epoch}, Commit{epoch, proposal_of(epoch), {epoch}}}});
+    }
+  }
+
+  static std::vector<Buffer> bundle(BundleKind kind, Epoch epoch, ProposalId proposal) {
+    const Buffer contents = Buffer::copy_of(bytes_of("the codes of one slab"));
+    return {
+        bundle_preface(kStudy, {kind, 0, epoch, proposal, epoch}, {Section::of(contents.view())}),
+        contents};
+  }
+  void log(Epoch epoch, ProposalId proposal, uint64_t file_limit) {
+    const std::vector<Buffer> pieces = bundle(BundleKind::kRecord, epoch, proposal);
+    const BundleHeader header = parse_header(kStudy, pieces[0].view());
+    store->append({&header, 1}, pieces, file_limit);
+  }
+  void log_through(Epoch last, uint64_t file_limit) {
+    for (Epoch epoch = 1; epoch <= last; ++epoch) log(epoch, proposal_of(epoch), file_limit);
+  }
+  void checkpoint(Epoch epoch) {
+    const ShardStore::Draft draft = store->begin_checkpoint();
+    store->extend(draft, bundle(BundleKind::kCheckpoint, epoch, proposal_of(epoch)));
+    ASSERT_TRUE(store->adopt(draft));
+  }
+  void truncate(std::vector<Epoch> pins) {
+    for (const std::string& name : store->truncate(state(), pins)) disk.remove(name);
+  }
+  void restart() {
+    disk.cut_power();
+    auto stores = ShardStore::recover(volume);
+    store = stores.empty() ? std::make_shared<ShardStore>(volume, 0) : stores.at(0);
+  }
+  const LedgerState& state() const { return ledger.decided(); }
+
+  simulated::World world{1};
+  simulated::SimulatedDisk disk{world};
+  Volume volume{disk, kStudy, 1};
+  Ledger ledger{1};
+  std::shared_ptr<ShardStore> store = std::make_shared<ShardStore>(volume, 0);
+};
+
+TEST_F(ShardStoreTest, WhatWasAppendedSurvivesAPowerCut) {
+  log_through(5, kOneFile);
+  restart();
+  EXPECT_EQ(store->stored(state()), 5);
+}
+
+TEST_F(ShardStoreTest, ARecordOfAFailedProposalNeverCounts) {
+  log_through(2, kOneFile);
+  log(3, 999, kOneFile);
+  log(4, proposal_of(4), kOneFile);
+  EXPECT_EQ(store->stored(state()), 2);
+}
+
+TEST_F(ShardStoreTest, EveryFlippedBitIsFoundAtRestart) {
+  log_through(2, kOneFile);
+  const auto sound = disk.image();
+  const auto& [name, contents] = *sound.begin();
+  for (size_t bit = 0; bit < 8 * contents.size(); ++bit) {
+    auto damaged = sound;
+    damaged[name][bit / 8] ^= std::byte(1 << bit % 8);
+    disk.restore(damaged);
+    restart();
+    ASSERT_EQ(store->stored(state()), bit < 4 * contents.size() ? 0 : 1) << "bit " << bit;
+  }
+}
+
+TEST_F(ShardStoreTest, ScrubbingFindsDamageAndLostFilesWithoutARestart) {
+  log_through(4, kOneFilePerRecord);
+  disk.flip_bit(store->record(4, proposal_of(4))->file_name());
+  store->scrub();
+  EXPECT_EQ(store->stored(state()), 3);
+  disk.remove(store->record(2, proposal_of(2))->file_name());
+  store->scrub();
+  EXPECT_EQ(store->stored(state()), 1);
+}
+
+TEST_F(ShardStoreTest, ARecordWhoseSyncFailedIsNotBelievedAfterARestart) {
+  log_through(1, kOneFile);
+  disk.failing_syncs = true;
+  EXPECT_THROW(log(2, proposal_of(2), kOneFile), DiskError);
+  disk.failing_syncs = false;
+  EXPECT_EQ(ShardStore::recover(volume).at(0)->stored(state()), 1);
+}
+
+TEST_F(ShardStoreTest, TruncationKeepsOnlyWhatThePresentAndThePinsNeed) {
+  log_through(8, kOneFilePerRecord);
+  checkpoint(2);
+  checkpoint(6);
+  truncate({3});
+  restart();
+  EXPECT_EQ(store->stored(state()), 8);
+  EXPECT_TRUE(store->recipe(state(), 3));
+  EXPECT_FALSE(store->recipe(state(), 4));
+  truncate({});
+  EXPECT_EQ(disk.list().size(), 3);
+}
+
+TEST_F(ShardStoreTest, AnotherStudysFilesCountForNothing) {
+  log_through(3, kOneFile);
+  volume.study_id = kStudy + 1;
+  restart();
+  EXPECT_EQ(store->stored(state()), 0);
+}
+
+TEST_F(ShardStoreTest, MarksSurviveAPowerCutAndBelongToOneRank) {
+  Ledger first{1}, second{1}, third{1};
+  MarkFile(disk, kStudy, "rank-0", first).write({7, ledger.excerpt_after({})});
+  disk.cut_power();
+  EXPECT_EQ(MarkFile(disk, kStudy, "rank-0", second).recovered_promise(), 7);
+  EXPECT_EQ(second.head(), ledger.head());
+  EXPECT_THROW(MarkFile(disk, kStudy, "rank-1", third), UserError);
+  EXPECT_THROW(MarkFile(disk, kStudy + 1, "rank-0", third), UserError);
+}
+
+}  // namespace
+}  // namespace quorra

@@ -1,0 +1,95 @@
+#include "study/config/study_file.h"
+
+#include <gmock/gmock.h>
+
+#include "study/config/revision.h"
+
+namespace quorra {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+struct Text {
+  std::string top = "cells = 1000\nsteps = 4";
+  std::string fields = "[fields.depth]";
+  std::string runs = "count = 10";
+  std::string server;
+
+  Study parse() const {
+    return parse_study(
+        "name = \"dam\"\n" + top + "\n" + fields + "\n[runs]\n" + runs + "\n[server]\n" + server,
+        "dam.toml", "/home");
+  }
+  void operator()() const { parse(); }
+};
+
+auto IsRefusedWith(const auto&... parts) {
+  return ThrowsMessage<UserError>(AllOf(HasSubstr(""), HasSubstr(parts)...));
+}
+
+TEST(StudyFile, DefaultsAreTheDocumentedOnes) {
+  const Study study = Text{}.parse();
+  EXPECT_THAT(study.estimator.percentiles, ElementsAre(1, 5, 50, 95, 99));
+  EXPECT_EQ(study.fields.at(0).precision, Precision::kFloat32);
+  EXPECT_EQ(study.runs.max_attempts, 5);
+  EXPECT_EQ(study.server.replicas, 2);
+  EXPECT_EQ(study.server.coordinators, 2);
+  EXPECT_EQ(Text{.server = "ranks = 1"}.parse().server.replicas, 1);
+}
+
+TEST(StudyFile, TimesAndSizesTakeUnits) {
+  const Study study = Text{.runs =
+                               "count = 1\nstep_timeout = \"1.5 min\"\nsilence_timeout = 2\n"
+                               "client_memory = \"2 MiB\""}
+                          .parse();
+  EXPECT_EQ(study.runs.step_timeout, std::chrono::seconds(90));
+  EXPECT_EQ(study.runs.silence_timeout, std::chrono::seconds(2));
+  EXPECT_EQ(study.runs.client_memory, 2 << 20);
+  EXPECT_THAT(Text{.server = "staging_memory = \"4 gigs\""}, IsRefusedWith("4 gigs", "GiB"));
+}
+
+TEST(StudyFile, AMisspeltKeyIsShownWithItsLineAndTheLikelyOne) {
+  EXPECT_THAT(Text{.top = "cels = 1000\nsteps = 4"},
+              IsRefusedWith("dam.toml:2: cels", "Did you mean \"cells\"?"));
+  EXPECT_THAT(Text{.runs = "count = 1\nconcurency = 2"},
+              IsRefusedWith("runs.concurency", "Did you mean \"concurrency\"?"));
+  EXPECT_THAT(Text{.fields = "[feilds.depth]"}, IsRefusedWith("Did you mean \"fields\"?"));
+  EXPECT_THAT(Text{.fields = "[fields.depth]\nprecision = \"float46\""},
+              IsRefusedWith("fields.depth.precision", "Did you mean"));
+}
+
+TEST(StudyFile, ImpossibleValuesAreRefusedByName) {
+  for (const std::string cells : {"0", "-5", "1.5", "\"many\"", "true", "99999999999999"}) {
+    EXPECT_THAT(Text{.top = "steps = 4\ncells = " + cells}, IsRefusedWith("cells is ")) << cells;
+  }
+  const std::string top = Text{}.top + "\n";
+  EXPECT_THAT(Text{.top = top + "percentiles = [50, 100]"}, IsRefusedWith("percentiles"));
+  EXPECT_THAT(Text{.top = top + "percentiles = [nan]"}, IsRefusedWith("percentiles"));
+  EXPECT_THAT(Text{.top = top + "gauges = [1000]"}, IsRefusedWith("cell 1000", "0 to 999"));
+  EXPECT_THAT(Text{.top = top + "gauges = [-1]"}, IsRefusedWith("gauges", "negative"));
+  EXPECT_THAT(Text{.server = "ranks = 2\nreplicas = 3"}, IsRefusedWith("only 2 ranks"));
+  EXPECT_THAT(Text{.fields = "[fields.h]\n[fields.h_upper]"}, IsRefusedWith("h_upper", "clash"));
+  for (const std::string name : {"run", "failed_run", "threshold", "parameter_q",
+                                 "failed_parameter_q", "h_exceedance", "h_exceedance_upper"}) {
+    EXPECT_THAT(Text{.fields = "[fields.h]\n[fields." + name + "]"}, IsRefusedWith(name, "clash"));
+  }
+  EXPECT_THAT(Text{.fields = ""}, IsRefusedWith("[fields.depth]"));
+  EXPECT_THAT(Text{.runs = ""}, IsRefusedWith("runs.count is missing"));
+  EXPECT_THAT(Text{.top = "cells = = 1"}, IsRefusedWith("dam.toml:2", "not valid TOML"));
+}
+
+TEST(Revision, MayChangeHowAStudyRunsButNotWhatItMeans) {
+  const auto revise_to = [](const Text& text) {
+    return [=] { check_revision(Text{}.parse(), text.parse(), "/d"); };
+  };
+  EXPECT_NO_THROW(revise_to({.runs = "count = 11\ncommand = [\"x\"]", .server = "ranks = 5"})());
+  EXPECT_THAT(revise_to({.top = "cells = 999\nsteps = 4\nseed = 1"}),
+              IsRefusedWith("cells was 1000, and is now 999", "seed was 0"));
+  EXPECT_THAT(revise_to({.runs = "count = 9"}), IsRefusedWith("may only grow"));
+}
+
+}  // namespace
+}  // namespace quorra

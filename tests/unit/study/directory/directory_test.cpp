@@ -1,0 +1,114 @@
+#include "study/directory/directory.h"
+
+#include <gmock/gmock.h>
+
+#include "platform/os/files.h"
+#include "study/directory/contacts.h"
+#include "study/directory/witness.h"
+#include "unit/scratch.h"
+
+namespace quorra {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class Directory : public ::testing::Test {
+ protected:
+  void expect_refusal(const std::string& message) {
+    EXPECT_THAT([&] { StudyDirectory{path_}; }, ThrowsMessage<UserError>(HasSubstr(message)));
+  }
+
+  ScratchDirectory scratch_;
+  fs::path path_ = scratch_.path / "study";
+  Study study_{.name = "dam", .cells = 100'000, .steps = 3, .fields = {{"depth"}}};
+  StudyDirectory created_ = StudyDirectory::create(path_, study_);
+};
+
+TEST_F(Directory, KeepsItsLayoutWhenTheRanksChange) {
+  study_.server.ranks = 7;
+  study_.runs.client_memory = 123;
+  created_.revise(study_);
+  const StudyDirectory reopened(path_);
+  EXPECT_EQ(reopened.layout().home_ranks, 2);
+  EXPECT_EQ(reopened.identity().client_memory, 123);
+  EXPECT_EQ(reopened.secret(), created_.secret());
+}
+
+TEST_F(Directory, RefusesASecretThatOthersCouldRead) {
+  fs::permissions(path_ / "secret", fs::perms::group_read, fs::perm_options::add);
+  expect_refusal("chmod 600");
+}
+
+TEST_F(Directory, RefusesAnIdentityWithAnyByteChanged) {
+  const std::string sound = *read_file(path_ / "identity");
+  for (size_t at = 0; at < sound.size(); at += 7) {
+    std::string damaged = sound;
+    damaged[at] ^= 1;
+    replace_file(path_ / "identity", damaged);
+    expect_refusal("is damaged");
+  }
+}
+
+TEST_F(Directory, RefusesAStudyOfTheFirstFormatAndSaysWhy) {
+  replace_file(path_ / "identity", "quorra study, format 1\n");
+  expect_refusal("made by Quorra 0.1");
+}
+
+TEST_F(Directory, ACopyYieldsNothingThatItsOriginalAccepts) {
+  fs::copy(path_, scratch_.path / "copy", fs::copy_options::recursive);
+  const StudyDirectory copy(scratch_.path / "copy");
+  EXPECT_TRUE(copy.is_copy());
+  EXPECT_NE(copy.secret(), created_.secret());
+  EXPECT_NE(copy.timeline(), created_.timeline());
+  EXPECT_EQ(copy.id(), created_.id());
+  EXPECT_FALSE(created_.is_replaced());
+}
+
+// A snapshot has the inode numbers of its original. Here it is the original that is made anew.
+TEST_F(Directory, IsTheSameWhenRenamedButASnapshotIfTheOriginalIsStillThere) {
+  const fs::path moved = scratch_.path / "a \"new\" name";
+  fs::rename(path_, moved);
+  EXPECT_EQ(StudyDirectory(moved).secret(), created_.secret());
+  fs::copy(moved, path_, fs::copy_options::recursive);
+  EXPECT_TRUE(StudyDirectory(moved).is_copy());
+}
+
+TEST_F(Directory, AnOldCoordinatorLeavesTheWitnessOfARestoredStudyAlone) {
+  FileWitness old(created_, "a");
+  created_.begin_timeline({StudyDirectory::new_secret()});
+  old.raise(10);
+  EXPECT_EQ(old.read(), 0);
+}
+
+TEST_F(Directory, WitnessIsTheHighestThatAnyCoordinatorRaised) {
+  FileWitness first(created_, "a"), second(created_, "b");
+  EXPECT_EQ(first.read(), 0);
+  first.raise(10);
+  second.raise(7);
+  first.raise(3);
+  EXPECT_EQ(second.read(), 10);
+}
+
+TEST_F(Directory, WitnessNeverAllowsASecondFounding) {
+  FileWitness witness(created_, "a");
+  witness.raise(10);
+  replace_file(path_ / "witness" / "a", "");
+  EXPECT_EQ(witness.read(), 1);
+  fs::remove(path_ / "witness" / "a");
+  EXPECT_EQ(witness.read(), std::nullopt);
+}
+
+TEST_F(Directory, ContactsPutTheLastKnownLeaderFirstAndLeaveNobodyOut) {
+  FileContacts contacts(path_);
+  contacts.announce("a", "n1:1", "http://n1:2");
+  contacts.announce("b", "n2:1", "http://n2:2");
+  contacts.learn({"n2:1", "n3:1"});
+  EXPECT_THAT(contacts.coordinators(), ElementsAre("n2:1", "n3:1", "n1:1"));
+  EXPECT_THAT(contacts.urls(), ElementsAre("http://n2:2", "http://n1:2"));
+}
+
+}  // namespace
+}  // namespace quorra
