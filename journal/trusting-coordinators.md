@@ -60,7 +60,7 @@ bounds an export at roughly 1 GB/s. Several threads would lift that bound; they 
 ## Checking the answers
 
 An authentic coordinator may still be of another version, or have a bug. The commands index JSON
-freely, so each route's answer is checked once, where it enters (`api/client/answers.cpp`), instead of at
+freely, so each route's answer is checked once, where it enters (`api/client/decoding.cpp`), instead of at
 each use. JSON Schema would have been one more library, and cannot say that a manifest's length is its
 `runs`. What depends on earlier answers, such as a run that commits twice, is checked by the launcher's
 `RunBook` before it changes anything. With that check taken out, the `launcher` fuzzer finds the

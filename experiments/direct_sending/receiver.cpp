@@ -21,8 +21,8 @@ class Receiver {
   void accept(std::unique_ptr<Link> link) {
     ++tally_.connections;
     Flow& flow = flows_.emplace_back(Flow{std::move(link)});
-    flow.link->start({[this, &flow](ByteView head, Buffer bulk) {
-                        flow.opening ? stage(flow, bulk) : open(flow, head, bulk);
+    flow.link->start({[this, &flow](ByteView head, Buffer payload) {
+                        flow.opening ? stage(flow, payload) : open(flow, head, payload);
                       },
                       [](const std::string&) {}});
   }
@@ -46,18 +46,18 @@ class Receiver {
   }
 
   // Consecutive values are kept where they arrived. Others must be put in their places.
-  void stage(Flow& flow, const Buffer& bulk) {
+  void stage(Flow& flow, const Buffer& payload) {
     ++tally_.frames;
     const std::pair key(flow.opening->run, flow.step++);
     Staged& slab = staged_[key];
-    const size_t count = bulk.size() / sizeof(float);
+    const size_t count = payload.size() / sizeof(float);
     if (flow.offsets.empty()) {
-      slab.pieces[flow.opening->first_offset] = bulk;
+      slab.pieces[flow.opening->first_offset] = payload;
     } else {
       if (slab.pieces.empty()) slab.pieces[0] = Buffer::allocate(cells_ * sizeof(float));
       float* block = values_in<float>(slab.pieces[0]);
       const uint32_t* offsets = values_in<uint32_t>(flow.offsets);
-      const float* values = values_in<float>(bulk);
+      const float* values = values_in<float>(payload);
       for (size_t i = 0; i < count; ++i) block[offsets[i]] = values[i];
     }
     if ((slab.values += count) < cells_) return;

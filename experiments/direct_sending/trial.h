@@ -36,8 +36,8 @@ struct Tally {
   std::atomic<double> receive_cpu_s;
 };
 
-// The head of a link's first frame. If the link's cells are not consecutive, the bulk lists their
-// offsets in the server's block. Every later frame is one step's values.
+// The head of a link's first frame. If the link's cells are not consecutive, the payload lists
+// their offsets in the server's block. Every later frame is one step's values.
 struct Opening {
   uint32_t run = 0;
   uint32_t first_offset = 0;

@@ -18,11 +18,11 @@ double send_until_closed(const Credentials& credentials, const std::string& addr
                          Duration pause) {
   OsLoop loop;
   OsNetwork network(loop, credentials);
-  const Buffer bulk = Buffer::copy_of(Bytes(size));
+  const Buffer payload = Buffer::copy_of(Bytes(size));
   std::vector<std::unique_ptr<Link>> links;
   while (links.size() < kLinks) {
     Link* link = links.emplace_back(network.connect(address)).get();
-    const Task send = [link, bulk] { link->send(Bytes(40), {bulk}); };
+    const Task send = [link, payload] { link->send(Bytes(40), {payload}); };
     link->start({.on_closed = [&](auto&) { loop.stop(); },
                  .on_drained = [&loop, pause, send] { loop.after(pause, send); }});
     send();
@@ -38,8 +38,8 @@ void measure(bool tls, size_t size, Duration pause) {
   std::vector<std::unique_ptr<Link>> links;
   std::list<Buffer> staged;  // Keeps frames a while, as a rank does, so that they leave the cache.
   size_t received = 0;
-  const auto on_frame = [&](ByteView, Buffer bulk) {
-    staged.push_back(bulk);
+  const auto on_frame = [&](ByteView, Buffer payload) {
+    staged.push_back(payload);
     if (staged.size() * size > 200'000'000) staged.pop_front();
     if ((received += size) >= kTotalBytes) loop.stop();
   };

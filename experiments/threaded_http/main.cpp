@@ -76,11 +76,12 @@ void measure_threads(const Buffer& map) {
 
 void measure_events(const Buffer& map) {
   http::Server server({.bind_address = "127.0.0.1:0"});
-  server.start({[](http::Request&) {},
-                [&](http::Request request, http::Reply reply) {
-                  reply({.text = "{}",
-                         .bulk = request.path == "/map" ? std::make_shared<Buffer>(map) : nullptr});
-                }});
+  server.start(
+      {[](http::Request&) {},
+       [&](http::Request request, http::Reply reply) {
+         reply({.text = "{}",
+                .payload = request.path == "/map" ? std::make_shared<Buffer>(map) : nullptr});
+       }});
   measure("one thread of events", server.url());
 }
 

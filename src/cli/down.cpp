@@ -19,7 +19,7 @@ int down(const std::string& path, const std::string& host) {
     fmt::print("The nodes of {} on this machine are stopped.\n", host);
     return 0;
   }
-  stop_processes(StudyRoster(directory), {StudyRoster::kRunLock});
+  stop_processes(Roster(directory), {Roster::kRunLock});
   bring_down(directory);
   fmt::print("{} is stopped.\n", directory.identity().name);
   return 0;

@@ -4,7 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/operate/servers.h"
-#include "cluster/roster/staffing.h"
+#include "cluster/roster/assignment.h"
 
 namespace quorra {
 namespace {
@@ -12,10 +12,11 @@ namespace {
 void say_what_is_next(const StudyDirectory& directory, bool joined) {
   const std::string path = directory.path();
   if (joined) return fmt::print("Start this host with: quorra server --dir {}\n", path);
-  const StudyRoster roster(directory);
+  const Roster roster(directory);
   std::vector<std::string> others;
-  for (const Duty& duty : active(roster, Role::kSupervisor)) {
-    if (!uses_this_directory(roster, duty.site.host)) others.push_back(duty.site.host);
+  for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
+    if (!uses_this_directory(roster, spec.host_config.host))
+      others.push_back(spec.host_config.host);
   }
   fmt::print("It has a new secret, so no earlier job, process or link is let in.\n");
   if (others.empty()) return fmt::print("`quorra run` or `quorra up` resumes it.\n");

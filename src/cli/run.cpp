@@ -9,7 +9,7 @@
 #include "cli/report/summary.h"
 #include "cli/report/table.h"
 #include "cli/start_options.h"
-#include "cluster/roster/site.h"
+#include "cluster/roster/host_config.h"
 #include "launcher/ending.h"
 #include "launcher/retry.h"
 
@@ -21,13 +21,13 @@ using nlohmann::json;
 
 constexpr auto kPoll = 50ms;
 constexpr int kPollsPerStatus = 20;  // each costs a round of etcd and of every rank
-constexpr auto kPatienceAtEnd = 5min;
+constexpr auto kTimeoutAtEnd = 5min;
 constexpr size_t kMostFailuresPrinted = 20;
 
 std::string hold_up(const json& status, StartedStudy& started) {
   if (status["waiting_for"] != "") return "Waiting for " + shown(status["waiting_for"]);
   if (status["settings"]["paused"] == true) return "The study is paused, until `quorra resume`.";
-  const std::string problem = started.roster().presence(kLauncherName).problem;
+  const std::string problem = started.roster().node_status(kLauncherName).problem;
   return problem.empty() ? read_notice(started.directory().path())
                          : "The launcher failed: " + problem;
 }
@@ -35,7 +35,7 @@ std::string hold_up(const json& status, StartedStudy& started) {
 // Keeps a launcher running until it says that the study has ended. Nothing if interrupted.
 std::optional<Ending> launch_all(StartedStudy& started) {
   const StudyDirectory& directory = started.directory();
-  const Duty launcher{kLauncherName, Role::kLauncher, started.site()};
+  const NodeSpec launcher{kLauncherName, Role::kLauncher, started.host_config()};
   started.roster().set(launcher);
   clear_ending(directory.path());
   Restarter restarter(directory, started.roster());
@@ -71,7 +71,7 @@ std::string failures(json failed, size_t most) {
 }
 
 void write_results(const StudyDirectory& directory, const Study& study) {
-  ApiClient api(api_access(directory), kPatienceAtEnd);
+  ApiClient api(api_access(directory), kTimeoutAtEnd);
   const std::filesystem::path maps = maps_file(directory);
   export_with_progress(directory, study, {.file = maps});
   const json accuracy = api.get("/v1/accuracy");
@@ -89,14 +89,15 @@ void write_results(const StudyDirectory& directory, const Study& study) {
 
 void warn_if_jobs_cannot_reach(const StartedStudy& started) {
   if (started.study().runs.scheduler != SchedulerKind::kSlurm) return;
-  if (!is_loopback(started.site().host)) return;
+  if (!is_loopback(started.host_config().host)) return;
   fmt::print(stderr,
              "warning: the servers listen on loopback, so Slurm jobs on other machines cannot "
              "reach them.\n  Start the study with --host auto, or --allocation.\n");
 }
 
 int run(const StartOptions& options, bool retry_failed) {
-  StartedStudy started(options.study_file, *options.directory, options.siting, Tenure::Kind::kRun);
+  StartedStudy started(options.study_file, *options.directory, options.host_options,
+                       ServerMode::Kind::kRun);
   std::optional<Ending> ending;
   if (started.wait_until_ready(std::chrono::seconds(options.patience_s))) {
     warn_if_jobs_cannot_reach(started);

@@ -5,9 +5,9 @@
 #include "cli/operate/invitation.h"
 #include "cli/operate/servers.h"
 #include "cli/start_options.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
-#include "cluster/roster/site.h"
-#include "cluster/roster/staffing.h"
+#include "cluster/roster/host_config.h"
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
@@ -17,7 +17,7 @@ namespace {
 struct Options {
   std::shared_ptr<const std::string> directory;
   std::string invitation;
-  Site site;
+  HostConfig host_config;
   std::string group;
   std::map<Role, uint32_t> counts;
   std::vector<std::string> to_replace;
@@ -25,85 +25,87 @@ struct Options {
   bool foreground = false;
 };
 
-void check_reachable(const StudyRoster& roster, const Site& site) {
-  const auto same_side = [&](const Duty& duty) {
-    return is_loopback(duty.site.host) == is_loopback(site.host);
+void check_reachable(const Roster& roster, const HostConfig& host_config) {
+  const auto same_side = [&](const NodeSpec& spec) {
+    return is_loopback(spec.host_config.host) == is_loopback(host_config.host);
   };
-  const std::vector<Duty> coordinators = active(roster, Role::kCoordinator);
+  const std::vector<NodeSpec> coordinators = active(roster, Role::kCoordinator);
   if (std::ranges::any_of(coordinators, same_side) || coordinators.empty()) return;
   throw UserError(
       fmt::format("the study listens on {}, and this host on {}, so they cannot reach each other."
                   "\n  Nothing was started. Start both with --host auto, or with their names.",
-                  coordinators.front().site.host, site.host));
+                  coordinators.front().host_config.host, host_config.host));
 }
 
 // A new host brings one node of each role, unless counts say otherwise. A serving host grows only
 // by a count. A stopped one just gets its own nodes back, so that it may join and boot by the same
 // command.
-std::map<Role, uint32_t> additions(const StudyRoster& roster, const Site& site,
+std::map<Role, uint32_t> additions(const Roster& roster, const HostConfig& host_config,
                                    const Options& options) {
   std::map<Role, uint32_t> to_add = options.counts;
-  if (active(roster, Role::kSupervisor, site.host).empty()) {
+  if (active(roster, Role::kSupervisor, host_config.host).empty()) {
     to_add.try_emplace(Role::kRank, options.to_replace.empty());
     to_add.try_emplace(Role::kCoordinator, 1);
     to_add.try_emplace(Role::kEtcd, 1);
-  } else if (!local_pid(roster, supervisor_name(site.host))) {
+  } else if (!local_pid(roster, supervisor_name(host_config.host))) {
     to_add.clear();
   }
   return to_add;
 }
 
-Site join(const StudyDirectory& directory, StudyRoster& roster, const Options& options) {
+HostConfig join(const StudyDirectory& directory, Roster& roster, const Options& options) {
   std::set<std::string> answering = gossip_once(directory, roster);
-  const Site site = local_site(roster, options.site);
-  check_reachable(roster, site);
-  check_not_another_machine(roster, site.host, options.to_replace);
-  take_charge_of(directory, roster, site.host, answering);
-  std::map<Role, uint32_t> to_add = additions(roster, site, options);
+  const HostConfig host_config = local_host_config(roster, options.host_config);
+  check_reachable(roster, host_config);
+  check_not_another_machine(roster, host_config.host, options.to_replace);
+  take_charge_of(directory, roster, host_config.host, answering);
+  std::map<Role, uint32_t> to_add = additions(roster, host_config, options);
   if (to_add.empty() && !options.counts.empty()) {
     fmt::print("Starting the nodes that {} had. To add more, repeat this once it is serving.\n",
-               site.host);
+               host_config.host);
   }
   const size_t arriving = std::ranges::count_if(options.to_replace, [&](const std::string& name) {
-    return roster.duty(name).value_or(Duty{}).site.host != site.host;
+    return roster.spec(name).value_or(NodeSpec{}).host_config.host != host_config.host;
   });
-  check_room(directory, roster, read_study(directory), site, to_add[Role::kRank] + arriving);
+  check_room(directory, roster, read_study(directory), host_config, to_add[Role::kRank] + arriving);
   for (const std::string& name : options.to_replace) check_replaceable(roster, name);
-  prepare_data_dir(directory, site);
+  prepare_data_dir(directory, host_config);
   if (!options.group.empty()) open_to_group(directory.path(), options.group);
 
-  settle(roster, site);
+  settle(roster, host_config);
   for (const std::string& name : options.to_replace) {
-    replace_rank(roster, name, site);
+    replace_rank(roster, name, host_config);
     fmt::print("Replaced {}\n", name);
   }
   for (const auto& [role, count] : to_add) {
     for (uint32_t i = 0; i < count; ++i) {
-      fmt::print("Added {}\n", add_node(roster, role, site, true));
+      fmt::print("Added {}\n", add_node(roster, role, host_config, true));
     }
   }
-  if (roster.tenure().kind == Tenure::Kind::kDown) roster.set(Tenure{Tenure::Kind::kUp});
-  return site;
+  if (roster.mode().kind == ServerMode::Kind::kDown) roster.set(ServerMode{ServerMode::Kind::kUp});
+  return host_config;
 }
 
-void keep_until_stopped(const StudyDirectory& directory, StudyRoster& roster, const Site& site) {
+void keep_until_stopped(const StudyDirectory& directory, Roster& roster,
+                        const HostConfig& host_config) {
   const std::atomic<bool>& stop_requested = catch_stop_signals();
-  Supervisors(directory, roster, {site}, {}).wait_until_listening();
+  Supervisors(directory, roster, {host_config}, {}).wait_until_listening();
   std::fflush(stdout);
   Restarter restarter(directory, roster);
-  for (; !stop_requested && roster.wants(site.host) && !directory.is_replaced(); roster.refresh()) {
+  for (; !stop_requested && roster.wants(host_config.host) && !directory.is_replaced();
+       roster.refresh()) {
     restarter.reap();
-    restarter.keep(*roster.duty(supervisor_name(site.host)));
+    restarter.keep(*roster.spec(supervisor_name(host_config.host)));
     std::this_thread::sleep_for(200ms);
   }
 }
 
 // For a batch job, which ends when its command does.
-void stay(const StudyDirectory& directory, StudyRoster& roster, const Site& site) try {
-  keep_until_stopped(directory, roster, site);
-  stop_here(directory, site.host);
+void stay(const StudyDirectory& directory, Roster& roster, const HostConfig& host_config) try {
+  keep_until_stopped(directory, roster, host_config);
+  stop_here(directory, host_config.host);
 } catch (const UserError&) {
-  stop_here(directory, site.host);
+  stop_here(directory, host_config.host);
   throw;
 }
 
@@ -113,19 +115,19 @@ int serve(const Options& options) {
   directory.require_original();
   std::optional<FileLock> setup = lock_for_setup(directory.path());
   catch_stop_signals();  // a host that is half added, or half started, is of no use
-  StudyRoster roster(directory);
-  const Site site = join(directory, roster, options);
+  Roster roster(directory);
+  const HostConfig host_config = join(directory, roster, options);
   setup.reset();
 
   if (options.foreground) {
-    stay(directory, roster, site);
+    stay(directory, roster, host_config);
     return 0;
   }
-  Supervisors supervisors(directory, roster, {site}, {});
+  Supervisors supervisors(directory, roster, {host_config}, {});
   supervisors.wait_until_listening();
   if (options.no_wait) return 0;
   if (!supervisors.wait_until_ready(std::nullopt)) return Command::kInterrupted;
-  fmt::print("{} is serving {}.\n", site.host, directory.identity().name);
+  fmt::print("{} is serving {}.\n", host_config.host, directory.identity().name);
   return 0;
 }
 
@@ -134,7 +136,7 @@ Command::Action define(CLI::App& app) {
   options->directory = add_directory_option(app);
   app.add_option("--invitation", options->invitation,
                  "From `quorra invite`, if --dir is not the study's own, shared directory");
-  add_site_options(app, options->site);
+  add_host_options(app, options->host_config);
   add_group_option(app, options->group);
   const auto add_count = [&](const std::string& name, Role role, const std::string& what) {
     app.add_option_function<uint32_t>(

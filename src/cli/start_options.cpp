@@ -9,22 +9,24 @@ namespace {
 constexpr char kOverSsh[] = "ssh -o BatchMode=yes {host}";
 constexpr char kOverSlurm[] = "srun --overlap --whole -N1 -n1 -w {host} sh -c";
 
-void use_the_allocation(Siting& siting) {
+void use_the_allocation(HostOptions& host_options) {
   const Allocation allocation = present_allocation();
-  siting.hosts = allocation.nodes;
-  if (!siting.site.host.empty()) return;
-  siting.site.host = allocation.this_node.empty() ? "auto" : allocation.this_node;
+  host_options.hosts = allocation.nodes;
+  if (!host_options.host_config.host.empty()) return;
+  host_options.host_config.host = allocation.this_node.empty() ? "auto" : allocation.this_node;
 }
 
 }  // namespace
 
-void add_site_options(CLI::App& app, Site& site) {
-  app.add_option("--host", site.host,
+void add_host_options(CLI::App& app, HostConfig& host_config) {
+  app.add_option("--host", host_config.host,
                  "This machine's name or address, as others reach it; or \"auto\"");
-  app.add_option("--listen", site.listen, "The address to bind, if not the host's, as 0.0.0.0");
-  app.add_option("--base-port", site.base_port, "Use fixed ports, from this one up")
+  app.add_option("--listen", host_config.listen,
+                 "The address to bind, if not the host's, as 0.0.0.0");
+  app.add_option("--base-port", host_config.base_port, "Use fixed ports, from this one up")
       ->check(CLI::Range(1024, 65000));
-  app.add_option("--data-dir", site.data_dir, "Keep new nodes' data here, as on a local disk");
+  app.add_option("--data-dir", host_config.data_dir,
+                 "Keep new nodes' data here, as on a local disk");
 }
 
 void add_group_option(CLI::App& app, std::string& group) {
@@ -34,22 +36,22 @@ void add_group_option(CLI::App& app, std::string& group) {
 
 std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   auto options = std::make_shared<StartOptions>();
-  Siting& siting = options->siting;
+  HostOptions& host_options = options->host_options;
   app.add_option("study", options->study_file, "The study file")->required();
   options->directory = add_directory_option(app);
-  add_site_options(app, siting.site);
-  add_group_option(app, siting.group);
-  app.add_option("--hosts", siting.hosts, "Spread the servers over these, which share --dir")
+  add_host_options(app, host_options.host_config);
+  add_group_option(app, host_options.group);
+  app.add_option("--hosts", host_options.hosts, "Spread the servers over these, which share --dir")
       ->delimiter(',');
   app.add_flag_callback(
-         "--allocation", [&siting] { use_the_allocation(siting); },
+         "--allocation", [&host_options] { use_the_allocation(host_options); },
          "Spread the servers over the nodes of this Slurm job")
       ->excludes("--hosts");
-  siting.remote_shell = std::getenv("SLURM_JOB_ID") ? kOverSlurm : kOverSsh;
-  app.add_option("--remote-shell", siting.remote_shell, "What runs a command line on {host}")
+  host_options.remote_shell = std::getenv("SLURM_JOB_ID") ? kOverSlurm : kOverSsh;
+  app.add_option("--remote-shell", host_options.remote_shell, "What runs a command line on {host}")
       ->capture_default_str();
   app.add_option_function<uint32_t>(
-      "--ranks", [&siting](uint32_t ranks) { siting.ranks = ranks; },
+      "--ranks", [&host_options](uint32_t ranks) { host_options.ranks = ranks; },
       "Start only this many ranks, and wait for `quorra server` to bring the rest");
   app.add_option("--timeout", options->patience_s,
                  "Give up if the servers come no nearer to serving for this many seconds")

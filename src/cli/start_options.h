@@ -5,7 +5,7 @@
 
 namespace quorra {
 
-void add_site_options(CLI::App& app, Site& site);
+void add_host_options(CLI::App& app, HostConfig& host_config);
 // Adds --group, which also has this process trust the group.
 void add_group_option(CLI::App& app, std::string& group);
 
@@ -13,7 +13,7 @@ void add_group_option(CLI::App& app, std::string& group);
 struct StartOptions {
   std::string study_file;
   std::shared_ptr<const std::string> directory;
-  Siting siting;
+  HostOptions host_options;
   unsigned patience_s = 60;
 };
 std::shared_ptr<StartOptions> add_start_options(CLI::App& app);

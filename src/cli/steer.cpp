@@ -11,12 +11,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr auto kPatience = std::chrono::seconds(10);
+constexpr auto kTimeout = std::chrono::seconds(10);
 
 // `otherwise` says how to get the same effect on a study that has stopped.
 int steer(const std::string& path, std::string_view otherwise,
           const std::function<void(ApiClient&)>& request) {
-  ApiClient api(api_access(StudyDirectory(path)), kPatience);
+  ApiClient api(api_access(StudyDirectory(path)), kTimeout);
   try {
     request(api);
   } catch (const ApiError& error) {

@@ -8,7 +8,8 @@ namespace quorra {
 namespace {
 
 int up(const StartOptions& options, bool no_wait) {
-  StartedStudy started(options.study_file, *options.directory, options.siting, Tenure::Kind::kUp);
+  StartedStudy started(options.study_file, *options.directory, options.host_options,
+                       ServerMode::Kind::kUp);
   const std::string path = started.directory().path();
   if (no_wait) {
     started.supervisors().wait_until_listening();

@@ -43,12 +43,12 @@ RunWriter::Result RunWriter::guarded(Call call) {
 RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
   return guarded([&] {
     group_.check();
-    agree_on_terms();
+    agree_on_config();
     blocks_.emplace(layout(), group_.size());
     schedule_.emplace(layout());
     value_count_ = count;
     group_.agree(failure_of([&] {
-      if (sends()) courier_.emplace(StudyDirectory(terms_.dir));
+      if (sends()) transport_.emplace(StudyDirectory(config_.dir));
       if (!cell_ids && count > 0)
         throw UserError("it gave no usable cell ids. Pass an array of integers");
     }));
@@ -58,32 +58,32 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
   });
 }
 
-void RunWriter::agree_on_terms() {
+void RunWriter::agree_on_config() {
   const Result failure = failure_of([this] {
     if (!first()) return;
     run_ = choose_run(options_);
-    terms_ = settle_terms(options_, static_cast<RunId>(run_), group_.size());
+    config_ = make_attach_config(options_, static_cast<RunId>(run_), group_.size());
   });
   group_.broadcast(run_);
   group_.agree(failure);
-  group_.broadcast(terms_);
+  group_.broadcast(config_);
 }
 
 // The ledger compares it with the other runs' meshes, at admission.
 void RunWriter::check_mesh(std::span<const int64_t> cell_ids) {
   const auto mesh = fingerprint_centres(group_, options_, cell_ids, layout().cells);
   group_.agree(failure_of([&] {
-    if (mesh) check_against_study(*mesh, StudyDirectory(terms_.dir));
+    if (mesh) check_against_study(*mesh, StudyDirectory(config_.dir));
   }));
-  terms_.attempt.mesh = mesh;
+  config_.attempt.mesh = mesh;
 }
 
 void RunWriter::get_admitted() {
   wire::Admitted admitted;
   group_.agree(failure_of([&] {
     if (!first()) return;
-    courier_->attach({terms_.attempt, layout().senders(group_.size())});
-    Vigil(*courier_, terms_, options_).until([&](const Courier::News& news) {
+    transport_->attach({config_.attempt, layout().senders(group_.size())});
+    Waiter(*transport_, config_, options_).until([&](const AsyncTransport::News& news) {
       if (news.admitted) admitted = *news.admitted;
       return news.admitted.has_value();
     });
@@ -92,9 +92,9 @@ void RunWriter::get_admitted() {
   attempt_ = admitted.attempt;
   const ShardRange block = blocks_->of(group_.rank());
   store_.emplace(layout(), block,
-                 terms_.attempt.pinned ? std::optional(terms_.memory_bytes) : std::nullopt);
+                 config_.attempt.unbuffered ? std::optional(config_.memory_bytes) : std::nullopt);
   if (!sends()) return;
-  courier_->start_sending(admitted.routes, {terms_.attempt.token, block, store_->keep_bytes()});
+  transport_->start_sending(admitted.routes, {config_.attempt.token, block, store_->keep_bytes()});
 }
 
 template <class Value>
@@ -107,7 +107,7 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
     bool rounds = false;
     const auto is_float = [&] { return layout().value_bytes_of(slab) == sizeof(float); };
     const Result failure = failure_of([&] {
-      if (courier_) check_not_refused(*courier_);
+      if (transport_) check_not_refused(*transport_);
       slab = schedule_->check_next(field ? field : "", step);
       check_length(slab, values, count);
       block = store_->take(layout().value_bytes_of(slab));
@@ -118,9 +118,9 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
     is_float() ? shuffle_->complete(values_in<float>(block))
                : shuffle_->complete(values_in<double>(block));
     schedule_->note_sent(slab);
-    // A pinned attempt has room for more only when this has been sent.
-    const bool urgent = terms_.attempt.pinned || schedule_->complete();
-    if (sends()) courier_->add({slab, std::move(block)}, urgent);
+    // An unbuffered attempt has room for more only when this has been sent.
+    const bool urgent = config_.attempt.unbuffered || schedule_->complete();
+    if (sends()) transport_->add({slab, std::move(block)}, urgent);
   });
 }
 
@@ -136,17 +136,17 @@ RunWriter::Result RunWriter::refuse_send(std::string_view reason) {
 
 // The ranks wait together, so that all of them notice if the attempt ends meanwhile.
 void RunWriter::wait_for_room() {
-  if (!terms_.attempt.pinned) return;
-  std::optional<Vigil> vigil;
-  if (first()) vigil.emplace(*courier_, terms_, options_);
-  const auto has_room = [this](const Courier::News& news) {
+  if (!config_.attempt.unbuffered) return;
+  std::optional<Waiter> waiter;
+  if (first()) waiter.emplace(*transport_, config_, options_);
+  const auto has_room = [this](const AsyncTransport::News& news) {
     return store_->has_room(news.dropped_bytes);
   };
   for (bool all_ready = false; !all_ready;) {
     bool ready = true;
     const Result failure = failure_of([&] {
-      if (vigil) vigil->check();
-      if (sends()) ready = courier_->wait(kRoomPoll, has_room);
+      if (waiter) waiter->check();
+      if (sends()) ready = transport_->wait(kRoomPoll, has_room);
     });
     all_ready = group_.agree(failure, 0, ready).ready;
   }
@@ -200,8 +200,8 @@ RunWriter::Result RunWriter::finish() {
     Epoch epoch = 0;
     const Result failure = failure_of([&] {
       if (!first()) return;
-      courier_->seal(rounded_fields_);
-      Vigil(*courier_, terms_, options_).until([&](const Courier::News& news) {
+      transport_->seal(rounded_fields_);
+      Waiter(*transport_, config_, options_).until([&](const AsyncTransport::News& news) {
         if (news.outcome) epoch = news.outcome->epoch;
         return false;
       });
@@ -223,19 +223,19 @@ void RunWriter::abandon(std::string_view reason) {
 
 // Only a courtesy: an attempt that is never sealed can never count.
 void RunWriter::report(const std::string& reason) {
-  if (terms_.dir.empty()) return;
+  if (config_.dir.empty()) return;
   failure_of([&] {
-    if (!courier_) courier_.emplace(StudyDirectory(terms_.dir));
-    if (first()) courier_->attach({terms_.attempt, layout().senders(group_.size())});
-    courier_->abandon({terms_.attempt.token, reason});
-    courier_->wait(kReportTimeout,
-                   [](const Courier::News& news) { return news.outcome.has_value(); });
+    if (!transport_) transport_.emplace(StudyDirectory(config_.dir));
+    if (first()) transport_->attach({config_.attempt, layout().senders(group_.size())});
+    transport_->abandon({config_.attempt.token, reason});
+    transport_->wait(kReportTimeout,
+                     [](const AsyncTransport::News& news) { return news.outcome.has_value(); });
   });
 }
 
 void RunWriter::end(const Failure& failure) {
   ended_ = failure;
-  courier_.reset();
+  transport_.reset();
   shuffle_.reset();
   store_.reset();
 }

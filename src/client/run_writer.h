@@ -5,7 +5,7 @@
 #include "client/schedule.h"
 #include "client/shuffle.h"
 #include "client/slab_store.h"
-#include "client/vigil.h"
+#include "client/waiter.h"
 
 namespace quorra {
 
@@ -32,7 +32,7 @@ class RunWriter {
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
   Epoch epoch() const { return epoch_; }
-  const Layout& layout() const { return terms_.layout; }
+  const Layout& layout() const { return config_.layout; }
 
  private:
   bool first() const { return group_.rank() == 0; }
@@ -40,7 +40,7 @@ class RunWriter {
 
   template <class Call>
   Result guarded(Call call);
-  void agree_on_terms();
+  void agree_on_config();
   void check_mesh(std::span<const int64_t> cell_ids);
   void get_admitted();
   void wait_for_room();
@@ -56,7 +56,7 @@ class RunWriter {
   const quorra_options options_;  // its strings and centres last only as long as attach()
   Group group_;
   int64_t run_ = -1;
-  Terms terms_;
+  AttachConfig config_;
   uint32_t attempt_ = 0;
   Epoch epoch_ = 0;
   size_t value_count_ = 0;
@@ -66,7 +66,7 @@ class RunWriter {
   std::optional<Schedule> schedule_;
   std::optional<Shuffle> shuffle_;
   std::optional<SlabStore> store_;
-  std::optional<Courier> courier_;  // on senders, of which the first rank is one
+  std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one
 };
 
 }  // namespace quorra

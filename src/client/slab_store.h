@@ -11,10 +11,10 @@ namespace quorra {
 // Finds the memory for a sender's block of each slab, and keeps count of it.
 class SlabStore {
  public:
-  // `budget` is set for a pinned attempt only.
+  // `budget` is set for an unbuffered attempt only.
   SlabStore(const Layout& layout, ShardRange block, std::optional<uint64_t> budget);
   SlabStore(const SlabStore&) = delete;
-  // The kernel may still be sending from the slabs of an attempt that is not pinned, which may yet
+  // The kernel may still be sending from the slabs of an attempt that is buffered, which may yet
   // be counted. So their pages are left to it, and what reuses the memory gets fresh ones.
   ~SlabStore();
 

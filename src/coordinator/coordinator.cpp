@@ -9,16 +9,16 @@ namespace {
 
 class CoordinatorNode : public Coordinator {
  public:
-  CoordinatorNode(Loop& loop, Network& network, MetaStore& store, Witness& witness,
+  CoordinatorNode(Loop& loop, Network& network, MetaStore& store, HighWaterMark& high_water_mark,
                   CoordinatorConfig config)
       : loop_(loop),
         store_(store),
-        witness_(witness),
+        high_water_mark_(high_water_mark),
         config_(std::move(config)),
-        visitors_(network, {std::bind_front(&CoordinatorNode::hear, this),
-                            [this](VisitorId visitor) {
-                              if (leader_) leader_->forget(visitor);
-                            }}),
+        inbound_(network, {std::bind_front(&CoordinatorNode::hear, this),
+                           [this](ChannelId channel_id) {
+                             if (leader_) leader_->forget(channel_id);
+                           }}),
         election_(loop, store, config_.card, [this] { follow_election_.request(); }) {}
 
   void read(Reader reader) override { submit({}, std::move(reader)); }
@@ -58,24 +58,24 @@ class CoordinatorNode : public Coordinator {
     return election_.leader() && election_.leader()->address != config_.card.address;
   }
 
-  void hear(VisitorId visitor, wire::Message& message, const Buffer&) {
+  void hear(ChannelId channel_id, wire::Message& message, const Buffer&) {
     const auto* question = std::get_if<wire::WhoLeads>(&message);
-    if (leader_ && !question) return leader_->receive(visitor, message);
-    if (question) election_.hear_complaint(question->unreachable, visitor);
+    if (leader_ && !question) return leader_->receive(channel_id, message);
+    if (question) election_.hear_complaint(question->unreachable, channel_id);
     const bool known = leader_ ? election_.leader().has_value() : other_leader();
-    visitors_.send_if_idle(visitor, wire::Redirect{known ? election_.leader()->address : ""});
+    inbound_.send_if_idle(channel_id, wire::Redirect{known ? election_.leader()->address : ""});
   }
 
   void follow_election() {
-    if (mandate_ == election_.mandate()) return;
-    mandate_ = election_.mandate();
+    if (leadership_ == election_.leadership()) return;
+    leadership_ = election_.leadership();
     leader_.reset();
-    visitors_.dismiss_all();  // they call again, and say everything afresh
-    if (!mandate_) return;
+    inbound_.dismiss_all();  // they call again, and say everything afresh
+    if (!leadership_) return;
     spdlog::info("elected");
-    std::optional<uint64_t> witness = witness_.read();
-    if (published_ > 0) witness = std::max(witness.value_or(0), published_);
-    leader_.emplace(loop_, visitors_, store_, election_, config_, witness,
+    std::optional<uint64_t> high_water_mark = high_water_mark_.read();
+    if (published_ > 0) high_water_mark = std::max(high_water_mark.value_or(0), published_);
+    leader_.emplace(loop_, inbound_, store_, election_, config_, high_water_mark,
                     std::move(*preview_).take());
     preview_.emplace(store_, config_.layout.shards());
   }
@@ -84,38 +84,40 @@ class CoordinatorNode : public Coordinator {
     if (!leader_) preview_->catch_up(election_.published());
   }
 
-  void raise_witness() {
+  void raise_high_water_mark() {
     published_ =
         std::max({published_, election_.published(), leader_ ? leader_->published_index() : 0});
     if (published_ == witnessed_ || std::exchange(witnessing_, true)) return;
     witnessed_ = published_;
     loop_.offload(
-        Lane::kBackground, [this, index = published_] { witness_.raise(index); },
+        Lane::kBackground, [this, index = published_] { high_water_mark_.raise(index); },
         [this] { witnessing_ = false; });
   }
 
   Loop& loop_;
   MetaStore& store_;
-  Witness& witness_;
+  HighWaterMark& high_water_mark_;
   const CoordinatorConfig config_;
-  Visitors visitors_;
+  InboundChannels inbound_;
   Election election_;
-  std::optional<std::string> mandate_;
+  std::optional<std::string> leadership_;
   std::optional<Leader> leader_;
   std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards()};
   uint64_t published_ = 0;
   uint64_t witnessed_ = 0;
   bool witnessing_ = false;
   Deferred follow_election_{loop_, [this] { follow_election(); }};
-  Ticker witness_ticker_{loop_, 250ms, [this] { raise_witness(); }};
+  Ticker high_water_mark_ticker_{loop_, 250ms, [this] { raise_high_water_mark(); }};
   Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};
 };
 
 }  // namespace
 
 std::unique_ptr<Coordinator> start_coordinator(Loop& loop, Network& network, MetaStore& store,
-                                               Witness& witness, CoordinatorConfig config) {
-  return std::make_unique<CoordinatorNode>(loop, network, store, witness, std::move(config));
+                                               HighWaterMark& high_water_mark,
+                                               CoordinatorConfig config) {
+  return std::make_unique<CoordinatorNode>(loop, network, store, high_water_mark,
+                                           std::move(config));
 }
 
 }  // namespace quorra

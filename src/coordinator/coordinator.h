@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "platform/env/high_water_mark.h"
 #include "platform/env/meta_store.h"
 #include "platform/env/network.h"
-#include "platform/env/witness.h"
 #include "protocol/ledger/state.h"
 #include "protocol/wire/messages.h"
 #include "study/layout.h"
@@ -86,6 +86,7 @@ class Coordinator {
 };
 
 std::unique_ptr<Coordinator> start_coordinator(Loop& loop, Network& network, MetaStore& store,
-                                               Witness& witness, CoordinatorConfig config);
+                                               HighWaterMark& high_water_mark,
+                                               CoordinatorConfig config);
 
 }  // namespace quorra

@@ -23,12 +23,13 @@ Duration step_delay(const Layout& layout) { return 1ms + layout.shards() * 5us; 
 
 }  // namespace
 
-Leader::Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
-               const CoordinatorConfig& config, std::optional<uint64_t> witness, Ledger preview)
+Leader::Leader(Loop& loop, InboundChannels& inbound, MetaStore& store, Election& election,
+               const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark,
+               Ledger preview)
     : election_(election),
-      reign_{loop, visitors, config, [this] { request_step(); }, std::move(preview)},
-      etcd_(loop, store, *election.mandate(), [this](const std::string& why) { resign(why); }),
-      takeover_(reign_, roster_, etcd_, witness),
+      context_{loop, inbound, config, [this] { request_step(); }, std::move(preview)},
+      etcd_(loop, store, *election.leadership(), [this](const std::string& why) { resign(why); }),
+      takeover_(context_, sessions_, etcd_, high_water_mark),
       last_tick_(loop.now()),
       last_in_company_(loop.now()),
       step_(
@@ -38,7 +39,7 @@ Leader::Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& elect
 void Leader::request_step() {
   step_.request(epochs_.ranks_are_waiting()
                     ? Duration{}
-                    : rest_between_passes(reign_.decided().running().size()));
+                    : rest_between_passes(context_.appended().running().size()));
 }
 
 void Leader::resign(const std::string& why, Duration pause) {
@@ -47,39 +48,40 @@ void Leader::resign(const std::string& why, Duration pause) {
   election_.resign(pause);
 }
 
-void Leader::receive(VisitorId visitor, wire::Message& message) {
-  std::visit(Overloaded{
-                 [&](const wire::Attach& attach) { attempts_.receive(visitor, attach); },
-                 [&](const wire::Progress& progress) { attempts_.receive(visitor, progress); },
-                 [&](const wire::Abandon& abandon) { attempts_.receive(visitor, abandon); },
-                 [&](const wire::GetRoutes& request) {
-                   attempts_.receive(request);
-                   if (!takeover_.complete() || !founded()) return reign_.visitors.dismiss(visitor);
-                   reign_.visitors.send(visitor, routes_of(reign_.decided()));
-                 },
-                 [&](const wire::Hello& hello) { roster_.receive(visitor, hello); },
-                 [&](wire::Report& report) {
-                   roster_.receive(visitor, report);
-                   reign_.changed();
-                 },
-                 [&](const wire::Entries& entries) {
-                   takeover_.receive(visitor, entries);
-                   reign_.changed();
-                 },
-                 [&](const wire::Probe& probe) { stragglers_.receive(visitor, probe); },
-                 [](const auto&) { throw CorruptData("not a message for a coordinator"); },
-             },
-             message);
+void Leader::receive(ChannelId channel_id, wire::Message& message) {
+  std::visit(
+      Overloaded{
+          [&](const wire::Attach& attach) { attempts_.receive(channel_id, attach); },
+          [&](const wire::Progress& progress) { attempts_.receive(channel_id, progress); },
+          [&](const wire::Abandon& abandon) { attempts_.receive(channel_id, abandon); },
+          [&](const wire::GetRoutes& request) {
+            attempts_.receive(request);
+            if (!takeover_.complete() || !founded()) return context_.inbound.dismiss(channel_id);
+            context_.inbound.send(channel_id, routes_of(context_.appended()));
+          },
+          [&](const wire::Hello& hello) { sessions_.receive(channel_id, hello); },
+          [&](wire::Report& report) {
+            sessions_.receive(channel_id, report);
+            context_.changed();
+          },
+          [&](const wire::Entries& entries) {
+            takeover_.receive(channel_id, entries);
+            context_.changed();
+          },
+          [&](const wire::SpeedTest& speed_test) { stragglers_.receive(channel_id, speed_test); },
+          [](const auto&) { throw CorruptData("not a message for a coordinator"); },
+      },
+      message);
 }
 
-void Leader::forget(VisitorId visitor) {
-  roster_.forget(visitor);
-  attempts_.forget(visitor);
+void Leader::forget(ChannelId channel_id) {
+  sessions_.forget(channel_id);
+  attempts_.forget(channel_id);
 }
 
 void Leader::submit(std::vector<Operation> operations, Coordinator::Reader reader) {
-  if (!operations.empty() && !reign_.serving()) {
-    return reign_.loop.after({}, [reader = std::move(reader)] { reader(nullptr); });
+  if (!operations.empty() && !context_.serving()) {
+    return context_.loop.after({}, [reader = std::move(reader)] { reader(nullptr); });
   }
   Sequencer::Ticket ticket = 0;
   for (Operation& operation : operations) ticket = sequencer_.submit(std::move(operation));
@@ -87,15 +89,16 @@ void Leader::submit(std::vector<Operation> operations, Coordinator::Reader reade
 }
 
 void Leader::tick() {
-  const Duration elapsed = reign_.now() - std::exchange(last_tick_, reign_.now());
+  const Duration elapsed = context_.now() - std::exchange(last_tick_, context_.now());
   const bool was_paused = elapsed > kPausedIfLater;
-  if (was_paused) roster_.forgive_silence();
+  if (was_paused) sessions_.forgive_silence();
   step();
   if (resigned_) return;
-  if (was_paused || !reign_.serving() || !placement_.fully_replicated() || !election_.in_touch()) {
+  if (was_paused || !context_.serving() || !placement_.fully_replicated() ||
+      !election_.in_touch()) {
     attempts_.discount(elapsed);
   }
-  if (reign_.serving()) attempts_.fence_the_dead();
+  if (context_.serving()) attempts_.fence_the_dead();
   if (++ticks_ % kTicksPerHeartbeat == 0) send_heartbeats();
   yield_if_isolated();
 }
@@ -104,8 +107,8 @@ void Leader::step() {
   if (!election_.lease_is_fresh()) resign("its lease has not been renewed in time");
   if (resigned_) return;
   // Messages that arrived during a pause are read before anyone is judged silent.
-  if (reign_.now() - last_tick_ > kPausedIfLater) roster_.forgive_silence();
-  roster_.refresh();
+  if (context_.now() - last_tick_ > kPausedIfLater) sessions_.forgive_silence();
+  sessions_.refresh();
   takeover_.step();
   if (takeover_.needs_founder() && election_.coordinators().size() > 1) {
     resign("every rank is empty, and the study was not created on this host", kAbstention);
@@ -117,40 +120,40 @@ void Leader::step() {
 }
 
 void Leader::govern() {
-  for (const auto& [name, rank] : roster_.views()) {
-    if (rank.report.promised > reign_.term) return resign(name + " follows a later leader");
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (rank.report.promised > context_.term) return resign(name + " follows a later leader");
   }
-  enlist_newcomers();
+  register_newcomers();
   if (founded()) {
-    roster_.send_entries();
-    sequencer_.publish_if_marked();
-    if (reign_.serving()) attempts_.step();
+    sessions_.send_entries();
+    sequencer_.publish_if_persisted();
+    if (context_.serving()) attempts_.step();
     epochs_.settle();
     placement_.step(epochs_.proposal().has_value());
     arbiters_.step();
     record_silent_ranks();
-    if (reign_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
+    if (context_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
     std::vector<RankName> busy = epochs_.unprepared();
     stragglers_.step({.runs = !attempts_.sealed().empty(),
-                      .busy = busy.empty() ? sequencer_.unmarked() : std::move(busy),
+                      .busy = busy.empty() ? sequencer_.unpersisted() : std::move(busy),
                       .starved = epochs_.starved(),
                       .stuck = placement_.stuck(),
                       .arriving = placement_.arriving()});
   } else if (!std::exchange(founding_, true)) {
     const size_t ranks = std::ranges::count_if(
-        roster_.views(), [](const auto& view) { return view.second.enlisted; });
-    if (ranks < reign_.config.layout.home_ranks) return resign("a founding rank has gone away");
+        sessions_.views(), [](const auto& view) { return view.second.registered; });
+    if (ranks < context_.config.layout.home_ranks) return resign("a founding rank has gone away");
     spdlog::info("founding the study on {} ranks", ranks);
-    sequencer_.submit(reign_.config.settings);
+    sequencer_.submit(context_.config.settings);
     placement_.found();
   }
   sequencer_.append_if_due();
 }
 
-void Leader::enlist_newcomers() {
-  const auto& members = reign_.decided().members();
-  for (auto& [name, rank] : roster_.views()) {
-    if (!rank.ledger_sent || std::exchange(rank.enlisted, true)) continue;
+void Leader::register_newcomers() {
+  const auto& members = context_.appended().members();
+  for (auto& [name, rank] : sessions_.views()) {
+    if (!rank.ledger_sent || std::exchange(rank.registered, true)) continue;
     const auto known = members.find(name);
     if (known == members.end() || known->second.incarnation != rank.hello.incarnation) {
       sequencer_.submit(rank.hello);
@@ -159,48 +162,53 @@ void Leader::enlist_newcomers() {
 }
 
 void Leader::record_silent_ranks() {
-  if (reign_.ledger.head().term != reign_.term || !sequencer_.is_decided(timers_ticket_)) return;
-  for (SilenceTimer& timer : roster_.timers_to_record())
+  if (context_.ledger.head().term != context_.term || !sequencer_.is_appended(timers_ticket_))
+    return;
+  for (SilenceTimer& timer : sessions_.timers_to_record())
     timers_ticket_ = sequencer_.submit(std::move(timer));
 }
 
 void Leader::direct_ranks(bool always) {
   const std::vector<Token>& sealed = attempts_.sealed();
   wire::Directive directive{
-      .term = reign_.term,
+      .term = context_.term,
       .sequence = sequence_,
-      .published = reign_.published_head(),
+      .published = context_.published_head(),
       .proposal = epochs_.proposal(),
       .sealed = {sealed.begin(),
                  sealed.begin() + std::min<ptrdiff_t>(kMostSealedListed, std::ssize(sealed))},
       .pins = readers_.pins(),
-      .settled = reign_.serving() && placement_.settled()};
-  for (auto& [name, rank] : roster_.views()) {
+      .settled = context_.serving() && placement_.settled()};
+  for (auto& [name, rank] : sessions_.views()) {
     directive.copies = placement_.copies_for(name);
-    roster_.direct(rank, directive, always);
+    sessions_.direct(rank, directive, always);
   }
 }
 
 void Leader::send_heartbeats() {
-  wire::Coordinators list{{reign_.config.card.address}};
-  if (reign_.serving()) list.published = reign_.published_head();
+  wire::Coordinators list{{context_.config.card.address}};
+  if (context_.serving()) list.published = context_.published_head();
   for (const NodeCard& card : election_.coordinators()) {
     if (card.address != list.addresses.front()) list.addresses.push_back(card.address);
   }
   attempts_.broadcast(list);
-  for (const auto& [name, rank] : roster_.views()) reign_.visitors.send_if_idle(rank.visitor, list);
+  for (const auto& [name, rank] : sessions_.views())
+    context_.inbound.send_if_idle(rank.channel_id, list);
 }
 
 void Leader::yield_if_isolated() {
-  if (reign_.term == 0) last_in_company_ = reign_.now();  // a part of the ledger names old voters
-  const auto hears_half = [this](const Electorate& electorate) {
-    const auto heard = [this](const RankName& voter) { return roster_.at(voter).visitor != 0; };
-    return 2 * std::ranges::count_if(electorate.voters, heard) >= std::ssize(electorate.voters);
+  if (context_.term == 0)
+    last_in_company_ = context_.now();  // a part of the ledger names old voters
+  const auto hears_half = [this](const VoterSet& voter_set) {
+    const auto heard = [this](const RankName& voter) {
+      return sessions_.at(voter).channel_id != 0;
+    };
+    return 2 * std::ranges::count_if(voter_set.voters, heard) >= std::ssize(voter_set.voters);
   };
-  if (std::ranges::all_of(reign_.ledger.electorates(), hears_half) ||
+  if (std::ranges::all_of(context_.ledger.voter_sets(), hears_half) ||
       election_.coordinators().size() < 2) {
-    last_in_company_ = reign_.now();
-  } else if (reign_.now() - last_in_company_ > kIsolation) {
+    last_in_company_ = context_.now();
+  } else if (context_.now() - last_in_company_ > kIsolation) {
     resign("most ranks cannot be heard from here", kAbstention);
   }
 }
@@ -208,12 +216,12 @@ void Leader::yield_if_isolated() {
 std::string Leader::waiting_for() const {
   if (!takeover_.complete()) return takeover_.waiting_for();
   if (!founded()) return "the study to be founded";
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   const auto absent_holders = [&](const std::vector<ShardId>& shards) {
     std::set<RankName> names;
     for (ShardId shard : shards) {
       for (const RankName& rank : ledger.holders(shard)) {
-        if (!roster_.current(roster_.at(rank), shard)) names.insert(rank);
+        if (!sessions_.current(sessions_.at(rank), shard)) names.insert(rank);
       }
     }
     return describe_ranks(ledger, std::vector(names.begin(), names.end()));
@@ -235,51 +243,51 @@ std::string Leader::waiting_for() const {
     return fmt::format(
         "{} copies of shards {}, before more runs are acknowledged. They are being rebuilt if "
         "there are ranks enough; if not, start another rank or bring back {}",
-        reign_.config.replicas, describe_shards(shards), absent_holders(shards));
+        context_.config.replicas, describe_shards(shards), absent_holders(shards));
   }
-  return reign_.serving() ? "" : "a majority of the ranks, old and new, to sync the ledger";
+  return context_.serving() ? "" : "a majority of the ranks, old and new, to sync the ledger";
 }
 
 RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   using State = RankHealth::State;
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   RankHealth health{
       .card = rank.hello.card, .problem = rank.report.problem, .stats = rank.report.stats};
-  bool current = rank.report.vouched;
+  bool current = rank.report.caught_up;
   for (const wire::Holding& holding : rank.report.holdings) {
     if (holding.shard >= ledger.shards() || !ledger.holds(name, holding.shard)) continue;
     ++(ledger.holders(holding.shard).front() == name ? health.primaries : health.backups);
     current = current && holding.stored + 1 >= ledger.epoch();
   }
   const bool draining = ledger.members().contains(name) && ledger.members().at(name).draining;
-  health.state = reign_.published().retired(name) ? State::kRetired
-                 : !rank.up()                     ? State::kDown
-                 : draining                       ? State::kDraining
-                 : rank.slow                      ? State::kSlow
-                 : current                        ? State::kUp
-                                                  : State::kCatchingUp;
-  if (reign_.now() < rank.suspected_until) health.problem = rank.suspicion;
+  health.state = context_.published().retired(name) ? State::kRetired
+                 : !rank.up()                       ? State::kDown
+                 : draining                         ? State::kDraining
+                 : rank.slow                        ? State::kSlow
+                 : current                          ? State::kUp
+                                                    : State::kCatchingUp;
+  if (context_.now() < rank.suspected_until) health.problem = rank.suspicion;
   return health;
 }
 
 std::optional<Head> Leader::published_head(uint64_t index) const {
-  return index <= published_index() ? std::optional(reign_.ledger.head_at(index)) : std::nullopt;
+  return index <= published_index() ? std::optional(context_.ledger.head_at(index)) : std::nullopt;
 }
 
 void Leader::describe(Health& health) const {
   health.leading = true;
   health.waiting_for = waiting_for();
-  health.serving = reign_.serving();
-  health.term = reign_.term;
+  health.serving = context_.serving();
+  health.term = context_.term;
   health.published = published_index();
-  health.epoch = reign_.published().epoch();
-  health.committed = reign_.published().at(health.epoch).runs;
+  health.epoch = context_.published().epoch();
+  health.committed = context_.published().at(health.epoch).runs;
   health.fully_replicated =
       health.serving && placement_.fully_replicated() &&
-      std::ranges::all_of(reign_.decided().loads(), [this](const auto& holder) {
-        return roster_.at(holder.first).up() && roster_.at(holder.first).visitor != 0;
+      std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
+        return sessions_.at(holder.first).up() && sessions_.at(holder.first).channel_id != 0;
       });
-  for (const auto& [name, rank] : roster_.views()) health.ranks.push_back(health_of(name, rank));
+  for (const auto& [name, rank] : sessions_.views()) health.ranks.push_back(health_of(name, rank));
   health.slabs_sent = attempts_.slabs_sent();
   health.sealed = static_cast<uint32_t>(attempts_.sealed().size());
   health.commit_capacity = epochs_.capacity();

@@ -13,30 +13,30 @@
 
 namespace quorra {
 
-// One spell as leader: a takeover, and then the study's business until the mandate ends.
+// One term as leader: a takeover, and then the study's business until the leadership ends.
 class Leader {
  public:
   // The leader does nothing more once it has called election.resign().
-  Leader(Loop& loop, Visitors& visitors, MetaStore& store, Election& election,
-         const CoordinatorConfig& config, std::optional<uint64_t> witness, Ledger preview);
+  Leader(Loop& loop, InboundChannels& inbound, MetaStore& store, Election& election,
+         const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark, Ledger preview);
 
-  void receive(VisitorId visitor, wire::Message& message);
-  void forget(VisitorId visitor);
+  void receive(ChannelId channel_id, wire::Message& message);
+  void forget(ChannelId channel_id);
 
   void submit(std::vector<Operation> operations, Coordinator::Reader reader);
   void pin(Epoch epoch, Duration lifetime) { readers_.pin(epoch, lifetime); }
   void describe(Health& health) const;
-  uint64_t published_index() const { return reign_.published().index(); }
+  uint64_t published_index() const { return context_.published().index(); }
   std::optional<Head> published_head(uint64_t index) const;
 
  private:
-  bool founded() const { return !reign_.decided().loads().empty(); }
+  bool founded() const { return !context_.appended().loads().empty(); }
   void resign(const std::string& why, Duration pause = {});
   void tick();
   void request_step();
   void step();
   void govern();
-  void enlist_newcomers();
+  void register_newcomers();
   void record_silent_ranks();
   void direct_ranks(bool always);
   void send_heartbeats();
@@ -45,18 +45,18 @@ class Leader {
   RankHealth health_of(const RankName& name, const RankView& rank) const;
 
   Election& election_;
-  Reign reign_;
+  LeaderContext context_;
   EtcdLedger etcd_;
-  Roster roster_{reign_};
+  RankSessions sessions_{context_};
   Takeover takeover_;
-  Sequencer sequencer_{reign_, roster_, etcd_};
-  Readers readers_{reign_, roster_, sequencer_, etcd_};
-  Attempts attempts_{reign_, roster_, sequencer_};
-  Epochs epochs_{reign_, roster_, sequencer_, attempts_};
-  VoterCheck voters_{reign_, roster_, sequencer_};
-  Placement placement_{reign_, roster_, sequencer_, voters_};
-  Arbiters arbiters_{reign_, roster_, sequencer_, voters_};
-  Stragglers stragglers_{reign_, roster_};
+  Sequencer sequencer_{context_, sessions_, etcd_};
+  Readers readers_{context_, sessions_, sequencer_, etcd_};
+  Attempts attempts_{context_, sessions_, sequencer_};
+  Epochs epochs_{context_, sessions_, sequencer_, attempts_};
+  VoterCheck voters_{context_, sessions_, sequencer_};
+  Placement placement_{context_, sessions_, sequencer_, voters_};
+  Arbiters arbiters_{context_, sessions_, sequencer_, voters_};
+  Stragglers stragglers_{context_, sessions_};
 
   bool resigned_ = false;
   bool founding_ = false;

@@ -27,7 +27,7 @@ struct PercentileAccuracy {
   double percentile = 0;
   ErrorTally bound;     // the guaranteed rank error of the series examined, unless at resolution
   ErrorTally measured;  // the real rank error of the series that keep their values
-  uint64_t at_resolution = 0;  // how many of the series examined are Probe::at_resolution()
+  uint64_t at_resolution = 0;  // how many of the series examined are StatisticPlan::at_resolution()
   QUORRA_FIELDS(percentile, bound, measured, at_resolution)
 };
 

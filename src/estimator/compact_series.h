@@ -99,9 +99,9 @@ class CompactSeries {
     if (Model::steps_at(runs, phase_)) step(runs);
   }
 
-  Reading<Real> read(const Probe<Real>& probe, uint32_t runs) const {
+  Reading<Real> read(const StatisticPlan<Real>& plan, uint32_t runs) const {
     const std::vector<Marker<Real>> list = markers(runs);
-    return MarkerList<Real>(list).read(probe, /*snaps=*/false);
+    return MarkerList<Real>(list).read(plan, /*snaps=*/false);
   }
 
  private:

@@ -127,19 +127,19 @@ class SlabEstimator final : public Estimator {
     return after.subspan(start + old_bytes, new_bytes);
   }
 
-  static std::vector<Probe<Real>> probes_for(std::span<const Statistic> statistics, uint32_t runs,
-                                             bool rounded) {
-    std::vector<Probe<Real>> probes;
+  static std::vector<StatisticPlan<Real>> plans_for(std::span<const Statistic> statistics,
+                                                    uint32_t runs, bool rounded) {
+    std::vector<StatisticPlan<Real>> plans;
     for (const Statistic& statistic : statistics)
-      probes.emplace_back(statistic, std::max(runs, 1u), rounded);
-    return probes;
+      plans.emplace_back(statistic, std::max(runs, 1u), rounded);
+    return plans;
   }
 
   // With no runs, every plane of every statistic is NaN.
-  void read(const State& state, size_t tile, std::span<const Probe<Real>> probes,
+  void read(const State& state, size_t tile, std::span<const StatisticPlan<Real>> plans,
             std::span<TileReading<Real>> readings) const {
     if (state.runs > 0) {
-      sketch_->read(&state.bytes[tile * tile_bytes_], state.runs, probes, readings.data());
+      sketch_->read(&state.bytes[tile * tile_bytes_], state.runs, plans, readings.data());
       return;
     }
     for (TileReading<Real>& reading : readings) {
@@ -159,8 +159,8 @@ class SlabEstimator final : public Estimator {
     const size_t start = out.size();
     out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
 
-    const auto probes = probes_for(question.statistics, state.runs, question.rounded);
-    std::vector<TileReading<Real>> readings(probes.size());
+    const auto plans = plans_for(question.statistics, state.runs, question.rounded);
+    std::vector<TileReading<Real>> readings(plans.size());
     const Buffer scratch = Buffer::allocate(stride > 1 ? tile_bytes_ : 0);
     for (size_t done = 0, taken; done < count; done += taken) {
       const size_t cell = first - origin + done * stride;
@@ -168,9 +168,9 @@ class SlabEstimator final : public Estimator {
       taken = std::min(count - done, kTileCells - lane);
       if (stride > 1 && state.runs > 0) {
         gather_tile(state, cell, stride, taken, scratch.data());
-        sketch_->read(scratch.data(), state.runs, probes, readings.data());
+        sketch_->read(scratch.data(), state.runs, plans, readings.data());
       } else {
-        read(state, cell / kTileCells, probes, readings);
+        read(state, cell / kTileCells, plans, readings);
       }
       size_t offset = start + done * sizeof(Real);
       for (const TileReading<Real>& reading : readings) {
@@ -214,31 +214,31 @@ class SlabEstimator final : public Estimator {
     statistics.push_back({Statistic::Kind::kMinimum});
     statistics.push_back({Statistic::Kind::kMaximum});
     if (state.runs > 0) {
-      const auto probes = probes_for(statistics, state.runs, question.rounded);
-      tally_bounds(state, probes, question.stride, summary);
-      tally_measured(state, probes, summary);
+      const auto plans = plans_for(statistics, state.runs, question.rounded);
+      tally_bounds(state, plans, question.stride, summary);
+      tally_measured(state, plans, summary);
     }
     Encoder(out).put(summary);
   }
 
-  void tally_bounds(const State& state, std::span<const Probe<Real>> probes, uint32_t stride,
+  void tally_bounds(const State& state, std::span<const StatisticPlan<Real>> plans, uint32_t stride,
                     AccuracySummary& summary) const {
-    std::vector<TileReading<Real>> readings(probes.size());
-    const auto& minimum = readings[probes.size() - 2][size_t(Plane::kEstimate)];
-    const auto& maximum = readings[probes.size() - 1][size_t(Plane::kEstimate)];
+    std::vector<TileReading<Real>> readings(plans.size());
+    const auto& minimum = readings[plans.size() - 2][size_t(Plane::kEstimate)];
+    const auto& maximum = readings[plans.size() - 1][size_t(Plane::kEstimate)];
     const size_t skipped = (stride - state.slab.first_cell / kTileCells % stride) % stride;
     for (size_t tile = skipped; tile < tiles_in(state.slab); tile += stride) {
-      read(state, tile, probes, readings);
+      read(state, tile, plans, readings);
       const size_t cells = std::min<size_t>(kTileCells, state.slab.cells - tile * kTileCells);
       summary.series += cells;
       for (size_t lane = 0; lane < cells; ++lane) {
         const auto low = to_key(minimum[lane]), high = to_key(maximum[lane]);
         summary.unresolved_series +=
-            probes[0].rounded && low < high && high < low + kFewestStepsToResolve;
+            plans[0].rounded && low < high && high < low + kFewestStepsToResolve;
         for (size_t i = 0; i < summary.percentiles.size(); ++i) {
           const auto plane = [&](Plane p) { return readings[i][size_t(p)][lane]; };
           const Real bound = plane(Plane::kRankErrorBound);
-          if (probes[i].at_resolution(plane(Plane::kLower), plane(Plane::kUpper), bound)) {
+          if (plans[i].at_resolution(plane(Plane::kLower), plane(Plane::kUpper), bound)) {
             ++summary.percentiles[i].at_resolution;
           } else {
             summary.percentiles[i].bound.add(bound);
@@ -248,13 +248,13 @@ class SlabEstimator final : public Estimator {
     }
   }
 
-  void tally_measured(const State& state, std::span<const Probe<Real>> probes,
+  void tally_measured(const State& state, std::span<const StatisticPlan<Real>> plans,
                       AccuracySummary& summary) const {
-    std::vector<TileReading<Real>> readings(probes.size());
+    std::vector<TileReading<Real>> readings(plans.size());
     for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
       std::ranges::sort(series.values);
       const size_t cell = series.cell - state.slab.first_cell;
-      read(state, cell / kTileCells, probes, readings);
+      read(state, cell / kTileCells, plans, readings);
       for (size_t i = 0; i < summary.percentiles.size(); ++i) {
         const auto plane = [&](Plane p) { return readings[i][size_t(p)][cell % kTileCells]; };
         const double percentile = summary.percentiles[i].percentile;

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "estimator/curve.h"
-#include "estimator/probe.h"
+#include "estimator/statistic_plan.h"
 
 namespace quorra {
 
@@ -30,18 +30,18 @@ Reading<Real> exceedance_reading(Real guess, Real fewest, Real most, Real runs) 
 
 // While a series still holds all of its values.
 template <class Real>
-Reading<Real> read_sorted(std::span<const KeyOf<Real>> sorted, const Probe<Real>& probe) {
+Reading<Real> read_sorted(std::span<const KeyOf<Real>> sorted, const StatisticPlan<Real>& plan) {
   const auto up_to = [&](auto key) -> Real {
     return std::ranges::upper_bound(sorted, key) - sorted.begin();
   };
-  if (probe.kind == Statistic::Kind::kExceedance) {
-    const Real most = up_to(probe.threshold);
-    return exceedance_reading(most, up_to(probe.surely_not_above), most, probe.runs);
+  if (plan.kind == Statistic::Kind::kExceedance) {
+    const Real most = up_to(plan.threshold);
+    return exceedance_reading(most, up_to(plan.surely_not_above), most, plan.runs);
   }
-  const auto key = sorted[size_t(probe.target) - 1];
-  const bool blurred = probe.kind == Statistic::Kind::kPercentile && probe.blurs(key);
+  const auto key = sorted[size_t(plan.target) - 1];
+  const bool blurred = plan.kind == Statistic::Kind::kPercentile && plan.blurs(key);
   return interval_reading<Real>(key, key, key,
-                                blurred ? probe.bound(up_to(key - 1), up_to(key)) : 0);
+                                blurred ? plan.bound(up_to(key - 1), up_to(key)) : 0);
 }
 
 // Keys, ranks and bounds all ascend. The first marker is just below the minimum, with rank 0, and
@@ -62,11 +62,11 @@ class MarkerList {
   Key key_at(Real rank) const { return key_at(window_of(rank), rank); }
 
   // If it `snaps`, a percentile gives up a little accuracy where that avoids a very loose bound.
-  Reading<Real> read(const Probe<Real>& probe, bool snaps) const {
-    if (probe.kind == Statistic::Kind::kPercentile) return percentile(probe, snaps);
-    if (probe.kind == Statistic::Kind::kExceedance) return exceedance(probe);
+  Reading<Real> read(const StatisticPlan<Real>& plan, bool snaps) const {
+    if (plan.kind == Statistic::Kind::kPercentile) return percentile(plan, snaps);
+    if (plan.kind == Statistic::Kind::kExceedance) return exceedance(plan);
     const Key key =
-        probe.kind == Statistic::Kind::kMinimum ? markers_.front().key + 1 : markers_.back().key;
+        plan.kind == Statistic::Kind::kMinimum ? markers_.front().key + 1 : markers_.back().key;
     return interval_reading<Real>(key, key, key, 0);
   }
 
@@ -100,12 +100,12 @@ class MarkerList {
 
   // On a marker with little slack, that slack is all that counts against the bound. Each condition
   // holds for a run of ranks that ends at the marker, so percentiles still never cross.
-  Placed snapped(const Window<Real>& gap, const Probe<Real>& probe) const {
-    const Real target = probe.target, loose = Real(tuning::kLooseBound) * probe.runs;
-    const Real near = Real(tuning::kSnapShare) * probe.runs;
+  Placed snapped(const Window<Real>& gap, const StatisticPlan<Real>& plan) const {
+    const Real target = plan.target, loose = Real(tuning::kLooseBound) * plan.runs;
+    const Real near = Real(tuning::kSnapShare) * plan.runs;
     size_t below = 0, above = markers_.size() - 1;
     for (size_t i = 1; i + 1 < markers_.size(); ++i) {
-      if (markers_[i].high - markers_[i].low > Real(tuning::kTightSlack) * probe.runs) continue;
+      if (markers_[i].high - markers_[i].low > Real(tuning::kTightSlack) * plan.runs) continue;
       markers_[i].rank < target ? below = i : above = std::min(above, i);
     }
     const Marker<Real>&a = markers_[below], &b = markers_[above];
@@ -119,32 +119,32 @@ class MarkerList {
     return {key_at(gap, target), gap.a, gap.b};
   }
 
-  Reading<Real> percentile(const Probe<Real>& probe, bool snaps) const {
-    const Real target = probe.target;
+  Reading<Real> percentile(const StatisticPlan<Real>& plan, bool snaps) const {
+    const Real target = plan.target;
     Key lower = markers_.front().key + 1, upper = markers_.back().key;
     for (const Marker<Real>& marker : markers_) {
       if (marker.high < target) lower = marker.key + 1;
       if (marker.low >= target) upper = std::min(upper, marker.key);
     }
     const Window<Real> gap = window_of(target);
-    auto [estimate, a, b] = snaps ? snapped(gap, probe) : Placed{key_at(gap, target), gap.a, gap.b};
+    auto [estimate, a, b] = snaps ? snapped(gap, plan) : Placed{key_at(gap, target), gap.a, gap.b};
     estimate = std::clamp(estimate, lower, upper);
 
-    const Real bound = probe.blurs(estimate)
-                           ? probe.bound(fewest_up_to(estimate - 1), most_up_to(estimate))
-                           : probe.bound(estimate >= b.key ? b.low : a.low,
-                                         estimate <= a.key + 1 ? a.high : b.high);
+    const Real bound = plan.blurs(estimate)
+                           ? plan.bound(fewest_up_to(estimate - 1), most_up_to(estimate))
+                           : plan.bound(estimate >= b.key ? b.low : a.low,
+                                        estimate <= a.key + 1 ? a.high : b.high);
     return interval_reading<Real>(estimate, lower, upper, bound);
   }
 
-  Reading<Real> exceedance(const Probe<Real>& probe) const {
-    const Key threshold = probe.threshold;
+  Reading<Real> exceedance(const StatisticPlan<Real>& plan) const {
+    const Key threshold = plan.threshold;
     const Window<Real> gap =
         window(std::ranges::count_if(markers_, [&](const auto& m) { return m.key < threshold; }));
     const bool inside = gap.a.key < threshold && threshold < gap.b.key;
     const Real guess = inside ? Curve<Real>(gap).rank_at(threshold) : gap.b.rank;
-    const Real fewest = gap.b.key <= probe.surely_not_above ? gap.b.low : gap.a.low;
-    return exceedance_reading(guess, fewest, gap.b.high, probe.runs);
+    const Real fewest = gap.b.key <= plan.surely_not_above ? gap.b.low : gap.a.low;
+    return exceedance_reading(guess, fewest, gap.b.high, plan.runs);
   }
 
   std::span<const Marker<Real>> markers_;

@@ -58,13 +58,13 @@ class ScalarSketch final : public Sketch<Real> {
     reader.finish();
   }
 
-  void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
+  void read(const std::byte* tile, uint32_t runs, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) const override {
     std::vector<Key> state(model_.words());
     for (size_t lane = 0; lane < kTileCells; ++lane) {
       load(tile, lane, state);
-      for (size_t i = 0; i < probes.size(); ++i) {
-        const Reading<Real> reading = Series(model_, state, 0).read(probes[i], runs);
+      for (size_t i = 0; i < plans.size(); ++i) {
+        const Reading<Real> reading = Series(model_, state, 0).read(plans[i], runs);
         for (size_t plane = 0; plane < kPlanes; ++plane) readings[i][plane][lane] = reading[plane];
       }
     }

@@ -2,7 +2,7 @@
 // vector kernels must reproduce its every bit. docs/reference/accuracy.md explains it.
 #pragma once
 
-#include "estimator/lineup.h"
+#include "estimator/marker_editor.h"
 #include "estimator/observation.h"
 
 namespace quorra {
@@ -42,20 +42,20 @@ class BracketedSeries {
     for (size_t i = seen.code; i < words_.size(); ++i) ++words_[i];
     if (seen.escapes) {
       const bool witnessed = watched(seen.code) && seen.key >= state_[0] && seen.key <= state_[1];
-      Lineup<Real> lineup(rules_, state_, runs);
-      witnessed ? lineup.witness(seen.code, seen.key) : lineup.extend(seen.key);
-      lineup.pack(state_);
+      MarkerEditor<Real> editor(rules_, state_, runs);
+      witnessed ? editor.witness(seen.code, seen.key) : editor.extend(seen.key);
+      editor.pack(state_);
     }
     if (runs == next_move_) {
-      Lineup<Real> lineup(rules_, state_, runs);
-      lineup.move();
-      lineup.pack(state_);
+      MarkerEditor<Real> editor(rules_, state_, runs);
+      editor.move();
+      editor.pack(state_);
     }
   }
 
-  Reading<Real> read(const Probe<Real>& probe, uint32_t runs) const {
-    if (runs <= rules_.warm_up()) return read_sorted<Real>(state_.first(runs), probe);
-    return Lineup<Real>(rules_, state_, runs).read(probe);
+  Reading<Real> read(const StatisticPlan<Real>& plan, uint32_t runs) const {
+    if (runs <= rules_.warm_up()) return read_sorted<Real>(state_.first(runs), plan);
+    return MarkerEditor<Real>(rules_, state_, runs).read(plan);
   }
 
  private:

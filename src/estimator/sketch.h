@@ -8,7 +8,7 @@
 #include <span>
 
 #include "estimator/code_stream.h"
-#include "estimator/probe.h"
+#include "estimator/statistic_plan.h"
 
 namespace quorra {
 
@@ -45,7 +45,8 @@ class Sketch {
   virtual void replay(const Advance& advance, std::span<const CodedBatch> batches) const = 0;
 
   // Fills one reading for each probe. `runs` is at least 1.
-  virtual void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
+  virtual void read(const std::byte* tile, uint32_t runs,
+                    std::span<const StatisticPlan<Real>> plans,
                     TileReading<Real>* readings) const = 0;
 };
 

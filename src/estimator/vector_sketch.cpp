@@ -67,9 +67,9 @@ class VectorSketch final : public Sketch<Real> {
     reader.finish();
   }
 
-  void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
+  void read(const std::byte* tile, uint32_t runs, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) const override {
-    kernel_.read(tile, runs, probes, readings);
+    kernel_.read(tile, runs, plans, readings);
   }
 
  private:

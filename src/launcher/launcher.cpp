@@ -174,7 +174,7 @@ bool Launcher::to_blame(JobId id, const JobStatus& status) const {
 void Launcher::excuse_the_blameless(const Jobs& jobs) {
   std::vector<Fence> excuses;
   for (const auto& [id, status] : jobs) {
-    if (status.state == State::kEnded && status.blameless && book_.struck(id)) {
+    if (status.state == State::kEnded && status.blameless && book_.just_failed(id)) {
       excuses.push_back({id.run, id.attempt, "the solver " + status.how, false});
     }
   }
@@ -254,7 +254,7 @@ void Launcher::start(const std::vector<Attempt>& granted) {
       return follow_the_ledger();
     }
     watched_[id] = {.known = now_};
-    if (book_[id.run].strikes == 0) trial_.started(id.run);
+    if (book_[id.run].failed_attempts == 0) trial_.started(id.run);
     refusal_.reset();
     backoff_ = {};
   }
@@ -293,7 +293,7 @@ Ending Launcher::give_up_on_the_solver() {
       std::ranges::count_if(runs, [this](RunId run) { return book_.failed(run); }), example,
       workspace_.describe_parameters(example), reason.substr(0, reason.find('\n')),
       workspace_.quote_log({example, book_[example].attempts}, kLogLinesInEnding));
-  servers_.pardon(runs);
+  servers_.reset_failures(runs);
   return {Ending::Outcome::kBroken, message};
 }
 

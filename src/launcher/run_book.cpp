@@ -44,13 +44,13 @@ bool RunBook::committed(JobId id) const {
   return id.run < runs_.size() && runs_[id.run].committed && runs_[id.run].attempts == id.attempt;
 }
 
-bool RunBook::struck(JobId id) const {
-  return id.run < runs_.size() && runs_[id.run].last_strike == id.attempt;
+bool RunBook::just_failed(JobId id) const {
+  return id.run < runs_.size() && runs_[id.run].last_failed_attempt == id.attempt;
 }
 
 bool RunBook::failed(RunId run) const {
   return !runs_[run].committed && !open_.contains(run) &&
-         runs_[run].strikes >= settings_.max_attempts;
+         runs_[run].failed_attempts >= settings_.max_attempts;
 }
 
 uint32_t RunBook::failed_runs() const {
@@ -106,22 +106,22 @@ void RunBook::record_end(const Attempt& attempt) {
   if (attempt.state == Attempt::State::kCommitted) {
     run.committed = true;
     ++committed_;
-    most_strikes_survived_ = std::max(most_strikes_survived_, run.strikes);
+    most_failed_attempts_survived_ = std::max(most_failed_attempts_survived_, run.failed_attempts);
   } else if (attempt.counts) {
-    ++run.strikes;
-    run.last_strike = attempt.number;
+    ++run.failed_attempts;
+    run.last_failed_attempt = attempt.number;
     run.last_reason = attempt.reason;
   }
   enqueue_if_waiting(attempt.run);
 }
 
 void RunBook::dequeue(RunId run) {
-  waiting_.erase({runs_[run].strikes == 0, runs_[run].position, run});
+  waiting_.erase({runs_[run].failed_attempts == 0, runs_[run].position, run});
 }
 
 void RunBook::enqueue_if_waiting(RunId run) {
   if (runs_[run].committed || open_.contains(run) || failed(run)) return;
-  waiting_.insert({runs_[run].strikes == 0, runs_[run].position, run});
+  waiting_.insert({runs_[run].failed_attempts == 0, runs_[run].position, run});
 }
 
 }  // namespace quorra

@@ -14,11 +14,11 @@ class RunBook {
  public:
   struct Run {
     uint32_t attempts = 0;
-    uint32_t strikes = 0;  // attempts that count against max_attempts
+    uint32_t failed_attempts = 0;  // attempts that count against max_attempts
     bool committed = false;
-    uint32_t last_strike = 0;  // the last such attempt
-    std::string last_reason;   // why that one was lost
-    uint32_t position = 0;     // in the launch order
+    uint32_t last_failed_attempt = 0;  // the last such attempt
+    std::string last_reason;           // why that one was lost
+    uint32_t position = 0;             // in the launch order
   };
   // Runs that have failed come first, so that a hopeless one is known early. Then the launch order.
   struct Turn {
@@ -46,12 +46,12 @@ class RunBook {
   const Attempt* open_attempt(JobId id) const;
   bool committed(JobId id) const;
   // Whether the job's attempt has just been counted against its run.
-  bool struck(JobId id) const;
+  bool just_failed(JobId id) const;
   bool failed(RunId run) const;
   uint32_t committed_runs() const { return committed_; }
   uint32_t failed_runs() const;
-  // The most strikes that any run has had, and yet been committed.
-  uint32_t most_strikes_survived() const { return most_strikes_survived_; }
+  // The most failed attempts that any run has had, and yet been committed.
+  uint32_t most_failed_attempts_survived() const { return most_failed_attempts_survived_; }
 
  private:
   void check_size(const AttemptNews& news) const;
@@ -70,7 +70,7 @@ class RunBook {
   std::set<Turn> waiting_;
   std::map<RunId, Attempt> open_;
   uint32_t committed_ = 0;
-  uint32_t most_strikes_survived_ = 0;
+  uint32_t most_failed_attempts_survived_ = 0;
 };
 
 }  // namespace quorra

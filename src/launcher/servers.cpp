@@ -75,7 +75,7 @@ class HttpServers : public Servers {
     post_in_parts("/v1/fences", "fences", list);
   }
 
-  void pardon(const std::vector<RunId>& runs) override {
+  void reset_failures(const std::vector<RunId>& runs) override {
     post_in_parts("/v1/retries", "runs", runs);
   }
 

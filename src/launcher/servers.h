@@ -29,7 +29,7 @@ class Servers {
   // Returns the attempts that were granted.
   virtual std::vector<Attempt> claim(const std::vector<Claim>& claims) = 0;
   virtual void fence(const std::vector<Fence>& fences) = 0;
-  virtual void pardon(const std::vector<RunId>& runs) = 0;
+  virtual void reset_failures(const std::vector<RunId>& runs) = 0;
 };
 
 // Does what ApiClient::post() does; or get(), if the body is null.

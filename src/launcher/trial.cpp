@@ -24,7 +24,7 @@ void Trial::review(const RunBook& book) {
   const size_t streak = telling_streak(book);
   if (unproven_.size() < streak) return;
   const auto failing = [&](RunId run) {
-    return book[run].strikes > book.most_strikes_survived() || book.failed(run);
+    return book[run].failed_attempts > book.most_failed_attempts_survived() || book.failed(run);
   };
   const auto end = unproven_.begin() + streak;
   if (std::all_of(unproven_.begin(), end, failing)) suspects_.assign(unproven_.begin(), end);

@@ -6,14 +6,14 @@
 namespace quorra {
 
 bool RankContext::is_primary(ShardId shard) const {
-  const std::vector<RankName>& holders = decided().holders(shard);
+  const std::vector<RankName>& holders = appended().holders(shard);
   return !holders.empty() && holders.front() == name();
 }
 
 const Commit* RankContext::proposal() const {
   const std::optional<wire::Proposal>& proposal = directive.proposal;
-  const bool current = proposal && proposal->commit.epoch == decided().epoch() + 1 &&
-                       proposal->placement_version == decided().placement_version();
+  const bool current = proposal && proposal->commit.epoch == appended().epoch() + 1 &&
+                       proposal->placement_version == appended().placement_version();
   return current ? &proposal->commit : nullptr;
 }
 

@@ -30,7 +30,7 @@ struct RankContext {
   std::map<Lane, size_t> jobs_running;
 
   const RankName& name() const { return config.card.name; }
-  const LedgerState& decided() const { return ledger.decided(); }
+  const LedgerState& appended() const { return ledger.appended(); }
   bool is_primary(ShardId shard) const;
   // The leader's proposal, if it is for the next epoch under the present placement.
   const Commit* proposal() const;

@@ -13,9 +13,9 @@ constexpr ptrdiff_t kMostRoutineDownloads = 2;
 constexpr uint32_t kMostAppending = 2;
 
 // The label of the last of some whole records.
-BundleLabel last_label(uint64_t study_id, ByteView records) {
+SegmentLabel last_label(uint64_t study_id, ByteView records) {
   while (true) {
-    const BundleHeader header = parse_header(study_id, records);
+    const SegmentHeader header = parse_header(study_id, records);
     if (header.total_bytes() >= records.size()) return header.label;
     records = records.subspan(header.total_bytes());
   }
@@ -24,7 +24,7 @@ BundleLabel last_label(uint64_t study_id, ByteView records) {
 }  // namespace
 
 const RankName* Fetcher::source_for(ShardId shard) const {
-  const LedgerState& ledger = context_.decided();
+  const LedgerState& ledger = context_.appended();
   const RankName* source = nullptr;
   if (const wire::Copy* order = context_.copy_order(shard);
       order && order->source != context_.name()) {
@@ -38,28 +38,28 @@ const RankName* Fetcher::source_for(ShardId shard) const {
 
 void Fetcher::reconcile() {
   const auto obsolete = [this](auto& entry) {
-    auto& [id, errand] = entry;
+    auto& [id, fetch] = entry;
     const auto shard = shards_.find(id);
     const RankName* source = source_for(id);
-    return shard == shards_.end() || shard->second.store() != errand.store || !source ||
-           *source != errand.source;
+    return shard == shards_.end() || shard->second.store() != fetch.store || !source ||
+           *source != fetch.source;
   };
-  for (auto it = errands_.begin(); it != errands_.end();) {
+  for (auto it = fetches_.begin(); it != fetches_.end();) {
     if (!obsolete(*it)) {
       ++it;
       continue;
     }
     end_download(it->second);
-    it = errands_.erase(it);
+    it = fetches_.erase(it);
   }
   for (const auto& [id, shard] : shards_) {
     const RankName* source = source_for(id);
     if (!source || !channel_to(*source)) continue;
-    Errand& errand = errands_[id];
-    errand.source = *source;
-    errand.store = shard.store();
-    download_if_due(shard, errand);
-    ask_for_record(shard, errand);
+    Fetch& fetch = fetches_[id];
+    fetch.source = *source;
+    fetch.store = shard.store();
+    download_if_due(shard, fetch);
+    ask_for_record(shard, fetch);
   }
   std::erase_if(peers_, [this](const auto& peer) {
     return std::ranges::none_of(shards_, [&](const auto& shard) {
@@ -71,15 +71,15 @@ void Fetcher::reconcile() {
 
 Channel* Fetcher::channel_to(const RankName& rank) {
   Peer& peer = peers_[rank];
-  const Address& address = context_.decided().members().at(rank).card.address;
+  const Address& address = context_.appended().members().at(rank).card.address;
   const Time now = context_.loop.now();
   if (peer.channel && (peer.address != address || now - peer.channel->last_heard() > kSilence)) {
     hang_up(rank);
   }
   if (!peer.channel && now >= peer.redial_at) {
     peer.address = address;
-    const auto on_message = [this, rank](wire::Message& message, Buffer bulk) {
-      receive(rank, message, std::move(bulk));
+    const auto on_message = [this, rank](wire::Message& message, Buffer payload) {
+      receive(rank, message, std::move(payload));
     };
     const auto on_closed = [this, rank](const std::string&) { hang_up(rank); };
     peer.channel.emplace(context_.network.connect(address),
@@ -93,10 +93,10 @@ void Fetcher::hang_up(const RankName& rank) {
   Peer& peer = peers_.at(rank);
   peer.redial_at = context_.loop.now() + kRetryPause;
   if (!peer.failing_since) peer.failing_since = context_.loop.now();
-  for (auto& [id, errand] : errands_) {
-    if (errand.source == rank) end_download(errand);
+  for (auto& [id, fetch] : fetches_) {
+    if (fetch.source == rank) end_download(fetch);
   }
-  std::erase_if(errands_, [&](const auto& entry) { return entry.second.source == rank; });
+  std::erase_if(fetches_, [&](const auto& entry) { return entry.second.source == rank; });
   peer.channel.reset();
 }
 
@@ -111,9 +111,9 @@ std::vector<RankName> Fetcher::unreachable() const {
 }
 
 uint64_t Fetcher::downloaded(const Shard& shard) const {
-  const auto errand = errands_.find(shard.id());
-  if (errand == errands_.end()) return 0;
-  const std::optional<Download>& download = errand->second.download;
+  const auto fetch = fetches_.find(shard.id());
+  if (fetch == fetches_.end()) return 0;
+  const std::optional<Download>& download = fetch->second.download;
   return download && download->epoch > shard.stored() ? download->offset : 0;
 }
 
@@ -122,78 +122,77 @@ bool Fetcher::urgent(ShardId shard) const {
   return order && order->urgent;
 }
 
-std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard,
-                                                    const Errand& errand) const {
-  const LedgerState& ledger = context_.decided();
+std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fetch& fetch) const {
+  const LedgerState& ledger = context_.appended();
   // The log after the source's checkpoint is fetched while that checkpoint is still on its way.
   Epoch have =
-      std::max({shard.stored(), errand.source_checkpoint, errand.appending ? errand.arrived : 0});
+      std::max({shard.stored(), fetch.source_checkpoint, fetch.appending ? fetch.arrived : 0});
   have += static_cast<Epoch>(shard.store()->records(ledger, have, ledger.epoch()).size());
   if (have < ledger.epoch()) {
     return wire::GetRecord{shard.id(), have + 1, ledger.at(have + 1).proposal};
   }
   const Commit* proposal = context_.proposal();
-  if (errand.appending || shard.stored() != have || !proposal ||
-      ledger.holders(shard.id()).front() != errand.source ||
+  if (fetch.appending || shard.stored() != have || !proposal ||
+      ledger.holders(shard.id()).front() != fetch.source ||
       shard.store()->record(proposal->epoch, proposal->proposal)) {
     return std::nullopt;
   }
-  if (errand.download && errand.asked != proposal->proposal && shard.log_overgrown()) {
+  if (fetch.download && fetch.asked != proposal->proposal && shard.log_overgrown()) {
     return std::nullopt;
   }
   return wire::GetRecord{shard.id(), proposal->epoch, proposal->proposal};
 }
 
-void Fetcher::ask_for_record(const Shard& shard, Errand& errand) {
-  if (context_.loop.now() < errand.resume_at || errand.appending >= kMostAppending) return;
-  if (const auto request = next_record(shard, errand);
-      request && std::exchange(errand.asked, request->proposal) != request->proposal) {
-    peers_.at(errand.source).channel->send(*request);
+void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {
+  if (context_.loop.now() < fetch.resume_at || fetch.appending >= kMostAppending) return;
+  if (const auto request = next_record(shard, fetch);
+      request && std::exchange(fetch.asked, request->proposal) != request->proposal) {
+    peers_.at(fetch.source).channel->send(*request);
   }
 }
 
-void Fetcher::download_if_due(const Shard& shard, Errand& errand) {
-  if (context_.loop.now() < errand.resume_at || errand.download ||
-      errand.source_checkpoint <= shard.checkpoint_epoch() ||
-      errand.source_checkpoint > context_.decided().epoch()) {
+void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
+  if (context_.loop.now() < fetch.resume_at || fetch.download ||
+      fetch.source_checkpoint <= shard.checkpoint_epoch() ||
+      fetch.source_checkpoint > context_.appended().epoch()) {
     return;
   }
   const auto downloads = std::ranges::count_if(
-      errands_, [](const auto& entry) { return entry.second.download.has_value(); });
-  if (errand.source_checkpoint > shard.stored() || downloads < kMostRoutineDownloads ||
+      fetches_, [](const auto& entry) { return entry.second.download.has_value(); });
+  if (fetch.source_checkpoint > shard.stored() || downloads < kMostRoutineDownloads ||
       shard.log_overgrown()) {
-    errand.download = Download{errand.source_checkpoint};
-    ask_for_part(shard.id(), errand);
+    fetch.download = Download{fetch.source_checkpoint};
+    ask_for_part(shard.id(), fetch);
   }
 }
 
-void Fetcher::ask_for_part(ShardId shard, const Errand& errand) {
-  const Download& download = *errand.download;
-  peers_.at(errand.source)
+void Fetcher::ask_for_part(ShardId shard, const Fetch& fetch) {
+  const Download& download = *fetch.download;
+  peers_.at(fetch.source)
       .channel->send(wire::GetCheckpoint{shard, download.epoch, download.offset, urgent(shard),
-                                         errand.distrusts_checkpoint && download.offset == 0});
+                                         fetch.distrusts_checkpoint && download.offset == 0});
 }
 
-void Fetcher::receive(const RankName& from, wire::Message& message, Buffer bulk) {
+void Fetcher::receive(const RankName& from, wire::Message& message, Buffer payload) {
   peers_.at(from).failing_since.reset();
   const auto errand_for = [&](ShardId shard) {
-    const auto found = errands_.find(shard);
-    return found != errands_.end() && found->second.source == from ? &found->second : nullptr;
+    const auto found = fetches_.find(shard);
+    return found != fetches_.end() && found->second.source == from ? &found->second : nullptr;
   };
   std::visit(Overloaded{
                  [&](const wire::Record& record) {
-                   if (Errand* errand = errand_for(record.shard)) receive(*errand, record, bulk);
+                   if (Fetch* fetch = errand_for(record.shard)) receive(*fetch, record, payload);
                  },
                  [&](const wire::CheckpointPart& part) {
-                   if (Errand* errand = errand_for(part.shard)) receive(*errand, part, bulk);
+                   if (Fetch* fetch = errand_for(part.shard)) receive(*fetch, part, payload);
                  },
                  [&](const wire::NotHeld& not_held) {
-                   Errand* errand = errand_for(not_held.shard);
-                   if (!errand) return;
-                   if (not_held.checkpoint <= errand->source_checkpoint) back_off(*errand);
-                   errand->source_checkpoint = not_held.checkpoint;
-                   errand->asked = 0;
-                   end_download(*errand);
+                   Fetch* fetch = errand_for(not_held.shard);
+                   if (!fetch) return;
+                   if (not_held.checkpoint <= fetch->source_checkpoint) back_off(*fetch);
+                   fetch->source_checkpoint = not_held.checkpoint;
+                   fetch->asked = 0;
+                   end_download(*fetch);
                    context_.changed();
                  },
                  [](const wire::Alive&) {},
@@ -202,57 +201,57 @@ void Fetcher::receive(const RankName& from, wire::Message& message, Buffer bulk)
              message);
 }
 
-void Fetcher::receive(Errand& errand, const wire::Record& record, Buffer bulk) {
+void Fetcher::receive(Fetch& fetch, const wire::Record& record, Buffer payload) {
   const uint64_t study_id = context_.config.study_id;
-  errand.source_checkpoint = record.checkpoint;
-  if (parse_header(study_id, bulk.view()).label.proposal != errand.asked) return;
-  errand.arrived = last_label(study_id, bulk.view()).epoch;
-  errand.asked = 0;
-  ++errand.appending;
+  fetch.source_checkpoint = record.checkpoint;
+  if (parse_header(study_id, payload.view()).label.proposal != fetch.asked) return;
+  fetch.arrived = last_label(study_id, payload.view()).epoch;
+  fetch.asked = 0;
+  ++fetch.appending;
   Shard& shard = shards_.at(record.shard);
-  shard.append(std::move(bulk), errand.lifetime.guard([this, &shard, &errand](bool sound) {
-    --errand.appending;
-    sound ? ask_for_record(shard, errand) : back_off(errand);
+  shard.append(std::move(payload), fetch.lifetime.guard([this, &shard, &fetch](bool sound) {
+    --fetch.appending;
+    sound ? ask_for_record(shard, fetch) : back_off(fetch);
   }));
-  ask_for_record(shard, errand);
+  ask_for_record(shard, fetch);
 }
 
-void Fetcher::receive(Errand& errand, const wire::CheckpointPart& part, Buffer bulk) {
-  std::optional<Download>& download = errand.download;
+void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer payload) {
+  std::optional<Download>& download = fetch.download;
   if (!download || download->epoch != part.epoch || download->offset != part.offset ||
       std::exchange(download->writing, true)) {
     return;
   }
-  download->offset += bulk.size();
+  download->offset += payload.size();
   const bool last = download->offset >= part.file_bytes;
   const auto draft = download->draft;
-  const auto write = [store = errand.store, draft, bulk, last] {
+  const auto write = [store = fetch.store, draft, payload, last] {
     if (!draft->file) *draft = store->begin_checkpoint();
-    store->extend(*draft, {&bulk, 1});
+    store->extend(*draft, {&payload, 1});
     if (last && !store->adopt(std::exchange(*draft, {}))) throw CorruptData("a damaged checkpoint");
   };
   const auto go_on = [this, id = part.shard, draft, last](bool sound) {
-    const auto found = errands_.find(id);
-    if (found == errands_.end() || !found->second.download ||
+    const auto found = fetches_.find(id);
+    if (found == fetches_.end() || !found->second.download ||
         found->second.download->draft != draft) {
       return discard(draft);
     }
-    Errand& errand = found->second;
-    errand.download->writing = false;
-    if (!last) return ask_for_part(id, errand);
-    errand.download.reset();
-    errand.distrusts_checkpoint = !sound;
-    if (!sound) back_off(errand);
+    Fetch& fetch = found->second;
+    fetch.download->writing = false;
+    if (!last) return ask_for_part(id, fetch);
+    fetch.download.reset();
+    fetch.distrusts_checkpoint = !sound;
+    if (!sound) back_off(fetch);
   };
   context_.run(urgent(part.shard) ? Lane::kCommitDisk : Lane::kBackground, write, go_on);
 }
 
-void Fetcher::back_off(Errand& errand) { errand.resume_at = context_.loop.now() + kRetryPause; }
+void Fetcher::back_off(Fetch& fetch) { fetch.resume_at = context_.loop.now() + kRetryPause; }
 
-void Fetcher::end_download(Errand& errand) {
+void Fetcher::end_download(Fetch& fetch) {
   // One that is being written is discarded when the write ends.
-  if (errand.download && !errand.download->writing) discard(errand.download->draft);
-  errand.download.reset();
+  if (fetch.download && !fetch.download->writing) discard(fetch.download->draft);
+  fetch.download.reset();
 }
 
 void Fetcher::discard(const std::shared_ptr<ShardStore::Draft>& draft) {

@@ -34,7 +34,7 @@ class Fetcher {
     std::shared_ptr<ShardStore::Draft> draft = std::make_shared<ShardStore::Draft>();
   };
   // The fetching of one shard from one source, over one channel.
-  struct Errand {
+  struct Fetch {
     RankName source;
     std::shared_ptr<ShardStore> store;
     Epoch source_checkpoint = 0;
@@ -51,21 +51,21 @@ class Fetcher {
   Channel* channel_to(const RankName& rank);
   void hang_up(const RankName& rank);
   bool urgent(ShardId shard) const;
-  void ask_for_record(const Shard& shard, Errand& errand);
-  void ask_for_part(ShardId shard, const Errand& errand);
-  std::optional<wire::GetRecord> next_record(const Shard& shard, const Errand& errand) const;
-  void receive(const RankName& from, wire::Message& message, Buffer bulk);
-  void receive(Errand& errand, const wire::Record& record, Buffer bulk);
-  void receive(Errand& errand, const wire::CheckpointPart& part, Buffer bulk);
-  void download_if_due(const Shard& shard, Errand& errand);
-  void back_off(Errand& errand);
-  void end_download(Errand& errand);
+  void ask_for_record(const Shard& shard, Fetch& fetch);
+  void ask_for_part(ShardId shard, const Fetch& fetch);
+  std::optional<wire::GetRecord> next_record(const Shard& shard, const Fetch& fetch) const;
+  void receive(const RankName& from, wire::Message& message, Buffer payload);
+  void receive(Fetch& fetch, const wire::Record& record, Buffer payload);
+  void receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer payload);
+  void download_if_due(const Shard& shard, Fetch& fetch);
+  void back_off(Fetch& fetch);
+  void end_download(Fetch& fetch);
   void discard(const std::shared_ptr<ShardStore::Draft>& draft);
 
   RankContext& context_;
   Shards& shards_;
   std::map<RankName, Peer> peers_;
-  std::map<ShardId, Errand> errands_;
+  std::map<ShardId, Fetch> fetches_;
 };
 
 }  // namespace quorra

@@ -6,40 +6,40 @@
 
 namespace quorra {
 
-void Intake::receive(VisitorId visitor, const wire::Offer& offer) {
-  senders_.try_emplace(visitor, Sender{offer});
+void Intake::receive(ChannelId channel_id, const wire::OpenStream& opening) {
+  senders_.try_emplace(channel_id, Sender{opening});
   context_.changed();
 }
 
-void Intake::receive(VisitorId visitor, const wire::Values& values, const Buffer& bulk) {
-  const auto sender = senders_.find(visitor);
+void Intake::receive(ChannelId channel_id, const wire::Values& values, const Buffer& payload) {
+  const auto sender = senders_.find(channel_id);
   if (sender == senders_.end()) throw CorruptData("values without an offer");
-  context_.stats.bytes_received += bulk.size();
-  if (staging_.receive(sender->second.offer.token, values, bulk)) context_.changed();
+  context_.stats.bytes_received += payload.size();
+  if (staging_.receive(sender->second.opening.token, values, payload)) context_.changed();
 }
 
-void Intake::forget(VisitorId visitor) {
-  if (senders_.erase(visitor) > 0) context_.changed();
+void Intake::forget(ChannelId channel_id) {
+  if (senders_.erase(channel_id) > 0) context_.changed();
 }
 
 void Intake::follow_ledger() {
   if (std::exchange(followed_, context_.ledger.head()) == context_.ledger.head()) return;
-  const LedgerState& ledger = context_.decided();
+  const LedgerState& ledger = context_.appended();
   live_.clear();
-  pinned_.clear();
+  unbuffered_.clear();
   for (RunId run : ledger.running()) {
     const Attempt& attempt = ledger.attempts_at(run).back();
     if (attempt.state != Attempt::State::kLive) continue;
     live_.push_back(attempt.token);
-    if (attempt.pinned) pinned_.push_back(attempt.token);
+    if (attempt.unbuffered) unbuffered_.push_back(attempt.token);
   }
   std::ranges::sort(live_);
 }
 
 Staging::Demand Intake::demand(bool folded) const {
-  Staging::Demand demand{.pinned = pinned_};
-  // Pinned attempts that have a slot keep it: they cannot be sent again.
-  std::ranges::stable_partition(demand.pinned,
+  Staging::Demand demand{.unbuffered = unbuffered_};
+  // Unbuffered attempts that have a slot keep it: they cannot be sent again.
+  std::ranges::stable_partition(demand.unbuffered,
                                 [&](Token token) { return staging_.tenancy(token); });
   if (const Commit* proposal = context_.proposal()) {
     (folded ? demand.folded : demand.proposed) = proposal->tokens;
@@ -52,8 +52,8 @@ Staging::Demand Intake::demand(bool folded) const {
   for (Token token : context_.directive.sealed) {
     if (is_wanted(token)) demand.sealed.push_back(token);
   }
-  for (const auto& [visitor, sender] : senders_) {
-    if (is_wanted(sender.offer.token)) demand.streaming.push_back(sender.offer.token);
+  for (const auto& [channel_id, sender] : senders_) {
+    if (is_wanted(sender.opening.token)) demand.streaming.push_back(sender.opening.token);
   }
   return demand;
 }
@@ -66,10 +66,11 @@ void Intake::shed_senders(size_t most) {
   const size_t slack =
       std::min<size_t>(most / 16, 32);  // for attempts that have ended, and are about to hang up
   if (senders_.size() <= most || senders_.size() - most <= slack) return;
-  std::map<Token, std::vector<VisitorId>> links;
-  for (const auto& [visitor, sender] : senders_) links[sender.offer.token].push_back(visitor);
+  std::map<Token, std::vector<ChannelId>> links;
+  for (const auto& [channel_id, sender] : senders_)
+    links[sender.opening.token].push_back(channel_id);
 
-  std::vector<Token> order = pinned_;
+  std::vector<Token> order = unbuffered_;
   if (const Commit* proposal = context_.proposal()) {
     std::ranges::copy(proposal->tokens, std::back_inserter(order));
   }
@@ -82,17 +83,17 @@ void Intake::shed_senders(size_t most) {
     if (kept > 0 && kept + found->second.size() > most) break;
     kept += links.extract(found).mapped().size();
   }
-  for (const auto& [token, visitors] : links) {
-    for (const VisitorId visitor : visitors) {
-      visitors_.dismiss(visitor);
-      senders_.erase(visitor);
+  for (const auto& [token, inbound] : links) {
+    for (const ChannelId channel_id : inbound) {
+      inbound_.dismiss(channel_id);
+      senders_.erase(channel_id);
     }
   }
 }
 
 void Intake::reconcile(bool folded, size_t most_senders) {
   std::vector<ShardId> primaries;
-  for (ShardId shard = 0; shard < context_.decided().shards(); ++shard) {
+  for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
     if (context_.is_primary(shard)) primaries.push_back(shard);
   }
   follow_ledger();
@@ -100,35 +101,36 @@ void Intake::reconcile(bool folded, size_t most_senders) {
   staging_.allot(std::move(primaries), demand(folded));
 
   std::optional<wire::Message> routes;
-  const uint64_t version = context_.decided().placement_version();
-  for (auto& [visitor, sender] : senders_) {
-    if (sender.offer.routes_version < version) {
-      if (!routes) routes = routes_of(context_.decided());
-      visitors_.send(visitor, *routes);
-      sender.offer.routes_version = version;
+  const uint64_t version = context_.appended().placement_version();
+  for (auto& [channel_id, sender] : senders_) {
+    if (sender.opening.routes_version < version) {
+      if (!routes) routes = routes_of(context_.appended());
+      inbound_.send(channel_id, *routes);
+      sender.opening.routes_version = version;
     }
-    update_grant(visitor, sender);
+    update_grant(channel_id, sender);
   }
   context_.stats.senders = senders_.size();
   context_.stats.staged_bytes = staging_.staged_bytes();
   context_.stats.evictions = staging_.evictions();
 }
 
-void Intake::update_grant(VisitorId visitor, Sender& sender) {
-  const uint64_t tenancy = staging_.tenancy(sender.offer.token);
-  const uint64_t version = context_.decided().placement_version();
+void Intake::update_grant(ChannelId channel_id, Sender& sender) {
+  const uint64_t tenancy = staging_.tenancy(sender.opening.token);
+  const uint64_t version = context_.appended().placement_version();
   const bool same_slot = std::exchange(sender.tenancy, tenancy) == tenancy;
   if (std::exchange(sender.placement_version, version) == version && same_slot) return;
-  const wire::Grant grant{staging_.wanted(sender.offer.token, sender.offer.shards)};
+  const wire::Grant grant{staging_.wanted(sender.opening.token, sender.opening.shards)};
   std::vector<ShardId> shards;
   for (const wire::Wanted& wanted : grant.shards) shards.push_back(wanted.shard);
   if (shards == sender.granted && (same_slot || shards.empty())) return;
   sender.granted = std::move(shards);
-  visitors_.send(visitor, grant);
+  inbound_.send(channel_id, grant);
 }
 
 void Intake::heartbeat() {
-  for (const auto& [visitor, sender] : senders_) visitors_.send_if_idle(visitor, wire::Alive{});
+  for (const auto& [channel_id, sender] : senders_)
+    inbound_.send_if_idle(channel_id, wire::Alive{});
 }
 
 }  // namespace quorra

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/wire/visitors.h"
+#include "protocol/wire/inbound_channels.h"
 #include "rank/context.h"
 #include "rank/staging.h"
 
@@ -11,14 +11,14 @@ namespace quorra {
 // The rank's side of the conversation with solvers: grants them staging, and takes their values.
 class Intake {
  public:
-  Intake(RankContext& context, Visitors& visitors)
+  Intake(RankContext& context, InboundChannels& inbound)
       : context_(context),
-        visitors_(visitors),
+        inbound_(inbound),
         staging_(context.config.layout, context.config.staging_bytes) {}
 
-  void receive(VisitorId visitor, const wire::Offer& offer);
-  void receive(VisitorId visitor, const wire::Values& values, const Buffer& bulk);
-  void forget(VisitorId visitor);
+  void receive(ChannelId channel_id, const wire::OpenStream& opening);
+  void receive(ChannelId channel_id, const wire::Values& values, const Buffer& payload);
+  void forget(ChannelId channel_id);
   // `folded`: every primary shard has folded the present proposal.
   void reconcile(bool folded, size_t most_senders);
   void heartbeat();
@@ -27,7 +27,7 @@ class Intake {
 
  private:
   struct Sender {
-    wire::Offer offer;
+    wire::OpenStream opening;
     // What its last Grant was based on.
     uint64_t tenancy = 0;
     uint64_t placement_version = 0;
@@ -37,15 +37,15 @@ class Intake {
   void follow_ledger();
   Staging::Demand demand(bool folded) const;
   void shed_senders(size_t most);
-  void update_grant(VisitorId visitor, Sender& sender);
+  void update_grant(ChannelId channel_id, Sender& sender);
 
   RankContext& context_;
-  Visitors& visitors_;
+  InboundChannels& inbound_;
   Staging staging_;
-  std::map<VisitorId, Sender> senders_;
+  std::map<ChannelId, Sender> senders_;
   Head followed_;            // the ledger from which these two come
   std::vector<Token> live_;  // sorted
-  std::vector<Token> pinned_;
+  std::vector<Token> unbuffered_;
 };
 
 }  // namespace quorra

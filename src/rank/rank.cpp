@@ -6,7 +6,7 @@
 
 #include "rank/fetcher.h"
 #include "rank/intake.h"
-#include "rank/marks.h"
+#include "rank/ledger_replica.h"
 #include "rank/reads.h"
 #include "rank/supplier.h"
 #include "rank/upkeep.h"
@@ -35,17 +35,17 @@ class RankNode : public Rank {
                  config,
                  {disk, config.study_id, config.layout.slabs()},
                  [this] {
-                   reconcile_.request(rest_between_passes(context_.decided().running().size()));
+                   reconcile_.request(rest_between_passes(context_.appended().running().size()));
                  },
                  [this] { reconcile_.request(); },
                  [this](const std::string& problem) { fail(problem); }},
         incarnation_(loop.random()),
-        marks_(context_),
-        visitors_(network, {std::bind_front(&RankNode::hear_visitor, this),
-                            [this](VisitorId visitor) {
-                              intake_.forget(visitor);
-                              supplier_.forget(visitor);
-                            }}),
+        replica_(context_),
+        inbound_(network, {std::bind_front(&RankNode::hear_inbound, this),
+                           [this](ChannelId channel_id) {
+                             intake_.forget(channel_id);
+                             supplier_.forget(channel_id);
+                           }}),
         leader_(loop, network, contacts,
                 {[this] { greet_leader(); }, std::bind_front(&RankNode::hear_leader, this)}) {
     context_.stats.staging_budget = config.staging_bytes;
@@ -53,7 +53,7 @@ class RankNode : public Rank {
       if (id < config.layout.shards()) shards_.try_emplace(id, context_, id, store);
     }
     spdlog::info("found {} shards, and a ledger of {} entries that reaches epoch {}",
-                 shards_.size(), context_.ledger.head().index, context_.decided().epoch());
+                 shards_.size(), context_.ledger.head().index, context_.appended().epoch());
     context_.changed();
   }
 
@@ -67,35 +67,36 @@ class RankNode : public Rank {
   void hear_leader(wire::Message& message) {
     context_.changed();
     if (!problem_.empty()) return;
-    std::visit(
-        Overloaded{
-            [&](const wire::Lead& lead) {
-              marks_.promise(lead.term);
-              if (std::tie(lead.term, lead.roll_call) > std::tie(lead_.term, lead_.roll_call)) {
-                lead_ = lead;
-              }
-              last_report_.clear();
-            },
-            [&](const wire::GetEntries& request) {
-              leader_.send(wire::Entries{marks_.synced_promise(),
-                                         context_.ledger.excerpt_after(request.after)});
-            },
-            [&](const wire::Entries& entries) {
-              if (marks_.follows(entries.term)) marks_.receive(entries.excerpt);
-            },
-            [&](wire::Directive& directive) { obey(directive); },
-            [&](wire::Probe& probe) {
-              upkeep_.probe(std::move(probe.ballast),
-                            [this, id = probe.id] { leader_.send(wire::Probe{id}); });
-            },
-            [](const auto&) { throw CorruptData("not a leader's message"); },
-        },
-        message);
+    std::visit(Overloaded{
+                   [&](const wire::Lead& lead) {
+                     replica_.promise(lead.term);
+                     if (std::tie(lead.term, lead.confirmation_round) >
+                         std::tie(lead_.term, lead_.confirmation_round)) {
+                       lead_ = lead;
+                     }
+                     last_report_.clear();
+                   },
+                   [&](const wire::GetEntries& request) {
+                     leader_.send(wire::Entries{replica_.synced_promise(),
+                                                context_.ledger.excerpt_after(request.after)});
+                   },
+                   [&](const wire::Entries& entries) {
+                     if (replica_.follows(entries.term)) replica_.receive(entries.excerpt);
+                   },
+                   [&](wire::Directive& directive) { obey(directive); },
+                   [&](wire::SpeedTest& speed_test) {
+                     upkeep_.speed_test(
+                         std::move(speed_test.test_payload),
+                         [this, id = speed_test.id] { leader_.send(wire::SpeedTest{id}); });
+                   },
+                   [](const auto&) { throw CorruptData("not a leader's message"); },
+               },
+               message);
   }
 
   void obey(wire::Directive& directive) {
     const wire::Directive& last = context_.directive;
-    if (!marks_.follows(directive.term) || !context_.ledger.extends(directive.published) ||
+    if (!replica_.follows(directive.term) || !context_.ledger.extends(directive.published) ||
         (directive.term == last.term && directive.sequence < last.sequence)) {
       return;
     }
@@ -116,20 +117,21 @@ class RankNode : public Rank {
     }
   }
 
-  void hear_visitor(VisitorId visitor, wire::Message& message, Buffer bulk) {
-    if (!problem_.empty()) return visitors_.dismiss(visitor);
-    std::visit(Overloaded{
-                   [&](const wire::Offer& offer) { intake_.receive(visitor, offer); },
-                   [&](const wire::Values& values) { intake_.receive(visitor, values, bulk); },
-                   [&](const wire::Alive&) { supplier_.greet(visitor); },
-                   [&](const wire::GetRecord& request) { supplier_.receive(visitor, request); },
-                   [&](const wire::GetCheckpoint& request) { supplier_.receive(visitor, request); },
-                   [&](wire::Read& read) {
-                     answer_read(context_, visitors_, shards_, visitor, std::move(read));
-                   },
-                   [](const auto&) { throw CorruptData("not a message for a rank"); },
-               },
-               message);
+  void hear_inbound(ChannelId channel_id, wire::Message& message, Buffer payload) {
+    if (!problem_.empty()) return inbound_.dismiss(channel_id);
+    std::visit(
+        Overloaded{
+            [&](const wire::OpenStream& opening) { intake_.receive(channel_id, opening); },
+            [&](const wire::Values& values) { intake_.receive(channel_id, values, payload); },
+            [&](const wire::Alive&) { supplier_.greet(channel_id); },
+            [&](const wire::GetRecord& request) { supplier_.receive(channel_id, request); },
+            [&](const wire::GetCheckpoint& request) { supplier_.receive(channel_id, request); },
+            [&](wire::Read& read) {
+              answer_read(context_, inbound_, shards_, channel_id, std::move(read));
+            },
+            [](const auto&) { throw CorruptData("not a message for a rank"); },
+        },
+        message);
   }
 
   void tick() {
@@ -141,7 +143,7 @@ class RankNode : public Rank {
     if (ticks_ % 4 == 0) {
       intake_.heartbeat();
       supplier_.heartbeat();
-      marks_.check_disk();
+      replica_.check_disk();
     }
   }
 
@@ -160,7 +162,7 @@ class RankNode : public Rank {
   }
 
   void take_up_and_drop_shards() {
-    const LedgerState& ledger = context_.decided();
+    const LedgerState& ledger = context_.appended();
     const wire::Directive& directive = context_.directive;
     const bool may_drop =
         directive.settled && directive.published.index >= ledger.placement_version();
@@ -179,7 +181,7 @@ class RankNode : public Rank {
   // A new holder starts from the newest checkpoint, so older epochs may be nowhere else. They do
   // not keep a draining rank from retiring.
   bool serves_a_pin(const Shard& shard) const {
-    const LedgerState& ledger = context_.decided();
+    const LedgerState& ledger = context_.appended();
     return !ledger.retired(context_.name()) &&
            std::ranges::any_of(context_.directive.pins, [&](Epoch pin) {
              return pin < ledger.epoch() && pin <= shard.stored() &&
@@ -192,8 +194,8 @@ class RankNode : public Rank {
     for (const auto& [id, shard] : shards_) {
       files += std::max(kFilesPerShard, shard.store()->file_count());
     }
-    return most_senders_of_rank(context_.config.descriptor_limit, context_.decided().loads().size(),
-                                files);
+    return most_senders_of_rank(context_.config.descriptor_limit,
+                                context_.appended().loads().size(), files);
   }
 
   bool has_folded() const {
@@ -231,28 +233,29 @@ class RankNode : public Rank {
         continue;
       }
       if (context_.is_primary(id)) report.folded = 0;
-      if (context_.decided().holds(context_.name(), id)) report.prepared = 0;
+      if (context_.appended().holds(context_.name(), id)) report.prepared = 0;
     }
   }
 
-  bool is_vouched() {
+  bool is_caught_up() {
     const LedgerState& published = context_.ledger.published();
     const auto me = published.members().find(context_.name());
-    vouched_ =
-        vouched_ ||
-        (me != published.members().end() && me->second.incarnation == incarnation_ &&
-         context_.ledger.extends(marks_.marked()) && marks_.marked().index >= published.index());
-    return vouched_;
+    caught_up_ =
+        caught_up_ || (me != published.members().end() && me->second.incarnation == incarnation_ &&
+                       context_.ledger.extends(replica_.persisted()) &&
+                       replica_.persisted().index >= published.index());
+    return caught_up_;
   }
 
   void report() {
     const wire::Directive& directive = context_.directive;
-    wire::Report report{.promised = marks_.synced_promise(),
-                        .roll_call = lead_.term == marks_.synced_promise() ? lead_.roll_call : 0,
-                        .sequence = marks_.follows(directive.term) ? directive.sequence : 0,
+    wire::Report report{.promised = replica_.synced_promise(),
+                        .confirmation_round =
+                            lead_.term == replica_.synced_promise() ? lead_.confirmation_round : 0,
+                        .sequence = replica_.follows(directive.term) ? directive.sequence : 0,
                         .head = context_.ledger.head(),
-                        .marked = marks_.marked(),
-                        .vouched = is_vouched(),
+                        .persisted = replica_.persisted(),
+                        .caught_up = is_caught_up(),
                         .refused = refused_,
                         .record_budget = context_.config.record_bytes,
                         .most_senders = most_senders(),
@@ -289,8 +292,8 @@ class RankNode : public Rank {
   void retire_if_drained() {
     const Ledger& ledger = context_.ledger;
     const LedgerState& published = ledger.published();
-    if (!is_vouched() || !shards_.empty() || !published.retired(context_.name()) ||
-        !ledger.decided().retired(context_.name()) ||
+    if (!is_caught_up() || !shards_.empty() || !published.retired(context_.name()) ||
+        !ledger.appended().retired(context_.name()) ||
         ledger.entry(published.index()).published < published.placement_version()) {
       return;
     }
@@ -308,18 +311,18 @@ class RankNode : public Rank {
 
   RankContext context_;
   const uint64_t incarnation_;
-  Marks marks_;
+  LedgerReplica replica_;
   Shards shards_;
-  Visitors visitors_;
-  Intake intake_{context_, visitors_};
-  Supplier supplier_{context_, visitors_, shards_};
+  InboundChannels inbound_;
+  Intake intake_{context_, inbound_};
+  Supplier supplier_{context_, inbound_, shards_};
   Fetcher fetcher_{context_, shards_};
   Upkeep upkeep_{context_, shards_};
   LeaderLink leader_;
 
   std::string problem_;
   wire::Lead lead_;  // the latest
-  bool vouched_ = false;
+  bool caught_up_ = false;
   ProposalId refused_ = 0;
   std::vector<Epoch> inherited_pins_;
   Time inherited_until_;

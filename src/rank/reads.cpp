@@ -14,7 +14,7 @@ constexpr size_t kMostQueuedBytes = 512 << 20;
 
 struct Reply {
   wire::Answer answer;
-  Buffer bulk;
+  Buffer payload;
 };
 
 // `state` is null if the slabs must be rebuilt from the recipe.
@@ -41,7 +41,7 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t
       }
       reply.answer.sizes.push_back(static_cast<uint32_t>(out.size() - start));
     }
-    reply.bulk = Buffer::copy_of(out);
+    reply.payload = Buffer::copy_of(out);
   } catch (const UserError& error) {
     reply.answer = {read.id, Status::kBadQuestion, error.what()};
   }
@@ -49,24 +49,23 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t
 
 }  // namespace
 
-void answer_read(RankContext& context, Visitors& visitors, const Shards& shards, VisitorId reader,
-                 wire::Read read) {
-  const auto refuse = [&context, &visitors, reader, id = read.id, shard = read.shard](
+void answer_read(RankContext& context, InboundChannels& inbound, const Shards& shards,
+                 ChannelId reader, wire::Read read) {
+  const auto refuse = [&context, &inbound, reader, id = read.id, shard = read.shard](
                           Status status, std::string_view why) {
-    visitors.send(
-        reader,
-        wire::Answer{id, status, fmt::format("{}, shard {}: {}", context.name(), shard, why)});
+    inbound.send(reader, wire::Answer{id, status,
+                                      fmt::format("{}, shard {}: {}", context.name(), shard, why)});
   };
   const Layout& layout = context.config.layout;
-  const LedgerState& ledger = context.decided();
+  const LedgerState& ledger = context.appended();
   if (read.shard >= layout.shards() || read.field >= layout.fields.size() ||
       read.rows > layout.shard_cells ||
       std::ranges::any_of(read.steps, [&](uint32_t step) { return step >= layout.steps; })) {
     return refuse(Status::kBadQuestion, "no such shard, field or step");
   }
-  if (visitors.queued_bytes(reader) > kMostQueuedBytes) return visitors.dismiss(reader);
+  if (inbound.queued_bytes(reader) > kMostQueuedBytes) return inbound.dismiss(reader);
   const auto found = shards.find(read.shard);
-  if (found == shards.end() || !ledger.decided(read.epoch, read.proposal)) {
+  if (found == shards.end() || !ledger.appended(read.epoch, read.proposal)) {
     return refuse(Status::kUnavailable, "it has no copy of that epoch");
   }
   const Shard& shard = found->second;
@@ -86,9 +85,9 @@ void answer_read(RankContext& context, Visitors& visitors, const Shards& shards,
       [&arithmetic = context.arithmetic, read = std::move(read), runs, state, recipe, reply] {
         compute(arithmetic, read, runs, state, *recipe, *reply);
       },
-      [&visitors, reader, reply, refuse](bool sound) {
+      [&inbound, reader, reply, refuse](bool sound) {
         if (!sound) return refuse(Status::kUnavailable, "its copy is damaged");
-        visitors.send(reader, reply->answer, {reply->bulk});
+        inbound.send(reader, reply->answer, {reply->payload});
       });
 }
 

@@ -28,15 +28,15 @@ struct Shard::Codes {
   std::atomic<uint64_t> bytes = 0;          // of all the codes, kept or not
 };
 
-bool Shard::is_decided(const StatePtr& state) const {
-  return state && context_.decided().decided(state->epoch, state->proposal);
+bool Shard::is_appended(const StatePtr& state) const {
+  return state && context_.appended().appended(state->epoch, state->proposal);
 }
 
 void Shard::reconcile() {
-  stored_ = store_->stored(context_.decided());
-  if (is_decided(prepared_)) previous_ = std::exchange(current_, std::move(prepared_));
-  if (!is_decided(previous_)) previous_.reset();
-  if (!is_decided(current_)) current_ = std::move(previous_);  // a new leader replaced its epoch
+  stored_ = store_->stored(context_.appended());
+  if (is_appended(prepared_)) previous_ = std::exchange(current_, std::move(prepared_));
+  if (!is_appended(previous_)) previous_.reset();
+  if (!is_appended(current_)) current_ = std::move(previous_);  // a new leader replaced its epoch
   if (fresh_record_.proposal != 0 && !context_.proposal()) fresh_record_ = {};
 
   const wire::Copy* order = context_.copy_order(id_);
@@ -50,7 +50,7 @@ void Shard::reconcile() {
 }
 
 void Shard::load(bool urgent) {
-  const LedgerState& ledger = context_.decided();
+  const LedgerState& ledger = context_.appended();
   std::optional<Recipe> recipe = store_->recipe(ledger, stored_);
   if (!recipe) return;
   StatePtr base;
@@ -58,7 +58,7 @@ void Shard::load(bool urgent) {
     base = current_;
     recipe->checkpoint.reset();
     std::erase_if(recipe->records,
-                  [&](const BundlePtr& record) { return record->label().epoch <= base->epoch; });
+                  [&](const SegmentPtr& record) { return record->label().epoch <= base->epoch; });
   }
   previous_ = prepared_ = nullptr;
   computing_ = true;
@@ -108,7 +108,7 @@ bool Shard::can_prepare(const Commit& proposal) const {
 
 void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs,
                     uint64_t most_record_bytes) {
-  QUORRA_CHECK(is_decided(current_));
+  QUORRA_CHECK(is_appended(current_));
   previous_ = prepared_ = nullptr;
   if (!reserves_.empty()) reserves_.pop_back();
   fresh_record_ = {};
@@ -142,11 +142,11 @@ void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs,
 void Shard::log(const StatePtr& after, const std::shared_ptr<Codes>& codes) {
   prepared_ = after;
   const uint64_t study_id = context_.config.study_id;
-  const BundleLabel label{BundleKind::kRecord, id_, after->epoch, after->proposal, after->runs};
-  std::vector<Buffer> pieces{bundle_preface(study_id, label, codes->table)};
+  const SegmentLabel label{SegmentKind::kRecord, id_, after->epoch, after->proposal, after->runs};
+  std::vector<Buffer> pieces{segment_preface(study_id, label, codes->table)};
   for (const auto& group : codes->pieces) pieces.insert(pieces.end(), group.begin(), group.end());
   fresh_record_ = {after->proposal, pieces};
-  const BundleHeader header = parse_header(study_id, pieces[0].view());
+  const SegmentHeader header = parse_header(study_id, pieces[0].view());
   context_.run(
       Lane::kCommitDisk,
       [store = store_, header, pieces, limit = log_file_limit()] {
@@ -158,10 +158,10 @@ void Shard::log(const StatePtr& after, const std::shared_ptr<Codes>& codes) {
 void Shard::append(Buffer records, RankContext::Done done) {
   const auto verify_and_append = [store = store_, &volume = context_.volume, id = id_, records,
                                   limit = log_file_limit()] {
-    std::vector<BundleHeader> headers;
+    std::vector<SegmentHeader> headers;
     for (ByteView rest = records.view(); !rest.empty();) {
-      const BundleHeader header = verify_bundle(volume.study_id, rest);
-      if (header.label.kind != BundleKind::kRecord || header.label.shard != id ||
+      const SegmentHeader header = verify_segment(volume.study_id, rest);
+      if (header.label.kind != SegmentKind::kRecord || header.label.shard != id ||
           header.sections != volume.slabs) {
         throw CorruptData("not a record of this shard");
       }
@@ -179,7 +179,7 @@ uint64_t Shard::log_file_limit() const {
 
 StatePtr Shard::published_state() const {
   for (const StatePtr& state : {current_, previous_}) {
-    if (state && context_.ledger.published().decided(state->epoch, state->proposal)) return state;
+    if (state && context_.ledger.published().appended(state->epoch, state->proposal)) return state;
   }
   return nullptr;
 }
@@ -188,7 +188,7 @@ StatePtr Shard::published_state() const {
 double Shard::log_excess() const {
   const Epoch last = checkpoint_epoch();
   const double allowed = context_.config.checkpoint_log_ratio * stagger() + (last == 0);
-  const uint32_t runs = context_.decided().at(context_.decided().epoch()).runs;
+  const uint32_t runs = context_.appended().at(context_.appended().epoch()).runs;
   const uint64_t state_bytes = context_.arithmetic.state_bytes(id_, std::max(runs, 1u));
   return double(store_->log_bytes_after(last)) / double(state_bytes) - allowed;
 }
@@ -205,7 +205,7 @@ bool Shard::checkpoint_due() const {
   if (!state || state->epoch <= last) return false;
   if (stored_ < state->epoch) return true;  // the files are damaged, but memory is not
   return log_excess() >= 0 ||
-         state->runs - context_.decided().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
+         state->runs - context_.appended().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
 }
 
 void Shard::write_checkpoint(Task done) {
@@ -213,8 +213,9 @@ void Shard::write_checkpoint(Task done) {
                       study_id = context_.config.study_id] {
     std::vector<Section> table;
     for (const Buffer& slab : state->slabs) table.push_back(Section::of(slab.view()));
-    const Buffer preface = bundle_preface(
-        study_id, {BundleKind::kCheckpoint, id, state->epoch, state->proposal, state->runs}, table);
+    const Buffer preface = segment_preface(
+        study_id, {SegmentKind::kCheckpoint, id, state->epoch, state->proposal, state->runs},
+        table);
     const ShardStore::Draft draft = store->begin_checkpoint();
     store->extend(draft, {&preface, 1});
     store->extend(draft, state->slabs);
@@ -246,7 +247,7 @@ wire::Holding Shard::holding() const {
 }
 
 Epoch Shard::checkpoint_epoch() const {
-  const BundlePtr newest = store_->checkpoint(context_.decided(), context_.decided().epoch());
+  const SegmentPtr newest = store_->checkpoint(context_.appended(), context_.appended().epoch());
   return newest ? newest->label().epoch : 0;
 }
 

@@ -21,7 +21,7 @@ class Shard {
   Shard(RankContext& context, ShardId id, std::shared_ptr<ShardStore> store)
       : context_(context), id_(id), store_(std::move(store)) {}
 
-  // Follows the ledger: takes up a prepared state once it is decided, and loads or unloads.
+  // Follows the ledger: takes up a prepared state once it is appended, and loads or unloads.
   void reconcile();
   // Whether prepare() may be called for this proposal, and has not been yet. A shard whose log is
   // overgrown waits for its checkpoint.
@@ -62,7 +62,7 @@ class Shard {
     std::atomic<bool> unwanted = false;
   };
 
-  bool is_decided(const StatePtr& state) const;
+  bool is_appended(const StatePtr& state) const;
   StatePtr published_state() const;
   void load(bool urgent);
   void log(const StatePtr& after, const std::shared_ptr<Codes>& codes);

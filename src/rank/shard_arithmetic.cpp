@@ -70,7 +70,7 @@ SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, S
                              Recipe recipe)
     : arithmetic_(arithmetic), shard_(shard), base_(std::move(base)), recipe_(std::move(recipe)) {
   if (recipe_.checkpoint) checkpoint_extents_ = recipe_.checkpoint->extents();
-  for (const BundlePtr& record : recipe_.records) record_extents_.push_back(record->extents());
+  for (const SegmentPtr& record : recipe_.records) record_extents_.push_back(record->extents());
 }
 
 Buffer SlabRebuilder::rebuild(SlabIndex index) const {
@@ -95,7 +95,7 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
     std::vector<CodedBatch> batches;
     uint32_t runs_after = runs;
     for (; next < recipe_.records.size() && runs_after - runs < kRunsPerReplay; ++next) {
-      const StoredBundle& record = *recipe_.records[next];
+      const StoredSegment& record = *recipe_.records[next];
       codes.push_back(record.read(record_extents_[next][index]));
       batches.push_back({record.label().runs - runs_after, codes.back().view()});
       runs_after = record.label().runs;

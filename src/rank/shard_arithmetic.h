@@ -10,7 +10,7 @@
 
 namespace quorra {
 
-// A shard's estimators at one epoch, decided or only proposed. Immutable once built.
+// A shard's estimators at one epoch, appended or only proposed. Immutable once built.
 struct ShardState {
   Epoch epoch = 0;
   ProposalId proposal = 0;
@@ -49,7 +49,7 @@ class ShardArithmetic {
 };
 
 // Rebuilds single slabs from the disk, or from a state in memory and the records after it.
-// Blocking. Throws CorruptData, having condemned the bundle at fault.
+// Blocking. Throws CorruptData, having condemned the segment at fault.
 class SlabRebuilder {
  public:
   // Starts from `base` if there is one, and otherwise from the recipe's checkpoint.
@@ -61,8 +61,8 @@ class SlabRebuilder {
   ShardId shard_;
   StatePtr base_;
   Recipe recipe_;
-  std::vector<StoredBundle::Extent> checkpoint_extents_;
-  std::vector<std::vector<StoredBundle::Extent>> record_extents_;
+  std::vector<StoredSegment::Extent> checkpoint_extents_;
+  std::vector<std::vector<StoredSegment::Extent>> record_extents_;
 };
 
 }  // namespace quorra

@@ -31,7 +31,7 @@ size_t StagedRun::part_of(ShardId shard) const {
   return std::ranges::lower_bound(shards_, shard) - shards_.begin();
 }
 
-void StagedRun::receive(const wire::Values& values, const Buffer& bulk) {
+void StagedRun::receive(const wire::Values& values, const Buffer& payload) {
   const ShardRange range = values.shards;
   const size_t width = layout_.value_bytes_of(values.slab);
   bool kept = false;
@@ -39,8 +39,8 @@ void StagedRun::receive(const wire::Values& values, const Buffer& bulk) {
     if (held_[part] != values.sequence) continue;
     const std::byte*& start = starts_[place(part, values.slab)];
     if (start) throw CorruptData("a slab was sent twice");
-    if (!std::exchange(kept, true)) frames_.push_back({range, bulk});
-    start = bulk.data() + layout_.cells_in({range.first, shards_[part]}) * width;
+    if (!std::exchange(kept, true)) frames_.push_back({range, payload});
+    start = payload.data() + layout_.cells_in({range.first, shards_[part]}) * width;
     whole_parts_ += ++held_[part] == layout_.slabs();
   }
 }

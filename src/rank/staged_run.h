@@ -17,8 +17,8 @@ class StagedRun {
   // Keeps what `former` has of those shards.
   StagedRun(const StagedRun& former, std::vector<ShardId> shards);
 
-  // Keeps `bulk` if it is the next slab of any part. Throws CorruptData if that has one already.
-  void receive(const wire::Values& values, const Buffer& bulk);
+  // Keeps `payload` if it is the next slab of any part. Throws CorruptData if that has one already.
+  void receive(const wire::Values& values, const Buffer& payload);
 
   // How many of the shards come before this one.
   size_t part_of(ShardId shard) const;
@@ -30,7 +30,7 @@ class StagedRun {
  private:
   struct Frame {
     ShardRange shards;
-    Buffer bulk;
+    Buffer payload;
   };
 
   size_t place(size_t part, SlabIndex slab) const { return slab * shards_.size() + part; }

@@ -25,7 +25,7 @@ void Staging::choose(const Demand& demand, size_t capacity) {
   // Only the first sealed attempts may evict others: eviction wastes what was sent.
   const size_t urgent = std::min(demand.sealed.size(), std::max<size_t>(1, capacity / 2));
   take(demand.proposed, kOnlyTenants, capacity);
-  take(demand.pinned, kAnyone, capacity);
+  take(demand.unbuffered, kAnyone, capacity);
   take(std::span(demand.sealed).first(urgent), kAnyone, capacity);
   take(demand.sealed, kOnlyTenants, capacity);
   take(demand.streaming, kOnlyTenants, capacity);
@@ -55,16 +55,16 @@ void Staging::change_primaries(std::vector<ShardId> primaries) {
   for (auto& [token, slot] : slots_) slot.run = std::make_shared<StagedRun>(*slot.run, primaries_);
 }
 
-bool Staging::receive(Token token, const wire::Values& values, const Buffer& bulk) {
+bool Staging::receive(Token token, const wire::Values& values, const Buffer& payload) {
   const ShardRange range = values.shards;
   if (range.first >= range.end || range.end > layout_.shards() || values.slab >= layout_.slabs() ||
       values.sequence >= layout_.slabs() ||
-      bulk.size() != layout_.cells_in(range) * layout_.value_bytes_of(values.slab)) {
+      payload.size() != layout_.cells_in(range) * layout_.value_bytes_of(values.slab)) {
     throw CorruptData("values that do not fit the study");
   }
   const auto found = slots_.find(token);
   if (found == slots_.end() || found->second.run->whole()) return false;
-  found->second.run->receive(values, bulk);
+  found->second.run->receive(values, payload);
   return found->second.run->whole();
 }
 

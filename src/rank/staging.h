@@ -18,7 +18,7 @@ class Staging {
   // at their head gets a slot everywhere.
   struct Demand {
     std::vector<Token> proposed;
-    std::vector<Token> pinned;
+    std::vector<Token> unbuffered;
     std::vector<Token> sealed;
     std::vector<Token> streaming;  // oldest first
     // The proposal's, in place of `proposed`, once they have been folded. They are needed again
@@ -32,7 +32,7 @@ class Staging {
   void allot(std::vector<ShardId> primaries, const Demand& demand);
   // Throws CorruptData if the values do not fit their description. Ignores what was not granted.
   // Returns whether the attempt has just become whole.
-  bool receive(Token token, const wire::Values& values, const Buffer& bulk);
+  bool receive(Token token, const wire::Values& values, const Buffer& payload);
 
   // Different each time that an attempt is given a slot; 0 if it has none.
   uint64_t tenancy(Token token) const;

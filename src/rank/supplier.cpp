@@ -12,42 +12,43 @@ constexpr size_t kMostReaders = 4;
 
 }  // namespace
 
-void Supplier::receive(VisitorId visitor, const wire::GetRecord& request) {
-  if (request.shard >= context_.decided().shards()) throw CorruptData("no such shard");
-  auto& waiting = waiting_[visitor];
+void Supplier::receive(ChannelId channel_id, const wire::GetRecord& request) {
+  if (request.shard >= context_.appended().shards()) throw CorruptData("no such shard");
+  auto& waiting = waiting_[channel_id];
   waiting.erase(request.shard);
-  if (!answer(visitor, request)) waiting[request.shard] = request;
+  if (!answer(channel_id, request)) waiting[request.shard] = request;
 }
 
 void Supplier::reconcile() {
-  for (auto& [visitor, waiting] : waiting_) {
-    std::erase_if(waiting, [&, id = visitor](const auto& each) { return answer(id, each.second); });
+  for (auto& [channel_id, waiting] : waiting_) {
+    std::erase_if(waiting,
+                  [&, id = channel_id](const auto& each) { return answer(id, each.second); });
   }
 }
 
-bool Supplier::answer(VisitorId visitor, const wire::GetRecord& request) {
+bool Supplier::answer(ChannelId channel_id, const wire::GetRecord& request) {
   if (const auto found = shards_.find(request.shard); found != shards_.end()) {
     const Shard& shard = found->second;
     if (request.proposal != 0 && shard.fresh_record().proposal == request.proposal) {
-      visitors_.send(visitor, wire::Record{shard.id(), shard.checkpoint_epoch()},
-                     shard.fresh_record().pieces);
+      inbound_.send(channel_id, wire::Record{shard.id(), shard.checkpoint_epoch()},
+                    shard.fresh_record().pieces);
       return true;
     }
-    if (BundlePtr record = shard.store()->record(request.epoch, request.proposal)) {
-      send_from_log(visitor, shard, std::move(record));
+    if (SegmentPtr record = shard.store()->record(request.epoch, request.proposal)) {
+      send_from_log(channel_id, shard, std::move(record));
       return true;
     }
   }
-  if (request.epoch > context_.decided().epoch()) return false;
-  visitors_.send(visitor, not_held(request.shard));
+  if (request.epoch > context_.appended().epoch()) return false;
+  inbound_.send(channel_id, not_held(request.shard));
   return true;
 }
 
-void Supplier::send_from_log(VisitorId visitor, const Shard& shard, BundlePtr first) {
-  const LedgerState& ledger = context_.decided();
-  std::vector<BundlePtr> records{first};
+void Supplier::send_from_log(ChannelId channel_id, const Shard& shard, SegmentPtr first) {
+  const LedgerState& ledger = context_.appended();
+  std::vector<SegmentPtr> records{first};
   uint64_t bytes = first->bytes();
-  for (BundlePtr& next : shard.store()->records(ledger, first->label().epoch, ledger.epoch())) {
+  for (SegmentPtr& next : shard.store()->records(ledger, first->label().epoch, ledger.epoch())) {
     if ((bytes += next->bytes()) > kTransferBytes) break;
     records.push_back(std::move(next));
   }
@@ -60,20 +61,20 @@ void Supplier::send_from_log(VisitorId visitor, const Shard& shard, BundlePtr fi
           (*pieces)[i] = records[i]->read_whole();
         }
       },
-      [this, visitor, pieces, reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
+      [this, channel_id, pieces, reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
         pieces->erase(std::ranges::find_if(*pieces, &Buffer::empty), pieces->end());  // damaged
-        if (pieces->empty()) return visitors_.send(visitor, not_held(reply.shard));
-        visitors_.send(visitor, reply, *pieces);
+        if (pieces->empty()) return inbound_.send(channel_id, not_held(reply.shard));
+        inbound_.send(channel_id, reply, *pieces);
       });
 }
 
-void Supplier::receive(VisitorId visitor, const wire::GetCheckpoint& request) {
+void Supplier::receive(ChannelId channel_id, const wire::GetCheckpoint& request) {
   const auto shard = shards_.find(request.shard);
-  const BundlePtr file = shard == shards_.end()
-                             ? nullptr
-                             : shard->second.store()->checkpoint(context_.decided(), request.epoch);
+  const SegmentPtr file = shard == shards_.end() ? nullptr
+                                                 : shard->second.store()->checkpoint(
+                                                       context_.appended(), request.epoch);
   if (!file || file->label().epoch != request.epoch || request.offset >= file->bytes()) {
-    return visitors_.send(visitor, not_held(request.shard));
+    return inbound_.send(channel_id, not_held(request.shard));
   }
   const auto part = std::make_shared<Buffer>();
   context_.run(
@@ -83,11 +84,11 @@ void Supplier::receive(VisitorId visitor, const wire::GetCheckpoint& request) {
         if (verify && !file->verify()) throw CorruptData("a damaged checkpoint");
         *part = file->read_part(offset, std::min(kTransferBytes, file->bytes() - offset));
       },
-      [this, visitor, request, part, bytes = file->bytes()](bool sound) {
-        if (!sound) return visitors_.send(visitor, not_held(request.shard));
-        visitors_.send(visitor,
-                       wire::CheckpointPart{request.shard, request.epoch, request.offset, bytes},
-                       {*part});
+      [this, channel_id, request, part, bytes = file->bytes()](bool sound) {
+        if (!sound) return inbound_.send(channel_id, not_held(request.shard));
+        inbound_.send(channel_id,
+                      wire::CheckpointPart{request.shard, request.epoch, request.offset, bytes},
+                      {*part});
       });
 }
 
@@ -97,7 +98,8 @@ wire::NotHeld Supplier::not_held(ShardId shard) const {
 }
 
 void Supplier::heartbeat() {
-  for (const auto& [visitor, waiting] : waiting_) visitors_.send_if_idle(visitor, wire::Alive{});
+  for (const auto& [channel_id, waiting] : waiting_)
+    inbound_.send_if_idle(channel_id, wire::Alive{});
 }
 
 }  // namespace quorra

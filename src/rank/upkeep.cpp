@@ -5,9 +5,9 @@
 namespace quorra {
 namespace {
 
-constexpr char kProbeFile[] = "probe";
+constexpr char kSpeedTestFile[] = "probe";
 constexpr double kScrubBytesPerSecond = 8e6;
-constexpr int kProbePasses = 256;
+constexpr int kSpeedTestPasses = 256;
 
 // The shard after `last`, going round.
 Shard& next_after(Shards& shards, ShardId& last) {
@@ -20,7 +20,7 @@ Shard& next_after(Shards& shards, ShardId& last) {
 }  // namespace
 
 Upkeep::Upkeep(RankContext& context, Shards& shards) : context_(context), shards_(shards) {
-  context.volume.disk.remove(kProbeFile);  // left by a crash
+  context.volume.disk.remove(kSpeedTestFile);  // left by a crash
 }
 
 void Upkeep::reconcile() {
@@ -38,16 +38,16 @@ void Upkeep::tend() {
   scrub_next();
 }
 
-void Upkeep::probe(Bytes ballast, Task done) {
+void Upkeep::speed_test(Bytes test_payload, Task done) {
   if (std::exchange(probing_, true)) return;
-  const auto work = [&disk = context_.volume.disk, ballast = std::move(ballast)] {
+  const auto work = [&disk = context_.volume.disk, test_payload = std::move(test_payload)] {
     uint64_t digest = 0;
-    for (int pass = 0; pass < kProbePasses; ++pass) digest = checksum(ballast, digest);
-    const std::shared_ptr<File> file = disk.create(kProbeFile);
-    const ByteView pieces[] = {ballast, std::as_bytes(std::span(&digest, 1))};
+    for (int pass = 0; pass < kSpeedTestPasses; ++pass) digest = checksum(test_payload, digest);
+    const std::shared_ptr<File> file = disk.create(kSpeedTestFile);
+    const ByteView pieces[] = {test_payload, std::as_bytes(std::span(&digest, 1))};
     file->append(pieces);
     file->sync();
-    disk.remove(kProbeFile);
+    disk.remove(kSpeedTestFile);
   };
   context_.run(Lane::kCommitDisk, work, [this, done](bool) {
     probing_ = false;

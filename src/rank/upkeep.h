@@ -13,8 +13,8 @@ class Upkeep {
   void tend();
   // Tends as soon as an epoch is published, since that is when checkpoints fall due.
   void reconcile();
-  // Does the work of a wire::Probe, unless it is still at the last one.
-  void probe(Bytes ballast, Task done);
+  // Does the work of a wire::SpeedTest, unless it is still at the last one.
+  void speed_test(Bytes test_payload, Task done);
 
  private:
   void checkpoint_next();

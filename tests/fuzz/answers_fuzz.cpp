@@ -1,5 +1,5 @@
 // Whatever a coordinator answers to a command or to an export, it is refused or can be used.
-#include "api/client/answers.h"
+#include "api/client/decoding.h"
 #include "cli/report/progress.h"
 #include "cli/report/status.h"
 #include "cli/report/summary.h"

@@ -13,7 +13,7 @@ namespace {
 using namespace query;
 
 // A line is the route's letter, then a target, a space and a body.
-const std::map<char, void (*)(Gateway&, const CallPtr&)> kRoutes = {
+const std::map<char, void (*)(RouteContext&, const CallPtr&)> kRoutes = {
     {'a', get_attempts}, {'c', post_claims}, {'d', post_drain},   {'e', get_epochs},
     {'f', post_fences},  {'m', get_metrics}, {'n', get_snapshot}, {'p', post_retries},
     {'r', get_runs},     {'s', get_status},  {'t', post_settings}};
@@ -22,10 +22,10 @@ const std::map<char, void (*)(Gateway&, const CallPtr&)> kRoutes = {
 class EagerCoordinator final : public Coordinator {
  public:
   EagerCoordinator() : ledger_(small_catalogue().layout.shards()) {
-    ledger_.append({1, {Settings{6, 3, 2}, Enlist{{"a"}}, Enlist{{"b"}}, Enlist{{"c"}}}});
+    ledger_.append({1, {Settings{6, 3, 2}, Register{{"a"}}, Register{{"b"}}, Register{{"c"}}}});
   }
 
-  void read(Reader reader) override { reader(&ledger_.decided()); }
+  void read(Reader reader) override { reader(&ledger_.appended()); }
   void submit(std::vector<Operation> operations, Reader reader) override {
     ledger_.append({1, std::move(operations)});
     read(std::move(reader));
@@ -41,7 +41,7 @@ class EagerCoordinator final : public Coordinator {
   Ledger ledger_;
 };
 
-void ask(Gateway& gateway, std::string_view line) try {
+void ask(RouteContext& context, std::string_view line) try {
   if (line.empty() || !kRoutes.contains(line[0])) return;
   const auto [target, body] = http::cut(line.substr(1), ' ');
   http::Request request{.body = std::string(body)};
@@ -51,7 +51,7 @@ void ask(Gateway& gateway, std::string_view line) try {
   };
   const auto call = std::make_shared<Call>(request, check);
   call->argument = request.path.substr(request.path.rfind('/') + 1);
-  call->attempt([&] { kRoutes.at(line[0])(gateway, call); });
+  call->attempt([&] { kRoutes.at(line[0])(context, call); });
   call->reply(Json{});  // it may be waiting for news
 } catch (const http::Error&) {
 }
@@ -61,8 +61,8 @@ void ask(Gateway& gateway, std::string_view line) try {
 void fuzz(ByteView input) {
   OsLoop loop;
   EagerCoordinator coordinator;
-  Gateway gateway(small_catalogue(), {"study", "secret"}, loop, coordinator, [] {});
-  for (const std::string_view line : http::split(text_of(input), '\n')) ask(gateway, line);
+  RouteContext context(small_catalogue(), {"study", "secret"}, loop, coordinator, [] {});
+  for (const std::string_view line : http::split(text_of(input), '\n')) ask(context, line);
 }
 
 std::vector<Bytes> fuzz_seeds() {

@@ -1,15 +1,15 @@
 // One file of a study's directory is replaced. What reads it refuses it, or carries on. An
-// invitation holds a roster's notices, as gossip does.
+// invitation holds a roster's items, as gossip does.
 #include "study/directory/directory.h"
 
 #include "cli/operate/invitation.h"
-#include "cluster/roster/staffing.h"
+#include "cluster/roster/assignment.h"
 #include "harness.h"
 #include "launcher/ending.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
 #include "study/directory/contacts.h"
-#include "study/directory/witness.h"
+#include "study/directory/high_water_mark.h"
 
 namespace quorra {
 namespace {
@@ -36,13 +36,13 @@ fs::path make_directory() {
   const StudyDirectory directory = StudyDirectory::create(fresh_folder() / "study", study);
   FileContacts(directory.path()).announce("a", "a:1", "http://a:2");
   write_ending(directory.path(), {});
-  StudyRoster roster(directory);
-  roster.set(Tenure{Tenure::Kind::kUp});
+  Roster roster(directory);
+  roster.set(ServerMode{ServerMode::Kind::kUp});
   roster.set(StudyTexts{study.text});
   roster.set_applied({});
-  roster.set(Duty{"rank-0", Role::kRank, {"a"}});
-  roster.set("rank-0", Presence{"a:3"});
-  roster.set(Duty{"supervisor-a", Role::kSupervisor, {"a"}});
+  roster.set(NodeSpec{"rank-0", Role::kRank, {"a"}});
+  roster.set("rank-0", NodeStatus{"a:3"});
+  roster.set(NodeSpec{"supervisor-a", Role::kSupervisor, {"a"}});
   write_invitation(directory, directory.path() / "invitation");
   return directory.path();
 }
@@ -58,14 +58,14 @@ Bytes resealed_identity(ByteView contents) {
 void read_everything(const fs::path& path) {
   const StudyDirectory directory(path);
   FileContacts(path).urls();
-  FileWitness(directory, "a").read();
+  FileHighWaterMark(directory, "a").read();
   directory.earlier_timelines();
   read_ending(path);
-  StudyRoster roster(directory);
+  Roster roster(directory);
   roster.wants("a");
   roster.study_texts();
   roster.applied_settings();
-  for (const Duty& duty : roster.on_duty({})) roster.presence(duty.name);
+  for (const NodeSpec& spec : roster.wanted_nodes({})) roster.node_status(spec.name);
   add_node(roster, Role::kRank, {"a"}, true);
 }
 

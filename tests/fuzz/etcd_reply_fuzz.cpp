@@ -1,6 +1,6 @@
 // Whatever answers at etcd's address, its reply is either understood or refused.
 #include "harness.h"
-#include "platform/etcd/gateway_json.h"
+#include "platform/etcd/client_json.h"
 
 namespace quorra {
 

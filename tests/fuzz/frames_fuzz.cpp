@@ -28,11 +28,11 @@ void fuzz(ByteView input) {
   for (ByteView rest = decoder.rest(); !rest.empty();) {
     ByteView read = rest.first(std::min(step, rest.size()));
     rest = rest.subspan(read.size());
-    const size_t in_place = std::min(read.size(), reader.bulk_gap().size());
-    std::copy_n(read.data(), in_place, reader.bulk_gap().data());
+    const size_t in_place = std::min(read.size(), reader.payload_gap().size());
+    std::copy_n(read.data(), in_place, reader.payload_gap().data());
     reader.filled(in_place);
     read = read.subspan(in_place);
-    while (auto frame = reader.next(read)) queue.push(frame->head, {frame->bulk});
+    while (auto frame = reader.next(read)) queue.push(frame->head, {frame->payload});
     QUORRA_CHECK(read.empty());
   }
   QUORRA_CHECK(text_of(decoder.rest()).starts_with(text_of(drain(queue, step))));

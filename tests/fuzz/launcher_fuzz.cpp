@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include "api/client/answers.h"
+#include "api/client/decoding.h"
 #include "harness.h"
 #include "launcher/launcher.h"
 #include "launcher/slurm_scheduler.h"

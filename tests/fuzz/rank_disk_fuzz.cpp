@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "harness.h"
-#include "rank/store/mark_file.h"
+#include "rank/store/ledger_file.h"
 #include "sim/simulated_study.h"
 
 namespace quorra {
@@ -12,9 +12,9 @@ using simulated::SimulatedDisk;
 using simulated::SimulatedStudy;
 
 struct Input {
-  std::vector<Bytes> files;            // in place of the real ones, in order
-  std::optional<MarkFile::Mark> mark;  // is appended with a good checksum
-  QUORRA_FIELDS(files, mark)
+  std::vector<Bytes> files;                  // in place of the real ones, in order
+  std::optional<LedgerFile::Update> update;  // is appended with a good checksum
+  QUORRA_FIELDS(files, update)
 };
 
 constexpr simulated::Shape kShape{.ranks = 1,
@@ -47,13 +47,13 @@ void fuzz(ByteView bytes) {
   }
   study.checker.harm(rank);
   rank.swap_disk(image);
-  if (input.mark) {
+  if (input.update) {
     Ledger ledger(kShape.shards);
-    MarkFile(rank.disk(), simulated::kStudyId, rank.name(), ledger).write(*input.mark);
+    LedgerFile(rank.disk(), simulated::kStudyId, rank.name(), ledger).write(*input.update);
   }
   rank.start();
   study.world.run_for(300ms);
-  if (!input.mark) study.try_read(view);
+  if (!input.update) study.try_read(view);
 }
 
 std::vector<Bytes> fuzz_seeds() {
@@ -63,8 +63,8 @@ std::vector<Bytes> fuzz_seeds() {
   for (const auto& [name, contents] : study.ranks[0].disk().image())
     whole.files.push_back(contents);
   Ledger ledger(kShape.shards);
-  MarkFile::read(whole.files.front(), simulated::kStudyId, study.ranks[0].name(), ledger);
-  return {encode(whole), encode(Input{{{}}, MarkFile::Mark{1, ledger.excerpt_after({})}})};
+  LedgerFile::read(whole.files.front(), simulated::kStudyId, study.ranks[0].name(), ledger);
+  return {encode(whole), encode(Input{{{}}, LedgerFile::Update{1, ledger.excerpt_after({})}})};
 }
 
 }  // namespace quorra

@@ -21,7 +21,7 @@ void play(const std::function<void(uint16_t number, Bytes& head)>& tamper) try {
   study.ranks[1].swap_disk({});
   study.coordinators[0].start();
   study.start_all();
-  study.launch(2, {.pinned = true});
+  study.launch(2, {.unbuffered = true});
   study.world.run_for(1200ms);
   if (const auto view = study.try_view(1ms, 1s)) study.try_read(*view);
 } catch (const simulated::Violation&) {

@@ -1,7 +1,7 @@
 #include "sim/autopsy.h"
 
 #include "coordinator/log/etcd_value.h"
-#include "rank/store/mark_file.h"
+#include "rank/store/ledger_file.h"
 #include "rank/store/shard_store.h"
 
 namespace quorra::simulated {
@@ -31,17 +31,17 @@ Autopsy::Autopsy(const Cluster& cluster, Scope scope)
     SimulatedDisk& copy = copies.try_emplace(rank.name(), scratch).first->second;
     copy.restore(scope == Scope::kPresent ? rank.disk().image() : rank.disk().durable_image());
     Ledger marks(cluster.layout.shards());
-    const MarkFile file(copy, kStudyId, rank.name(), marks);
+    const LedgerFile file(copy, kStudyId, rank.name(), marks);
     heads_[rank.name()] = marks.head();
-    for (const Electorate& electorate : marks.electorates()) {
-      voters_known_to_[rank.name()].insert(electorate.voters.begin(), electorate.voters.end());
+    for (const VoterSet& voter_set : marks.voter_sets()) {
+      voters_known_to_[rank.name()].insert(voter_set.voters.begin(), voter_set.voters.end());
     }
     if (is_newer(marks.head(), ledger_.head())) ledger_ = std::move(marks);
   }
   for (auto& [name, copy] : copies) {
     Volume volume{copy, kStudyId, cluster.layout.slabs()};
     for (const auto& [shard, store] : ShardStore::recover(volume)) {
-      stored_[{name, shard}] = store->stored(ledger_.decided());
+      stored_[{name, shard}] = store->stored(ledger_.appended());
     }
   }
 }
@@ -52,7 +52,7 @@ bool Autopsy::holds(const RankName& rank, ShardId shard, Epoch epoch) const {
 }
 
 bool Autopsy::fully_replicated() const {
-  const LedgerState& state = ledger_.decided();
+  const LedgerState& state = ledger_.appended();
   for (ShardId shard = 0; shard < state.shards(); ++shard) {
     if (state.holders(shard).size() < replicas_) return false;
     for (const RankName& rank : state.holders(shard)) {
@@ -62,33 +62,35 @@ bool Autopsy::fully_replicated() const {
   return true;
 }
 
-bool Autopsy::marks_sound(const RankName& rank) const { return heads_.at(rank) == ledger_.head(); }
+bool Autopsy::ledger_file_sound(const RankName& rank) const {
+  return heads_.at(rank) == ledger_.head();
+}
 
 bool Autopsy::votes(const RankName& rank) const {
   return ledger_.head().index == 0 ||
-         std::ranges::any_of(ledger_.decided().loads(), [&](const auto& holder) {
+         std::ranges::any_of(ledger_.appended().loads(), [&](const auto& holder) {
            return holder.first == rank || !voters_known_to_.contains(holder.first) ||
                   voters_known_to_.at(holder.first).contains(rank);
          });
 }
 
-// An epoch counts once it is decided. If every copy of its record is then lost, the disks and etcd
+// An epoch counts once it is appended. If every copy of its record is then lost, the disks and etcd
 // are just as they would be had it been acknowledged first, so no leader may go on without it.
 std::set<RankName> Autopsy::missing(uint64_t published) const {
   std::set<RankName> names;
-  const LedgerState& state = ledger_.decided();
+  const LedgerState& state = ledger_.appended();
   for (ShardId shard = 0; shard < state.shards(); ++shard) {
     const auto has_copy = [&](const auto& rank) { return holds(rank.first, shard, state.epoch()); };
     if (std::ranges::any_of(heads_, has_copy)) continue;
     names.insert(state.holders(shard).begin(), state.holders(shard).end());
   }
-  for (const Electorate& electorate : ledger_.electorates()) {
-    if (electorate.from > std::max(published, ledger_.published().index())) break;
-    std::set<RankName> blank;
-    for (const RankName& voter : electorate.voters) {
-      if (heads_.at(voter).index == 0) blank.insert(voter);
+  for (const VoterSet& voter_set : ledger_.voter_sets()) {
+    if (voter_set.from > std::max(published, ledger_.published().index())) break;
+    std::set<RankName> empty;
+    for (const RankName& voter : voter_set.voters) {
+      if (heads_.at(voter).index == 0) empty.insert(voter);
     }
-    if (blank.size() >= electorate.quorum(replicas_)) names.merge(blank);
+    if (empty.size() >= voter_set.quorum(replicas_)) names.merge(empty);
   }
   return names;
 }

@@ -22,11 +22,11 @@ class Autopsy {
   // Whether every shard has `replicas` holders, each of which has the last epoch.
   bool fully_replicated() const;
   // Whether the rank's own ledger is the newest.
-  bool marks_sound(const RankName& rank) const;
+  bool ledger_file_sound(const RankName& rank) const;
   // Whether a takeover that adopts any present holder's ledger might ask for the rank's vote.
   bool votes(const RankName& rank) const;
   // The ranks whose directories the study cannot do without: the holders of each shard that no disk
-  // can rebuild, and the blank voters of a published entry, if they make up a quorum.
+  // can rebuild, and the empty voters of a published entry, if they make up a quorum.
   // `published` is the last entry that the caller knows to be so.
   std::set<RankName> missing(uint64_t published) const;
 

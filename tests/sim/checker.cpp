@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "estimator/reference.h"
-#include "rank/store/mark_file.h"
+#include "rank/store/ledger_file.h"
 #include "sim/autopsy.h"
 
 namespace quorra::simulated {
@@ -58,7 +58,7 @@ void Checker::overhear(const Node& from, ByteView head) {
 }
 
 void Checker::check_report(const Node& from, const wire::Report& report) {
-  if (report.vouched) vouched_[from.address()] = from.process();
+  if (report.caught_up) caught_up_[from.address()] = from.process();
   const uint64_t one_run = cluster_.layout.run_bytes({0, cluster_.layout.shards()});
   require(report.stats.staged_bytes <= std::max(cluster_.shape.staging_bytes(), one_run),
           "bounded staging", "{} has staged {} bytes", from.address(), report.stats.staged_bytes);
@@ -69,9 +69,9 @@ void Checker::check_durable(Epoch epoch) {
   acknowledged_ = epoch;
   if (harmed_.size() >= cluster_.shape.replicas) return;
   const Autopsy disks(cluster_);
-  require(disks.ledger().decided().epoch() >= epoch || !harmed_.empty(), "durable when shown",
+  require(disks.ledger().appended().epoch() >= epoch || !harmed_.empty(), "durable when shown",
           "no rank has synced the entry of epoch {}", epoch);
-  if (disks.ledger().decided().epoch() < epoch) return;
+  if (disks.ledger().appended().epoch() < epoch) return;
   for (ShardId shard = 0; shard < cluster_.layout.shards(); ++shard) {
     const auto copies = std::ranges::count_if(cluster_.ranks, [&](const RankMachine& rank) {
       return harmed_.contains(rank.name()) || disks.holds(rank.name(), shard, epoch);
@@ -136,7 +136,7 @@ void Checker::shown(const LedgerState& ledger, const Floor& floor) {
 void Checker::check_manifest(const LedgerState& ledger) {
   for (Epoch epoch = 1; epoch <= ledger.epoch(); ++epoch) {
     if (epoch == epochs_.size()) epochs_.push_back(ledger.at(epoch));
-    require(ledger.decided(epoch, epochs_[epoch].proposal), "one manifest", "epoch {} has changed",
+    require(ledger.appended(epoch, epochs_[epoch].proposal), "one manifest", "epoch {} has changed",
             epoch);
   }
   std::set<RunId> seen;
@@ -206,7 +206,7 @@ void Checker::forgive_repaired_disks() {
     const auto [process, time] = last_harm_[rank.name()];
     if (process == node.process() && cluster_.world.now() < time + 1s) continue;
     const bool caught_up =
-        vouched_[node.address()] == node.process() && disks.marks_sound(rank.name());
+        caught_up_[node.address()] == node.process() && disks.ledger_file_sound(rank.name());
     // One that returns could still vouch for an old ledger, in which it is a voter.
     const bool gone = rank.gone() && !disks.votes(rank.name());
     if (caught_up || gone) harmed_.erase(rank.name());
@@ -218,7 +218,7 @@ std::string Checker::untidiness() const {
   if (!disks.fully_replicated()) return "a copy is missing";
   if (disks.ledger().head().index < index_) return "no disk has all of the ledger";
   const Layout& layout = cluster_.layout;
-  const LedgerState& ledger = disks.ledger().decided();
+  const LedgerState& ledger = disks.ledger().appended();
   const auto runs = static_cast<uint32_t>(manifest_.size());
   uint64_t state = 0;
   for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
@@ -229,9 +229,9 @@ std::string Checker::untidiness() const {
   const double allowance = (cluster_.shape.checkpoint_log_ratio + 3) * double(state + 1024);
   for (const RankMachine& rank : cluster_.ranks) {
     if (!rank.node().running()) continue;
-    if (!disks.marks_sound(rank.name())) return rank.name() + " lacks part of the ledger";
+    if (!disks.ledger_file_sound(rank.name())) return rank.name() + " lacks part of the ledger";
     auto files = rank.disk().image();
-    files.erase(MarkFile::kName);
+    files.erase(LedgerFile::kName);
     uint64_t bytes = 0;
     for (const auto& [name, contents] : files) bytes += contents.size();
     const uint32_t held = ledger.loads().contains(rank.name()) ? ledger.loads().at(rank.name()) : 0;

@@ -32,7 +32,7 @@ class Checker {
 
   void started(Token token, RunId run);
   void sealed(Token token) { attempts_.at(token).sealed = true; }
-  // The attempt is pinned, or its own machine was at fault, so it may be fenced.
+  // The attempt is unbuffered, or its own machine was at fault, so it may be fenced.
   void excuse(Token token) { attempts_.at(token).excused = true; }
   void admitted(Token token) { attempts_.at(token).admitted = true; }
   void told(Token token, const wire::Outcome& outcome);
@@ -83,7 +83,7 @@ class Checker {
   Epoch acknowledged_ = 0;
   std::set<RankName> harmed_;
   std::map<RankName, std::pair<uint64_t, Time>> last_harm_;  // to which process, and when
-  std::map<Address, uint64_t> vouched_;  // the last process there that said it was
+  std::map<Address, uint64_t> caught_up_;  // the last process there that said it was
   std::map<std::tuple<Epoch, ShardId, SlabIndex>, Bytes> expected_;
 };
 

@@ -78,7 +78,7 @@ void CoordinatorMachine::start() {
   const Shape& shape = cluster_.shape;
   node_.start([&] {
     auto coordinator = start_coordinator(
-        node_, node_, *store_, cluster_.witness,
+        node_, node_, *store_, cluster_.high_water_mark,
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
          .layout = cluster_.layout,
          .replicas = shape.replicas,
@@ -97,7 +97,7 @@ void CoordinatorMachine::call(std::function<void(Coordinator&)> task) {
 }
 
 Cluster::Cluster(const Shape& study) : shape(study), layout(study.layout()), world(study.seed) {
-  if (!shape.witnessed) witness.ceiling = 1;
+  if (!shape.witnessed) high_water_mark.ceiling = 1;
   while (coordinators.size() < shape.coordinators) {
     coordinators.emplace_back(*this, fmt::format("coordinator-{}", coordinators.size())).start();
     contacts.addresses.push_back(coordinators.back().node().address());

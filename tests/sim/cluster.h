@@ -93,7 +93,7 @@ class Cluster {
   Fabric fabric{world};
   Etcd etcd{world};
   SimulatedContacts contacts;
-  SimulatedWitness witness;
+  SimulatedHighWaterMark high_water_mark;
   std::deque<RankMachine> ranks;
   std::deque<CoordinatorMachine> coordinators;
   std::deque<Node> nodes;  // last, so that processes end before what they use

@@ -21,8 +21,8 @@ Nemesis::Nemesis(SimulatedStudy& study, Workload& workload, Temper temper)
     gap_ = 4s;
   }
   study.fabric.on_send = [this, next = study.fabric.on_send](const Node& from, const Address& to,
-                                                             ByteView head, const Buffer& bulk) {
-    next(from, to, head, bulk);
+                                                             ByteView head, const Buffer& payload) {
+    next(from, to, head, payload);
     strike_on_message(from);
   };
   world_.after(world_.around(gap_), [this] { waiting_for_message_ = true; });

@@ -30,9 +30,9 @@ void SimulatedStudy::complete_runs(RunId first, RunId end) {
   }
 }
 
-std::optional<View> SimulatedStudy::try_view(Duration patience, Duration pin) {
+std::optional<View> SimulatedStudy::try_view(Duration timeout, Duration pin) {
   const auto view = std::make_shared<std::optional<View>>();
-  for (const Time deadline = world.now() + patience; !*view && world.now() < deadline;) {
+  for (const Time deadline = world.now() + timeout; !*view && world.now() < deadline;) {
     viewer.view(pin, [view](const View& shown) { *view = shown; });
     world.run_until([&] { return view->has_value(); }, 500ms);
   }
@@ -91,8 +91,8 @@ RunState SimulatedStudy::state_of(RunId run) {
 }
 
 void SimulatedStudy::await(const std::string& what, const std::function<bool()>& condition,
-                           Duration patience) {
-  if (world.run_until(condition, patience)) return;
+                           Duration timeout) {
+  if (world.run_until(condition, timeout)) return;
   throw Violation("progress", fmt::format("waited in vain for {}. {}", what, complaint()));
 }
 

@@ -24,8 +24,8 @@ class SimulatedStudy : public Cluster {
   // Runs `first` up to but not including `end`, one after another, each to its acknowledgment.
   void complete_runs(RunId first, RunId end);
 
-  // Nothing, if no coordinator shows the ledger within `patience`.
-  std::optional<View> try_view(Duration patience, Duration pin = {});
+  // Nothing, if no coordinator shows the ledger within `timeout`.
+  std::optional<View> try_view(Duration timeout, Duration pin = {});
   // Every map of the view, from whichever holders have it. Nothing if some shard cannot be had.
   std::optional<Snapshot> try_read(const View& view);
   // The newest maps. It tries again until it has them.
@@ -36,7 +36,7 @@ class SimulatedStudy : public Cluster {
   RunState state_of(RunId run);
 
   void await(const std::string& what, const std::function<bool()>& condition,
-             Duration patience = 60s);
+             Duration timeout = 60s);
   // Until every copy is whole, no disk keeps more than it should, and no rank is slowed or
   // restarting.
   void await_rest();

@@ -47,7 +47,7 @@ Workload::Options random_load(SimulatedStudy& study, Duration stormy) {
   return {.concurrency = concurrency,
           .step_time = stormy * concurrency / (shape.runs * shape.steps * 3),
           .claims = world.chance(0.5),
-          .pinned_share = world.chance(0.2) ? 0.4 : 0};
+          .unbuffered_share = world.chance(0.2) ? 0.4 : 0};
 }
 
 Nemesis::Temper random_temper(SimulatedStudy& study) {

@@ -28,10 +28,10 @@ Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
       token_(cluster.world.random() | 1) {
   options_.senders = std::min(options.senders, cluster.layout.shards());
   checker.started(token_, run);
-  if (options.pinned) checker.excuse(token_);
+  if (options.unbuffered) checker.excuse(token_);
   link_.emplace(
       node_, node_, cluster.contacts,
-      wire::Attach{{run, token_, options.claim, options.pinned}, options_.senders},
+      wire::Attach{{run, token_, options.claim, options.unbuffered}, options_.senders},
       AttemptLink::Handlers{[this](const wire::Admitted& admitted) { begin(admitted.routes); },
                             [this](const wire::Routes& routes) { senders_.front().follow(routes); },
                             [this](const wire::Outcome& outcome) { end(outcome); }});
@@ -42,7 +42,7 @@ void Solver::begin(const wire::Routes& routes) {
   const Layout& layout = cluster_.layout;
   for (uint32_t part = 0; part < options_.senders; ++part) {
     Sender::Options options{token_, layout.block(part, options_.senders)};
-    if (options_.pinned) options.keep_bytes = layout.run_bytes(options.block) / layout.slabs();
+    if (options_.unbuffered) options.keep_bytes = layout.run_bytes(options.block) / layout.slabs();
     senders_.emplace_back(node_, node_, cluster_.contacts, layout, routes, options);
   }
   schedule_step();

@@ -11,7 +11,7 @@ class Solver {
  public:
   struct Options {
     uint32_t claim = 0;
-    bool pinned = false;  // keeps only about one slab
+    bool unbuffered = false;  // keeps only about one slab
     uint32_t senders = 2;
     Duration step_time = 10ms;
     uint32_t stop_after_steps = UINT32_MAX;  // then it waits for go_on()

@@ -70,7 +70,7 @@ BUGS = {
         "bit for bit",
     ),
     "trusting an old disk's ledger": Bug(
-        "protocol/ledger/electorate.cpp",
+        "protocol/ledger/voter_set.cpp",
         "(blank + unvouched,",
         "(blank,",
         "never stale",

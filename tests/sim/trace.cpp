@@ -61,12 +61,12 @@ struct Printer {
 
 void trace_messages(Fabric& fabric) {
   fabric.on_send = [next = fabric.on_send](const Node& from, const std::string& to, ByteView head,
-                                           const Buffer& bulk) {
+                                           const Buffer& payload) {
     Printer printer;
     printer.print(decode<wire::Message>(head));
     spdlog::info("{:.4f} {} > {} {}", seconds(from.world().elapsed()), from.address(), to,
                  printer.text);
-    next(from, to, head, bulk);
+    next(from, to, head, payload);
   };
 }
 

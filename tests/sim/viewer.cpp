@@ -40,11 +40,11 @@ void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address
   read.steps.resize(cluster_.layout.steps);
   std::iota(read.steps.begin(), read.steps.end(), 0);
   read.question = checker_.question(shard);
-  const auto receive = [this, read, done](wire::Message& message, Buffer bulk) {
+  const auto receive = [this, read, done](wire::Message& message, Buffer payload) {
     if (!std::holds_alternative<wire::Answer>(message)) throw CorruptData("not an answer");
     const wire::Answer::Status status = std::get<wire::Answer>(message).status;
-    if (status == wire::Answer::Status::kOk) checker_.answered(read, bulk.view());
-    done(status, bulk.view());
+    if (status == wire::Answer::Status::kOk) checker_.answered(read, payload.view());
+    done(status, payload.view());
     channels_.erase(read.id);
   };
   const auto close = [this, id = read.id](const std::string&) { channels_.erase(id); };

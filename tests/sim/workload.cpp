@@ -45,7 +45,7 @@ void Workload::follow(const LedgerState& ledger) {
 void Workload::launch(RunId run, uint32_t claim) {
   World& world = study_.world;
   latest_[run] = &study_.launch(run, {.claim = claim,
-                                      .pinned = world.chance(options_.pinned_share),
+                                      .unbuffered = world.chance(options_.unbuffered_share),
                                       .senders = world.between(1, 3),
                                       .step_time = options_.step_time});
 }

@@ -12,7 +12,7 @@ class Workload {
     uint32_t concurrency = 4;
     Duration step_time = 300ms;
     bool claims = true;  // or else solvers just attach, as when they are started elsewhere
-    double pinned_share = 0;
+    double unbuffered_share = 0;
   };
 
   Workload(SimulatedStudy& study, Options options);

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "platform/env/witness.h"
+#include "platform/env/high_water_mark.h"
 #include "protocol/wire/leader_link.h"
 
 namespace quorra::simulated {
@@ -20,7 +20,7 @@ struct SimulatedContacts final : Contacts {
   std::vector<Address> addresses;
 };
 
-struct SimulatedWitness final : Witness {
+struct SimulatedHighWaterMark final : HighWaterMark {
   std::optional<uint64_t> read() override { return index; }
   void raise(uint64_t published) override {
     index = std::max(index.value_or(0), std::min(published, ceiling));

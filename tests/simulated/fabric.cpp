@@ -21,7 +21,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
 
   static std::unique_ptr<Link> open(Node& node, const std::string& remote);
 
-  void send(Bytes head, const std::vector<Buffer>& bulk);
+  void send(Bytes head, const std::vector<Buffer>& payload);
   void close();
   void reset();
   void blacken();
@@ -31,8 +31,8 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   struct Frame {
     enum class Kind { kOpen, kData, kClose } kind;
     Bytes head;
-    Buffer bulk;
-    size_t size() const { return head.size() + bulk.size(); }
+    Buffer payload;
+    size_t size() const { return head.size() + payload.size(); }
   };
 
   std::unique_ptr<Link> handle();
@@ -68,7 +68,9 @@ class Endpoint::Handle final : public Link {
   ~Handle() override { end_->close(); }
 
   void start(Handlers handlers) override { end_->handlers_ = std::move(handlers); }
-  void send(Bytes head, std::vector<Buffer> bulk) override { end_->send(std::move(head), bulk); }
+  void send(Bytes head, std::vector<Buffer> payload) override {
+    end_->send(std::move(head), payload);
+  }
   size_t queued_bytes() const override { return end_->queued_bytes_; }
   Time last_heard() const override { return end_->last_heard_; }
 
@@ -87,16 +89,16 @@ std::unique_ptr<Link> Endpoint::handle() {
   return std::make_unique<Handle>(shared_from_this());
 }
 
-void Endpoint::send(Bytes head, const std::vector<Buffer>& bulk) {
+void Endpoint::send(Bytes head, const std::vector<Buffer>& payload) {
   if (closed_) return;
   if (fabric_.tamper) fabric_.tamper(head);
   Bytes joined;
-  for (const Buffer& piece : bulk)
+  for (const Buffer& piece : payload)
     joined.insert(joined.end(), piece.view().begin(), piece.view().end());
   Frame frame{Frame::Kind::kData, std::move(head),
               joined.empty() ? Buffer() : Buffer::copy_of(joined)};
   fabric_.world().mix_into_fingerprint(checksum(frame.head));
-  if (fabric_.on_send) fabric_.on_send(node_, remote_, frame.head, frame.bulk);
+  if (fabric_.on_send) fabric_.on_send(node_, remote_, frame.head, frame.payload);
   queued_bytes_ += frame.size();
   queued_.push_back(std::move(frame));
   schedule_pump();
@@ -173,7 +175,7 @@ void Endpoint::deliver() {
   peer->last_heard_ = peer->node_.now();
   const auto on_frame = peer->handlers_.on_frame;  // a copy, because it may destroy the link
   QUORRA_CHECK(on_frame);
-  on_frame(frame.head, frame.bulk);
+  on_frame(frame.head, frame.payload);
 }
 
 void Endpoint::notify_closed(const std::string& reason) {

@@ -22,7 +22,7 @@ class Fabric {
   size_t window_bytes = 1 << 16;  // in flight on each link, beyond which the sender's queue grows
   double repeat_chance = 0;       // that a frame is delivered twice
   // Optional. Sees each frame as it is handed to a link.
-  std::function<void(const Node& from, const std::string& to, ByteView head, const Buffer& bulk)>
+  std::function<void(const Node& from, const std::string& to, ByteView head, const Buffer& payload)>
       on_send;
 
   // Optional. May rewrite each frame's head, before that.

@@ -11,7 +11,7 @@
 
 #include "accuracy/classic.h"
 #include "accuracy/sources.h"
-#include "estimator/probe.h"
+#include "estimator/statistic_plan.h"
 
 namespace quorra::accuracy {
 namespace {

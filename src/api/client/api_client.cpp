@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "api/client/answers.h"
+#include "api/client/decoding.h"
 #include "platform/base/errors.h"
 #include "platform/http/message.h"
 #include "platform/http/text.h"
@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr auto kGreetingTimeout = 2s;
 // Longer than a leader holds back an answer, unless it is gathering one from the ranks.
 constexpr auto kAnswerTimeout = 15s;
-constexpr auto kPatienceInAHurry = 2s;
+constexpr auto kTimeoutInAHurry = 2s;
 
 bool gathers_from_ranks(std::string_view target) {
   return target.starts_with("/v1/maps") || target.starts_with("/v1/accuracy");
@@ -50,10 +50,10 @@ ApiError ApiError::bad_answer(std::string_view target, std::string_view fault) {
                       http::cut(target, '?').first, fault)};
 }
 
-ApiClient::ApiClient(ApiAccess access, std::chrono::milliseconds patience,
+ApiClient::ApiClient(ApiAccess access, std::chrono::milliseconds timeout,
                      std::function<bool()> hurry)
     : access_(std::move(access)),
-      patience_(patience),
+      timeout_(timeout),
       hurry_(std::move(hurry)),
       transfer_({.authority = access_.authority}) {
   QUORRA_CHECK(!access_.authority.empty());
@@ -77,7 +77,7 @@ nlohmann::json ApiClient::read(const std::string& target, const std::string& bod
 
 std::string ApiClient::call(const std::string& target, const nlohmann::json* body) {
   call_began_ = Clock::now();
-  Clock::time_point deadline = call_began_ + patience_;
+  Clock::time_point deadline = call_began_ + timeout_;
   for (std::chrono::milliseconds pause = 20ms;; pause = std::min(2 * pause, 500ms)) {
     const bool fresh = !leads_;
     const Clock::time_point asked = Clock::now();
@@ -89,7 +89,7 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
       // Either it has frozen, which greeting it will show, or asking again joins its work.
       if (leads_ && error.status == 0 && gathers_from_ranks(target) &&
           Clock::now() - asked >= kAnswerTimeout) {
-        deadline = Clock::now() + patience_;
+        deadline = Clock::now() + timeout_;
       }
       leads_ = false;
       if (out_of_time()) throw;
@@ -125,7 +125,7 @@ std::string ApiClient::ask(const std::string& url, const std::string& target,
 }
 
 bool ApiClient::out_of_time() const {
-  return hurry_ && Clock::now() - call_began_ >= kPatienceInAHurry && hurry_();
+  return hurry_ && Clock::now() - call_began_ >= kTimeoutInAHurry && hurry_();
 }
 
 // Settles for a standby if nobody leads, since that can at least say why.

@@ -39,13 +39,12 @@ class ApiError : public std::runtime_error {
 // Every connection is TLS, whatever the URL says, and nothing is sent on it until the other end has
 // shown a certificate from the study's authority. JSON answers have passed read_answer().
 //
-// A call that meets a temporary error is repeated until `patience` has passed, and then throws it.
+// A call that meets a temporary error is repeated until `timeout` has passed, and then throws it.
 // Any other ApiError is thrown at once. Targets are like "/v1/runs?state=failed".
 class ApiClient {
  public:
   // While `hurry` says so, a call gives up after about two seconds, even in the middle of a try.
-  explicit ApiClient(ApiAccess access,
-                     std::chrono::milliseconds patience = std::chrono::seconds(30),
+  explicit ApiClient(ApiAccess access, std::chrono::milliseconds timeout = std::chrono::seconds(30),
                      std::function<bool()> hurry = nullptr);
 
   nlohmann::json get(const std::string& target);
@@ -67,7 +66,7 @@ class ApiClient {
   void find_leader();
 
   ApiAccess access_;
-  std::chrono::milliseconds patience_;
+  std::chrono::milliseconds timeout_;
   std::function<bool()> hurry_;
   curl::Transfer transfer_;
   Clock::time_point call_began_;

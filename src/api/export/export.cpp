@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "api/client/access.h"
-#include "api/client/answers.h"
+#include "api/client/decoding.h"
 #include "api/export/map_file.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
@@ -27,7 +27,7 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kBlockBytes = 24 << 20;
 constexpr size_t kFetchers = 8;
 constexpr size_t kPlanes = 4;
-constexpr auto kPatience = 2min;  // longer than a failover
+constexpr auto kTimeout = 2min;  // longer than a failover
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
 // lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
@@ -183,7 +183,7 @@ class Transfer {
  private:
   void fetch(const ApiAccess& access, size_t first, size_t end) try {
     calm_hdf5();
-    ApiClient client(access, kPatience);
+    ApiClient client(access, kTimeout);
     Clock::time_point renewal = Clock::now();
     for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
       if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(client) / 4;
@@ -271,7 +271,7 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
   check_room(options.file, map_bytes(contents));
   const ApiAccess access = api_access(directory);
   const Layout& layout = directory.layout();
-  const nlohmann::json snapshot = ApiClient(access, kPatience).get("/v1/snapshot");
+  const nlohmann::json snapshot = ApiClient(access, kTimeout).get("/v1/snapshot");
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
   contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);

@@ -19,7 +19,7 @@ Answers::Answers(Loop& loop, Gatherer& gatherer, size_t budget, Task reclaim)
       recheck_(loop, std::bind_front(&Answers::wake_waiting, this), 10ms),
       ticker_(loop, 1s, [this] { tick(); }) {}
 
-void Answers::get(const std::string& question, Snapshot snapshot, std::unique_ptr<Inquiry> inquiry,
+void Answers::get(const std::string& question, Snapshot snapshot, std::unique_ptr<Query> query,
                   Receiver receiver, Task ask_again) {
   const Key key(snapshot.epoch, question);
   if (const auto found = kept_.find(key); found != kept_.end()) {
@@ -31,13 +31,13 @@ void Answers::get(const std::string& question, Snapshot snapshot, std::unique_pt
     ++counts_->shared;
     return found->second->receivers.push_back(std::move(receiver));
   }
-  const size_t memory = inquiry->memory(snapshot);
+  const size_t memory = query->memory(snapshot);
   if (!has_turn(snapshot.recent, snapshot.epoch) || !make_room(memory)) {
     waiting_.push_back({memory, snapshot.recent, std::move(ask_again)});
     return recheck_.request();
   }
   gather(std::make_shared<Work>(
-      Work{key, std::move(snapshot), std::move(inquiry), memory, {std::move(receiver)}}));
+      Work{key, std::move(snapshot), std::move(query), memory, {std::move(receiver)}}));
 }
 
 bool Answers::has_turn(bool recent, std::optional<Epoch> epoch) const {
@@ -56,16 +56,16 @@ bool Answers::make_room(size_t bytes) {
 }
 
 void Answers::gather(const std::shared_ptr<Work>& work) {
-  std::vector<wire::Read> reads = work->inquiry->plan(work->snapshot);
+  std::vector<wire::Read> reads = work->query->plan(work->snapshot);
   gathering_[work->key] = work;
   ++counts_->gathered;
   counts_->bytes += work->memory;
   const auto take = [work](size_t part, size_t step_index, ByteView answer) {
-    work->inquiry->take(part, step_index, answer);
+    work->query->take(part, step_index, answer);
   };
   const auto build_body = [work] {
     try {
-      work->body = work->inquiry->finish();
+      work->body = work->query->finish();
     } catch (const std::exception& error) {
       work->error.emplace(503, error.what());
     }
@@ -82,12 +82,13 @@ void Answers::finish(Work& work) {
   gathering_.erase(work.key);
   counts_->bytes += work.body.size();
   counts_->bytes -= work.memory;
-  http::Response response = {.content_type = work.inquiry->content_type()};
-  work.inquiry.reset();
-  response.bulk.reset(new Buffer(std::exchange(work.body, {})), [counts = counts_](Buffer* body) {
-    counts->bytes -= body->size();
-    delete body;
-  });
+  http::Response response = {.content_type = work.query->content_type()};
+  work.query.reset();
+  response.payload.reset(new Buffer(std::exchange(work.body, {})),
+                         [counts = counts_](Buffer* body) {
+                           counts->bytes -= body->size();
+                           delete body;
+                         });
   if (work.error) {
     response = work.error->response();
   } else {

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "api/service/inquiry.h"
+#include "api/service/query.h"
 
 namespace quorra::query {
 
@@ -20,11 +20,11 @@ class Answers {
   // `reclaim` is called while memory is short, to take some back from viewers who are not reading.
   Answers(Loop& loop, Gatherer& gatherer, size_t budget, Task reclaim);
 
-  // Inquiries with the same `question` and epoch must give the same body. Throws http::Error.
+  // Queries with the same `question` and epoch must give the same body. Throws http::Error.
   //
   // If there is no room to begin now, `ask_again` is called in place of `receiver`, once there may
   // be or within a second. By then the snapshot has aged, and a newer one is cheaper to answer.
-  void get(const std::string& question, Snapshot snapshot, std::unique_ptr<Inquiry> inquiry,
+  void get(const std::string& question, Snapshot snapshot, std::unique_ptr<Query> query,
            Receiver receiver, Task ask_again);
 
   struct Counts {
@@ -40,7 +40,7 @@ class Answers {
   struct Work {
     Key key;
     Snapshot snapshot;
-    std::unique_ptr<Inquiry> inquiry;
+    std::unique_ptr<Query> query;
     size_t memory = 0;
     std::vector<Receiver> receivers;
     Buffer body;

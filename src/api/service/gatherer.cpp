@@ -18,14 +18,14 @@ constexpr size_t kMostFormerHolders = 64;
 // A rank without shards may have lost them to a hung disk, so its heartbeats are not enough.
 constexpr Duration kHung = 20s;
 
-void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView bulk) {
+void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView payload) {
   if (answer.sizes.size() != job.parts[part].steps.size() ||
-      std::accumulate(answer.sizes.begin(), answer.sizes.end(), size_t{0}) != bulk.size()) {
+      std::accumulate(answer.sizes.begin(), answer.sizes.end(), size_t{0}) != payload.size()) {
     throw CorruptData("its sizes do not add up");
   }
   for (size_t step = 0; step < answer.sizes.size(); ++step) {
-    job.take(part, step, bulk.first(answer.sizes[step]));
-    bulk = bulk.subspan(answer.sizes[step]);
+    job.take(part, step, payload.first(answer.sizes[step]));
+    payload = payload.subspan(answer.sizes[step]);
   }
 }
 
@@ -101,9 +101,10 @@ void Gatherer::send_queued(uint64_t job) {
 Gatherer::Peer& Gatherer::peer_at(const Address& address) {
   Peer& peer = peers_[address];
   if (peer.channel) return peer;
-  const auto on_message = [this, address](wire::Message& message, Buffer bulk) {
+  const auto on_message = [this, address](wire::Message& message, Buffer payload) {
     silent_.erase(address);
-    if (const auto* answer = std::get_if<wire::Answer>(&message)) receive(address, *answer, bulk);
+    if (const auto* answer = std::get_if<wire::Answer>(&message))
+      receive(address, *answer, payload);
   };
   const auto on_closed = [this, address](const std::string& reason) { lose(address, reason); };
   peer.channel.emplace(network_.connect(address), Channel::Handlers{on_message, on_closed});
@@ -111,16 +112,16 @@ Gatherer::Peer& Gatherer::peer_at(const Address& address) {
   return peer;
 }
 
-void Gatherer::receive(const Address& address, const wire::Answer& answer, const Buffer& bulk) {
+void Gatherer::receive(const Address& address, const wire::Answer& answer, const Buffer& payload) {
   const auto entry = peers_.at(address).sent.extract(answer.id);
   if (entry.empty()) return;
   peers_.at(address).busy_since = loop_.now();
-  settle(address, entry.mapped(), answer, bulk);
+  settle(address, entry.mapped(), answer, payload);
   send_queued(entry.mapped().job);
 }
 
 void Gatherer::settle(const Address& address, Sent sent, const wire::Answer& answer,
-                      const Buffer& bulk) {
+                      const Buffer& payload) {
   if (!jobs_.contains(sent.job)) return;
   Running& running = jobs_.at(sent.job);
   --running.windows.at(address).sent;
@@ -131,7 +132,7 @@ void Gatherer::settle(const Address& address, Sent sent, const wire::Answer& ans
                  fmt::format("{}: {}", address, answer.reason));
   }
   try {
-    take_all(running.job, sent.part, answer, bulk.view());
+    take_all(running.job, sent.part, answer, payload.view());
   } catch (const CorruptData& error) {
     return end(sent.job, http::Error(503, fmt::format("the rank at {} gave a malformed answer: {}.",
                                                       address, error.what())));
@@ -158,7 +159,7 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
   if (tries.gone == tries.holders && tries.placement_version == placement_->version) {
     end(job, http::Error(410, fmt::format("epoch {} is no longer kept. Take a new snapshot.",
                                           running.job.epoch)));
-  } else if (loop_.now() - *tries.first_failure > kPatience) {
+  } else if (loop_.now() - *tries.first_failure > kTimeout) {
     end(job, http::Error(503, fmt::format("no current copy of shard {} can be reached ({}). Ask "
                                           "again; `quorra status` shows the ranks.",
                                           shard, reason)));

@@ -30,8 +30,8 @@ class Gatherer {
     std::function<void(std::optional<http::Error>)> done;
   };
 
-  static constexpr Duration kPatience = 8s;  // from a part's first failure
-  static constexpr Duration kSilence = 3s;   // a rank that is still working says so each second
+  static constexpr Duration kTimeout = 8s;  // from a part's first failure
+  static constexpr Duration kSilence = 3s;  // a rank that is still working says so each second
 
   // `refresh` asks for a call to learn(), if the placement can be had.
   Gatherer(Loop& loop, Network& network, Task refresh);
@@ -75,8 +75,8 @@ class Gatherer {
   void begin_round(Running& running, size_t part);
   void send_queued(uint64_t job);
   Peer& peer_at(const Address& address);
-  void receive(const Address& address, const wire::Answer& answer, const Buffer& bulk);
-  void settle(const Address& address, Sent sent, const wire::Answer& answer, const Buffer& bulk);
+  void receive(const Address& address, const wire::Answer& answer, const Buffer& payload);
+  void settle(const Address& address, Sent sent, const wire::Answer& answer, const Buffer& payload);
   void retry(uint64_t job, size_t part, bool gone, const std::string& reason);
   void lose(const Address& address, const std::string& reason);
   void end(uint64_t job, std::optional<http::Error> error);

@@ -1,6 +1,6 @@
 #include "api/service/long_lists.h"
 
-#include "api/service/gateway.h"
+#include "api/service/route_context.h"
 
 namespace quorra::query {
 namespace {
@@ -11,17 +11,17 @@ constexpr Duration kLongestWait = 10s;
 // Makes the body one that any number of connections can send, and counts it until they all have.
 void share_body(http::Response& response, const std::shared_ptr<std::atomic<size_t>>& bytes) {
   *bytes += response.text.size();
-  response.bulk.reset(new Buffer(Buffer::copy_of(bytes_of(std::exchange(response.text, {})))),
-                      [bytes](Buffer* body) {
-                        *bytes -= body->size();
-                        delete body;
-                      });
+  response.payload.reset(new Buffer(Buffer::copy_of(bytes_of(std::exchange(response.text, {})))),
+                         [bytes](Buffer* body) {
+                           *bytes -= body->size();
+                           delete body;
+                         });
 }
 
 }  // namespace
 
-LongLists::LongLists(Gateway& gateway, Loop& loop, Task reclaim)
-    : gateway_(gateway),
+LongLists::LongLists(RouteContext& context, Loop& loop, Task reclaim)
+    : context_(context),
       loop_(loop),
       reclaim_(std::move(reclaim)),
       recheck_(
@@ -60,9 +60,9 @@ void LongLists::answer_first() {
         if (response.status == 200) share_body(response, bytes);
         for (const CallPtr& call : calls) call->reply(response);
       });
-  for_all->health = gateway_.health();
+  for_all->health = context_.health();
   writing_ = for_all;
-  gateway_.read(for_all,
+  context_.read(for_all,
                 [for_all, step = first.step](const LedgerState& ledger) { step(for_all, ledger); });
 }
 

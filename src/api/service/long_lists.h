@@ -7,7 +7,7 @@
 
 namespace quorra::query {
 
-class Gateway;
+class RouteContext;
 
 // Answers that list many runs or attempts, each of which costs tens of megabytes in a large study.
 // They are written one at a time, once for all who are waiting with the same question, and within
@@ -18,7 +18,7 @@ class LongLists {
   using Step = std::function<void(const CallPtr&, const LedgerState&)>;
 
   // `reclaim` is as for Answers.
-  LongLists(Gateway& gateway, Loop& loop, Task reclaim);
+  LongLists(RouteContext& context, Loop& loop, Task reclaim);
 
   void await_turn(const CallPtr& call, Step step);
 
@@ -32,7 +32,7 @@ class LongLists {
   void take_turns();
   void answer_first();
 
-  Gateway& gateway_;
+  RouteContext& context_;
   Loop& loop_;
   Task reclaim_;
   std::deque<Waiting> waiting_;

@@ -1,33 +1,33 @@
 // One function for each route in docs/reference/http-api.md; service.cpp has the table.
 #pragma once
 
-#include "api/service/gateway.h"
+#include "api/service/route_context.h"
 
 namespace quorra::query {
 
 // status_routes.cpp
-void get_status(Gateway& gateway, const CallPtr& call);
-void get_metrics(Gateway& gateway, const CallPtr& call);
+void get_status(RouteContext& context, const CallPtr& call);
+void get_metrics(RouteContext& context, const CallPtr& call);
 // The status, as far as a coordinator can tell without the ledger.
 Json status_without_ledger(const Catalogue& catalogue, const Health& health);
 
 // run_routes.cpp
-void get_snapshot(Gateway& gateway, const CallPtr& call);
-void get_epochs(Gateway& gateway, const CallPtr& call);
-void get_runs(Gateway& gateway, const CallPtr& call);
-void get_attempts(Gateway& gateway, const CallPtr& call);
+void get_snapshot(RouteContext& context, const CallPtr& call);
+void get_epochs(RouteContext& context, const CallPtr& call);
+void get_runs(RouteContext& context, const CallPtr& call);
+void get_attempts(RouteContext& context, const CallPtr& call);
 
 // write_routes.cpp
-void post_claims(Gateway& gateway, const CallPtr& call);
-void post_fences(Gateway& gateway, const CallPtr& call);
-void post_retries(Gateway& gateway, const CallPtr& call);
-void post_settings(Gateway& gateway, const CallPtr& call);
-void post_drain(Gateway& gateway, const CallPtr& call);
+void post_claims(RouteContext& context, const CallPtr& call);
+void post_fences(RouteContext& context, const CallPtr& call);
+void post_retries(RouteContext& context, const CallPtr& call);
+void post_settings(RouteContext& context, const CallPtr& call);
+void post_drain(RouteContext& context, const CallPtr& call);
 
 // Each in a file named after it.
-std::unique_ptr<Inquiry> map_inquiry(const Catalogue& catalogue, const Call& call);
-std::unique_ptr<Inquiry> accuracy_inquiry(const Catalogue& catalogue, const Call& call);
-std::unique_ptr<Inquiry> gauge_inquiry(const Catalogue& catalogue, const Call& call);
-std::unique_ptr<Inquiry> convergence_inquiry(const Catalogue& catalogue, const Call& call);
+std::unique_ptr<Query> map_query(const Catalogue& catalogue, const Call& call);
+std::unique_ptr<Query> accuracy_query(const Catalogue& catalogue, const Call& call);
+std::unique_ptr<Query> gauge_query(const Catalogue& catalogue, const Call& call);
+std::unique_ptr<Query> convergence_query(const Catalogue& catalogue, const Call& call);
 
 }  // namespace quorra::query

@@ -58,12 +58,12 @@ class RunFilter {
   std::vector<bool> wanted_;
 };
 
-void show_run(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
+void show_run(RouteContext& context, const CallPtr& call, const LedgerState& ledger) {
   const uint32_t count = ledger.settings().run_count;
   const RunId run = parse_whole(call->argument, "the run id", UINT32_MAX);
   if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
-  gateway.offload(call,
-                  [&catalogue = gateway.catalogue, call, count, one = record_of(run, ledger)] {
+  context.offload(call,
+                  [&catalogue = context.catalogue, call, count, one = record_of(run, ledger)] {
                     call->reply(run_json(one, catalogue, *call, *catalogue.parameters(count)));
                   });
 }
@@ -102,7 +102,7 @@ ChosenRuns choose_runs(const Call& call, const LedgerState& ledger, bool only_if
   return chosen;
 }
 
-void show_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
+void show_runs(RouteContext& context, const CallPtr& call, const LedgerState& ledger,
                const ChosenRuns& chosen) {
   const uint32_t count = ledger.settings().run_count;
   const auto records = std::make_shared<std::vector<RunRecord>>();
@@ -111,7 +111,7 @@ void show_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
                      {"cursor", ledger.ended().size()},
                      {"next", chosen.next < count ? Json(chosen.next) : Json()},
                      {"settings", settings_json(ledger.settings())}};
-  gateway.offload(call, [&catalogue = gateway.catalogue, call, count, records, page] {
+  context.offload(call, [&catalogue = context.catalogue, call, count, records, page] {
     const auto parameters = catalogue.parameters(count);
     call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
       return run_json(record, catalogue, *call, *parameters);
@@ -119,15 +119,15 @@ void show_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
   });
 }
 
-void list_runs(Gateway& gateway, const CallPtr& call, const LedgerState& ledger) {
+void list_runs(RouteContext& context, const CallPtr& call, const LedgerState& ledger) {
   const ChosenRuns some = choose_runs(*call, ledger, /*only_if_short=*/true);
-  if (some.is_short) return show_runs(gateway, call, ledger, some);
-  gateway.long_lists.await_turn(call, [&gateway](const CallPtr& turn, const LedgerState& later) {
-    show_runs(gateway, turn, later, choose_runs(*turn, later, /*only_if_short=*/false));
+  if (some.is_short) return show_runs(context, call, ledger, some);
+  context.long_lists.await_turn(call, [&context](const CallPtr& turn, const LedgerState& later) {
+    show_runs(context, turn, later, choose_runs(*turn, later, /*only_if_short=*/false));
   });
 }
 
-void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& ledger,
+void show_attempts(RouteContext& context, const CallPtr& call, const LedgerState& ledger,
                    size_t cursor) {
   using Ended = std::pair<Attempt, RunState>;
   const auto ended = std::make_shared<std::vector<Ended>>();
@@ -137,14 +137,14 @@ void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& led
   std::vector<Attempt> open;
   for (const RunId run : ledger.running()) open.push_back(ledger.attempts_at(run).back());
   Json page = {{"cursor", ledger.ended().size()},
-               {"bookmark", gateway.bookmark(ledger)},
+               {"bookmark", context.bookmark(ledger)},
                {"epoch", ledger.epoch()},
                {"commit_capacity", call->health.commit_capacity},
-               {"runs", gateway.count_runs(ledger)},
+               {"runs", context.count_runs(ledger)},
                {"settings", settings_json(ledger.settings())},
                {"open", Json::array()}};
-  const uint32_t slabs = gateway.catalogue.layout.slabs();
-  gateway.offload(call, [call, slabs, page, ended, open]() mutable {
+  const uint32_t slabs = context.catalogue.layout.slabs();
+  context.offload(call, [call, slabs, page, ended, open]() mutable {
     for (const Attempt& one : open) page["open"].push_back(attempt_json(one, call->health, slabs));
     call->reply(with_list(page, "ended", *ended, [&](const Ended& one) {
       Json attempt = attempt_json(one.first, call->health, slabs);
@@ -156,43 +156,43 @@ void show_attempts(Gateway& gateway, const CallPtr& call, const LedgerState& led
 
 // Watches the coordinator's own opinion, which costs nothing, until a read could show something
 // new.
-void when_ledger_grows(Gateway& gateway, const CallPtr& call, uint64_t index, Time deadline,
+void when_ledger_grows(RouteContext& context, const CallPtr& call, uint64_t index, Time deadline,
                        Task then) {
-  gateway.after(kWatchPeriod, call, [=, &gateway] {
-    const Health health = gateway.health();
+  context.after(kWatchPeriod, call, [=, &context] {
+    const Health health = context.health();
     const bool late = std::chrono::steady_clock::now() >= deadline;
     if (late || !health.serving || health.published != index) return then();
-    when_ledger_grows(gateway, call, index, deadline, then);
+    when_ledger_grows(context, call, index, deadline, then);
   });
 }
 
-void follow_attempts(Gateway& gateway, const CallPtr& call, Time deadline) {
-  gateway.read(call, [=, &gateway](const LedgerState& ledger) {
+void follow_attempts(RouteContext& context, const CallPtr& call, Time deadline) {
+  context.read(call, [=, &context](const LedgerState& ledger) {
     const size_t cursor = call->number("cursor", ledger.ended().size()).value_or(0);
     if (ledger.ended().size() - cursor > kShortList) {
-      return gateway.long_lists.await_turn(
-          call, [&gateway, cursor](const CallPtr& turn, const LedgerState& later) {
-            show_attempts(gateway, turn, later, cursor);
+      return context.long_lists.await_turn(
+          call, [&context, cursor](const CallPtr& turn, const LedgerState& later) {
+            show_attempts(context, turn, later, cursor);
           });
     }
     if (cursor < ledger.ended().size() || std::chrono::steady_clock::now() >= deadline) {
-      return show_attempts(gateway, call, ledger, cursor);
+      return show_attempts(context, call, ledger, cursor);
     }
-    when_ledger_grows(gateway, call, ledger.index(), deadline,
-                      [=, &gateway] { follow_attempts(gateway, call, deadline); });
+    when_ledger_grows(context, call, ledger.index(), deadline,
+                      [=, &context] { follow_attempts(context, call, deadline); });
   });
 }
 
 }  // namespace
 
-void get_snapshot(Gateway& gateway, const CallPtr& call) {
-  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+void get_snapshot(RouteContext& context, const CallPtr& call) {
+  context.read(call, [&context, call](const LedgerState& ledger) {
     const Duration lifetime =
-        call->flag("brief", false) ? kBriefPin : gateway.catalogue.study.server.pin_lifetime;
-    gateway.offload(call,
-                    [call, lifetime, bookmark = gateway.bookmark(ledger),
-                     snapshot = gateway.snapshot(*call, ledger, lifetime),
-                     planned = ledger.settings().run_count, failed = gateway.failed_runs(ledger)] {
+        call->flag("brief", false) ? kBriefPin : context.catalogue.study.server.pin_lifetime;
+    context.offload(call,
+                    [call, lifetime, bookmark = context.bookmark(ledger),
+                     snapshot = context.snapshot(*call, ledger, lifetime),
+                     planned = ledger.settings().run_count, failed = context.failed_runs(ledger)] {
                       Json answer = snapshot.describe(true);
                       answer.update({{"bookmark", bookmark},
                                      {"pin_seconds", seconds(lifetime)},
@@ -203,24 +203,24 @@ void get_snapshot(Gateway& gateway, const CallPtr& call) {
   });
 }
 
-void get_epochs(Gateway& gateway, const CallPtr& call) {
-  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
+void get_epochs(RouteContext& context, const CallPtr& call) {
+  context.read(call, [&context, call](const LedgerState& ledger) {
     std::vector<uint32_t> runs;
     for (Epoch epoch = 0; epoch <= ledger.epoch(); ++epoch) runs.push_back(ledger.at(epoch).runs);
-    gateway.offload(call, [call, runs = std::move(runs)] { call->reply(Json{{"runs", runs}}); });
+    context.offload(call, [call, runs = std::move(runs)] { call->reply(Json{{"runs", runs}}); });
   });
 }
 
-void get_runs(Gateway& gateway, const CallPtr& call) {
-  gateway.read(call, [&gateway, call](const LedgerState& ledger) {
-    call->argument.empty() ? list_runs(gateway, call, ledger) : show_run(gateway, call, ledger);
+void get_runs(RouteContext& context, const CallPtr& call) {
+  context.read(call, [&context, call](const LedgerState& ledger) {
+    call->argument.empty() ? list_runs(context, call, ledger) : show_run(context, call, ledger);
   });
 }
 
-void get_attempts(Gateway& gateway, const CallPtr& call) {
+void get_attempts(RouteContext& context, const CallPtr& call) {
   const double wait = parse_real(call->text("wait").value_or("0"), "wait");
   const std::chrono::duration<double> held(std::clamp<double>(wait, 0, kLongestWaitSeconds));
-  follow_attempts(gateway, call, call->arrived + std::chrono::duration_cast<Duration>(held));
+  follow_attempts(context, call, call->arrived + std::chrono::duration_cast<Duration>(held));
 }
 
 }  // namespace quorra::query

@@ -20,37 +20,37 @@ using namespace query;
 
 constexpr std::string_view kViewPrefix = "/view/";
 // How long a standby waits for the leader to begin its answer.
-constexpr Duration kStatusPatience = 5s;
-constexpr Duration kRelayPatience = 30s;
+constexpr Duration kStatusTimeout = 5s;
+constexpr Duration kRelayTimeout = 30s;
 
 struct Route {
   std::string method;
   std::string path;  // one that ends in a slash takes an argument
   std::vector<std::string> parameters;
-  void (*answer)(Gateway&, const CallPtr&);
+  void (*answer)(RouteContext&, const CallPtr&);
   bool needs_leader = true;
 };
 
-template <Gateway::MakeInquiry make>
-void inquire(Gateway& gateway, const CallPtr& call) {
-  gateway.inquire(call, make);
+template <RouteContext::MakeQuery make>
+void answer_query(RouteContext& context, const CallPtr& call) {
+  context.answer_query(call, make);
 }
 
-void get_leader(Gateway&, const CallPtr& call) {
+void get_leader(RouteContext&, const CallPtr& call) {
   const Health& health = call->health;
   call->reply(Json{{"leading", health.leading},
                    {"leader", health.leader ? Json(health.leader->url) : Json()},
                    {"waiting_for", health.waiting_for}});
 }
 
-void get_study(Gateway& gateway, const CallPtr& call) {
-  gateway.offload(call, [&gateway, call] { call->reply(gateway.catalogue.describe()); });
+void get_study(RouteContext& context, const CallPtr& call) {
+  context.offload(call, [&context, call] { call->reply(context.catalogue.describe()); });
 }
 
-void get_mesh(Gateway& gateway, const CallPtr& call) {
-  gateway.offload(call, [&gateway, call] {
+void get_mesh(RouteContext& context, const CallPtr& call) {
+  context.offload(call, [&context, call] {
     call->reply(
-        http::Response{.content_type = http::kFramedType, .bulk = gateway.catalogue.mesh()});
+        http::Response{.content_type = http::kFramedType, .payload = context.catalogue.mesh()});
   });
 }
 
@@ -66,10 +66,10 @@ const std::vector<Route> kRoutes = {
     {"GET",
      "/v1/maps/",
      {"statistics", "planes", "steps", "cells", "box", "manifest", "format", "epoch"},
-     inquire<map_inquiry>},
-    {"GET", "/v1/accuracy", {"stride", "epoch"}, inquire<accuracy_inquiry>},
-    {"GET", "/v1/gauges/", {"cell", "percentiles", "values", "epoch"}, inquire<gauge_inquiry>},
-    {"GET", "/v1/convergence/", {"epoch"}, inquire<convergence_inquiry>},
+     answer_query<map_query>},
+    {"GET", "/v1/accuracy", {"stride", "epoch"}, answer_query<accuracy_query>},
+    {"GET", "/v1/gauges/", {"cell", "percentiles", "values", "epoch"}, answer_query<gauge_query>},
+    {"GET", "/v1/convergence/", {"epoch"}, answer_query<convergence_query>},
     {"GET", "/v1/runs", {"state", "first", "limit"}, get_runs},
     {"GET", "/v1/runs/", {}, get_runs},
     {"GET", "/v1/attempts", {"cursor", "wait"}, get_attempts},
@@ -153,8 +153,8 @@ class QueryService::Router {
   const std::string& url() const { return server_.url(); }
 
   void serve(Loop& loop, Coordinator& coordinator) {
-    gateway_.emplace(catalogue_, credentials_, loop, coordinator,
-                     [this] { server_.reclaim_bulk(); });
+    context_.emplace(catalogue_, credentials_, loop, coordinator,
+                     [this] { server_.reclaim_payload(); });
     server_.start({[this](http::Request& request) { admit(request); },
                    [this](http::Request request, http::Reply reply) {
                      const auto call = std::make_shared<Call>(std::move(request), std::move(reply));
@@ -180,11 +180,11 @@ class QueryService::Router {
     if (auto file = page_file(call->request)) return call->reply(std::move(*file));
     const Route& route = route_of(call->request);
     call->argument = call->request.path.substr(route.path.size());
-    gateway_->after({}, call, [this, call, &route] {
-      const Health& health = call->health = gateway_->health();
+    context_->after({}, call, [this, call, &route] {
+      const Health& health = call->health = context_->health();
       const bool another_leads = !health.leading && health.leader && health.leader->url != url();
       if (route.needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
-      route.answer(*gateway_, call);
+      route.answer(*context_, call);
     });
   }
 
@@ -199,7 +199,7 @@ class QueryService::Router {
     if (call.request.may_relay) {
       response.upstream = {health.leader->url,
                            route.method == "GET" ? viewer_token_ : credentials_.secret,
-                           is_status ? kStatusPatience : kRelayPatience,
+                           is_status ? kStatusTimeout : kRelayTimeout,
                            fmt::format("{}={}", kStandbysParameter, health.published)};
     }
     call.reply(std::move(response));
@@ -210,7 +210,7 @@ class QueryService::Router {
   http::Server server_;
   const std::string viewer_token_;
   const http::Error unauthorized_;
-  std::optional<Gateway> gateway_;
+  std::optional<RouteContext> context_;
 };
 
 QueryService::QueryService(const StudyDirectory& directory, const Study& study,

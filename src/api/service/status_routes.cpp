@@ -107,13 +107,13 @@ void expose_ranks(const std::vector<RankHealth>& ranks, Exposition& out) {
   }
 }
 
-http::Response metrics(Gateway& gateway, const LedgerState* ledger) {
-  const Health health = gateway.health();
+http::Response metrics(RouteContext& context, const LedgerState* ledger) {
+  const Health health = context.health();
   Exposition out;
   out.single("serving", "1 if a leader is answering.", ledger != nullptr);
   out.single("fully_replicated", "1 if every shard has all its copies.", health.fully_replicated);
   if (ledger) {
-    const Json runs = gateway.count_runs(*ledger);
+    const Json runs = context.count_runs(*ledger);
     out.single("epoch", "The newest published epoch.", ledger->epoch());
     out.family("runs", "Runs in each state.");
     for (const std::string& state : kRunStates) out.sample(runs[state], {{"state", state}});
@@ -122,7 +122,7 @@ http::Response metrics(Gateway& gateway, const LedgerState* ledger) {
     out.single("commit_capacity", "Runs a second that commits could sustain.",
                health.commit_capacity);
   }
-  const Answers::Counts& answers = gateway.answer_counts();
+  const Answers::Counts& answers = context.answer_counts();
   out.single("answers_gathered_total", "Answers gathered from the ranks.", answers.gathered);
   out.single("answers_shared_total", "Requests that shared another's answer.", answers.shared);
   out.single("answer_bytes", "Memory held by answers.", answers.bytes);
@@ -131,10 +131,10 @@ http::Response metrics(Gateway& gateway, const LedgerState* ledger) {
 }
 
 // `show` gets no ledger if none can be had: these two routes answer whatever is wrong.
-void with_any_ledger(Gateway& gateway, const CallPtr& call,
+void with_any_ledger(RouteContext& context, const CallPtr& call,
                      std::function<void(const LedgerState*)> show) {
   if (!call->health.serving) return show(nullptr);
-  gateway.read(
+  context.read(
       call, [show](const LedgerState& ledger) { show(&ledger); }, [show] { show(nullptr); });
 }
 
@@ -156,17 +156,17 @@ Json status_without_ledger(const Catalogue& catalogue, const Health& health) {
           {"nodes", nodes_json(health)}};
 }
 
-void get_status(Gateway& gateway, const CallPtr& call) {
-  with_any_ledger(gateway, call, [&gateway, call](const LedgerState* ledger) {
-    const Health health = gateway.health();
-    Json status = status_without_ledger(gateway.catalogue, health);
+void get_status(RouteContext& context, const CallPtr& call) {
+  with_any_ledger(context, call, [&context, call](const LedgerState* ledger) {
+    const Health health = context.health();
+    Json status = status_without_ledger(context.catalogue, health);
     if (ledger) {
       status.update({{"serving", true},
                      {"waiting_for", health.waiting_for},
-                     {"bookmark", gateway.bookmark(*ledger)},
+                     {"bookmark", context.bookmark(*ledger)},
                      {"epoch", ledger->epoch()},
                      {"committed", ledger->at(ledger->epoch()).runs},
-                     {"runs", gateway.count_runs(*ledger)},
+                     {"runs", context.count_runs(*ledger)},
                      {"settings", settings_json(ledger->settings())},
                      {"fully_replicated", health.fully_replicated}});
     }
@@ -174,9 +174,9 @@ void get_status(Gateway& gateway, const CallPtr& call) {
   });
 }
 
-void get_metrics(Gateway& gateway, const CallPtr& call) {
-  with_any_ledger(gateway, call, [&gateway, call](const LedgerState* ledger) {
-    call->reply(metrics(gateway, ledger));
+void get_metrics(RouteContext& context, const CallPtr& call) {
+  with_any_ledger(context, call, [&context, call](const LedgerState* ledger) {
+    call->reply(metrics(context, ledger));
   });
 }
 

@@ -45,11 +45,11 @@ std::string why_refused(const Claim& claim, const LedgerState& ledger) {
   return fmt::format("the next attempt is {}", ledger.attempts_at(claim.run).size() + 1);
 }
 
-void submit_claims(Gateway& gateway, const CallPtr& call, const std::vector<Claim>& claims) {
-  gateway.submit(call, {claims.begin(), claims.end()}, [=, &gateway](const LedgerState& ledger) {
-    const Catalogue& catalogue = gateway.catalogue;
-    Json answer = {{"timeline", gateway.timeline},
-                   {"bookmark", gateway.bookmark(ledger)},
+void submit_claims(RouteContext& context, const CallPtr& call, const std::vector<Claim>& claims) {
+  context.submit(call, {claims.begin(), claims.end()}, [=, &context](const LedgerState& ledger) {
+    const Catalogue& catalogue = context.catalogue;
+    Json answer = {{"timeline", context.timeline},
+                   {"bookmark", context.bookmark(ledger)},
                    {"granted", Json::array()},
                    {"refused", Json::array()}};
     for (const Claim& claim : claims) {
@@ -62,7 +62,7 @@ void submit_claims(Gateway& gateway, const CallPtr& call, const std::vector<Clai
                                      {"reason", why_refused(claim, ledger)}});
       }
     }
-    gateway.offload(call, [call, answer, &catalogue, runs = ledger.settings().run_count]() mutable {
+    context.offload(call, [call, answer, &catalogue, runs = ledger.settings().run_count]() mutable {
       const auto table = catalogue.parameters(runs);
       for (Json& one : answer["granted"]) one["parameters"] = parameters_json(*table, one["run"]);
       call->reply(answer);
@@ -118,14 +118,14 @@ void check_run_count(uint32_t count, const Settings& present, const Catalogue& c
 
 }  // namespace
 
-void post_claims(Gateway& gateway, const CallPtr& call) {
+void post_claims(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"claims", "count", "owner"});
   if (!body.contains("claims")) {
-    const auto choose = [&gateway, call, count = whole_member(body, "count"),
+    const auto choose = [&context, call, count = whole_member(body, "count"),
                          owner = owner_in(body)](const LedgerState& ledger) {
-      submit_claims(gateway, call, choose_claims(ledger, gateway.catalogue, count, owner));
+      submit_claims(context, call, choose_claims(ledger, context.catalogue, count, owner));
     };
-    return gateway.read(call, choose);
+    return context.read(call, choose);
   }
   check_members(body, {"claims"});
   std::vector<Claim> claims;
@@ -133,10 +133,10 @@ void post_claims(Gateway& gateway, const CallPtr& call) {
     check_members(one, {"run", "attempt", "owner"});
     claims.push_back({whole_member(one, "run"), whole_member(one, "attempt", 1), owner_in(one)});
   }
-  submit_claims(gateway, call, claims);
+  submit_claims(context, call, claims);
 }
 
-void post_fences(Gateway& gateway, const CallPtr& call) {
+void post_fences(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"fences"});
   std::vector<Fence> fences;
   for (const Json& one : list_member(body, "fences")) {
@@ -148,9 +148,9 @@ void post_fences(Gateway& gateway, const CallPtr& call) {
   std::vector<Operation> operations(fences.begin(), fences.end());
   for (const Fence& fence : fences) {
     // The leader may have ended it first, knowing less about why.
-    if (!fence.counts) operations.push_back(Pardon{fence.run, fence.attempt});
+    if (!fence.counts) operations.push_back(ResetFailures{fence.run, fence.attempt});
   }
-  gateway.submit(call, operations, [=, &gateway](const LedgerState& ledger) {
+  context.submit(call, operations, [=, &context](const LedgerState& ledger) {
     Json attempts = Json::array();
     for (const Fence& fence : fences) {
       const Attempt* attempt = find_attempt(ledger, fence.run, fence.attempt);
@@ -158,23 +158,23 @@ void post_fences(Gateway& gateway, const CallPtr& call) {
         throw http::Error(404, fmt::format("run {} has had no attempt {}. The others were ended.",
                                            fence.run, fence.attempt));
       }
-      attempts.push_back(attempt_json(*attempt, call->health, gateway.catalogue.layout.slabs()));
+      attempts.push_back(attempt_json(*attempt, call->health, context.catalogue.layout.slabs()));
       attempts.back()["run_state"] = kRunStates[static_cast<size_t>(ledger.state_of(fence.run))];
     }
     call->reply(Json{{"attempts", attempts}});
   });
 }
 
-void post_retries(Gateway& gateway, const CallPtr& call) {
+void post_retries(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"runs"});
-  std::vector<Pardon> pardons;
+  std::vector<ResetFailures> resets;
   for (const Json& run : list_member(body, "runs"))
-    pardons.push_back({whole_member({{"run", run}}, "run")});
-  gateway.submit(call, {pardons.begin(), pardons.end()},
+    resets.push_back({whole_member({{"run", run}}, "run")});
+  context.submit(call, {resets.begin(), resets.end()},
                  [=](const LedgerState&) { call->reply(body); });
 }
 
-void post_settings(Gateway& gateway, const CallPtr& call) {
+void post_settings(RouteContext& context, const CallPtr& call) {
   const Json changes = call->body({"run_count", "concurrency", "max_attempts", "paused"});
   const auto confirm = [call, changes](const LedgerState& ledger) {
     const Json settings = settings_json(ledger.settings());
@@ -185,13 +185,13 @@ void post_settings(Gateway& gateway, const CallPtr& call) {
     call->reply(settings);
   };
   const Amend amend = amend_in(changes);
-  gateway.read(call, [=, &gateway](const LedgerState& ledger) {
-    if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), gateway.catalogue);
-    gateway.submit(call, {amend}, confirm);
+  context.read(call, [=, &context](const LedgerState& ledger) {
+    if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), context.catalogue);
+    context.submit(call, {amend}, confirm);
   });
 }
 
-void post_drain(Gateway& gateway, const CallPtr& call) {
+void post_drain(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"rank", "draining"});
   const Drain drain = {body.at("rank"), body.value("draining", true)};
   const auto confirm = [call, rank = drain.rank](const LedgerState& ledger) {
@@ -200,20 +200,20 @@ void post_drain(Gateway& gateway, const CallPtr& call) {
                      {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
                      {"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});
   };
-  gateway.read(call, [=, &gateway](const LedgerState& ledger) {
+  context.read(call, [=, &context](const LedgerState& ledger) {
     if (!ledger.members().contains(drain.rank)) {
       throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
     }
     const auto staying = std::ranges::count_if(ledger.members(), [&](const auto& member) {
       return member.first != drain.rank && !member.second.draining;
     });
-    const uint32_t replicas = gateway.catalogue.study.server.replicas;
+    const uint32_t replicas = context.catalogue.study.server.replicas;
     if (drain.draining && staying < replicas) {
       throw http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
                                          "Add a rank first.",
                                          drain.rank, staying, replicas));
     }
-    gateway.submit(call, {drain}, confirm);
+    context.submit(call, {drain}, confirm);
   });
 }
 

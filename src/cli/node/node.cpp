@@ -16,8 +16,8 @@ namespace {
 constexpr auto kRound = 100ms;
 constexpr int kRoundsBetweenChecks = 10;
 
-Duty duty_of(const StudyRoster& roster, const std::string& name) {
-  if (auto duty = roster.duty(name)) return *duty;
+NodeSpec spec_of(const Roster& roster, const std::string& name) {
+  if (auto spec = roster.spec(name)) return *spec;
   throw UserError(fmt::format("the study has no node called {}.", name));
 }
 
@@ -27,13 +27,13 @@ Node::Node(const StudyDirectory& directory, const std::string& name)
     : directory_(directory),
       study_(read_study(directory_)),
       roster_(directory_),
-      duty_(duty_of(roster_, name)),
-      data_dir_(roster_.data_dir(duty_)),
-      last_presence_(roster_.presence(name)),
+      spec_(spec_of(roster_, name)),
+      data_dir_(roster_.data_dir(spec_)),
+      last_node_status_(roster_.node_status(name)),
       stop_requested_(catch_stop_signals()) {
   // If it cannot be created, a role that needs the directory says so.
   if (const Trust trust(directory_.path());
-      duty_.role != Role::kLauncher && trust.make_checked(data_dir_)) {
+      spec_.role != Role::kLauncher && trust.make_checked(data_dir_)) {
     trust.check_entries(data_dir_);
   }
   take_data_dir();
@@ -43,9 +43,9 @@ Node::Node(const StudyDirectory& directory, const std::string& name)
 
 // Data outside the study's directory is named by every copy of that, so it says whose it is.
 void Node::take_data_dir() {
-  if (duty_.role != Role::kRank && duty_.role != Role::kEtcd) return;
+  if (spec_.role != Role::kRank && spec_.role != Role::kEtcd) return;
   const std::optional<std::filesystem::path> linked = directory_.place_outside(data_dir_);
-  if (duty_.site.data_dir.empty() && !linked) return;
+  if (spec_.host_config.data_dir.empty() && !linked) return;
   const std::string place = linked.value_or(data_dir_);
   std::optional<FileLock> lock = FileLock::try_take(place + ".lock");
   const std::string owner_file = place + ".timeline";
@@ -63,7 +63,7 @@ void Node::take_data_dir() {
 }
 
 const std::string& Node::listen_host() const {
-  return duty_.site.listen.empty() ? duty_.site.host : duty_.site.listen;
+  return spec_.host_config.listen.empty() ? spec_.host_config.host : spec_.host_config.listen;
 }
 
 uint16_t Node::port_of(const std::string& address) {
@@ -71,26 +71,26 @@ uint16_t Node::port_of(const std::string& address) {
 }
 
 std::unique_ptr<OsNetwork> Node::open_network(OsLoop& loop) const {
-  return bind_port(0, last_presence_.address, [&](uint16_t port) {
+  return bind_port(0, last_node_status_.address, [&](uint16_t port) {
     return std::make_unique<OsNetwork>(loop, directory_.credentials(),
                                        fmt::format("{}:{}", listen_host(), port));
   });
 }
 
 NodeCard Node::card(const OsNetwork& network) const {
-  return {.name = duty_.name,
-          .address = fmt::format("{}:{}", duty_.site.host, port_of(network.address())),
-          .host = duty_.site.host,
+  return {.name = spec_.name,
+          .address = fmt::format("{}:{}", spec_.host_config.host, port_of(network.address())),
+          .host = spec_.host_config.host,
           .dir = data_dir_,
           .pid = static_cast<uint32_t>(::getpid())};
 }
 
 void Node::announce(const NodeCard& card) {
   const std::lock_guard lock(mutex_);
-  presence_ = {card.address, card.url, card.dir, static_cast<int>(card.pid)};
+  node_status_ = {card.address, card.url, card.dir, static_cast<int>(card.pid)};
 }
 
-std::map<std::string, Presence> Node::etcd_members() const {
+std::map<std::string, NodeStatus> Node::etcd_members() const {
   const std::lock_guard lock(mutex_);
   return etcd_members_;
 }
@@ -111,8 +111,8 @@ void Node::run(OsLoop& loop, Task take_leave) {
 
 void Node::keep_house(const std::stop_token& stop) {
   Restarter restarter(directory_, roster_);
-  const std::string supervisor = supervisor_name(duty_.site.host);
-  LockKeeper own_lock(directory_, roster_.lock_file(duty_.name));
+  const std::string supervisor = supervisor_name(spec_.host_config.host);
+  LockKeeper own_lock(directory_, roster_.lock_file(spec_.name));
   bool supervisor_missed = false;
   std::mutex unused;
   std::condition_variable_any sleep;
@@ -131,13 +131,13 @@ void Node::keep_house(const std::stop_token& stop) {
         ::kill(::getpid(), SIGTERM);
         continue;
       }
-      if (duty_.role == Role::kSupervisor) continue;
+      if (spec_.role == Role::kSupervisor) continue;
       // It must be missed twice, so that whoever is killing everything gets to this node first.
       restarter.reap();
       const bool missing = !FileLock::holder(roster_.lock_file(supervisor));
       if (std::exchange(supervisor_missed, missing) && missing) {
         const std::lock_guard roster_lock(roster_mutex_);
-        restarter.keep(duty_of(roster_, supervisor));
+        restarter.keep(spec_of(roster_, supervisor));
       }
     } catch (const UserError& error) {
       if (round % (10 * kRoundsBetweenChecks) == 1) spdlog::error(error.what());
@@ -147,26 +147,25 @@ void Node::keep_house(const std::stop_token& stop) {
 
 void Node::exchange_with_roster() {
   const std::lock_guard roster_lock(roster_mutex_);
-  if (duty_.role == Role::kCoordinator || duty_.role == Role::kEtcd) roster_.refresh();
+  if (spec_.role == Role::kCoordinator || spec_.role == Role::kEtcd) roster_.refresh();
   std::unique_lock lock(mutex_);
-  if (std::exchange(changes_seen_, roster_.board().changes()) != roster_.board().changes()) {
+  if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
     etcd_members_.clear();
-    for (const Duty& duty : roster_.on_duty(study_.server)) {
-      if (duty.role == Role::kEtcd) etcd_members_[duty.name] = roster_.presence(duty.name);
+    for (const NodeSpec& spec : roster_.wanted_nodes(study_.server)) {
+      if (spec.role == Role::kEtcd) etcd_members_[spec.name] = roster_.node_status(spec.name);
     }
   }
-  const std::optional<Presence> presence = presence_;
+  const std::optional<NodeStatus> node_status = node_status_;
   lock.unlock();
-  if (presence && *presence != roster_.presence(duty_.name) && !directory_.is_replaced()) {
-    roster_.set(duty_.name, *presence);
+  if (node_status && *node_status != roster_.node_status(spec_.name) && !directory_.is_replaced()) {
+    roster_.set(spec_.name, *node_status);
   }
 }
 
 // The study's directory has been replaced, or the `quorra run` that wanted a launcher has died.
 bool Node::abandoned() const {
   if (directory_.is_replaced()) return true;
-  return duty_.role == Role::kLauncher &&
-         !FileLock::holder(roster_.lock_file(StudyRoster::kRunLock));
+  return spec_.role == Role::kLauncher && !FileLock::holder(roster_.lock_file(Roster::kRunLock));
 }
 
 }  // namespace quorra

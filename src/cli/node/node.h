@@ -20,7 +20,7 @@ class Node {
 
   const StudyDirectory& directory() const { return directory_; }
   const Study& study() const { return study_; }
-  const Duty& duty() const { return duty_; }
+  const NodeSpec& spec() const { return spec_; }
   const std::filesystem::path& data_dir() const { return data_dir_; }
   // The address to bind.
   const std::string& listen_host() const;
@@ -29,20 +29,20 @@ class Node {
   // an address or URL, so that the node is found where it was; and failing that, with 0.
   template <class Bind>
   auto bind_port(uint16_t index, const std::string& last, Bind bind) const {
-    if (duty_.port) return bind(static_cast<uint16_t>(duty_.port + index));
+    if (spec_.port) return bind(static_cast<uint16_t>(spec_.port + index));
     try {
       return bind(port_of(last));
     } catch (const UserError&) {
       return bind(0);
     }
   }
-  const Presence& last_presence() const { return last_presence_; }
+  const NodeStatus& last_node_status() const { return last_node_status_; }
   std::unique_ptr<OsNetwork> open_network(OsLoop& loop) const;
   NodeCard card(const OsNetwork& network) const;
 
   // These may be called from any thread, and do not block.
   void announce(const NodeCard& card);
-  std::map<std::string, Presence> etcd_members() const;
+  std::map<std::string, NodeStatus> etcd_members() const;
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
   // calls `take_leave`, if there is one, and runs for a moment longer.
@@ -57,17 +57,17 @@ class Node {
 
   StudyDirectory directory_;
   Study study_;
-  std::mutex roster_mutex_;  // for the notices in roster_, and changes_seen_
-  StudyRoster roster_;
-  Duty duty_;
+  std::mutex roster_mutex_;  // for the items in roster_, and changes_seen_
+  Roster roster_;
+  NodeSpec spec_;
   std::filesystem::path data_dir_;
-  Presence last_presence_;
+  NodeStatus last_node_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
 
   mutable std::mutex mutex_;
-  std::optional<Presence> presence_;
-  std::map<std::string, Presence> etcd_members_;
+  std::optional<NodeStatus> node_status_;
+  std::map<std::string, NodeStatus> etcd_members_;
 
   std::jthread housekeeper_;
 };

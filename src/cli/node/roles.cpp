@@ -5,15 +5,15 @@
 #include "api/client/access.h"
 #include "api/service/service.h"
 #include "cli/node/node.h"
-#include "cluster/etcd/member_keeper.h"
-#include "cluster/roster/staffing.h"
+#include "cluster/etcd/member_manager.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/node.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/os_disk.h"
 #include "rank/rank.h"
-#include "study/directory/witness.h"
+#include "study/directory/high_water_mark.h"
 #include "study/sizing/plan.h"
 
 namespace quorra {
@@ -21,10 +21,10 @@ namespace {
 
 void be_rank(Node& node) {
   const Study& study = node.study();
-  StudyRoster roster(node.directory());
+  Roster roster(node.directory());
   const uint32_t known = active(roster, Role::kRank).size();
   const Share share{
-      static_cast<uint32_t>(active(roster, Role::kRank, node.duty().site.host).size()),
+      static_cast<uint32_t>(active(roster, Role::kRank, node.spec().host_config.host).size()),
       std::max(known, study.server.ranks)};
   const Machine machine = this_machine(node.data_dir());
   const Needs needs = needs_of(study, node.directory().layout());
@@ -56,9 +56,9 @@ void be_rank(Node& node) {
   if (!ending) return;
   if (!ending->empty()) throw UserError(*ending);
   spdlog::info("drained, and retiring");
-  Duty duty = node.duty();
-  duty.state = Duty::State::kRetired;
-  roster.set(duty);
+  NodeSpec spec = node.spec();
+  spec.state = NodeSpec::State::kRetired;
+  roster.set(spec);
 }
 
 EtcdOptions etcd_options(const Node& node) {
@@ -80,15 +80,15 @@ void be_coordinator(Node& node) {
   OsLoop loop;
   const auto network = node.open_network(loop);
   const auto store = make_etcd_store(loop, etcd_options(node));
-  FileWitness witness(node.directory(), node.duty().name);
+  FileHighWaterMark high_water_mark(node.directory(), node.spec().name);
   NodeCard card = node.card(*network);
-  auto service = node.bind_port(1, node.last_presence().url, [&](uint16_t port) {
+  auto service = node.bind_port(1, node.last_node_status().url, [&](uint16_t port) {
     return std::make_unique<QueryService>(
         node.directory(), study, fmt::format("{}:{}", node.listen_host(), port), card.host);
   });
   card.url = service->url();
   const auto coordinator = start_coordinator(
-      loop, *network, *store, witness,
+      loop, *network, *store, high_water_mark,
       {.card = card,
        .layout = node.directory().layout(),
        .replicas = study.server.replicas,
@@ -107,24 +107,24 @@ void be_coordinator(Node& node) {
 void be_etcd_member(Node& node) {
   OsLoop loop;
   const auto network = node.open_network(loop);
-  const auto roster = [&node] {
-    Roster addresses;
+  const auto peers = [&node] {
+    EtcdPeers addresses;
     for (const auto& [name, member] : node.etcd_members()) addresses[name] = member.address;
     return addresses;
   };
-  const Duty& duty = node.duty();
-  const MemberKeeper keeper(loop, *network,
-                            {.name = duty.name,
-                             .directory = node.data_dir(),
-                             .host = duty.site.host,
-                             .credentials = node.directory().credentials(),
-                             .roster = roster,
-                             .listen = duty.site.listen,
-                             .first_port = static_cast<uint16_t>(duty.port ? duty.port + 1 : 0)});
+  const NodeSpec& spec = node.spec();
+  const MemberManager manager(loop, *network,
+                              {.name = spec.name,
+                               .directory = node.data_dir(),
+                               .host = spec.host_config.host,
+                               .credentials = node.directory().credentials(),
+                               .peers = peers,
+                               .listen = spec.host_config.listen,
+                               .first_port = static_cast<uint16_t>(spec.port ? spec.port + 1 : 0)});
   NodeCard card = node.card(*network);
-  card.url = keeper.client_url();
+  card.url = manager.client_url();
   const Ticker follow_member(loop, 50ms, [&] {
-    card.pid = keeper.member_pid() ? keeper.member_pid() : ::getpid();
+    card.pid = manager.member_pid() ? manager.member_pid() : ::getpid();
     node.announce(card);
   });
   node.run(loop);
@@ -134,8 +134,8 @@ void be_supervisor(Node& node) {
   OsLoop loop;
   const auto network = node.open_network(loop);
   node.announce(node.card(*network));
-  Supervisor supervisor(loop, *network, node.directory(), node.study(), node.duty().site.host,
-                        [&] { loop.stop(); });
+  Supervisor supervisor(loop, *network, node.directory(), node.study(),
+                        node.spec().host_config.host, [&] { loop.stop(); });
   node.run(loop);
   supervisor.stop_host();
 }
@@ -152,7 +152,7 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
   const StudyDirectory directory(study_path);
   directory.require_original();
-  StudyRoster roster(directory);
+  Roster roster(directory);
   std::optional<FileLock> lock = FileLock::try_take(roster.lock_file(name));
   if (!lock) return spdlog::info("{} is running already", name);
   std::move(*lock).hold_until_exit();
@@ -163,12 +163,12 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
                                          be_supervisor};
     check_descriptor_limit(descriptor_limit());
     Node node(directory, name);
-    kRoles[static_cast<size_t>(node.duty().role)](node);
+    kRoles[static_cast<size_t>(node.spec().role)](node);
   } catch (const std::exception& error) {
     spdlog::error(error.what());
     if (directory.is_replaced()) throw;
     roster.refresh();
-    Presence last_words = roster.presence(name);
+    NodeStatus last_words = roster.node_status(name);
     last_words.problem = error.what();
     roster.set(name, last_words);
     throw;

@@ -43,13 +43,13 @@ std::vector<std::string> answering(const StudyDirectory& directory,
   return alive;
 }
 
-std::optional<std::string> hindrance(const StudyDirectory& directory, const StudyRoster& roster,
-                                     const std::vector<Duty>& on_duty) {
+std::optional<std::string> hindrance(const StudyDirectory& directory, const Roster& roster,
+                                     const std::vector<NodeSpec>& wanted_nodes) {
   // From the roster, since a drained host's own list of contacts is no longer kept up.
   std::vector<std::string> urls;
-  for (const Duty& duty : on_duty) {
-    const std::string url = roster.presence(duty.name).url;
-    if (duty.role == Role::kCoordinator && !url.empty()) urls.push_back(url);
+  for (const NodeSpec& spec : wanted_nodes) {
+    const std::string url = roster.node_status(spec.name).url;
+    if (spec.role == Role::kCoordinator && !url.empty()) urls.push_back(url);
   }
   ApiAccess access = api_access(directory);
   access.urls = [urls] { return urls; };
@@ -57,7 +57,7 @@ std::optional<std::string> hindrance(const StudyDirectory& directory, const Stud
     const nlohmann::json status = ApiClient(access, 0ms).get("/v1/status");
     if (status.at("serving") != true) return status.at("waiting_for").get<std::string>();
     const std::string leader = status.at("leader").is_string() ? status.at("leader") : "";
-    if (std::ranges::count(on_duty, leader, &Duty::name)) return std::nullopt;
+    if (std::ranges::count(wanted_nodes, leader, &NodeSpec::name)) return std::nullopt;
     return "one of the remaining coordinators to lead";
   } catch (const ApiError& error) {
     if (!error.temporary()) throw;
@@ -67,20 +67,20 @@ std::optional<std::string> hindrance(const StudyDirectory& directory, const Stud
 
 }  // namespace
 
-std::vector<std::string> await_departure(const StudyDirectory& directory, StudyRoster& roster,
-                                         const std::vector<Duty>& nodes,
-                                         std::chrono::seconds patience) {
+std::vector<std::string> await_departure(const StudyDirectory& directory, Roster& roster,
+                                         const std::vector<NodeSpec>& nodes,
+                                         std::chrono::seconds timeout) {
   const ServerSpec server = read_study(directory).server;
-  for (const auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(kPoll)) {
+  for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
     std::map<Address, std::string> leaving;
-    for (const Duty& duty : nodes) {
-      if (duty.role != Role::kCoordinator && duty.role != Role::kEtcd) continue;
-      leaving[roster.presence(duty.name).address] = duty.name;
+    for (const NodeSpec& spec : nodes) {
+      if (spec.role != Role::kCoordinator && spec.role != Role::kEtcd) continue;
+      leaving[roster.node_status(spec.name).address] = spec.name;
     }
     leaving.erase("");
     // By address, which a node that retired long ago may have passed on.
-    for (const Duty& duty : roster.on_duty(server))
-      leaving.erase(roster.presence(duty.name).address);
+    for (const NodeSpec& spec : roster.wanted_nodes(server))
+      leaving.erase(roster.node_status(spec.name).address);
     const std::vector<std::string> alive = answering(directory, leaving);
     if (alive.empty() || Clock::now() > deadline) return alive;
     gossip_once(directory, roster);
@@ -88,11 +88,12 @@ std::vector<std::string> await_departure(const StudyDirectory& directory, StudyR
   }
 }
 
-std::optional<std::string> await_service(const StudyDirectory& directory, StudyRoster& roster,
-                                         std::chrono::seconds patience) {
+std::optional<std::string> await_service(const StudyDirectory& directory, Roster& roster,
+                                         std::chrono::seconds timeout) {
   const ServerSpec server = read_study(directory).server;
-  for (const auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(kPoll)) {
-    const std::optional<std::string> wanted = hindrance(directory, roster, roster.on_duty(server));
+  for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
+    const std::optional<std::string> wanted =
+        hindrance(directory, roster, roster.wanted_nodes(server));
     if (!wanted || Clock::now() > deadline) return wanted;
     gossip_once(directory, roster);
     roster.refresh();

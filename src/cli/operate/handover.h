@@ -12,14 +12,14 @@ namespace quorra {
 // Each of these calls the other hosts as it waits, so `roster` may change.
 
 // Waits until none of the coordinators and etcd members among `nodes` answers, except those that
-// are on duty. Returns the names of any that still do.
-std::vector<std::string> await_departure(const StudyDirectory& directory, StudyRoster& roster,
-                                         const std::vector<Duty>& nodes,
-                                         std::chrono::seconds patience);
+// are on node spec. Returns the names of any that still do.
+std::vector<std::string> await_departure(const StudyDirectory& directory, Roster& roster,
+                                         const std::vector<NodeSpec>& nodes,
+                                         std::chrono::seconds timeout);
 
-// Waits until a coordinator that is on duty leads, and has proved it to etcd and the ranks. Returns
-// what the study is still waiting for; or nothing, if it serves.
-std::optional<std::string> await_service(const StudyDirectory& directory, StudyRoster& roster,
-                                         std::chrono::seconds patience);
+// Waits until a coordinator that is on node spec leads, and has proved it to etcd and the ranks.
+// Returns what the study is still waiting for; or nothing, if it serves.
+std::optional<std::string> await_service(const StudyDirectory& directory, Roster& roster,
+                                         std::chrono::seconds timeout);
 
 }  // namespace quorra

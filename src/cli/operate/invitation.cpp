@@ -18,14 +18,14 @@ namespace fs = std::filesystem;
 constexpr std::string_view kHeading = "quorra invitation, format 2\n";
 constexpr auto kWaitForAnAnswer = 15s;
 
-// It has no witness, so that no copy can ever found the study again.
+// It has no high-water mark, so that no copy can ever found the study again.
 struct Invitation {
   std::string secret;
   std::string identity;
   StudyTexts texts;
-  std::vector<Notice> notices;
+  std::vector<MapItem> items;
   std::vector<std::string> earlier_timelines;
-  QUORRA_FIELDS(secret, identity, texts, notices, earlier_timelines)
+  QUORRA_FIELDS(secret, identity, texts, items, earlier_timelines)
 };
 
 Invitation read_invitation(const fs::path& file, const Trust& trust) {
@@ -61,8 +61,8 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
   } const trial{path / fmt::format(".invitation.{:x}", std::random_device()())};
   found_directory(invitation, trial.path);
   const StudyDirectory directory(trial.path);
-  StudyRoster roster(directory);
-  roster.board().merge(invitation.notices);
+  Roster roster(directory);
+  roster.map().merge(invitation.items);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
   while (gossip_once(directory, roster).empty()) {
     if (std::chrono::steady_clock::now() > deadline) {
@@ -81,11 +81,11 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
 void write_invitation(const StudyDirectory& directory, const fs::path& file) {
   Trust(directory.path()).check_way_to(file);
   directory.require_original();
-  StudyRoster roster(directory);
+  Roster roster(directory);
   Invitation invitation{directory.secret(),
                         read_file(directory.path() / "identity").value_or(""),
                         {directory.study_text(), read_file(directory.table_file()).value_or("")}};
-  for (const auto& [key, notice] : roster.board().notices()) invitation.notices.push_back(notice);
+  for (const auto& [key, item] : roster.map().items()) invitation.items.push_back(item);
   invitation.earlier_timelines = directory.earlier_timelines();
   replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
 }
@@ -113,7 +113,7 @@ void accept_invitation(const fs::path& file, const fs::path& path) {
   if (!fs::exists(directory.study_file())) {
     directory.store_texts(invitation.texts.study, invitation.texts.table);
   }
-  StudyRoster(directory).board().merge(invitation.notices);
+  Roster(directory).map().merge(invitation.items);
 }
 
 Lineage lineage_to_join(const fs::path& file, const StudyDirectory& backup) {

@@ -11,8 +11,8 @@
 namespace quorra {
 
 // Where the user wants the servers.
-struct Siting {
-  Site site;                       // this machine's; see complete_site()
+struct HostOptions {
+  HostConfig host_config;          // this machine's; see complete_host_config()
   std::vector<std::string> hosts;  // if given, the servers go on these, which share the directory
   std::string remote_shell;        // how to run a command line on {host}
   std::optional<uint32_t> ranks;   // how many to start; `quorra server` brings the rest
@@ -22,23 +22,25 @@ struct Siting {
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study, and
 // separates it from its original if it is a copy. The caller keeps others out.
 StudyDirectory open_or_create(const std::filesystem::path& path, const Study& study,
-                              const Siting& siting);
+                              const HostOptions& host_options);
 
-Site site_here(const StudyRoster& roster, const Study& study, const Siting& siting);
+HostConfig host_config_here(const Roster& roster, const Study& study,
+                            const HostOptions& host_options);
 
 // Gives the roster the nodes that the study file asks for. Only counts that the file has changed
-// are applied, so that what `quorra server` and `quorra drain` did stands. Returns the sites whose
+// are applied, so that what `quorra server` and `quorra drain` did stands. Returns the hosts whose
 // supervisors should now be started, this machine's first. Hosts that are `answering` keep their
 // nodes.
-std::vector<Site> staff(StudyDirectory& directory, StudyRoster& roster, const Study& study,
-                        const Siting& siting, const std::set<std::string>& answering);
+std::vector<HostConfig> assign_nodes(StudyDirectory& directory, Roster& roster, const Study& study,
+                                     const HostOptions& host_options,
+                                     const std::set<std::string>& answering);
 
-// Creates and checks the folder for the data of the site, which is this machine.
-void prepare_data_dir(const StudyDirectory& directory, const Site& site);
+// Creates and checks the folder for the data of the host, which is this machine.
+void prepare_data_dir(const StudyDirectory& directory, const HostConfig& host_config);
 
-// Refuses if the site, which is this machine, cannot hold its ranks and `more`. Warns if it has too
+// Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.
-void check_room(const StudyDirectory& directory, const StudyRoster& roster, const Study& study,
-                const Site& site, uint32_t more);
+void check_room(const StudyDirectory& directory, const Roster& roster, const Study& study,
+                const HostConfig& host_config, uint32_t more);
 
 }  // namespace quorra

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cli/operate/invitation.h"
-#include "cluster/roster/staffing.h"
+#include "cluster/roster/assignment.h"
 #include "platform/env/loop.h"
 #include "platform/os/files.h"
 #include "study/directory/origin.h"
@@ -17,29 +17,30 @@ namespace fs = std::filesystem;
 
 constexpr auto kWaitForOldProcesses = 30s;
 
-std::vector<Duty> serving(const StudyRoster& roster) {
-  std::vector<Duty> duties = roster.duties();
-  std::erase_if(duties, [](const Duty& duty) { return duty.state == Duty::State::kRetired; });
-  return duties;
+std::vector<NodeSpec> serving(const Roster& roster) {
+  std::vector<NodeSpec> specs = roster.specs();
+  std::erase_if(specs,
+                [](const NodeSpec& spec) { return spec.state == NodeSpec::State::kRetired; });
+  return specs;
 }
 
 // Those whose data is on another disk or host, and has not been put in nodes/ by hand.
-std::vector<Duty> ranks_outside(const StudyRoster& roster) {
-  std::vector<Duty> ranks = serving(roster);
-  std::erase_if(ranks, [&](Duty duty) {
-    const bool kept_here = std::exchange(duty.site.data_dir, {}).empty() &&
-                           uses_this_directory(roster, duty.site.host);
-    return duty.role != Role::kRank || kept_here || fs::exists(roster.data_dir(duty));
+std::vector<NodeSpec> ranks_outside(const Roster& roster) {
+  std::vector<NodeSpec> ranks = serving(roster);
+  std::erase_if(ranks, [&](NodeSpec spec) {
+    const bool kept_here = std::exchange(spec.host_config.data_dir, {}).empty() &&
+                           uses_this_directory(roster, spec.host_config.host);
+    return spec.role != Role::kRank || kept_here || fs::exists(roster.data_dir(spec));
   });
   return ranks;
 }
 
-std::string list_of(const StudyRoster& roster, const std::vector<Duty>& ranks) {
+std::string list_of(const Roster& roster, const std::vector<NodeSpec>& ranks) {
   std::string list;
-  for (const Duty& rank : ranks) {
-    list += fmt::format(
-        "\n    {}: on {}, in {}", rank.name, rank.site.host,
-        rank.site.data_dir.empty() ? "that host's own directory" : roster.data_dir(rank).string());
+  for (const NodeSpec& rank : ranks) {
+    list += fmt::format("\n    {}: on {}, in {}", rank.name, rank.host_config.host,
+                        rank.host_config.data_dir.empty() ? "that host's own directory"
+                                                          : roster.data_dir(rank).string());
   }
   return list;
 }
@@ -87,25 +88,27 @@ void check_links_are_not_the_originals(const StudyDirectory& backup) {
 }
 
 // Every host now counts as one that has stopped, whose nodes the next start may take over.
-void move_all_nodes_inside(StudyRoster& roster, bool keep_ports) {
-  for (Duty duty : serving(roster)) {
-    duty.site.data_dir.clear();
-    if (!keep_ports) duty.site.base_port = duty.port = 0;
-    roster.set(duty);
-    if (duty.role == Role::kSupervisor) FileLock::try_take(roster.lock_file(duty.name));
+void move_all_nodes_inside(Roster& roster, bool keep_ports) {
+  for (NodeSpec spec : serving(roster)) {
+    spec.host_config.data_dir.clear();
+    if (!keep_ports) spec.host_config.base_port = spec.port = 0;
+    roster.set(spec);
+    if (spec.role == Role::kSupervisor) FileLock::try_take(roster.lock_file(spec.name));
   }
 }
 
-void repoint_data(StudyRoster& roster, const fs::path& data_dir) {
-  for (Duty duty : serving(roster)) {
-    if (duty.site.data_dir.empty() || !uses_this_directory(roster, duty.site.host)) continue;
-    duty.site.data_dir = fs::absolute(data_dir) / fs::path(duty.site.data_dir).filename();
-    roster.set(duty);
+void repoint_data(Roster& roster, const fs::path& data_dir) {
+  for (NodeSpec spec : serving(roster)) {
+    if (spec.host_config.data_dir.empty() || !uses_this_directory(roster, spec.host_config.host))
+      continue;
+    spec.host_config.data_dir =
+        fs::absolute(data_dir) / fs::path(spec.host_config.data_dir).filename();
+    roster.set(spec);
   }
 }
 
 // Processes of a study that the copy was written over stop by themselves.
-void await_lock(const StudyRoster& roster, const std::string& name) {
+void await_lock(const Roster& roster, const std::string& name) {
   const fs::path lock = roster.lock_file(name);
   std::error_code missing;
   if (fs::hard_link_count(lock, missing) > 1 && !missing) replace_file(lock, "");  // the original's
@@ -124,14 +127,14 @@ void await_lock(const StudyRoster& roster, const std::string& name) {
 // All that a copy says of processes is about the original's. So is etcd's data, since each timeline
 // has its own keys there, and fills them from the ranks.
 void forget_processes(const StudyDirectory& directory) {
-  const StudyRoster roster(directory);
-  await_lock(roster, StudyRoster::kRunLock);
-  for (const Duty& duty : roster.duties()) await_lock(roster, duty.name);
-  for (Duty duty : roster.duties()) {
-    duty.site.data_dir.clear();
-    if (duty.role == Role::kEtcd) fs::remove_all(roster.data_dir(duty));
+  const Roster roster(directory);
+  await_lock(roster, Roster::kRunLock);
+  for (const NodeSpec& spec : roster.specs()) await_lock(roster, spec.name);
+  for (NodeSpec spec : roster.specs()) {
+    spec.host_config.data_dir.clear();
+    if (spec.role == Role::kEtcd) fs::remove_all(roster.data_dir(spec));
   }
-  StudyRoster::forget_processes(directory);
+  Roster::forget_processes(directory);
   fs::remove_all(directory.path() / "coordinators");
 }
 
@@ -144,7 +147,7 @@ Lineage new_lineage(const StudyDirectory& directory) {
 void make_self_contained(const StudyDirectory& directory) {
   const bool original_is_here = original_of(directory.path()).has_value();
   forget_processes(directory);
-  StudyRoster roster(directory);
+  Roster roster(directory);
   move_all_nodes_inside(roster, !original_is_here);
   directory.begin_timeline(new_lineage(directory));
 }
@@ -152,12 +155,12 @@ void make_self_contained(const StudyDirectory& directory) {
 void check_data_is_not_the_originals(const StudyDirectory& backup, const RestoreOptions& options) {
   const std::optional<fs::path> original = original_of(backup.path());
   if (!original) return;
-  const StudyRoster roster(backup);
-  std::vector<Duty> shared = ranks_outside(roster);
-  std::erase_if(shared, [&](const Duty& rank) {
+  const Roster roster(backup);
+  std::vector<NodeSpec> shared = ranks_outside(roster);
+  std::erase_if(shared, [&](const NodeSpec& rank) {
     std::error_code ignored;
-    const fs::path was = fs::path(rank.site.data_dir).parent_path();
-    return was.empty() || !uses_this_directory(roster, rank.site.host) ||
+    const fs::path was = fs::path(rank.host_config.data_dir).parent_path();
+    return was.empty() || !uses_this_directory(roster, rank.host_config.host) ||
            (!options.data_dir.empty() && !fs::equivalent(options.data_dir, was, ignored));
   });
   if (shared.empty()) return;
@@ -171,8 +174,8 @@ void check_data_is_not_the_originals(const StudyDirectory& backup, const Restore
 
 void separate_copy(const StudyDirectory& copy) {
   refuse_links(copy, links_out_of(copy));
-  const StudyRoster roster(copy);
-  if (const std::vector<Duty> outside = ranks_outside(roster); !outside.empty()) {
+  const Roster roster(copy);
+  if (const std::vector<NodeSpec> outside = ranks_outside(roster); !outside.empty()) {
     throw UserError(fmt::format(
         "{0} is a copy of a study's directory, without the data of these ranks:{1}\n  Nothing was "
         "started, since the original may be using that data. Copy each of those folders into "
@@ -187,11 +190,11 @@ void separate_copy(const StudyDirectory& copy) {
 }
 
 void restore(const StudyDirectory& backup, const RestoreOptions& options) {
-  const StudyRoster before(backup);
-  const auto runs = [&](const Duty& duty) {
-    return FileLock::holder(before.lock_file(duty.name)).has_value();
+  const Roster before(backup);
+  const auto runs = [&](const NodeSpec& spec) {
+    return FileLock::holder(before.lock_file(spec.name)).has_value();
   };
-  if (!backup.is_copy() && std::ranges::any_of(before.duties(), runs)) {
+  if (!backup.is_copy() && std::ranges::any_of(before.specs(), runs)) {
     throw UserError(
         fmt::format("the study in {} is running.\n  Nothing was changed. Stop it with `quorra "
                     "down`, put the backup in its place, and then restore that.",
@@ -206,13 +209,13 @@ void restore(const StudyDirectory& backup, const RestoreOptions& options) {
   check_data_is_not_the_originals(backup, options);
 
   forget_processes(backup);
-  StudyRoster roster(backup);
+  Roster roster(backup);
   if (!options.data_dir.empty()) repoint_data(roster, options.data_dir);
   backup.begin_timeline(next);
   if (!options.invitation.empty()) return accept_invitation(options.invitation, backup.path());
   // Kept, since a start tells by it that a rank has had data, and must not begin empty.
-  for (const Duty& duty : before.duties()) {
-    roster.set(duty.name, Presence{.dir = before.presence(duty.name).dir});
+  for (const NodeSpec& spec : before.specs()) {
+    roster.set(spec.name, NodeStatus{.dir = before.node_status(spec.name).dir});
   }
 }
 

@@ -7,9 +7,9 @@
 #include "cli/report/progress.h"
 #include "platform/base/readable.h"
 #include "platform/env/loop.h"
-#include "rank/store/mark_file.h"
+#include "rank/store/ledger_file.h"
 #include "study/config/study_file.h"
-#include "study/directory/witness.h"
+#include "study/directory/high_water_mark.h"
 
 namespace quorra {
 namespace {
@@ -33,7 +33,7 @@ std::vector<RunId> failed_runs(const LedgerState& ledger) {
 
 // An epoch's number is not enough: a study that goes back to a backup reaches it again.
 bool is_in_newest_epoch(const std::string& bookmark, const Ledger& ledger) {
-  const LedgerState& state = ledger.decided();
+  const LedgerState& state = ledger.appended();
   for (uint64_t index = state.at(state.epoch()).index; index <= ledger.head().index; ++index) {
     if (query::bookmark_of(ledger.head_at(index)) == bookmark) return true;
   }
@@ -53,25 +53,25 @@ std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
 // A later epoch would have been marked by a quorum of the newest ledger's voters, which
 // includes a holder.
 bool maps_file_is_current(const StudyDirectory& directory) {
-  const std::optional<uint64_t> witness = FileWitness(directory, "").read();
-  if (!witness) return false;
-  const StudyRoster roster(directory);
+  const std::optional<uint64_t> high_water_mark = FileHighWaterMark(directory, "").read();
+  if (!high_water_mark) return false;
+  const Roster roster(directory);
   Ledger newest(directory.layout().shards());
   std::set<RankName> seen;
   Epoch highest = 0;
-  for (const Duty& duty : roster.duties()) {
-    const std::optional<std::string> marks = read_file(roster.data_dir(duty) / MarkFile::kName);
-    if (duty.role != Role::kRank || !marks) continue;
+  for (const NodeSpec& spec : roster.specs()) {
+    const std::optional<std::string> marks = read_file(roster.data_dir(spec) / LedgerFile::kName);
+    if (spec.role != Role::kRank || !marks) continue;
     Ledger ledger(directory.layout().shards());
-    MarkFile::read(bytes_of(*marks), directory.identity().study_id, duty.name, ledger);
-    highest = std::max(highest, ledger.decided().epoch());
-    if (ledger.head().index > 0) seen.insert(duty.name);
+    LedgerFile::read(bytes_of(*marks), directory.identity().study_id, spec.name, ledger);
+    highest = std::max(highest, ledger.appended().epoch());
+    if (ledger.head().index > 0) seen.insert(spec.name);
     if (ledger.head().index > newest.head().index) newest = std::move(ledger);
   }
   const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
-  const LedgerState& state = newest.decided();
+  const LedgerState& state = newest.appended();
   const Standing standing{state.settings().run_count, failed_runs(state)};
-  return !seen.empty() && newest.head().index >= *witness && state.epoch() == highest &&
+  return !seen.empty() && newest.head().index >= *high_water_mark && state.epoch() == highest &&
          std::ranges::all_of(state.loads(), was_seen) &&
          is_in_newest_epoch(bookmark_in_maps_file(directory, read_study(directory), standing),
                             newest);

@@ -8,8 +8,8 @@
 
 #include "api/client/access.h"
 #include "cli/report/status.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
-#include "cluster/roster/staffing.h"
 #include "launcher/node.h"
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
@@ -24,34 +24,34 @@ using nlohmann::json;
 constexpr auto kPoll = 100ms;
 constexpr auto kQuietStart = 5s;           // a start that takes longer says what it is waiting for
 constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
-constexpr auto kPatienceWithFailure = 10s;
+constexpr auto kTimeoutWithFailure = 10s;
 constexpr auto kWaitForOtherHosts = 15s;
 constexpr auto kWaitForOwnSupervisor = 10s;
 
-std::vector<Duty> running_here(const StudyRoster& roster, const std::string& host) {
-  std::vector<Duty> duties = roster.duties();
-  std::erase_if(duties, [&](const Duty& duty) {
-    return (!host.empty() && duty.site.host != host) || !local_pid(roster, duty.name);
+std::vector<NodeSpec> running_here(const Roster& roster, const std::string& host) {
+  std::vector<NodeSpec> specs = roster.specs();
+  std::erase_if(specs, [&](const NodeSpec& spec) {
+    return (!host.empty() && spec.host_config.host != host) || !local_pid(roster, spec.name);
   });
-  return duties;
+  return specs;
 }
 
 // On any machine.
-bool is_running(const StudyRoster& roster, const std::set<std::string>& answering) {
-  return !answering.empty() || std::ranges::any_of(roster.duties(), [&](const Duty& duty) {
-    return FileLock::holder(roster.lock_file(duty.name)).has_value();
+bool is_running(const Roster& roster, const std::set<std::string>& answering) {
+  return !answering.empty() || std::ranges::any_of(roster.specs(), [&](const NodeSpec& spec) {
+    return FileLock::holder(roster.lock_file(spec.name)).has_value();
   });
 }
 
-void check_not_in_use(const StudyDirectory& directory, const StudyRoster& roster, const Site& here,
+void check_not_in_use(const StudyDirectory& directory, const Roster& roster, const HostConfig& here,
                       const std::set<std::string>& answering) {
-  const Tenure tenure = roster.tenure();
+  const ServerMode mode = roster.mode();
   std::string where;
-  if (const auto pid = FileLock::holder(roster.lock_file(StudyRoster::kRunLock))) {
+  if (const auto pid = FileLock::holder(roster.lock_file(Roster::kRunLock))) {
     where = fmt::format("process {}", *pid);
-  } else if (tenure.kind == Tenure::Kind::kRun && tenure.host != here.host &&
-             answering.contains(tenure.host) && !uses_this_directory(roster, tenure.host)) {
-    where = "on " + tenure.host;
+  } else if (mode.kind == ServerMode::Kind::kRun && mode.host != here.host &&
+             answering.contains(mode.host) && !uses_this_directory(roster, mode.host)) {
+    where = "on " + mode.host;
   } else {
     return;
   }
@@ -71,7 +71,7 @@ std::vector<std::string> remote_command(const std::string& pattern, const std::s
   return words;
 }
 
-void stop_launching(const StudyDirectory& directory, const StudyRoster& roster) {
+void stop_launching(const StudyDirectory& directory, const Roster& roster) {
   stop_processes(roster, {kLauncherName});
   try {
     end_orphaned_jobs(directory, read_study(directory));
@@ -89,22 +89,22 @@ FileLock lock_for_setup(const fs::path& path) {
 
 void stop_here(const StudyDirectory& directory, const std::string& host) {
   if (directory.is_replaced()) return;  // its nodes stop by themselves, and these are another's
-  StudyRoster roster(directory);
+  Roster roster(directory);
   // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
-  for (std::vector<Duty> left; !(left = running_here(roster, host)).empty(); roster.refresh()) {
-    std::vector<Duty> first = left;
-    std::erase_if(first, [](const Duty& duty) {
-      return duty.role != Role::kLauncher && duty.role != Role::kSupervisor;
+  for (std::vector<NodeSpec> left; !(left = running_here(roster, host)).empty(); roster.refresh()) {
+    std::vector<NodeSpec> first = left;
+    std::erase_if(first, [](const NodeSpec& spec) {
+      return spec.role != Role::kLauncher && spec.role != Role::kSupervisor;
     });
     stop_nodes(roster, first.empty() ? left : first);
   }
 }
 
-void take_charge_of(const StudyDirectory& directory, StudyRoster& roster, const std::string& host,
+void take_charge_of(const StudyDirectory& directory, Roster& roster, const std::string& host,
                     std::set<std::string>& answering) {
   std::set<std::string> left_behind;
-  for (const Duty& duty : roster.duties()) {
-    if (was_left_behind(directory, roster, duty.name)) left_behind.insert(duty.site.host);
+  for (const NodeSpec& spec : roster.specs()) {
+    if (was_left_behind(directory, roster, spec.name)) left_behind.insert(spec.host_config.host);
   }
   for (const std::string& each : left_behind) {
     stop_here(directory, each);
@@ -129,32 +129,32 @@ void take_charge_of(const StudyDirectory& directory, StudyRoster& roster, const 
 }
 
 void bring_down(const StudyDirectory& directory) {
-  StudyRoster roster(directory);
+  Roster roster(directory);
   stop_launching(directory, roster);
   try {
-    roster.set(Tenure{Tenure::Kind::kDown});
+    roster.set(ServerMode{ServerMode::Kind::kDown});
     gossip_once(directory, roster);
   } catch (const UserError& error) {
     fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
   }
   stop_here(directory);
   const auto deadline = Clock::now() + kWaitForOtherHosts;
-  for (const Duty& duty : roster.duties()) {
-    if (duty.role != Role::kSupervisor) continue;
-    while (FileLock::holder(roster.lock_file(duty.name)) && Clock::now() < deadline) {
+  for (const NodeSpec& spec : roster.specs()) {
+    if (spec.role != Role::kSupervisor) continue;
+    while (FileLock::holder(roster.lock_file(spec.name)) && Clock::now() < deadline) {
       std::this_thread::sleep_for(kPoll);
     }
   }
 }
 
-Supervisors::Supervisors(const StudyDirectory& directory, StudyRoster& roster,
-                         std::vector<Site> sites, std::string remote_shell)
+Supervisors::Supervisors(const StudyDirectory& directory, Roster& roster,
+                         std::vector<HostConfig> host_configs, std::string remote_shell)
     : directory_(directory),
       roster_(roster),
-      sites_(std::move(sites)),
+      host_configs_(std::move(host_configs)),
       remote_shell_(std::move(remote_shell)),
       restarter_(directory, roster),
-      run_lock_(directory, roster.lock_file(StudyRoster::kRunLock)) {}
+      run_lock_(directory, roster.lock_file(Roster::kRunLock)) {}
 
 void Supervisors::keep() {
   restarter_.reap();
@@ -168,24 +168,24 @@ void Supervisors::keep() {
         "Every acknowledged run is kept. Give the command again once that one has ended.");
   }
   roster_.refresh();
-  if (roster_.tenure().kind == Tenure::Kind::kDown) {
+  if (roster_.mode().kind == ServerMode::Kind::kDown) {
     throw UserError("the study was stopped by `quorra down`.\n  Start it again to resume it.");
   }
-  for (const Site& site : sites_) {
-    const std::optional<Duty> duty = roster_.duty(supervisor_name(site.host));
-    if (!duty || duty->state != Duty::State::kActive) continue;
-    const bool local = &site == &sites_.front();
-    restarter_.keep(*duty, remote_command(local ? "" : remote_shell_, site.host));
+  for (const HostConfig& host_config : host_configs_) {
+    const std::optional<NodeSpec> spec = roster_.spec(supervisor_name(host_config.host));
+    if (!spec || spec->state != NodeSpec::State::kActive) continue;
+    const bool local = &host_config == &host_configs_.front();
+    restarter_.keep(*spec, remote_command(local ? "" : remote_shell_, host_config.host));
   }
 }
 
 void Supervisors::wait_until_listening() {
-  const std::string name = supervisor_name(sites_.front().host);
-  const auto deadline = Clock::now() + kPatienceWithFailure;
-  for (keep(); local_pid(roster_, name) != roster_.presence(name).pid; keep()) {
+  const std::string name = supervisor_name(host_configs_.front().host);
+  const auto deadline = Clock::now() + kTimeoutWithFailure;
+  for (keep(); local_pid(roster_, name) != roster_.node_status(name).pid; keep()) {
     if (Clock::now() > deadline) {
       throw UserError(fmt::format("{} did not start. {}\n  Its log is {}.", name,
-                                  roster_.presence(name).problem,
+                                  roster_.node_status(name).problem,
                                   directory_.log_file(name).string()));
     }
     std::this_thread::sleep_for(kPoll / 5);
@@ -194,10 +194,10 @@ void Supervisors::wait_until_listening() {
 
 bool Supervisors::is_mine(const json& node) const {
   return node["role"] != name_of(Role::kLauncher) &&
-         std::ranges::count(sites_, node["host"].get<std::string>(), &Site::host);
+         std::ranges::count(host_configs_, node["host"].get<std::string>(), &HostConfig::host);
 }
 
-bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience) {
+bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout) {
   const std::atomic<bool>& stop_requested = catch_stop_signals();
   StatusReader reader(directory_);
   const auto began = Clock::now();
@@ -231,8 +231,8 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience)
     if (now - began > kQuietStart && reasons_said.insert(reason).second) {
       fmt::print(stderr, "Waiting for {}\n", reason);
     }
-    if (patience && status["serving"] != true &&
-        now - last_progress > (failures.empty() ? *patience : kPatienceWithFailure)) {
+    if (timeout && status["serving"] != true &&
+        now - last_progress > (failures.empty() ? *timeout : kTimeoutWithFailure)) {
       throw UserError(fmt::format("the study cannot serve. It needs {}\n  The logs are in {}.",
                                   reason, (directory_.path() / "logs").string()));
     }
@@ -240,16 +240,16 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> patience)
   return false;
 }
 
-StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path, const Siting& siting,
-                           Tenure::Kind tenure)
-    : study_(read_study(study_file)), awaits_others_(siting.ranks.has_value()) {
-  if (tenure == Tenure::Kind::kRun && study_.runs.command.empty()) {
+StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
+                           const HostOptions& host_options, ServerMode::Kind mode)
+    : study_(read_study(study_file)), awaits_others_(host_options.ranks.has_value()) {
+  if (mode == ServerMode::Kind::kRun && study_.runs.command.empty()) {
     throw UserError(
         fmt::format("{} has no runs.command, so there is nothing to launch.\n  Add one, or use "
                     "`quorra up` and start the runs yourself.",
                     study_file.string()));
   }
-  start(path, siting, tenure);
+  start(path, host_options, mode);
 }
 
 StartedStudy::StartedStudy(const StudyDirectory& directory)
@@ -257,43 +257,45 @@ StartedStudy::StartedStudy(const StudyDirectory& directory)
   // The roster remembers these, unless this is a copy that may be on another machine.
   study_.server.host.clear();
   study_.server.base_port = 0;
-  start(directory.path(), {}, Tenure::Kind::kRun);
+  start(directory.path(), {}, ServerMode::Kind::kRun);
 }
 
-void StartedStudy::start(const fs::path& path, const Siting& siting, Tenure::Kind tenure) {
+void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
+                         ServerMode::Kind mode) {
   catch_stop_signals();
   const FileLock setup = lock_for_setup(path);
-  directory_ = open_or_create(path, study_, siting);
-  StudyRoster& roster = roster_.emplace(*directory_);
+  directory_ = open_or_create(path, study_, host_options);
+  Roster& roster = roster_.emplace(*directory_);
   std::set<std::string> answering = gossip_once(*directory_, roster);
-  site_ = site_here(roster, study_, siting);
-  check_not_in_use(*directory_, roster, site_, answering);
-  take_charge_of(*directory_, roster, site_.host, answering);
-  check_not_another_machine(roster, site_.host, {});
-  prepare_data_dir(*directory_, site_);
-  if (!siting.group.empty()) open_to_group(path, siting.group);
+  host_config_ = host_config_here(roster, study_, host_options);
+  check_not_in_use(*directory_, roster, host_config_, answering);
+  take_charge_of(*directory_, roster, host_config_.host, answering);
+  check_not_another_machine(roster, host_config_.host, {});
+  prepare_data_dir(*directory_, host_config_);
+  if (!host_options.group.empty()) open_to_group(path, host_options.group);
 
   // What a killed `quorra run` left behind is on its way down, so it is of no use.
-  const bool was_up = roster.tenure().kind == Tenure::Kind::kUp && is_running(roster, answering);
-  if (was_up && !siting.site.host.empty() && !running_here(roster, {}).empty() &&
-      running_here(roster, site_.host).empty()) {
+  const bool was_up = roster.mode().kind == ServerMode::Kind::kUp && is_running(roster, answering);
+  if (was_up && !host_options.host_config.host.empty() && !running_here(roster, {}).empty() &&
+      running_here(roster, host_config_.host).empty()) {
     throw UserError(
         fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "
                     "down` first to move it, or `quorra server` to add a host.",
-                    site_.host));
+                    host_config_.host));
   }
   stop_processes(roster, {kLauncherName});
   if (!was_up) {
-    for (const Duty& duty : running_here(roster, {})) answering.erase(duty.site.host);
+    for (const NodeSpec& spec : running_here(roster, {})) answering.erase(spec.host_config.host);
     stop_here(*directory_);
   }
-  if (tenure == Tenure::Kind::kRun) {
-    run_lock_ = FileLock::take(roster.lock_file(StudyRoster::kRunLock));
+  if (mode == ServerMode::Kind::kRun) {
+    run_lock_ = FileLock::take(roster.lock_file(Roster::kRunLock));
   }
 
-  std::vector<Site> sites = staff(*directory_, roster, study_, siting, answering);
-  if (!was_up) roster.set(Tenure{tenure, site_.host});
-  supervisors_.emplace(*directory_, roster, std::move(sites), siting.remote_shell);
+  std::vector<HostConfig> host_configs =
+      assign_nodes(*directory_, roster, study_, host_options, answering);
+  if (!was_up) roster.set(ServerMode{mode, host_config_.host});
+  supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell);
   supervisors_->keep();
   stop_at_end_ = !was_up;
 }
@@ -305,8 +307,8 @@ StartedStudy::~StartedStudy() {
   if (stop_at_end_) bring_down(*directory_);
 }
 
-bool StartedStudy::wait_until_ready(std::chrono::seconds patience) {
-  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(patience))) {
+bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
+  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout))) {
     return false;
   }
   apply_changes();
@@ -328,9 +330,9 @@ void StartedStudy::apply_changes() {
   if (!changes.empty()) api.post("/v1/settings", changes);
   roster_->set_applied({runs.count, runs.concurrency, runs.max_attempts});
 
-  for (const Duty& duty : roster_->duties()) {
-    if (duty.role != Role::kRank || duty.state != Duty::State::kLeaving) continue;
-    api.post("/v1/drain", {{"rank", duty.name}});
+  for (const NodeSpec& spec : roster_->specs()) {
+    if (spec.role != Role::kRank || spec.state != NodeSpec::State::kLeaving) continue;
+    api.post("/v1/drain", {{"rank", spec.name}});
   }
 }
 

@@ -18,7 +18,7 @@ FileLock lock_for_setup(const std::filesystem::path& path);
 // For a command that will start this host's nodes, and has the setup lock. Stops those that a move
 // of the directory left behind, and refuses if the host is running where this machine cannot see
 // its processes. `answering` is from gossip_once(), and loses the hosts that are stopped.
-void take_charge_of(const StudyDirectory& directory, StudyRoster& roster, const std::string& host,
+void take_charge_of(const StudyDirectory& directory, Roster& roster, const std::string& host,
                     std::set<std::string>& answering);
 
 // Stops the whole study: on this machine before it returns, and on others within seconds.
@@ -29,24 +29,24 @@ void stop_here(const StudyDirectory& directory, const std::string& host = {});
 // A command's hold on the supervisors that it starts. They outlive it.
 class Supervisors {
  public:
-  // The first site is this machine; `remote_shell` reaches the others.
-  Supervisors(const StudyDirectory& directory, StudyRoster& roster, std::vector<Site> sites,
+  // The first host is this machine; `remote_shell` reaches the others.
+  Supervisors(const StudyDirectory& directory, Roster& roster, std::vector<HostConfig> host_configs,
               std::string remote_shell);
 
   // Starts any supervisor that is not running.
   void keep();
   // Returns once this machine's supervisor can be called by others.
   void wait_until_listening();
-  // Returns once the study is serving with these sites' nodes, saying meanwhile what it waits for;
-  // false if a stop signal came first. Gives up when nothing new has happened for `patience`.
-  bool wait_until_ready(std::optional<std::chrono::seconds> patience);
+  // Returns once the study is serving with these hosts' nodes, saying meanwhile what it waits for;
+  // false if a stop signal came first. Gives up when nothing new has happened for `timeout`.
+  bool wait_until_ready(std::optional<std::chrono::seconds> timeout);
 
  private:
   bool is_mine(const nlohmann::json& node) const;
 
   const StudyDirectory& directory_;
-  StudyRoster& roster_;
-  std::vector<Site> sites_;
+  Roster& roster_;
+  std::vector<HostConfig> host_configs_;
   std::string remote_shell_;
   Restarter restarter_;
   LockKeeper run_lock_;
@@ -57,32 +57,33 @@ class StartedStudy {
  public:
   // With kRun the servers end when this object or its process does, unless they were up already.
   StartedStudy(const std::filesystem::path& study_file, const std::filesystem::path& path,
-               const Siting& siting, Tenure::Kind tenure);
-  // Resumes the study as it was last started, with the tenure of kRun.
+               const HostOptions& host_options, ServerMode::Kind mode);
+  // Resumes the study as it was last started, with the mode of kRun.
   explicit StartedStudy(const StudyDirectory& directory);
   // Stops the servers that it started, unless they are to be left up.
   ~StartedStudy();
 
   // Waits for the servers, and hands them what the study file has changed. False if interrupted.
-  bool wait_until_ready(std::chrono::seconds patience);
+  bool wait_until_ready(std::chrono::seconds timeout);
   void leave_up() { stop_at_end_ = false; }
 
   const Study& study() const { return study_; }
   const StudyDirectory& directory() const { return *directory_; }
-  StudyRoster& roster() { return *roster_; }
+  Roster& roster() { return *roster_; }
   Supervisors& supervisors() { return *supervisors_; }
-  const Site& site() const { return site_; }
+  const HostConfig& host_config() const { return host_config_; }
 
  private:
-  void start(const std::filesystem::path& path, const Siting& siting, Tenure::Kind tenure);
+  void start(const std::filesystem::path& path, const HostOptions& host_options,
+             ServerMode::Kind mode);
   void apply_changes();
 
   Study study_;
   bool awaits_others_;
   std::optional<FileLock> run_lock_;
   std::optional<StudyDirectory> directory_;
-  std::optional<StudyRoster> roster_;
-  Site site_;
+  std::optional<Roster> roster_;
+  HostConfig host_config_;
   std::optional<Supervisors> supervisors_;
   bool stop_at_end_ = false;
 };

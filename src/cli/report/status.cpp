@@ -8,8 +8,8 @@
 #include "api/client/access.h"
 #include "api/client/tokens.h"
 #include "cli/report/table.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
-#include "cluster/roster/staffing.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/base/readable.h"
 #include "platform/os/accounts.h"
@@ -42,8 +42,8 @@ StatusReader::StatusReader(const StudyDirectory& directory)
       api_(api_access(directory), std::chrono::milliseconds(0)) {}
 
 void StatusReader::call_other_hosts() {
-  const auto elsewhere = [&](const Duty& duty) {
-    return !uses_this_directory(roster_, duty.site.host);
+  const auto elsewhere = [&](const NodeSpec& spec) {
+    return !uses_this_directory(roster_, spec.host_config.host);
   };
   if (std::ranges::any_of(active(roster_, Role::kSupervisor), elsewhere)) {
     answering_ = gossip_once(directory_, roster_);
@@ -53,7 +53,7 @@ void StatusReader::call_other_hosts() {
 // A node whose disk is full may be unable to say so anywhere.
 std::string StatusReader::full_disk() const {
   std::set<std::filesystem::path> disks = {directory_.path()};
-  for (const Duty& host : active(roster_, Role::kSupervisor)) {
+  for (const NodeSpec& host : active(roster_, Role::kSupervisor)) {
     if (local_pid(roster_, host.name)) disks.insert(roster_.data_dir(host).parent_path());
   }
   for (const std::filesystem::path& disk : disks) {
@@ -90,33 +90,33 @@ std::string StatusReader::page() {
   return api_.url().empty() ? "" : page_link(api_.url(), directory_.secret());
 }
 
-json StatusReader::describe(const Duty& duty, const json* reported) const {
-  const Presence presence = roster_.presence(duty.name);
-  const std::optional<int> pid_here = local_pid(roster_, duty.name);
+json StatusReader::describe(const NodeSpec& spec, const json* reported) const {
+  const NodeStatus node_status = roster_.node_status(spec.name);
+  const std::optional<int> pid_here = local_pid(roster_, spec.name);
   json node = reported ? *reported : json{{"state", "down"}};
   node.emplace("problem", "");  // a leader reports those of ranks only
-  const bool running = uses_this_directory(roster_, duty.site.host)
-                           ? FileLock::holder(roster_.lock_file(duty.name)).has_value()
+  const bool running = uses_this_directory(roster_, spec.host_config.host)
+                           ? FileLock::holder(roster_.lock_file(spec.name)).has_value()
                        : reported ? node["state"] != "down"
-                                  : answering_.contains(duty.site.host);
-  const int pid = pid_here && duty.role != Role::kEtcd ? *pid_here : presence.pid;
-  node.update({{"name", duty.name},
-               {"role", name_of(duty.role)},
+                                  : answering_.contains(spec.host_config.host);
+  const int pid = pid_here && spec.role != Role::kEtcd ? *pid_here : node_status.pid;
+  node.update({{"name", spec.name},
+               {"role", name_of(spec.role)},
                {"pid", pid ? json(pid) : json()},
-               {"address", presence.address},
-               {"host", duty.site.host},
-               {"dir", presence.dir.empty() ? roster_.data_dir(duty).string() : presence.dir},
+               {"address", node_status.address},
+               {"host", spec.host_config.host},
+               {"dir", node_status.dir.empty() ? roster_.data_dir(spec).string() : node_status.dir},
                {"running", running}});
   if (!running) {
     node["state"] = "down";
-  } else if (!reported && duty.role == Role::kRank) {
-    const bool announced = pid == presence.pid;
-    node["state"] = announced || !presence.problem.empty() ? "waiting" : "recovering";
+  } else if (!reported && spec.role == Role::kRank) {
+    const bool announced = pid == node_status.pid;
+    node["state"] = announced || !node_status.problem.empty() ? "waiting" : "recovering";
   } else if (!reported) {
-    const bool failing = !presence.problem.empty();
-    node["state"] = duty.role == Role::kCoordinator || failing ? "waiting" : "up";
+    const bool failing = !node_status.problem.empty();
+    node["state"] = spec.role == Role::kCoordinator || failing ? "waiting" : "up";
   }
-  if (!presence.problem.empty()) node["problem"] = presence.problem;
+  if (!node_status.problem.empty()) node["problem"] = node_status.problem;
   return node;
 }
 
@@ -127,14 +127,14 @@ json StatusReader::read() {
   for (const json& node : status["nodes"]) reported[node["name"]] = &node;
 
   json nodes = json::array();
-  std::vector<Duty> duties = roster_.on_duty(study_.server);
-  std::ranges::stable_sort(duties, {}, &Duty::role);
-  const bool launching = FileLock::holder(roster_.lock_file(StudyRoster::kRunLock)).has_value();
+  std::vector<NodeSpec> specs = roster_.wanted_nodes(study_.server);
+  std::ranges::stable_sort(specs, {}, &NodeSpec::role);
+  const bool launching = FileLock::holder(roster_.lock_file(Roster::kRunLock)).has_value();
   bool any_running = false;
-  for (const Duty& duty : duties) {
-    json node = describe(duty, reported[duty.name]);
+  for (const NodeSpec& spec : specs) {
+    json node = describe(spec, reported[spec.name]);
     any_running |= node["running"] == true;
-    if (duty.role == Role::kLauncher && !launching && node["running"] == false) continue;
+    if (spec.role == Role::kLauncher && !launching && node["running"] == false) continue;
     nodes.push_back(std::move(node));
   }
   status["nodes"] = std::move(nodes);

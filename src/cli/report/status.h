@@ -27,11 +27,11 @@ class StatusReader {
 
  private:
   std::string full_disk() const;
-  nlohmann::json describe(const Duty& duty, const nlohmann::json* reported) const;
+  nlohmann::json describe(const NodeSpec& spec, const nlohmann::json* reported) const;
 
   const StudyDirectory& directory_;
   Study study_;
-  StudyRoster roster_;
+  Roster roster_;
   ApiClient api_;
   std::set<std::string> answering_;
 };

@@ -23,17 +23,17 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const Layout& l
       retention_(layout, options_.block),
       flushed_(options_.block.end - options_.block.first),
       dropper_(loop, [this] { drop_surplus(); }),
-      watchdog_(loop, kCheckEvery, [this] { check_feeds(); }) {
+      watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
   follow(routes);
 }
 
 void Sender::add(std::vector<SlabValues> slabs) {
   for (SlabValues& slab : slabs) retention_.add(std::move(slab));
-  for (auto& [primary, feed] : feeds_) feed.pump();
+  for (auto& [primary, stream] : streams_) stream.pump();
 }
 
 void Sender::follow(const wire::Routes& routes) {
-  if (routes.version < routes_version_) feeds_.clear();  // to offer again with the lower version
+  if (routes.version < routes_version_) streams_.clear();  // to offer again with the lower version
   routes_version_ = routes.version;
   doubt_routes_at_ = loop_.now() + jittered(loop_, kDoubtRoutesAfter);
   routed_shards_ = 0;
@@ -45,17 +45,17 @@ void Sender::follow(const wire::Routes& routes) {
     primaries.insert(route.primary);
     routed_shards_ += end - first;
   }
-  std::erase_if(feeds_, [&](const auto& feed) { return !primaries.contains(feed.first); });
+  std::erase_if(streams_, [&](const auto& stream) { return !primaries.contains(stream.first); });
   for (const Address& primary : primaries) {
-    feeds_.try_emplace(primary, loop_, network_, primary, retention_,
-                       options_.keep_bytes.has_value(), feed_handlers());
+    streams_.try_emplace(primary, loop_, network_, primary, retention_,
+                         options_.keep_bytes.has_value(), stream_handlers());
   }
 }
 
-Feed::Handlers Sender::feed_handlers() {
-  Feed::Handlers handlers;
-  handlers.make_offer = [this] {
-    return wire::Offer{options_.token, options_.block, routes_version_};
+RankStream::Handlers Sender::stream_handlers() {
+  RankStream::Handlers handlers;
+  handlers.make_opening = [this] {
+    return wire::OpenStream{options_.token, options_.block, routes_version_};
   };
   handlers.on_routes = [this](const wire::Routes& routes) {
     if (routes.version > routes_version_) follow(routes);
@@ -66,13 +66,13 @@ Feed::Handlers Sender::feed_handlers() {
   return handlers;
 }
 
-void Sender::check_feeds() {
+void Sender::check_streams() {
   bool healthy = routed_shards_ == flushed_.size();
   size_t granted = 0;
-  for (auto& [primary, feed] : feeds_) {
-    feed.check_pulse();
-    healthy &= feed.healthy();
-    granted += feed.granted_shards();
+  for (auto& [primary, stream] : streams_) {
+    stream.check_pulse();
+    healthy &= stream.healthy();
+    granted += stream.granted_shards();
   }
   if (granted >= flushed_.size()) doubt_routes_at_ = loop_.now() + kDoubtRoutesAfter;
   if (!healthy || loop_.now() > doubt_routes_at_) ask_for_routes();
@@ -81,12 +81,12 @@ void Sender::check_feeds() {
 void Sender::ask_for_routes() {
   if (gave_up_ || std::exchange(asking_, true)) return;
   loop_.after(jittered(loop_, kAskWithin), lifetime_.guard([this] {
-    inquiry_.emplace(loop_, network_, contacts_, wire::GetRoutes{options_.token},
-                     [this](const wire::Routes& routes) {
-                       asking_ = false;
-                       follow(routes);
-                       inquiry_.reset();
-                     });
+    routes_request_.emplace(loop_, network_, contacts_, wire::GetRoutes{options_.token},
+                            [this](const wire::Routes& routes) {
+                              asking_ = false;
+                              follow(routes);
+                              routes_request_.reset();
+                            });
   }));
 }
 
@@ -111,8 +111,8 @@ void Sender::give_up() {
           "a server lost values that the solver no longer kept. It will be run again; raise "
           "runs.client_memory to let runs survive server faults",
       .counts = false};
-  surrender_.emplace(loop_, network_, contacts_, abandon,
-                     [this](const wire::Outcome&) { surrender_.reset(); });
+  abandon_request_.emplace(loop_, network_, contacts_, abandon,
+                           [this](const wire::Outcome&) { abandon_request_.reset(); });
 }
 
 }  // namespace quorra

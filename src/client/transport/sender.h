@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
-#include "client/transport/errand.h"
-#include "client/transport/feed.h"
+#include "client/transport/leader_request.h"
+#include "client/transport/rank_stream.h"
 
 namespace quorra {
 
@@ -15,8 +15,8 @@ class Sender {
   struct Options {
     Token token = 0;
     ShardRange block;
-    // Set if and only if the attempt is pinned. Slabs that have been sent are then dropped, oldest
-    // first, while more than this is kept; if one is wanted again, the attempt is abandoned.
+    // Set if and only if the attempt is unbuffered. Slabs that have been sent are then dropped,
+    // oldest first, while more than this is kept; if one is wanted again, the attempt is abandoned.
     std::optional<uint64_t> keep_bytes;
     // Optional. Told the size of each dropped slab. Must not destroy the sender.
     std::function<void(size_t bytes)> on_dropped;
@@ -32,8 +32,8 @@ class Sender {
   void follow(const wire::Routes& routes);
 
  private:
-  Feed::Handlers feed_handlers();
-  void check_feeds();
+  RankStream::Handlers stream_handlers();
+  void check_streams();
   void ask_for_routes();
   void note_flushed(ShardId shard, uint32_t sequence);
   void drop_surplus();
@@ -47,12 +47,12 @@ class Sender {
   std::vector<uint32_t> flushed_;  // for each shard of the block
   uint64_t routes_version_ = 0;
   size_t routed_shards_ = 0;
-  std::map<Address, Feed> feeds_;
+  std::map<Address, RankStream> streams_;
   Time doubt_routes_at_;
   bool asking_ = false;
-  std::optional<Errand<wire::Routes>> inquiry_;
+  std::optional<LeaderRequest<wire::Routes>> routes_request_;
   bool gave_up_ = false;
-  std::optional<Errand<wire::Outcome>> surrender_;
+  std::optional<LeaderRequest<wire::Outcome>> abandon_request_;
   Deferred dropper_;
   Ticker watchdog_;
   Lifetime lifetime_;

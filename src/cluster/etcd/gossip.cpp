@@ -10,7 +10,7 @@ constexpr size_t kMostQueued = 64 << 10;
 
 }  // namespace
 
-Gossip::Gossip(Loop& loop, Network& network) : loop_(loop), network_(network) {
+ManagerGossip::ManagerGossip(Loop& loop, Network& network) : loop_(loop), network_(network) {
   network.listen(lifetime_.guard([this](std::unique_ptr<Link> link) {
     const auto place = audience_.insert(audience_.end(), std::move(link));
     (*place)->start({[](ByteView, Buffer) {}, [this, place](auto&) { audience_.erase(place); }});
@@ -18,11 +18,12 @@ Gossip::Gossip(Loop& loop, Network& network) : loop_(loop), network_(network) {
   }));
 }
 
-std::vector<KeeperStatus> Gossip::exchange(const Roster& roster, const KeeperStatus& self) {
+std::vector<ManagerStatus> ManagerGossip::exchange(const EtcdPeers& peers,
+                                                   const ManagerStatus& self) {
   tell(self);
-  std::erase_if(sources_, [&](const auto& source) { return !roster.contains(source.first); });
-  std::vector<KeeperStatus> heard;
-  for (const auto& [name, address] : roster) {
+  std::erase_if(sources_, [&](const auto& source) { return !peers.contains(source.first); });
+  std::vector<ManagerStatus> heard;
+  for (const auto& [name, address] : peers) {
     if (name == self.name) {
       heard.push_back(self);
       continue;
@@ -35,7 +36,7 @@ std::vector<KeeperStatus> Gossip::exchange(const Roster& roster, const KeeperSta
   return heard;
 }
 
-void Gossip::tell(const KeeperStatus& self) {
+void ManagerGossip::tell(const ManagerStatus& self) {
   Bytes news = encode(self);
   if (news == told_ && loop_.now() < told_at_ + kRepeat) return;
   told_ = std::move(news);
@@ -45,14 +46,14 @@ void Gossip::tell(const KeeperStatus& self) {
   }
 }
 
-void Gossip::keep_dialed(Source& source, const std::string& address) {
+void ManagerGossip::keep_dialed(Source& source, const std::string& address) {
   if (address != source.address) source = {address};
   if (source.link && loop_.now() > source.link->last_heard() + kSilence) source.link.reset();
   if (source.link || address.empty() || loop_.now() < source.dialed + kRedial) return;
   source = {address, network_.connect(address), loop_.now()};
   const auto on_frame = [&source](ByteView head, Buffer) {
     try {
-      source.status = decode<KeeperStatus>(head);
+      source.status = decode<ManagerStatus>(head);
     } catch (const CorruptData&) {
       source.link.reset();
     }

@@ -9,23 +9,24 @@
 
 namespace quorra {
 
-// Keepers' news of each other. Each dials all the others, and tells its status to all who dial it.
-class Gossip {
+// Member managers' news of each other. Each dials all the others, and tells its status to all who
+// dial it.
+class ManagerGossip {
  public:
-  Gossip(Loop& loop, Network& network);
+  ManagerGossip(Loop& loop, Network& network);
 
-  // Call often. Returns `self` and the fresh statuses of the others in the roster, by name.
-  std::vector<KeeperStatus> exchange(const Roster& roster, const KeeperStatus& self);
+  // Call often. Returns `self` and the fresh statuses of the others in the peer list, by name.
+  std::vector<ManagerStatus> exchange(const EtcdPeers& peers, const ManagerStatus& self);
 
  private:
   struct Source {
     std::string address;
     std::unique_ptr<Link> link;
     Time dialed;
-    std::optional<KeeperStatus> status;
+    std::optional<ManagerStatus> status;
   };
 
-  void tell(const KeeperStatus& self);
+  void tell(const ManagerStatus& self);
   void keep_dialed(Source& source, const std::string& address);
 
   Loop& loop_;

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "platform/etcd/gateway.h"
+#include "platform/etcd/client.h"
 #include "platform/os/certificates.h"
 #include "platform/os/os_disk.h"
 
@@ -37,7 +37,7 @@ std::string ip_of(const std::string& host) {
 
 }  // namespace
 
-MemberProcess::MemberProcess(const KeeperOptions& options)
+MemberProcess::MemberProcess(const ManagerOptions& options)
     : name_(options.name),
       directory_(std::filesystem::absolute(options.directory)),
       program_(find_etcd(options.program)),
@@ -50,12 +50,12 @@ MemberProcess::MemberProcess(const KeeperOptions& options)
       client_port_(reserve_port(0)),
       peer_port_(reserve_port(1)) {}
 
-void MemberProcess::start(const Offer& offer, bool alone) {
+void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   process_.reset();
   write_certificates();
   note_alone(alone);
   // Go would otherwise run a thread for every core of a large host.
-  process_.emplace(command(offer, alone), std::vector<std::string>{"GOMAXPROCS=2"}, path(kLog));
+  process_.emplace(command(ticket, alone), std::vector<std::string>{"GOMAXPROCS=2"}, path(kLog));
 }
 
 void MemberProcess::wipe() {
@@ -108,15 +108,17 @@ void MemberProcess::note_alone(bool alone) {
   was_alone_ = alone;
 }
 
-std::vector<std::string> MemberProcess::command(const Offer& offer, bool alone) const {
+std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone) const {
   std::vector<std::string> words{
       program_, "--name=" + name_, "--data-dir=" + path(kData),
       "--listen-client-urls=" + client_port_.listen_url, "--advertise-client-urls=" + client_url(),
       "--listen-peer-urls=" + peer_port_.listen_url, "--initial-advertise-peer-urls=" + peer_url(),
-      "--initial-cluster=" + offer.cluster,
-      fmt::format("--initial-cluster-token={}-{}", offer.generation.number, offer.generation.token),
-      fmt::format("--initial-cluster-state={}", offer.founding ? "new" : "existing"),
-      // The keepers make their own checks, and etcd's would delay each change by five seconds.
+      "--initial-cluster=" + ticket.cluster,
+      fmt::format("--initial-cluster-token={}-{}", ticket.generation.number,
+                  ticket.generation.token),
+      fmt::format("--initial-cluster-state={}", ticket.founding ? "new" : "existing"),
+      // The member managers make their own checks, and etcd's would delay each change by five
+      // seconds.
       "--strict-reconfig-check=false",
       // A member's connections may leave by another address than the one where it listens.
       "--experimental-peer-skip-client-san-verification", "--pre-vote",

@@ -4,24 +4,25 @@
 #include <optional>
 
 #include "cluster/etcd/child_process.h"
-#include "cluster/etcd/member_keeper.h"
+#include "cluster/etcd/member_manager.h"
 #include "platform/env/disk.h"
 #include "platform/os/address.h"
 
 namespace quorra {
 
-// One keeper's etcd: its directory, certificates, ports and process. Throws UserError or DiskError.
+// One member manager's etcd: its directory, certificates, ports and process. Throws UserError or
+// DiskError.
 class MemberProcess {
  public:
-  explicit MemberProcess(const KeeperOptions& options);
+  explicit MemberProcess(const ManagerOptions& options);
 
   std::string client_url() const { return client_port_.url; }
   std::string peer_url() const { return peer_port_.url; }
   bool running() { return process_ && process_->running(); }
   pid_t pid() const { return process_ ? process_->pid() : 0; }
 
-  // Starts or restarts it. With data, etcd ignores the offer. `alone`: it is the only member.
-  void start(const Offer& offer, bool alone);
+  // Starts or restarts it. With data, etcd ignores the ticket. `alone`: it is the only member.
+  void start(const JoinTicket& ticket, bool alone);
   // Whether its data was last used as the only member, so that it can have outvoted nobody.
   bool was_alone() const { return was_alone_; }
   void note_served();
@@ -30,7 +31,7 @@ class MemberProcess {
   // Stops it, deletes its data, and gives it a new peer URL unless its ports are fixed.
   void wipe();
   // Throws if another process took the client port while etcd was not listening there. The URL has
-  // been announced, so only a new keeper can have another.
+  // been announced, so only a new member manager can have another.
   void check_client_port() const;
   void trim_log() const;
 
@@ -46,7 +47,7 @@ class MemberProcess {
   std::string path(std::string_view name) const { return directory_ / name; }
   void write_certificates();
   void note_alone(bool alone);
-  std::vector<std::string> command(const Offer& offer, bool alone) const;
+  std::vector<std::string> command(const JoinTicket& ticket, bool alone) const;
 
   const std::string name_;
   const std::filesystem::path directory_;

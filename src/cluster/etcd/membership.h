@@ -1,7 +1,8 @@
-// The rules by which keepers decide who may vote in etcd. They do no I/O.
+// The rules by which member managers decide who may vote in etcd. They do no I/O.
 //
-// Two generations never both have a quorum, because a keeper runs one member at a time, and a
-// generation always has a seat for every keeper in the roster, or for all but one.
+// Two generations never both have a quorum, because a member manager runs one member at a time, and
+// a generation always has a member slot for every member manager in the peer list, or for all but
+// one.
 #pragma once
 
 #include <map>
@@ -11,13 +12,13 @@
 
 #include "platform/base/codec.h"
 #include "platform/env/loop.h"
-#include "platform/etcd/gateway_json.h"
+#include "platform/etcd/client_json.h"
 
 namespace quorra {
 
-// Every keeper that the study should have now, running or not: its name, and the address of its
-// Network (empty if it is not known yet).
-using Roster = std::map<std::string, std::string>;
+// Every member manager that the study should have now, running or not: its name, and the address of
+// its Network (empty if it is not known yet).
+using EtcdPeers = std::map<std::string, std::string>;
 
 // One etcd cluster, from its founding to its loss.
 struct Generation {
@@ -27,8 +28,8 @@ struct Generation {
   QUORRA_FIELDS(number, token)
 };
 
-// Leave for some blank keepers to start their members.
-struct Offer {
+// Leave for some wiped member managers to start their members.
+struct JoinTicket {
   Generation generation;
   bool founding = false;
   std::string cluster;  // for etcd's --initial-cluster
@@ -36,46 +37,47 @@ struct Offer {
   QUORRA_FIELDS(generation, founding, cluster, incarnations)
 };
 
-// What each keeper tells the others.
-struct KeeperStatus {
+// What each member manager tells the others.
+struct ManagerStatus {
   std::string name;
-  // New whenever the member is wiped. An offer is thus taken at most once, and no member ever
+  // New whenever the member is wiped. A ticket is thus taken at most once, and no member ever
   // comes back under an identity that has voted.
   uint64_t incarnation = 0;
   std::string peer_url;
-  std::optional<Generation> generation;  // nothing: the keeper is blank, and runs no member
+  std::optional<Generation> generation;  // nothing: the member manager is wiped, and runs no member
   bool serving = false;
   bool alone = false;  // its member is a quorum by itself, and will serve once it has started
   uint64_t newest_generation = 0;  // the highest number that it has heard of
-  Offer offer;
-  QUORRA_FIELDS(name, incarnation, peer_url, generation, serving, alone, newest_generation, offer)
+  JoinTicket ticket;
+  QUORRA_FIELDS(name, incarnation, peer_url, generation, serving, alone, newest_generation, ticket)
 };
 
-// The one step that brings etcd's members nearer to the roster.
+// The one step that brings etcd's members nearer to the peer list.
 struct MemberChange {
   std::optional<uint64_t> remove;
-  std::optional<KeeperStatus> add;
+  std::optional<ManagerStatus> add;
 };
 
-// What one keeper knows at one moment.
-struct KeeperView {
-  // An offer that names this keeper's incarnation.
-  std::optional<Offer> offer_to(const KeeperStatus& keeper) const;
-  // Whether a new generation is needed, and it falls to this keeper to found it.
+// What one member manager knows at one moment.
+struct ManagerView {
+  // A ticket that names this member manager's incarnation.
+  std::optional<JoinTicket> ticket_to(const ManagerStatus& manager) const;
+  // Whether a new generation is needed, and it falls to this member manager to found it.
   bool should_found() const;
-  Offer founding_offer(uint64_t token) const;
-  // Whether to wipe this keeper's member, which has had no leader for `leaderless`.
+  JoinTicket founding_ticket(uint64_t token) const;
+  // Whether to wipe this member manager's member, which has had no leader for `leaderless`.
   bool should_give_up(Duration leaderless) const;
-  // For the keeper of etcd's leader.
+  // For the member manager of etcd's leader.
   MemberChange next_change(const std::vector<EtcdMember>& members) const;
 
-  const Roster& roster;
-  const KeeperStatus& self;
-  std::vector<KeeperStatus> heard;  // of the roster, this keeper included, in order of name
+  const EtcdPeers& peers;
+  const ManagerStatus& self;
+  std::vector<ManagerStatus>
+      heard;  // of the peer list, this member manager included, in order of name
 };
 
-// Lets `keeper` start, now that it is among `members`.
-Offer joining_offer(Generation generation, const KeeperStatus& keeper,
-                    const std::vector<EtcdMember>& members);
+// Lets `manager` start, now that it is among `members`.
+JoinTicket joining_ticket(Generation generation, const ManagerStatus& manager,
+                          const std::vector<EtcdMember>& members);
 
 }  // namespace quorra

@@ -11,7 +11,7 @@ constexpr Duration kLongestExchange = 2s;
 
 }  // namespace
 
-RosterGossip::RosterGossip(Loop& loop, Network& network, StudyRoster& roster)
+RosterGossip::RosterGossip(Loop& loop, Network& network, Roster& roster)
     : loop_(loop), network_(network), roster_(roster), sweeper_(loop, 500ms, [this] {
         exchanges_.remove_if(
             [&](const Exchange& e) { return loop_.now() - e.began > kLongestExchange; });
@@ -23,11 +23,11 @@ void RosterGossip::listen() {
 
 void RosterGossip::call(const std::string& own_host, size_t most) {
   std::vector<std::pair<std::string, Address>> peers;
-  for (const Duty& duty : roster_.duties()) {
-    if (duty.role != Role::kSupervisor || duty.site.host == own_host) continue;
-    if (duty.state == Duty::State::kRetired) continue;
-    const Address address = roster_.presence(duty.name).address;
-    if (!address.empty()) peers.emplace_back(duty.site.host, address);
+  for (const NodeSpec& spec : roster_.specs()) {
+    if (spec.role != Role::kSupervisor || spec.host_config.host == own_host) continue;
+    if (spec.state == NodeSpec::State::kRetired) continue;
+    const Address address = roster_.node_status(spec.name).address;
+    if (!address.empty()) peers.emplace_back(spec.host_config.host, address);
   }
   for (; most > 0 && !peers.empty(); --most) {
     std::swap(peers[loop_.random() % peers.size()], peers.back());
@@ -40,27 +40,27 @@ void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) 
   const auto exchange = exchanges_.insert(exchanges_.end(), {std::move(link), loop_.now()});
   const auto on_frame = [=, this](ByteView head, Buffer) {
     try {
-      roster_.board().merge(decode<std::vector<Notice>>(head));
+      roster_.map().merge(decode<std::vector<MapItem>>(head));
     } catch (const std::runtime_error&) {
       // Nonsense from a port that some other node has taken, or a full disk. Exchanges repeat.
       exchanges_.erase(exchange);
       return;
     }
-    if (called.empty()) return send_notices(*exchange->link);
+    if (called.empty()) return send_items(*exchange->link);
     answers_[called] = loop_.now();
     exchanges_.erase(exchange);
   };
   exchange->link->start({on_frame, [=, this](const std::string&) { exchanges_.erase(exchange); }});
-  if (!called.empty()) send_notices(*exchange->link);
+  if (!called.empty()) send_items(*exchange->link);
 }
 
-void RosterGossip::send_notices(Link& link) {
-  std::vector<Notice> notices;
-  for (const auto& [key, notice] : roster_.board().notices()) notices.push_back(notice);
-  link.send(encode(notices), {});
+void RosterGossip::send_items(Link& link) {
+  std::vector<MapItem> items;
+  for (const auto& [key, item] : roster_.map().items()) items.push_back(item);
+  link.send(encode(items), {});
 }
 
-std::set<std::string> gossip_once(const StudyDirectory& directory, StudyRoster& roster) {
+std::set<std::string> gossip_once(const StudyDirectory& directory, Roster& roster) {
   OsLoop loop;
   OsNetwork network(loop, directory.credentials());
   RosterGossip gossip(loop, network, roster);

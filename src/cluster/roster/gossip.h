@@ -12,10 +12,10 @@
 namespace quorra {
 
 // Merges this host's roster with those of the other hosts' supervisors, so that hosts need no
-// shared file system. In one exchange each side sends all of its notices.
+// shared file system. In one exchange each side sends all of its items.
 class RosterGossip {
  public:
-  RosterGossip(Loop& loop, Network& network, StudyRoster& roster);
+  RosterGossip(Loop& loop, Network& network, Roster& roster);
 
   // Also answers those who call.
   void listen();
@@ -34,11 +34,11 @@ class RosterGossip {
 
   // `called` is empty if the other side called.
   void begin(std::unique_ptr<Link> link, const std::string& called);
-  void send_notices(Link& link);
+  void send_items(Link& link);
 
   Loop& loop_;
   Network& network_;
-  StudyRoster& roster_;
+  Roster& roster_;
   std::list<Exchange> exchanges_;
   std::map<std::string, Time> answers_;
   Ticker sweeper_;
@@ -46,6 +46,6 @@ class RosterGossip {
 
 // For commands: one exchange with every host. Blocks for up to a few seconds, and returns the hosts
 // that answered.
-std::set<std::string> gossip_once(const StudyDirectory& directory, StudyRoster& roster);
+std::set<std::string> gossip_once(const StudyDirectory& directory, Roster& roster);
 
 }  // namespace quorra

@@ -12,22 +12,22 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kLauncher, "launcher"},
                                     {Role::kRank, "rank"},
                                     {Role::kEtcd, "etcd"},
                                     {Role::kSupervisor, "supervisor"}})
-NLOHMANN_JSON_SERIALIZE_ENUM(Duty::State, {{Duty::State::kActive, "active"},
-                                           {Duty::State::kLeaving, "leaving"},
-                                           {Duty::State::kRetired, "retired"}})
-NLOHMANN_JSON_SERIALIZE_ENUM(Tenure::Kind, {{Tenure::Kind::kDown, "down"},
-                                            {Tenure::Kind::kUp, "up"},
-                                            {Tenure::Kind::kRun, "run"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Site, host, listen, base_port, data_dir)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Duty, name, role, site, port, queue, state)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Presence, address, url, dir, pid, problem)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, kind, host)
+NLOHMANN_JSON_SERIALIZE_ENUM(NodeSpec::State, {{NodeSpec::State::kActive, "active"},
+                                               {NodeSpec::State::kLeaving, "leaving"},
+                                               {NodeSpec::State::kRetired, "retired"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(ServerMode::Kind, {{ServerMode::Kind::kDown, "down"},
+                                                {ServerMode::Kind::kUp, "up"},
+                                                {ServerMode::Kind::kRun, "run"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConfig, host, listen, base_port, data_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSpec, name, role, host_config, port, queue, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerMode, kind, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)
 
 namespace {
 
-constexpr char kDutySuffix[] = ".duty";
-constexpr char kPresenceSuffix[] = ".presence";
+constexpr char kSpecSuffix[] = ".duty";
+constexpr char kNodeStatusSuffix[] = ".presence";
 // With fewer hosts than this, no number of etcd members could survive the loss of any one host.
 constexpr size_t kHostsForQuorum = 3;
 
@@ -35,12 +35,13 @@ std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
-// Appends at least `least` of the role's duties to `chosen`, taking from each host in turn.
-void choose(Role role, size_t least, const std::vector<Duty>& duties, std::vector<Duty>& chosen) {
+// Appends at least `least` of the role's node specs to `chosen`, taking from each host in turn.
+void choose(Role role, size_t least, const std::vector<NodeSpec>& specs,
+            std::vector<NodeSpec>& chosen) {
   std::map<std::string, size_t> offers_by_host;
-  std::multimap<size_t, const Duty*> by_turn;
-  for (const Duty& duty : duties) {
-    if (duty.role == role) by_turn.emplace(offers_by_host[duty.site.host]++, &duty);
+  std::multimap<size_t, const NodeSpec*> by_turn;
+  for (const NodeSpec& spec : specs) {
+    if (spec.role == role) by_turn.emplace(offers_by_host[spec.host_config.host]++, &spec);
   }
   size_t wanted = std::max(least, offers_by_host.size() >= kHostsForQuorum ? kHostsForQuorum : 0);
   for (auto offer = by_turn.begin(); offer != by_turn.end() && wanted > 0; ++offer, --wanted) {
@@ -57,103 +58,102 @@ const char* name_of(Role role) {
 
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
-StudyRoster::StudyRoster(const StudyDirectory& directory)
-    : path_(directory.path()), timeline_(directory.timeline()), board_(path_ / "roster") {}
+Roster::Roster(const StudyDirectory& directory)
+    : path_(directory.path()), timeline_(directory.timeline()), map_(path_ / "roster") {}
 
-void StudyRoster::forget_processes(const StudyDirectory& directory) {
+void Roster::forget_processes(const StudyDirectory& directory) {
   const std::filesystem::path folder = directory.path() / "roster";
   for (const auto& [key, text] : read_folder(folder)) {
-    if (key.ends_with(kPresenceSuffix) || key == "tenure") std::filesystem::remove(folder / key);
+    if (key.ends_with(kNodeStatusSuffix) || key == "tenure") std::filesystem::remove(folder / key);
   }
 }
 
 template <class T>
-std::optional<T> StudyRoster::read(const std::string& key) const {
-  const auto notice = board_.notices().find(key);
-  if (notice == board_.notices().end()) return std::nullopt;
+std::optional<T> Roster::read(const std::string& key) const {
+  const auto item = map_.items().find(key);
+  if (item == map_.items().end()) return std::nullopt;
   try {
-    return nlohmann::json::parse(notice->second.text).get<T>();
+    return nlohmann::json::parse(item->second.text).get<T>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
 }
 
-std::vector<Duty> StudyRoster::duties() const {
-  std::vector<Duty> duties;
-  for (const auto& [key, notice] : board_.notices()) {
-    if (!key.ends_with(kDutySuffix)) continue;
-    if (auto duty = read<Duty>(key)) duties.push_back(std::move(*duty));
+std::vector<NodeSpec> Roster::specs() const {
+  std::vector<NodeSpec> specs;
+  for (const auto& [key, item] : map_.items()) {
+    if (!key.ends_with(kSpecSuffix)) continue;
+    if (auto spec = read<NodeSpec>(key)) specs.push_back(std::move(*spec));
   }
-  std::ranges::stable_sort(duties, {}, &Duty::queue);
-  return duties;
+  std::ranges::stable_sort(specs, {}, &NodeSpec::queue);
+  return specs;
 }
 
-std::optional<Duty> StudyRoster::duty(const std::string& name) const {
-  return read<Duty>(name + kDutySuffix);
+std::optional<NodeSpec> Roster::spec(const std::string& name) const {
+  return read<NodeSpec>(name + kSpecSuffix);
 }
 
-void StudyRoster::set(const Duty& duty) { board_.post(duty.name + kDutySuffix, to_text(duty)); }
+void Roster::set(const NodeSpec& spec) { map_.post(spec.name + kSpecSuffix, to_text(spec)); }
 
-Presence StudyRoster::presence(const std::string& name) const {
-  return read<Presence>(name + kPresenceSuffix).value_or(Presence{});
+NodeStatus Roster::node_status(const std::string& name) const {
+  return read<NodeStatus>(name + kNodeStatusSuffix).value_or(NodeStatus{});
 }
 
-void StudyRoster::set(const std::string& name, const Presence& presence) {
-  board_.post(name + kPresenceSuffix, to_text(presence));
+void Roster::set(const std::string& name, const NodeStatus& node_status) {
+  map_.post(name + kNodeStatusSuffix, to_text(node_status));
 }
 
-Tenure StudyRoster::tenure() const { return read<Tenure>("tenure").value_or(Tenure{}); }
+ServerMode Roster::mode() const { return read<ServerMode>("tenure").value_or(ServerMode{}); }
 
-void StudyRoster::set(const Tenure& tenure) { board_.post("tenure", to_text(tenure)); }
+void Roster::set(const ServerMode& mode) { map_.post("tenure", to_text(mode)); }
 
-std::optional<StudyTexts> StudyRoster::study_texts() const {
-  const auto notice = board_.notices().find("study");
-  if (notice == board_.notices().end()) return std::nullopt;
+std::optional<StudyTexts> Roster::study_texts() const {
+  const auto item = map_.items().find("study");
+  if (item == map_.items().end()) return std::nullopt;
   try {
-    return decode<StudyTexts>(bytes_of(notice->second.text));
+    return decode<StudyTexts>(bytes_of(item->second.text));
   } catch (const CorruptData&) {
     return std::nullopt;
   }
 }
 
-void StudyRoster::set(const StudyTexts& texts) {
-  board_.post("study", std::string(text_of(encode(texts))));
+void Roster::set(const StudyTexts& texts) {
+  map_.post("study", std::string(text_of(encode(texts))));
 }
 
-std::optional<Settings> StudyRoster::applied_settings() const { return read<Settings>("settings"); }
+std::optional<Settings> Roster::applied_settings() const { return read<Settings>("settings"); }
 
-void StudyRoster::set_applied(const Settings& settings) {
-  board_.post("settings", to_text(settings));
-}
+void Roster::set_applied(const Settings& settings) { map_.post("settings", to_text(settings)); }
 
-std::vector<Duty> StudyRoster::on_duty(const ServerSpec& server) const {
-  std::vector<Duty> serving = duties();
-  std::erase_if(serving, [](const Duty& duty) { return duty.state == Duty::State::kRetired; });
-  std::vector<Duty> chosen;
-  std::ranges::copy_if(serving, std::back_inserter(chosen), [](const Duty& duty) {
-    return duty.role != Role::kCoordinator && duty.role != Role::kEtcd;
+std::vector<NodeSpec> Roster::wanted_nodes(const ServerSpec& server) const {
+  std::vector<NodeSpec> serving = specs();
+  std::erase_if(serving,
+                [](const NodeSpec& spec) { return spec.state == NodeSpec::State::kRetired; });
+  std::vector<NodeSpec> chosen;
+  std::ranges::copy_if(serving, std::back_inserter(chosen), [](const NodeSpec& spec) {
+    return spec.role != Role::kCoordinator && spec.role != Role::kEtcd;
   });
   choose(Role::kCoordinator, server.coordinators, serving, chosen);
   if (server.etcd.empty()) choose(Role::kEtcd, server.etcd_members, serving, chosen);
   return chosen;
 }
 
-bool StudyRoster::wants(const std::string& host) const {
-  const Tenure now = tenure();
-  const std::optional<Duty> supervisor = duty(supervisor_name(host));
-  if (!supervisor || supervisor->state != Duty::State::kActive) return false;
-  if (now.kind == Tenure::Kind::kRun && now.host == host) {
+bool Roster::wants(const std::string& host) const {
+  const ServerMode now = mode();
+  const std::optional<NodeSpec> supervisor = spec(supervisor_name(host));
+  if (!supervisor || supervisor->state != NodeSpec::State::kActive) return false;
+  if (now.kind == ServerMode::Kind::kRun && now.host == host) {
     return FileLock::holder(lock_file(kRunLock)).has_value();
   }
-  return now.kind != Tenure::Kind::kDown;
+  return now.kind != ServerMode::Kind::kDown;
 }
 
-std::filesystem::path StudyRoster::data_dir(const Duty& duty) const {
-  const std::string& chosen = duty.site.data_dir;
-  return (chosen.empty() ? path_ / "nodes" : std::filesystem::path(chosen)) / duty.name;
+std::filesystem::path Roster::data_dir(const NodeSpec& spec) const {
+  const std::string& chosen = spec.host_config.data_dir;
+  return (chosen.empty() ? path_ / "nodes" : std::filesystem::path(chosen)) / spec.name;
 }
 
-std::filesystem::path StudyRoster::lock_file(const std::string& name) const {
+std::filesystem::path Roster::lock_file(const std::string& name) const {
   return path_ / "locks" / name;
 }
 

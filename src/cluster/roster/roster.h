@@ -1,4 +1,4 @@
-// Which nodes a study should have, and where they were last seen: the notices in D/roster.
+// Which nodes a study should have, and where they were last seen: the items in D/roster.
 #pragma once
 
 #include <map>
@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/roster/notice_board.h"
+#include "cluster/roster/replicated_map.h"
 #include "protocol/ledger/entry.h"
 #include "study/directory/directory.h"
 
@@ -17,7 +17,7 @@ enum class Role : uint8_t { kLauncher, kCoordinator, kRank, kEtcd, kSupervisor }
 const char* name_of(Role role);
 
 // How a host's nodes reach the network and the disk.
-struct Site {
+struct HostConfig {
   std::string host;        // as others reach it; it also names the host
   std::string listen;      // the address to bind, if that is not `host`
   uint16_t base_port = 0;  // 0: any free ports
@@ -25,29 +25,29 @@ struct Site {
 };
 
 // What a node is meant to be. Written by commands.
-struct Duty {
+struct NodeSpec {
   enum class State : uint8_t { kActive, kLeaving, kRetired };
 
   std::string name;
   Role role = Role::kRank;
-  Site site;
+  HostConfig host_config;
   uint16_t port = 0;   // the first of its fixed ports, or 0
   uint32_t queue = 0;  // the lowest are the first to be chosen, and the last to be drained
   State state = State::kActive;
 };
 
 // What a node's process last said of itself.
-struct Presence {
+struct NodeStatus {
   Address address;
   std::string url;  // a coordinator's HTTP service, or an etcd member's client URL
   std::string dir;
   int pid = 0;          // for an etcd member, that of etcd itself
   std::string problem;  // why it ended, if it failed
-  bool operator==(const Presence&) const = default;
+  bool operator==(const NodeStatus&) const = default;
 };
 
 // For how long the nodes are wanted.
-struct Tenure {
+struct ServerMode {
   enum class Kind : uint8_t { kDown, kUp, kRun };
   Kind kind = Kind::kDown;
   std::string host;  // for kRun: where the `quorra run` is whose end is theirs
@@ -63,26 +63,26 @@ struct StudyTexts {
 };
 
 // Not thread-safe. Setters throw UserError.
-class StudyRoster {
+class Roster {
  public:
-  explicit StudyRoster(const StudyDirectory& directory);
+  explicit Roster(const StudyDirectory& directory);
 
   // Removes what a copy of the directory says of its original's processes. No roster of the
   // directory may be in use.
   static void forget_processes(const StudyDirectory& directory);
 
   const std::string& timeline() const { return timeline_; }
-  NoticeBoard& board() { return board_; }
-  void refresh() { board_.refresh(); }
+  ReplicatedMap& map() { return map_; }
+  void refresh() { map_.refresh(); }
 
   // Retired ones too, so that no name is used twice. In queue order.
-  std::vector<Duty> duties() const;
-  std::optional<Duty> duty(const std::string& name) const;
-  void set(const Duty& duty);
-  Presence presence(const std::string& name) const;
-  void set(const std::string& name, const Presence& presence);
-  Tenure tenure() const;
-  void set(const Tenure& tenure);
+  std::vector<NodeSpec> specs() const;
+  std::optional<NodeSpec> spec(const std::string& name) const;
+  void set(const NodeSpec& spec);
+  NodeStatus node_status(const std::string& name) const;
+  void set(const std::string& name, const NodeStatus& node_status);
+  ServerMode mode() const;
+  void set(const ServerMode& mode);
   // The study as last started, for hosts that do not share the directory.
   std::optional<StudyTexts> study_texts() const;
   void set(const StudyTexts& texts);
@@ -92,12 +92,12 @@ class StudyRoster {
 
   // The nodes that should be running. Every host offers a coordinator and an etcd member, but only
   // a few are chosen, on as many hosts as possible; the rest are spares.
-  std::vector<Duty> on_duty(const ServerSpec& server) const;
+  std::vector<NodeSpec> wanted_nodes(const ServerSpec& server) const;
 
   // Whether the host should be running at all. Not for `quorra run` itself to ask.
   bool wants(const std::string& host) const;
 
-  std::filesystem::path data_dir(const Duty& duty) const;
+  std::filesystem::path data_dir(const NodeSpec& spec) const;
   // Each node holds its lock while it runs, and `quorra run` holds kRunLock.
   std::filesystem::path lock_file(const std::string& name) const;
   static constexpr char kRunLock[] = "run";
@@ -108,7 +108,7 @@ class StudyRoster {
 
   std::filesystem::path path_;
   std::string timeline_;
-  NoticeBoard board_;
+  ReplicatedMap map_;
 };
 
 constexpr char kLauncherName[] = "launcher";

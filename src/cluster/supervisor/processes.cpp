@@ -91,7 +91,7 @@ std::string command_line_of(int pid) {
 }
 
 std::chrono::seconds grace_of(const std::string& name) {
-  if (name == StudyRoster::kRunLock || name.starts_with(supervisor_name(""))) {
+  if (name == Roster::kRunLock || name.starts_with(supervisor_name(""))) {
     return kGraceOfOverseers;
   }
   return name == kLauncherName ? kGraceOfLauncher : kGraceOfServers;
@@ -105,7 +105,7 @@ const std::atomic<bool>& catch_stop_signals() {
   return stop_requested;
 }
 
-std::optional<int> local_pid(const StudyRoster& roster, const std::string& name) {
+std::optional<int> local_pid(const Roster& roster, const std::string& name) {
   const int pid = FileLock::holder(roster.lock_file(name)).value_or(0);
   if (pid == 0) return std::nullopt;
   // On a shared file system the pid may be another machine's.
@@ -113,7 +113,7 @@ std::optional<int> local_pid(const StudyRoster& roster, const std::string& name)
   return named ? std::optional(pid) : std::nullopt;
 }
 
-bool was_left_behind(const StudyDirectory& directory, const StudyRoster& roster,
+bool was_left_behind(const StudyDirectory& directory, const Roster& roster,
                      const std::string& name) {
   constexpr auto kOption = "\0--dir\0"sv;
   const std::optional<int> pid = local_pid(roster, name);
@@ -135,7 +135,7 @@ bool LockKeeper::keep() {
   return FileLock::retake(lock_file_);
 }
 
-void stop_processes(const StudyRoster& roster, const std::vector<std::string>& names) {
+void stop_processes(const Roster& roster, const std::vector<std::string>& names) {
   std::map<std::string, int> stopping;
   for (const std::string& name : names) {
     if (const auto pid = local_pid(roster, name)) {
@@ -153,24 +153,24 @@ void stop_processes(const StudyRoster& roster, const std::vector<std::string>& n
   }
 }
 
-void stop_nodes(const StudyRoster& roster, const std::vector<Duty>& duties) {
+void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs) {
   std::map<Role, std::vector<std::string>> names;
-  for (const Duty& duty : duties) names[duty.role].push_back(duty.name);
+  for (const NodeSpec& spec : specs) names[spec.role].push_back(spec.name);
   for (const auto& [role, of_role] : names) stop_processes(roster, of_role);
 }
 
-Restarter::Restarter(const StudyDirectory& directory, const StudyRoster& roster)
+Restarter::Restarter(const StudyDirectory& directory, const Roster& roster)
     : directory_(directory), roster_(roster) {
   own_program();
 }
 
-void Restarter::keep(const Duty& duty, const std::vector<std::string>& remote_shell) {
-  Child& child = children_[duty.name];
+void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remote_shell) {
+  Child& child = children_[spec.name];
   if (child.pid || Clock::now() < child.next_start) return;
-  if (FileLock::holder(roster_.lock_file(duty.name))) return;
+  if (FileLock::holder(roster_.lock_file(spec.name))) return;
 
-  std::vector<std::string> words = {own_program(), "node",  name_of(duty.role), "--name",
-                                    duty.name,     "--dir", directory_.path()};
+  std::vector<std::string> words = {own_program(), "node",  name_of(spec.role), "--name",
+                                    spec.name,     "--dir", directory_.path()};
   if (!remote_shell.empty()) {
     if (const char* group = std::getenv(kGroupVariable)) {  // which ssh would not pass on
       words.insert(words.begin(), {"env", fmt::format("{}={}", kGroupVariable, group)});
@@ -181,7 +181,7 @@ void Restarter::keep(const Duty& duty, const std::vector<std::string>& remote_sh
   }
   child.started = Clock::now();
   child.next_start = child.started + kLongestPause;  // stands only if it cannot be started
-  child.pid = spawn_detached(words, directory_.log_file(duty.name));
+  child.pid = spawn_detached(words, directory_.log_file(spec.name));
 }
 
 void Restarter::await_newborns() {

@@ -17,11 +17,11 @@ namespace quorra {
 const std::atomic<bool>& catch_stop_signals();
 
 // The pid of the node (or, for kRunLock, of `quorra run`), if it is running on this machine.
-std::optional<int> local_pid(const StudyRoster& roster, const std::string& name);
+std::optional<int> local_pid(const Roster& roster, const std::string& name);
 
 // Whether the node runs on this machine, but was started at a path from which the directory has
 // since been moved. It may still serve, but is about to stop.
-bool was_left_behind(const StudyDirectory& directory, const StudyRoster& roster,
+bool was_left_behind(const StudyDirectory& directory, const Roster& roster,
                      const std::string& name);
 
 // Keeps this process's lock in locks/, though a cleaner of old files may delete it.
@@ -42,20 +42,20 @@ class LockKeeper {
 
 // Asks those of the named that run on this machine to stop, kills any that linger, and returns
 // when they have gone.
-void stop_processes(const StudyRoster& roster, const std::vector<std::string>& names);
+void stop_processes(const Roster& roster, const std::vector<std::string>& names);
 // The same, one role after another.
-void stop_nodes(const StudyRoster& roster, const std::vector<Duty>& duties);
+void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs);
 
 // Keeps nodes running, with a growing pause before it restarts one that keeps failing. Each gets a
 // session of its own and writes to its log. They outlive the Restarter.
 class Restarter {
  public:
-  Restarter(const StudyDirectory& directory, const StudyRoster& roster);
+  Restarter(const StudyDirectory& directory, const Roster& roster);
   ~Restarter() { await_newborns(); }
 
   // Starts the node, unless it is running or its pause is not over. Call it a few times a second.
   // With a `remote_shell`, such as {"ssh", "n02"}, that is given the command line to run.
-  void keep(const Duty& duty, const std::vector<std::string>& remote_shell = {});
+  void keep(const NodeSpec& spec, const std::vector<std::string>& remote_shell = {});
   // Collects the children that have ended, and says how each did.
   std::vector<std::string> reap();
   // Returns once each child holds its lock or has ended. Until then, a stop would overlook it.
@@ -71,7 +71,7 @@ class Restarter {
   };
 
   const StudyDirectory& directory_;
-  const StudyRoster& roster_;
+  const Roster& roster_;
   std::map<std::string, Child> children_;
 };
 

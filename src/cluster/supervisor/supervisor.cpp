@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "cluster/roster/staffing.h"
+#include "cluster/roster/assignment.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
 #include "study/directory/origin.h"
@@ -57,11 +57,11 @@ void Supervisor::tick() {
   roster_.refresh();
   if (!roster_.wants(host_)) return on_done_();
   for (const std::string& ending : restarter_.reap()) spdlog::warn(ending);
-  if (changes_followed_ != roster_.board().changes()) log_failure([this] { follow_roster(); });
+  if (changes_followed_ != roster_.map().changes()) log_failure([this] { follow_roster(); });
   for (const std::string& name : to_stop_) {
     if (const auto pid = local_pid(roster_, name)) ::kill(*pid, SIGTERM);
   }
-  for (const Duty& duty : to_run_) log_failure([&] { restarter_.keep(duty); });
+  for (const NodeSpec& spec : to_run_) log_failure([&] { restarter_.keep(spec); });
 }
 
 void Supervisor::follow_roster() {
@@ -71,32 +71,33 @@ void Supervisor::follow_roster() {
     directory_.store_texts(texts->study, texts->table);
     study_ = read_study(directory_);
   }
-  const std::vector<Duty> on_duty = roster_.on_duty(study_.server);
+  const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);
   to_run_.clear();
   to_stop_.clear();
-  for (const Duty& duty : roster_.duties()) {
-    const bool mine = duty.site.host == host_ && duty.role != Role::kSupervisor;
-    if (!mine || duty.role == Role::kLauncher) continue;  // the launcher is `quorra run`'s
-    if (std::ranges::count(on_duty, duty.name, &Duty::name)) {
-      to_run_.push_back(duty);
+  for (const NodeSpec& spec : roster_.specs()) {
+    const bool mine = spec.host_config.host == host_ && spec.role != Role::kSupervisor;
+    if (!mine || spec.role == Role::kLauncher) continue;  // the launcher is `quorra run`'s
+    if (std::ranges::count(wanted_nodes, spec.name, &NodeSpec::name)) {
+      to_run_.push_back(spec);
     } else {
-      to_stop_.push_back(duty.name);
+      to_stop_.push_back(spec.name);
     }
   }
-  changes_followed_ = roster_.board().changes();
+  changes_followed_ = roster_.map().changes();
   gossip_.call(host_, kHostsCalledEachSecond);
-  list_coordinators(on_duty);
+  list_coordinators(wanted_nodes);
 }
 
-void Supervisor::list_coordinators(const std::vector<Duty>& on_duty) {
+void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
   FileContacts contacts(directory_.path());
-  for (const Duty& duty : roster_.duties()) {
-    if (duty.role != Role::kCoordinator) continue;
-    const Presence presence = roster_.presence(duty.name);
-    if (std::ranges::count(on_duty, duty.name, &Duty::name) && !presence.address.empty()) {
-      contacts.announce(duty.name, presence.address, presence.url);
+  for (const NodeSpec& spec : roster_.specs()) {
+    if (spec.role != Role::kCoordinator) continue;
+    const NodeStatus node_status = roster_.node_status(spec.name);
+    if (std::ranges::count(wanted_nodes, spec.name, &NodeSpec::name) &&
+        !node_status.address.empty()) {
+      contacts.announce(spec.name, node_status.address, node_status.url);
     } else {
-      contacts.withdraw(duty.name);
+      contacts.withdraw(spec.name);
     }
   }
 }
@@ -106,28 +107,29 @@ void Supervisor::list_coordinators(const std::vector<Duty>& on_duty) {
 // may do so, or one that was cut off would demote all the others.
 void Supervisor::relieve_silent_hosts() {
   const Time now = loop_.now();
-  const std::vector<Duty> hosts = active(roster_, Role::kSupervisor);
+  const std::vector<NodeSpec> hosts = active(roster_, Role::kSupervisor);
   const Duration limit = kHostSilence + kSilencePerHost * hosts.size();
   const auto heard = [&](const std::string& host) {
     const auto answer = gossip_.answers().find(host);
     return host == host_ || (answer != gossip_.answers().end() && now - answer->second < limit / 2);
   };
-  const size_t hearing = std::ranges::count_if(hosts, [&](auto& h) { return heard(h.site.host); });
+  const size_t hearing =
+      std::ranges::count_if(hosts, [&](auto& h) { return heard(h.host_config.host); });
   if (hearing == hosts.size() || 2 * hearing <= hosts.size()) return watched_since_.clear();
 
-  for (Duty duty : roster_.on_duty(study_.server)) {
-    if (duty.role != Role::kCoordinator && duty.role != Role::kEtcd) continue;
-    Time& since = watched_since_.try_emplace(duty.name, now).first->second;
-    if (heard(duty.site.host)) since = now;
+  for (NodeSpec spec : roster_.wanted_nodes(study_.server)) {
+    if (spec.role != Role::kCoordinator && spec.role != Role::kEtcd) continue;
+    Time& since = watched_since_.try_emplace(spec.name, now).first->second;
+    if (heard(spec.host_config.host)) since = now;
     if (now - since < limit / 2) continue;
     since = now;
-    const auto is_spare_behind = [&](const Duty& other) {
-      return other.queue > duty.queue && heard(other.site.host);
+    const auto is_spare_behind = [&](const NodeSpec& other) {
+      return other.queue > spec.queue && heard(other.host_config.host);
     };
-    if (std::ranges::none_of(active(roster_, duty.role), is_spare_behind)) continue;
-    spdlog::warn("{} has gone silent; {} gives way to any spare", duty.site.host, duty.name);
-    duty.queue = roster_.duties().back().queue + 1;
-    roster_.set(duty);
+    if (std::ranges::none_of(active(roster_, spec.role), is_spare_behind)) continue;
+    spdlog::warn("{} has gone silent; {} gives way to any spare", spec.host_config.host, spec.name);
+    spec.queue = roster_.specs().back().queue + 1;
+    roster_.set(spec);
   }
 }
 
@@ -140,10 +142,11 @@ void Supervisor::renew_origin() {
 // Nodes append to their logs, so one can be emptied under its writer.
 void Supervisor::trim_logs() {
   namespace fs = std::filesystem;
-  for (const Duty& duty : roster_.duties()) {
-    const fs::path log = directory_.log_file(duty.name);
+  for (const NodeSpec& spec : roster_.specs()) {
+    const fs::path log = directory_.log_file(spec.name);
     std::error_code error;
-    if (duty.site.host != host_ || fs::file_size(log, error) < kLongestLog || error) continue;
+    if (spec.host_config.host != host_ || fs::file_size(log, error) < kLongestLog || error)
+      continue;
     fs::copy_file(log, log.string() + ".1", fs::copy_options::overwrite_existing, error);
     fs::resize_file(log, 0, error);
   }
@@ -152,11 +155,11 @@ void Supervisor::trim_logs() {
 void Supervisor::stop_host() {
   restarter_.await_newborns();
   if (directory_.is_replaced()) return;  // its nodes stop by themselves, and these are another's
-  std::vector<Duty> duties = roster_.duties();
-  std::erase_if(duties, [&](const Duty& duty) {
-    return duty.site.host != host_ || duty.role == Role::kSupervisor;
+  std::vector<NodeSpec> specs = roster_.specs();
+  std::erase_if(specs, [&](const NodeSpec& spec) {
+    return spec.host_config.host != host_ || spec.role == Role::kSupervisor;
   });
-  stop_nodes(roster_, duties);
+  stop_nodes(roster_, specs);
   renew_origin();
 }
 

@@ -25,7 +25,7 @@ class Supervisor {
  private:
   void tick();
   void follow_roster();
-  void list_coordinators(const std::vector<Duty>& on_duty);
+  void list_coordinators(const std::vector<NodeSpec>& wanted_nodes);
   void relieve_silent_hosts();
   void renew_origin();
   void trim_logs();
@@ -35,11 +35,11 @@ class Supervisor {
   Study study_;
   std::string host_;
   Task on_done_;
-  StudyRoster roster_;
+  Roster roster_;
   Restarter restarter_;
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
-  std::vector<Duty> to_run_;
+  std::vector<NodeSpec> to_run_;
   std::vector<std::string> to_stop_;
   std::map<std::string, Time> watched_since_;  // by the name of a node on another host
   Ticker ticker_;

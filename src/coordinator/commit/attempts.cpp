@@ -25,33 +25,33 @@ uint32_t whole_milliseconds(Duration span) { return std::min<int64_t>(span / 1ms
 
 }  // namespace
 
-void Attempts::receive(VisitorId visitor, const wire::Attach& attach) {
+void Attempts::receive(ChannelId channel_id, const wire::Attach& attach) {
   if (attach.attempt.token == 0) throw CorruptData("an attempt without a token");
-  if (attach.senders == 0 || attach.senders > reign_.config.layout.shards()) {
+  if (attach.senders == 0 || attach.senders > context_.config.layout.shards()) {
     throw CorruptData("an attempt with an impossible number of senders");
   }
-  if (!has_descriptor_for(visitor, attach.attempt.token)) {
-    warn_of_descriptors(reign_.config.card.name);
-    return reign_.visitors.send(visitor,
-                                wire::RetryLater{kCallAgainMilliseconds, kNoDescriptors, true});
+  if (!has_descriptor_for(channel_id, attach.attempt.token)) {
+    warn_of_descriptors(context_.config.card.name);
+    return context_.inbound.send(channel_id,
+                                 wire::RetryLater{kCallAgainMilliseconds, kNoDescriptors, true});
   }
-  Caller& caller = callers_[visitor];
+  Caller& caller = callers_[channel_id];
   if (caller.token != attach.attempt.token) {
-    caller = {.token = attach.attempt.token, .first_asked = reign_.now()};
+    caller = {.token = attach.attempt.token, .first_asked = context_.now()};
   }
   caller.request = attach.attempt;
   caller.senders = attach.senders;
   caller.seen = attach.seen;
-  reign_.changed();
+  context_.changed();
 }
 
 // Live attempts have theirs set aside, even if they have yet to find this leader. Solvers that only
 // wait must not crowd them out, nor the ranks.
-bool Attempts::has_descriptor_for(VisitorId visitor, Token token) const {
-  const LedgerState& ledger = reign_.decided();
+bool Attempts::has_descriptor_for(ChannelId channel_id, Token token) const {
+  const LedgerState& ledger = context_.appended();
   const size_t most =
-      most_attempts_of_coordinator(reign_.config.descriptor_limit, roster_.views().size());
-  if (callers_.size() + ledger.running().size() < most || callers_.contains(visitor) ||
+      most_attempts_of_coordinator(context_.config.descriptor_limit, sessions_.views().size());
+  if (callers_.size() + ledger.running().size() < most || callers_.contains(channel_id) ||
       ledger.find(token)) {
     return true;
   }
@@ -64,8 +64,8 @@ bool Attempts::has_descriptor_for(VisitorId visitor, Token token) const {
 
 LinkRoom& Attempts::link_room() {
   if (link_room_) return *link_room_;
-  link_room_.emplace(reign_, roster_);
-  for (const auto& [visitor, caller] : callers_) {
+  link_room_.emplace(context_, sessions_);
+  for (const auto& [channel_id, caller] : callers_) {
     if (watches_.contains(caller.token) || admitting_.contains(caller.token)) {
       link_room_->take(caller.senders);
     }
@@ -74,64 +74,64 @@ LinkRoom& Attempts::link_room() {
 }
 
 void Attempts::warn_of_descriptors(const std::string& node) {
-  if (reign_.now() < next_warning_) return;
-  next_warning_ = reign_.now() + kBetweenWarnings;
+  if (context_.now() < next_warning_) return;
+  next_warning_ = context_.now() + kBetweenWarnings;
   spdlog::warn(
       "{} has too few file descriptors, so new runs wait for others to end. Raise `ulimit -Hn` "
       "where it is started; `quorra plan` says how far",
       node);
 }
 
-void Attempts::receive(VisitorId visitor, const wire::Abandon& abandon) {
-  Caller& caller = callers_[visitor];
+void Attempts::receive(ChannelId channel_id, const wire::Abandon& abandon) {
+  Caller& caller = callers_[channel_id];
   caller.token = abandon.token;
   caller.abandon = abandon;
-  reign_.changed();
+  context_.changed();
 }
 
-void Attempts::receive(VisitorId visitor, const wire::Progress& progress) {
-  const auto caller = callers_.find(visitor);
-  if (caller == callers_.end() || !reign_.ledger.extends(caller->second.seen)) return;
+void Attempts::receive(ChannelId channel_id, const wire::Progress& progress) {
+  const auto caller = callers_.find(channel_id);
+  if (caller == callers_.end() || !context_.ledger.extends(caller->second.seen)) return;
   const auto found = watches_.find(caller->second.token);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
-  watch.visitor = visitor;
-  watch.last_heard = watch.silent_since = reign_.now();
+  watch.channel_id = channel_id;
+  watch.last_heard = watch.silent_since = context_.now();
   if (progress.slabs_sent > watch.slabs_sent) {
     watch.slabs_sent = progress.slabs_sent;
-    watch.last_progress = reign_.now();
+    watch.last_progress = context_.now();
   }
   if (progress.sealed && !watch.sealed_at) {
-    watch.sealed_at = watch.last_progress = reign_.now();
+    watch.sealed_at = watch.last_progress = context_.now();
     watch.rounded_fields = progress.rounded_fields;
     sealed_.push_back(found->first);
     ++seals_seen_;
-    reign_.changed();
+    context_.changed();
   }
 }
 
 void Attempts::receive(const wire::GetRoutes& request) {
   const auto found = watches_.find(request.token);
-  if (found != watches_.end()) found->second.complaining_until = reign_.now() + 2 * kOutOfTouch;
+  if (found != watches_.end()) found->second.complaining_until = context_.now() + 2 * kOutOfTouch;
 }
 
 bool Attempts::complaining(Token token) const {
   const auto found = watches_.find(token);
-  return found != watches_.end() && reign_.now() < found->second.complaining_until;
+  return found != watches_.end() && context_.now() < found->second.complaining_until;
 }
 
-void Attempts::forget(VisitorId visitor) { callers_.erase(visitor); }
+void Attempts::forget(ChannelId channel_id) { callers_.erase(channel_id); }
 
 bool Attempts::in_touch(Token token) const {
   const auto found = watches_.find(token);
-  return found != watches_.end() && callers_.contains(found->second.visitor) &&
-         found->second.last_heard > reign_.now() - kOutOfTouch;
+  return found != watches_.end() && callers_.contains(found->second.channel_id) &&
+         found->second.last_heard > context_.now() - kOutOfTouch;
 }
 
 void Attempts::follow_ledger() {
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   if (std::exchange(followed_index_, ledger.index()) == ledger.index()) return;
-  const Time now = reign_.now();
+  const Time now = context_.now();
   for (RunId run : ledger.running()) {
     if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
       const AttemptTimers timers = ledger.timers_of(token);
@@ -153,31 +153,31 @@ void Attempts::step() {
   }
 }
 
-bool Attempts::serve(VisitorId visitor, Caller& caller) {
-  if (!reign_.ledger.extends(caller.seen)) {
-    reign_.visitors.send(visitor, wire::Behind{});
+bool Attempts::serve(ChannelId channel_id, Caller& caller) {
+  if (!context_.ledger.extends(caller.seen)) {
+    context_.inbound.send(channel_id, wire::Behind{});
     return true;
   }
   const auto watch = watches_.find(caller.token);
   if (watch == watches_.end()) {
-    const Attempt* ended = reign_.published().find(caller.token);
+    const Attempt* ended = context_.published().find(caller.token);
     if (ended && !ended->open()) {
-      reign_.visitors.send(visitor, wire::Outcome{ended->state == Attempt::State::kCommitted,
-                                                  ended->epoch, ended->reason});
+      context_.inbound.send(channel_id, wire::Outcome{ended->state == Attempt::State::kCommitted,
+                                                      ended->epoch, ended->reason});
       return true;
     }
     if (caller.request && !admitting_.contains(caller.token) &&
-        !reign_.decided().find(caller.token)) {
-      consider(visitor, caller);
+        !context_.appended().find(caller.token)) {
+      consider(channel_id, caller);
     }
     return false;
   }
   if (std::exchange(caller.request, std::nullopt)) {
-    watch->second.visitor = visitor;
-    watch->second.last_heard = watch->second.silent_since = reign_.now();
-    reign_.visitors.send(visitor,
-                         wire::Admitted{reign_.decided().find(caller.token)->number,
-                                        routes_of(reign_.decided()), reign_.published_head()});
+    watch->second.channel_id = channel_id;
+    watch->second.last_heard = watch->second.silent_since = context_.now();
+    context_.inbound.send(
+        channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
+                                   routes_of(context_.appended()), context_.published_head()});
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
     fence(caller.token, std::move(abandon->reason), abandon->counts);
@@ -185,10 +185,10 @@ bool Attempts::serve(VisitorId visitor, Caller& caller) {
   return false;
 }
 
-void Attempts::consider(VisitorId visitor, Caller& caller) {
+void Attempts::consider(ChannelId channel_id, Caller& caller) {
   if (std::string reason = why_wait(caller); !reason.empty()) {
     caller.request.reset();
-    reign_.visitors.send(visitor, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
+    context_.inbound.send(channel_id, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
     return;
   }
   link_room().take(caller.senders);
@@ -196,34 +196,34 @@ void Attempts::consider(VisitorId visitor, Caller& caller) {
   sequencer_.submit(*caller.request);
 }
 
-std::vector<Token> Attempts::pinned() const {
+std::vector<Token> Attempts::unbuffered() const {
   std::vector<Token> tokens;
-  for (RunId run : reign_.decided().running()) {
-    const Attempt& attempt = reign_.decided().attempts_at(run).back();
-    if (attempt.pinned) tokens.push_back(attempt.token);
+  for (RunId run : context_.appended().running()) {
+    const Attempt& attempt = context_.appended().attempts_at(run).back();
+    if (attempt.unbuffered) tokens.push_back(attempt.token);
   }
   return tokens;
 }
 
-// Pinned attempts may have half of the slots. A single slot is shared by taking turns.
-bool Attempts::may_pin() const {
-  const uint32_t slots = roster_.staging_slots().value_or(1);
-  const size_t taken = pinned().size() + std::ranges::count_if(admitting_, [](const auto& admit) {
-                         return admit.second.pinned;
-                       });
+// Unbuffered attempts may have half of the slots. A single slot is shared by taking turns.
+bool Attempts::may_admit_unbuffered() const {
+  const uint32_t slots = sessions_.staging_slots().value_or(1);
+  const size_t taken =
+      unbuffered().size() +
+      std::ranges::count_if(admitting_, [](const auto& admit) { return admit.second.unbuffered; });
   if (slots > 1) return taken < slots / 2;
   return taken == 0 && std::ranges::none_of(sealed_, [&](Token token) {
-           return in_touch(token) && *watches_.at(token).sealed_at < last_pinned_at_;
+           return in_touch(token) && *watches_.at(token).sealed_at < last_unbuffered_at_;
          });
 }
 
-// Staging shrinks when ranks inherit shards. A pinned attempt without a slot could only wait, and
-// might meanwhile hold, on another rank, the slot that the others lack.
-void Attempts::fit_pinned_to_staging() {
-  const std::vector<Token> tokens = pinned();
+// Staging shrinks when ranks inherit shards. An unbuffered attempt without a slot could only wait,
+// and might meanwhile hold, on another rank, the slot that the others lack.
+void Attempts::fit_unbuffered_to_staging() {
+  const std::vector<Token> tokens = unbuffered();
   if (tokens.empty()) return;
-  last_pinned_at_ = reign_.now();
-  const std::optional<uint32_t> slots = roster_.staging_slots();
+  last_unbuffered_at_ = context_.now();
+  const std::optional<uint32_t> slots = sessions_.staging_slots();
   if (!slots || tokens.size() < *slots) return;
   for (Token token : std::span(tokens).subspan(*slots)) {
     fence(token,
@@ -233,21 +233,22 @@ void Attempts::fit_pinned_to_staging() {
   }
   // No slot is left for the finished attempts, so their lack of progress is not their fault.
   for (Token token : sealed_) {
-    if (!reign_.decided().find(token)->pinned) watches_.at(token).last_progress = reign_.now();
+    if (!context_.appended().find(token)->unbuffered)
+      watches_.at(token).last_progress = context_.now();
   }
 }
 
 std::string Attempts::why_wait(const Caller& caller) {
   const Admit& request = *caller.request;
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   const std::span<const Attempt> earlier = ledger.attempts_at(request.run);
   const auto rival = earlier.empty() ? watches_.end() : watches_.find(earlier.back().token);
   // This is a duplicate only if its rival shows a sign of life. If the rival has died, it is a
   // retry.
   if (rival != watches_.end() && request.claim == 0 &&
       rival->second.last_heard <= caller.first_asked) {
-    if (!callers_.contains(rival->second.visitor) && in_order_for(kOutOfTouch) &&
-        reign_.now() - rival->second.silent_since > kOutOfTouch) {
+    if (!callers_.contains(rival->second.channel_id) && in_order_for(kOutOfTouch) &&
+        context_.now() - rival->second.silent_since > kOutOfTouch) {
       fence(rival->first, "its solver went away, and another has taken up the run", true);
     }
     return "an earlier attempt at this run may still be alive";
@@ -256,7 +257,7 @@ std::string Attempts::why_wait(const Caller& caller) {
   if (sealed_.size() >= std::max(kLeastBacklog, ledger.settings().concurrency)) {
     return "the servers are behind with finished runs";
   }
-  if (request.pinned && !may_pin()) {
+  if (request.unbuffered && !may_admit_unbuffered()) {
     return "this run is too big for its solver to keep, and the servers have no room for it yet";
   }
   if (const std::optional<RankName> rank = link_room().full_rank(caller.senders)) {
@@ -268,7 +269,7 @@ std::string Attempts::why_wait(const Caller& caller) {
 
 void Attempts::fence(Token token, std::string reason, bool counts) {
   if (std::exchange(watches_.at(token).fencing, true)) return;
-  const Attempt& attempt = *reign_.decided().find(token);
+  const Attempt& attempt = *context_.appended().find(token);
   reason.resize(std::min(reason.size(), kLongestReason));
   spdlog::info("fencing attempt {} at run {}: {}", attempt.number, attempt.run, reason);
   sequencer_.submit(Fence{attempt.run, attempt.number, std::move(reason), counts});
@@ -276,8 +277,8 @@ void Attempts::fence(Token token, std::string reason, bool counts) {
 
 void Attempts::fence_the_dead() {
   follow_ledger();
-  fit_pinned_to_staging();
-  if (in_order_for(std::min(kTimeToReconnect, reign_.config.silence_timeout))) {
+  fit_unbuffered_to_staging();
+  if (in_order_for(std::min(kTimeToReconnect, context_.config.silence_timeout))) {
     for (const auto& [token, watch] : watches_) fence_if_overdue(token, watch);
   }
   record_timers();
@@ -285,17 +286,17 @@ void Attempts::fence_the_dead() {
 }
 
 void Attempts::fence_if_overdue(Token token, const Watch& watch) {
-  const CoordinatorConfig& config = reign_.config;
+  const CoordinatorConfig& config = context_.config;
   // A sealed attempt is waiting on the servers, so it gets longer.
   const Duration stall =
       std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
-  if (reign_.now() - watch.silent_since > config.silence_timeout) {
+  if (context_.now() - watch.silent_since > config.silence_timeout) {
     // One that this leader has never heard may have died of the outage that brought it to power.
     fence(token,
           fmt::format("its solver was silent for {:g} s, after {} of {} sends",
                       seconds(config.silence_timeout), watch.slabs_sent, config.layout.slabs()),
           watch.last_heard.has_value());
-  } else if (watch.last_heard && reign_.now() - watch.last_progress > stall) {
+  } else if (watch.last_heard && context_.now() - watch.last_progress > stall) {
     fence(token,
           fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
                       "take that long, raise the step timeout",
@@ -307,8 +308,8 @@ void Attempts::fence_if_overdue(Token token, const Watch& watch) {
 // A timer is recorded when the ledger's figure is off by a quarter of this leader's age, or by a
 // thirtieth of the timeout. So the end of a leader loses little, and one that lasts writes little.
 void Attempts::record_timers() {
-  const Time now = reign_.now();
-  if (now - timers_recorded_at_ < kTimerPeriod || !sequencer_.is_decided(timers_ticket_)) return;
+  const Time now = context_.now();
+  if (now - timers_recorded_at_ < kTimerPeriod || !sequencer_.is_appended(timers_ticket_)) return;
   timers_recorded_at_ = now;
   const auto reading = [&](Time since) {
     return now - since < kOutOfTouch ? 0 : whole_milliseconds(now - since);
@@ -318,18 +319,18 @@ void Attempts::record_timers() {
     return error >= std::max(kTimerPeriod / 2, std::min((now - began_) / 4, timeout / 30));
   };
   for (const auto& [token, watch] : watches_) {
-    const AttemptTimers recorded = reign_.decided().timers_of(token);
+    const AttemptTimers recorded = context_.appended().timers_of(token);
     const AttemptTimers actual{token, watch.slabs_sent, reading(watch.silent_since),
                                watch.sealed_at ? 0 : reading(watch.last_progress)};
-    if (is_off(recorded.silent_ms, actual.silent_ms, reign_.config.silence_timeout) ||
-        is_off(recorded.idle_ms, actual.idle_ms, reign_.config.step_timeout)) {
+    if (is_off(recorded.silent_ms, actual.silent_ms, context_.config.silence_timeout) ||
+        is_off(recorded.idle_ms, actual.idle_ms, context_.config.step_timeout)) {
       timers_ticket_ = sequencer_.submit(actual);
     }
   }
 }
 
 void Attempts::discount(Duration outage) {
-  const Time now = in_order_since_ = reign_.now();
+  const Time now = in_order_since_ = context_.now();
   for (auto& [token, watch] : watches_) {
     watch.silent_since = std::min(now, watch.silent_since + outage);
     // A sealed attempt has done its part, and the outage may have undone the servers' work on it.
@@ -338,12 +339,13 @@ void Attempts::discount(Duration outage) {
 }
 
 void Attempts::broadcast(const wire::Message& message) {
-  for (const auto& [visitor, caller] : callers_) reign_.visitors.send_if_idle(visitor, message);
+  for (const auto& [channel_id, caller] : callers_)
+    context_.inbound.send_if_idle(channel_id, message);
 }
 
 std::vector<uint32_t> Attempts::rounded_fields(const std::vector<Token>& tokens) const {
   std::vector<uint32_t> fields;
-  for (uint32_t field = 0; field < reign_.config.layout.fields.size(); ++field) {
+  for (uint32_t field = 0; field < context_.config.layout.fields.size(); ++field) {
     const auto rounded = [&](Token token) {
       return std::ranges::count(watches_.at(token).rounded_fields, field) > 0;
     };
@@ -359,7 +361,7 @@ void Attempts::rotate_sealed(size_t count) {
 std::map<RunId, uint32_t> Attempts::slabs_sent() const {
   std::map<RunId, uint32_t> sent;
   for (const auto& [token, watch] : watches_)
-    sent[reign_.decided().find(token)->run] = watch.slabs_sent;
+    sent[context_.appended().find(token)->run] = watch.slabs_sent;
   return sent;
 }
 

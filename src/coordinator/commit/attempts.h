@@ -13,14 +13,14 @@ namespace quorra {
 // in order, fences the dead ones, and tells each its outcome.
 class Attempts {
  public:
-  Attempts(Reign& reign, const Roster& roster, Sequencer& sequencer)
-      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+  Attempts(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer)
+      : context_(context), sessions_(sessions), sequencer_(sequencer) {}
 
-  void receive(VisitorId visitor, const wire::Attach& attach);
-  void receive(VisitorId visitor, const wire::Progress& progress);
-  void receive(VisitorId visitor, const wire::Abandon& abandon);
+  void receive(ChannelId channel_id, const wire::Attach& attach);
+  void receive(ChannelId channel_id, const wire::Progress& progress);
+  void receive(ChannelId channel_id, const wire::Abandon& abandon);
   void receive(const wire::GetRoutes& request);
-  void forget(VisitorId visitor);
+  void forget(ChannelId channel_id);
 
   // Only while serving.
   void step();
@@ -54,7 +54,7 @@ class Attempts {
   };
   // One live attempt.
   struct Watch {
-    VisitorId visitor = 0;
+    ChannelId channel_id = 0;
     std::optional<Time> last_heard;  // by this leader
     Time silent_since;               // this and the next are moved on by each outage
     Time last_progress;
@@ -65,33 +65,33 @@ class Attempts {
     bool fencing = false;
   };
 
-  bool has_descriptor_for(VisitorId visitor, Token token) const;
+  bool has_descriptor_for(ChannelId channel_id, Token token) const;
   LinkRoom& link_room();
   void warn_of_descriptors(const std::string& node);
   void follow_ledger();
   // Returns whether the caller has been told its outcome.
-  bool serve(VisitorId visitor, Caller& caller);
-  void consider(VisitorId visitor, Caller& caller);
+  bool serve(ChannelId channel_id, Caller& caller);
+  void consider(ChannelId channel_id, Caller& caller);
   std::string why_wait(const Caller& caller);
   // The live ones, in the order in which ranks give them slots.
-  std::vector<Token> pinned() const;
-  bool may_pin() const;
-  void fit_pinned_to_staging();
+  std::vector<Token> unbuffered() const;
+  bool may_admit_unbuffered() const;
+  void fit_unbuffered_to_staging();
   // Whether a live solver has had this long to reach this leader, with nothing out of order.
-  bool in_order_for(Duration span) const { return reign_.now() - in_order_since_ > span; }
+  bool in_order_for(Duration span) const { return context_.now() - in_order_since_ > span; }
   void fence_if_overdue(Token token, const Watch& watch);
   void record_timers();
   void fence(Token token, std::string reason, bool counts);
 
-  Reign& reign_;
-  const Roster& roster_;
+  LeaderContext& context_;
+  const RankSessions& sessions_;
   Sequencer& sequencer_;
-  std::map<VisitorId, Caller> callers_;
+  std::map<ChannelId, Caller> callers_;
   std::map<Token, Watch> watches_;
   std::map<Token, Admit> admitting_;
   std::vector<Token> sealed_;
-  Time last_pinned_at_;  // when a pinned attempt was last seen to be live
-  const Time began_ = reign_.now();
+  Time last_unbuffered_at_;  // when an unbuffered attempt was last seen to be live
+  const Time began_ = context_.now();
   Time in_order_since_ = began_;
   Time timers_recorded_at_;
   Sequencer::Ticket timers_ticket_ = 0;

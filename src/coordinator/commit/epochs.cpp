@@ -20,7 +20,7 @@ constexpr double kRecordMargin = 1.15;
 constexpr Duration kStall = 4s;
 constexpr Duration kProposalTimeout = 60s;
 // Fewer late backups than this may have a primary in common by chance.
-constexpr size_t kFewestWitnesses = 4;
+constexpr size_t kFewestLateBackups = 4;
 constexpr Duration kLateRecord = 500ms;
 constexpr size_t kRatesRemembered = 16;
 
@@ -38,11 +38,11 @@ void Epochs::give_up(const std::string& why) {
 void Epochs::settle() {
   if (!proposal_) return;
   const Commit& commit = proposal_->commit;
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   if (commit_ticket_ != 0) {
-    if (!sequencer_.is_decided(commit_ticket_)) return;
+    if (!sequencer_.is_appended(commit_ticket_)) return;
     recent_rates_.push_back(double(commit.tokens.size()) /
-                            seconds(reign_.now() - proposed_at_ + 1ms));
+                            seconds(context_.now() - proposed_at_ + 1ms));
     if (recent_rates_.size() > kRatesRemembered) recent_rates_.pop_front();
     commit_ticket_ = stalls_ = timeouts_ = 0;
     return proposal_.reset();
@@ -55,7 +55,7 @@ void Epochs::settle() {
     return give_up("one of its attempts was fenced");
   }
   for (const auto& [name, shards] : ledger.loads()) {
-    const RankView& rank = roster_.at(name);
+    const RankView& rank = sessions_.at(name);
     if (!rank.up()) return give_up(name + " is away");
     if (rank.report.refused == commit.proposal)
       return give_up(name + " lacks one of its attempts, or room for its records");
@@ -64,53 +64,53 @@ void Epochs::settle() {
     commit_ticket_ = sequencer_.submit(commit);
   } else if (!every_copy_is_ready()) {
     give_up("a copy was lost");
-  } else if (reign_.now() - proposed_at_ > doubled(kProposalTimeout, timeouts_)) {
+  } else if (context_.now() - proposed_at_ > doubled(kProposalTimeout, timeouts_)) {
     ++timeouts_;
     give_up("it took too long");
   }
 }
 
 bool Epochs::every_copy_is_ready() const {
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     const std::vector<RankName>& holders = ledger.holders(shard);
-    if (holders.size() < reign_.config.replicas) return false;
+    if (holders.size() < context_.config.replicas) return false;
     for (const RankName& holder : holders) {
-      const RankView& rank = roster_.at(holder);
-      const bool ready =
-          &holder == &holders.front() ? roster_.loaded(rank, shard) : roster_.current(rank, shard);
-      if (!ready || !roster_.informed(rank)) return false;
+      const RankView& rank = sessions_.at(holder);
+      const bool ready = &holder == &holders.front() ? sessions_.loaded(rank, shard)
+                                                     : sessions_.current(rank, shard);
+      if (!ready || !sessions_.informed(rank)) return false;
     }
   }
   return true;
 }
 
 bool Epochs::every_holder_has_prepared() const {
-  return std::ranges::all_of(reign_.decided().loads(), [this](const auto& holder) {
-    return roster_.at(holder.first).report.prepared == proposal_->commit.proposal;
+  return std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
+    return sessions_.at(holder.first).report.prepared == proposal_->commit.proposal;
   });
 }
 
 std::map<Token, size_t> Epochs::count_whole(const LedgerState::Primaries& primaries) const {
   std::map<Token, size_t> counts;
   for (const auto& [name, shards] : primaries) {
-    for (Token token : roster_.at(name).report.whole) ++counts[token];
+    for (Token token : sessions_.at(name).report.whole) ++counts[token];
   }
   return counts;
 }
 
 uint64_t Epochs::most_record_bytes() const {
-  return std::min(kMostRecordBytes, roster_.record_room());
+  return std::min(kMostRecordBytes, sessions_.record_room());
 }
 
 // A record's size depends on the data. It is about that of the values during the warm-up, or while
 // every run sets new extremes, and otherwise a seventh of that or less.
 size_t Epochs::runs_in_a_record() const {
   uint64_t per_run = 0;
-  for (const auto& [name, shards] : reign_.decided().loads()) {
-    per_run = std::max(per_run, roster_.at(name).report.record_bytes_per_run);
+  for (const auto& [name, shards] : context_.appended().loads()) {
+    per_run = std::max(per_run, sessions_.at(name).report.record_bytes_per_run);
   }
-  if (per_run == 0) per_run = reign_.config.layout.run_bytes({0, 1});
+  if (per_run == 0) per_run = context_.config.layout.run_bytes({0, 1});
   return static_cast<size_t>(double(most_record_bytes()) / (kRecordMargin * double(per_run)));
 }
 
@@ -121,11 +121,11 @@ size_t Epochs::batch_limit() const {
 // A batch takes all that is staged. But it never waits to fill more than half of the staging, so
 // that on a slow network the next one arrives meanwhile.
 size_t Epochs::awaited_batch() const {
-  return std::clamp<size_t>(roster_.staging_slots().value_or(1) / 2, 1, batch_limit());
+  return std::clamp<size_t>(sessions_.staging_slots().value_or(1) / 2, 1, batch_limit());
 }
 
 bool Epochs::worth_waiting(size_t ready) {
-  const Time now = reign_.now();
+  const Time now = context_.now();
   if (!ready_since_) ready_since_ = now;
   const bool quick = attempts_.seals_seen() - seal_counts_.front().second >= kQuickSealsPerSecond;
   // Solvers that wait are solvers that do not compute, so never many of them.
@@ -134,12 +134,12 @@ bool Epochs::worth_waiting(size_t ready) {
 }
 
 void Epochs::propose_if_ready() {
-  const Time now = reign_.now();
+  const Time now = context_.now();
   seal_counts_.emplace_back(now, attempts_.seals_seen());
   while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
-      reign_.published().epoch() != ledger.epoch() || !every_copy_is_ready()) {
+      context_.published().epoch() != ledger.epoch() || !every_copy_is_ready()) {
     return stalled_since_.reset();
   }
   const LedgerState::Primaries ranks = ledger.primaries();
@@ -153,22 +153,22 @@ void Epochs::propose_if_ready() {
   ready_since_.reset();
   batch.resize(std::min(batch.size(), batch_limit()));
   proposal_ = {
-      {ledger.epoch() + 1, reign_.loop.random() | 1, batch, attempts_.rounded_fields(batch)},
+      {ledger.epoch() + 1, context_.loop.random() | 1, batch, attempts_.rounded_fields(batch)},
       ledger.placement_version(),
       most_record_bytes()};
   proposed_at_ = now;
 }
 
 void Epochs::note_stall() {
-  if (!stalled_since_) stalled_since_ = reign_.now();
-  if (reign_.now() - *stalled_since_ < doubled(kStall, stalls_)) return;
+  if (!stalled_since_) stalled_since_ = context_.now();
+  if (context_.now() - *stalled_since_ < doubled(kStall, stalls_)) return;
   stalled_since_.reset();
   ++stalls_;
   attempts_.rotate_sealed(awaited_batch());
 }
 
 bool Epochs::ranks_are_waiting() const {
-  if (!proposal_) return reign_.published().epoch() != reign_.decided().epoch();
+  if (!proposal_) return context_.published().epoch() != context_.appended().epoch();
   return every_holder_has_prepared();
 }
 
@@ -176,8 +176,8 @@ std::vector<RankName> Epochs::unprepared() const {
   if (!proposal_) return {};
   const auto short_of = [this](ProposalId wire::Report::*stage) {
     std::vector<RankName> names;
-    for (const auto& [name, shards] : reign_.decided().loads()) {
-      if (roster_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
+    for (const auto& [name, shards] : context_.appended().loads()) {
+      if (sessions_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
     }
     return names;
   };
@@ -189,9 +189,9 @@ std::vector<RankName> Epochs::unprepared() const {
 }
 
 std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& late) const {
-  const LedgerState& ledger = reign_.decided();
-  if (late.size() < kFewestWitnesses || 2 * late.size() > ledger.loads().size() ||
-      reign_.now() - proposed_at_ < kLateRecord) {
+  const LedgerState& ledger = context_.appended();
+  if (late.size() < kFewestLateBackups || 2 * late.size() > ledger.loads().size() ||
+      context_.now() - proposed_at_ < kLateRecord) {
     return std::nullopt;
   }
   std::map<RankName, std::set<RankName>> circles;  // each primary with its backups
@@ -210,11 +210,11 @@ std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& lat
 std::vector<RankName> Epochs::starved() const {
   std::vector<RankName> names;
   if (!stalled_since_) return names;
-  const LedgerState::Primaries ranks = reign_.decided().primaries();
+  const LedgerState::Primaries ranks = context_.appended().primaries();
   std::map<Token, size_t> whole = count_whole(ranks);
-  const size_t up = roster_.count_up();
+  const size_t up = sessions_.count_up();
   for (const auto& [name, shards] : ranks) {
-    const std::vector<Token>& held = roster_.at(name).report.whole;
+    const std::vector<Token>& held = sessions_.at(name).report.whole;
     const std::set<Token> has(held.begin(), held.end());
     // One late attempt may be its solver's fault, but not several, nor one that is trying.
     size_t late = 0;

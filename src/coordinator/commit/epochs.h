@@ -11,8 +11,9 @@ namespace quorra {
 // Turns sealed attempts into epochs, one proposal at a time.
 class Epochs {
  public:
-  Epochs(Reign& reign, const Roster& roster, Sequencer& sequencer, Attempts& attempts)
-      : reign_(reign), roster_(roster), sequencer_(sequencer), attempts_(attempts) {}
+  Epochs(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,
+         Attempts& attempts)
+      : context_(context), sessions_(sessions), sequencer_(sequencer), attempts_(attempts) {}
 
   // Commits the proposal if every holder has prepared it, or gives it up if one never will.
   void settle();
@@ -43,8 +44,8 @@ class Epochs {
   void note_stall();
   void give_up(const std::string& why);
 
-  Reign& reign_;
-  const Roster& roster_;
+  LeaderContext& context_;
+  const RankSessions& sessions_;
   Sequencer& sequencer_;
   Attempts& attempts_;
   std::optional<wire::Proposal> proposal_;
@@ -56,7 +57,7 @@ class Epochs {
   uint32_t timeouts_ = 0;  // likewise
   std::deque<std::pair<Time, uint64_t>> seal_counts_;
   std::deque<double> recent_rates_;
-  Deferred wake_{reign_.loop, [this] { reign_.changed(); }, 20ms};
+  Deferred wake_{context_.loop, [this] { context_.changed(); }, 20ms};
 };
 
 }  // namespace quorra

@@ -8,7 +8,7 @@ std::optional<RankName> LinkRoom::full_rank(uint32_t senders) {
   if (taken_.empty()) return std::nullopt;
   for (const auto& [name, links] : links_of(senders)) {
     // One that has not reported sheds what it cannot hold.
-    const std::optional<uint64_t>& most = roster_.at(name).report.most_senders;
+    const std::optional<uint64_t>& most = sessions_.at(name).report.most_senders;
     if (most && taken_[name] + links > *most) return name;
   }
   return std::nullopt;
@@ -21,10 +21,10 @@ void LinkRoom::take(uint32_t senders) {
 const LinkRoom::Links& LinkRoom::links_of(uint32_t senders) {
   const auto [found, is_new] = by_senders_.try_emplace(senders);
   for (uint32_t sender = 0; is_new && sender < senders; ++sender) {
-    const ShardRange block = reign_.config.layout.block(sender, senders);
+    const ShardRange block = context_.config.layout.block(sender, senders);
     std::set<RankName> primaries;
     for (ShardId shard = block.first; shard < block.end; ++shard) {
-      primaries.insert(reign_.decided().holders(shard).front());
+      primaries.insert(context_.appended().holders(shard).front());
     }
     for (const RankName& name : primaries) ++found->second[name];
   }

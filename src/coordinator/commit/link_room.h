@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "coordinator/roster.h"
+#include "coordinator/rank_sessions.h"
 
 namespace quorra {
 
@@ -10,7 +10,8 @@ namespace quorra {
 // primary, so it is given all of them or none. Good for one step of the leader.
 class LinkRoom {
  public:
-  LinkRoom(const Reign& reign, const Roster& roster) : reign_(reign), roster_(roster) {}
+  LinkRoom(const LeaderContext& context, const RankSessions& sessions)
+      : context_(context), sessions_(sessions) {}
 
   // A rank without room for an attempt with so many senders, if there is one. The first attempt
   // always fits.
@@ -21,8 +22,8 @@ class LinkRoom {
   using Links = std::map<RankName, uint64_t>;
   const Links& links_of(uint32_t senders);
 
-  const Reign& reign_;
-  const Roster& roster_;
+  const LeaderContext& context_;
+  const RankSessions& sessions_;
   std::map<uint32_t, Links> by_senders_;
   Links taken_;
 };

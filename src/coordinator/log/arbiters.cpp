@@ -5,53 +5,53 @@
 namespace quorra {
 namespace {
 
-constexpr Duration kTimeToMark = 5s;
+constexpr Duration kTimeToPersist = 5s;
 
 }  // namespace
 
 void Arbiters::step() {
   if (sequencer_.reshaping()) return;
-  if (reign_.now() - checked_at_ >= kTimeToMark) find_laggards();
+  if (context_.now() - checked_at_ >= kTimeToPersist) find_laggards();
   const std::set<RankName> chosen = choose();
-  if (chosen == reign_.decided().arbiters()) return;
+  if (chosen == context_.appended().arbiters()) return;
   std::set<RankName> voters = chosen;
-  for (const auto& [name, shards] : reign_.decided().loads()) voters.insert(name);
+  for (const auto& [name, shards] : context_.appended().loads()) voters.insert(name);
   if (voters_.allows(voters)) sequencer_.submit(Appoint{{chosen.begin(), chosen.end()}});
 }
 
 void Arbiters::find_laggards() {
   laggards_.clear();
-  for (const auto& [name, rank] : roster_.views()) {
-    if (roster_.marked(rank) < index_when_checked_) laggards_.insert(name);
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (sessions_.persisted(rank) < index_when_checked_) laggards_.insert(name);
   }
-  checked_at_ = reign_.now();
-  index_when_checked_ = reign_.ledger.head().index;
+  checked_at_ = context_.now();
+  index_when_checked_ = context_.ledger.head().index;
 }
 
 // A rank that is shunned for its speed or its links to other ranks can still vote.
-bool Arbiters::may_sit(const RankName& name) const {
-  const RankView& rank = roster_.at(name);
-  const LedgerState& ledger = reign_.decided();
+bool Arbiters::may_be_arbiter(const RankName& name) const {
+  const RankView& rank = sessions_.at(name);
+  const LedgerState& ledger = context_.appended();
   if (ledger.members().at(name).draining || !rank.report.problem.empty()) return false;
-  if (ledger.arbiters().contains(name)) return !rank.down() || roster_.follows(rank);
-  return roster_.follows(rank) && rank.report.vouched && !rank.quiet;
+  if (ledger.arbiters().contains(name)) return !rank.down() || sessions_.follows(rank);
+  return sessions_.follows(rank) && rank.report.caught_up && !rank.quiet;
 }
 
 // A host that fails should take as few voters with it as may be.
-std::set<RankName> Arbiters::choose_spares(size_t seats) const {
-  const LedgerState& ledger = reign_.decided();
+std::set<RankName> Arbiters::choose_spares(size_t wanted) const {
+  const LedgerState& ledger = context_.appended();
   const auto host = [&](const RankName& name) { return ledger.members().at(name).card.host; };
   std::map<std::string, size_t> voters_on;
   std::vector<RankName> spares;
   for (const auto& [name, member] : ledger.members()) {
     if (ledger.loads().contains(name)) {
       ++voters_on[member.card.host];
-    } else if (may_sit(name)) {
+    } else if (may_be_arbiter(name)) {
       spares.push_back(name);
     }
   }
   std::set<RankName> chosen;
-  while (chosen.size() < seats && !spares.empty()) {
+  while (chosen.size() < wanted && !spares.empty()) {
     const auto best = std::ranges::min_element(spares, {}, [&](const RankName& name) {
       return std::tuple(laggards_.contains(name), voters_on[host(name)],
                         !ledger.arbiters().contains(name));
@@ -65,12 +65,12 @@ std::set<RankName> Arbiters::choose_spares(size_t seats) const {
 
 // Even a holder that is down leaves no seat for a spare, which would only enlarge the quorum.
 std::set<RankName> Arbiters::choose() const {
-  const auto& holders = reign_.decided().loads();
-  const size_t seats = 2 * reign_.config.replicas - 1;
+  const auto& holders = context_.appended().loads();
+  const size_t wanted = 2 * context_.config.replicas - 1;
   std::set<RankName> chosen;
-  if (holders.size() < seats) chosen = choose_spares(seats - holders.size());
+  if (holders.size() < wanted) chosen = choose_spares(wanted - holders.size());
   for (const auto& [name, shards] : holders) {
-    if (chosen.size() < seats && may_sit(name)) chosen.insert(name);
+    if (chosen.size() < wanted && may_be_arbiter(name)) chosen.insert(name);
   }
   return chosen;
 }

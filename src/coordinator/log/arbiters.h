@@ -8,19 +8,20 @@ namespace quorra {
 // working ranks are kept as arbiters, which vote whether or not they hold shards.
 class Arbiters {
  public:
-  Arbiters(const Reign& reign, const Roster& roster, Sequencer& sequencer, VoterCheck& voters)
-      : reign_(reign), roster_(roster), sequencer_(sequencer), voters_(voters) {}
+  Arbiters(const LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,
+           VoterCheck& voters)
+      : context_(context), sessions_(sessions), sequencer_(sequencer), voters_(voters) {}
 
   void step();
 
  private:
   void find_laggards();
-  bool may_sit(const RankName& name) const;
-  std::set<RankName> choose_spares(size_t seats) const;
+  bool may_be_arbiter(const RankName& name) const;
+  std::set<RankName> choose_spares(size_t wanted) const;
   std::set<RankName> choose() const;
 
-  const Reign& reign_;
-  const Roster& roster_;
+  const LeaderContext& context_;
+  const RankSessions& sessions_;
   Sequencer& sequencer_;
   VoterCheck& voters_;
   std::set<RankName> laggards_;  // at the last check, had not marked what the one before it saw

@@ -37,7 +37,7 @@ Election::Election(Loop& loop, MetaStore& store, NodeCard card, Task changed)
       poll_ticker_(loop, kPollPeriod, [this] {
         if (!in_touch()) leader_.reset();
         if (!lease_is_fresh()) keep_lease();
-        if (!mandate_ || loop_.now() - *last_answer_ >= kLeadersPollPeriod) poll();
+        if (!leadership_ || loop_.now() - *last_answer_ >= kLeadersPollPeriod) poll();
       }) {
   loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
 }
@@ -51,12 +51,12 @@ void Election::resign(Duration pause) {
   abstain_until_ = loop_.now() + pause;
   if (pause > Duration{}) {
     lease_ = 0;
-    if (mandate_) {
-      store_.transact({.expect = {{keys::kLeader, mandate_}}, .erase_prefixes = {keys::kLeader}},
+    if (leadership_) {
+      store_.transact({.expect = {{keys::kLeader, leadership_}}, .erase_prefixes = {keys::kLeader}},
                       [](const auto&) {});
     }
   }
-  set_mandate(std::nullopt);
+  set_leadership(std::nullopt);
 }
 
 void Election::hear_complaint(const Address& leader, uint64_t solver) {
@@ -124,8 +124,8 @@ void Election::observe(const MetaStore::Result& result) {
       if (card) coordinators_.push_back(*card);
     }
   }
-  if (mandate_ && holder != mandate_) bid_.clear();
-  set_mandate(holder == bid_ ? holder : std::nullopt);
+  if (leadership_ && holder != leadership_) bid_.clear();
+  set_leadership(holder == bid_ ? holder : std::nullopt);
   if (lease_ == 0) return;
 
   MetaStore::Transaction next;
@@ -133,9 +133,9 @@ void Election::observe(const MetaStore::Result& result) {
   if (std::exchange(registered_, lease_) != lease_ || !result.values.contains(my_key)) {
     next.puts.push_back({my_key, to_etcd(card_), lease_});
   }
-  // There is no need to wait for the lease of an earlier spell or process of this same node.
+  // There is no need to wait for the lease of an earlier term or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
-  if (!mandate_ && (vacant || leader_is_cut_off()) && lease_is_fresh() &&
+  if (!leadership_ && (vacant || leader_is_cut_off()) && lease_is_fresh() &&
       loop_.now() >= abstain_until_) {
     if (bid_.empty()) bid_ = to_etcd(Bid{card_, loop_.random()});
     next.expect.push_back({keys::kLeader, holder});
@@ -144,8 +144,8 @@ void Election::observe(const MetaStore::Result& result) {
   if (!next.puts.empty() && !std::exchange(polling_, true)) write(std::move(next));
 }
 
-void Election::set_mandate(std::optional<std::string> mandate) {
-  if (std::exchange(mandate_, std::move(mandate)) != mandate_) changed_();
+void Election::set_leadership(std::optional<std::string> leadership) {
+  if (std::exchange(leadership_, std::move(leadership)) != leadership_) changed_();
 }
 
 }  // namespace quorra

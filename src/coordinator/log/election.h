@@ -20,12 +20,12 @@ inline const std::string kPublished = "cluster/published";
 // try to lead: no answer's truth rests on it.
 class Election {
  public:
-  // `changed` is called whenever mandate() may have changed.
+  // `changed` is called whenever leadership() may have changed.
   Election(Loop& loop, MetaStore& store, NodeCard card, Task changed);
 
-  // The leader key's value, while it is this coordinator's. Different for each spell.
-  const std::optional<std::string>& mandate() const { return mandate_; }
-  // Ends the spell. With a pause, the leader key is given up, so that another may lead.
+  // The leader key's value, while it is this coordinator's. Different for each term.
+  const std::optional<std::string>& leadership() const { return leadership_; }
+  // Ends the term. With a pause, the leader key is given up, so that another may lead.
   void resign(Duration pause);
 
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
@@ -54,7 +54,7 @@ class Election {
   void poll();
   void observe(const MetaStore::Result& result);
   void write(MetaStore::Transaction transaction);
-  void set_mandate(std::optional<std::string> mandate);
+  void set_leadership(std::optional<std::string> leadership);
 
   Loop& loop_;
   MetaStore& store_;
@@ -62,7 +62,7 @@ class Election {
   Task changed_;
   MetaStore::Lease lease_ = 0;
   std::string bid_;  // what this coordinator writes to the leader key
-  std::optional<std::string> mandate_;
+  std::optional<std::string> leadership_;
   std::optional<NodeCard> leader_;
   std::vector<NodeCard> coordinators_;
   uint64_t published_ = 0;

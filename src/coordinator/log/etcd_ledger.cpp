@@ -37,7 +37,7 @@ bool merge_page(Ledger& ledger, const std::map<std::string, std::string>& values
   return page_after(ledger.head()) > page;
 }
 
-void clear(Ledger& ledger) { ledger = Ledger(ledger.decided().shards()); }
+void clear(Ledger& ledger) { ledger = Ledger(ledger.appended().shards()); }
 
 }  // namespace
 
@@ -57,13 +57,13 @@ void LedgerPreview::catch_up(uint64_t published) {
 void EtcdLedger::insist(MetaStore::Transaction transaction,
                         std::function<void(bool, const Values&)> done) {
   MetaStore::Transaction fenced = transaction;
-  fenced.expect.push_back({keys::kLeader, mandate_});
+  fenced.expect.push_back({keys::kLeader, leadership_});
   fenced.read_prefixes.push_back(keys::kLeader);
   store_.transact(
       std::move(fenced), lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
         if (!result) {
           loop_.after(kRetryPause, lifetime_.guard([=, this] { insist(transaction, done); }));
-        } else if (lookup(result->values, keys::kLeader) != mandate_) {
+        } else if (lookup(result->values, keys::kLeader) != leadership_) {
           deposed_("its lease has ended");
         } else {
           done(result->succeeded, result->values);

@@ -9,23 +9,26 @@
 namespace quorra {
 
 // The ledger's copy in etcd, as one leader sees it. Every request is fenced by that leader's
-// mandate, and repeated until it is answered. If the mandate or the head turns out not to be what
-// it should, `deposed` is called instead of `done`. One write at a time.
+// leadership, and repeated until it is answered. If the leadership or the head turns out not to be
+// what it should, `deposed` is called instead of `done`. One write at a time.
 class EtcdLedger {
  public:
   // Leaves room in etcd's requests for the encoding.
   static constexpr size_t kMostBytesPerWrite = 600 << 10;
 
-  EtcdLedger(Loop& loop, MetaStore& store, std::string mandate,
+  EtcdLedger(Loop& loop, MetaStore& store, std::string leadership,
              std::function<void(const std::string& why)> deposed)
-      : loop_(loop), store_(store), mandate_(std::move(mandate)), deposed_(std::move(deposed)) {}
+      : loop_(loop),
+        store_(store),
+        leadership_(std::move(leadership)),
+        deposed_(std::move(deposed)) {}
 
   // Makes `ledger` what etcd has. What is in it already saves reading, if etcd's head proves it.
   void load(Ledger& ledger, Task done);
   // Makes etcd's copy equal to `ledger`, which must not change meanwhile.
   void rewrite(const Ledger& ledger, Task done);
   void append(const Entry& entry, Task done);
-  // Checks that the mandate held at some moment after this call.
+  // Checks that the leadership held at some moment after this call.
   void confirm(Task done);
 
  private:
@@ -39,7 +42,7 @@ class EtcdLedger {
 
   Loop& loop_;
   MetaStore& store_;
-  const std::string mandate_;
+  const std::string leadership_;
   std::function<void(const std::string&)> deposed_;
   std::optional<std::string> head_value_;
   std::optional<Head> head_;  // nothing, if etcd's entries do not add up to its head key

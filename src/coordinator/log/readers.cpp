@@ -5,30 +5,30 @@
 namespace quorra {
 namespace {
 
-constexpr Duration kPatience = 4s;
+constexpr Duration kTimeout = 4s;
 constexpr size_t kMostPins = 256;
 
 }  // namespace
 
 Readers::~Readers() {
   for (Waiting& waiting : waiting_) {
-    reign_.loop.after({}, [reader = std::move(waiting.reader)] { reader(nullptr); });
+    context_.loop.after({}, [reader = std::move(waiting.reader)] { reader(nullptr); });
   }
 }
 
 void Readers::add(Coordinator::Reader reader, Sequencer::Ticket ticket) {
   waiting_.push_back(
-      {std::move(reader), ticket, rounds_done_ + (round_ ? 2 : 1), reign_.now() + kPatience});
-  reign_.changed();
+      {std::move(reader), ticket, rounds_done_ + (round_ ? 2 : 1), context_.now() + kTimeout});
+  context_.changed();
 }
 
 bool Readers::enough_echo(uint64_t sequence) const {
-  const Electorate& electorate = reign_.ledger.electorates().front();
-  const size_t echoes = std::ranges::count_if(electorate.voters, [&](const RankName& voter) {
-    const RankView& rank = roster_.at(voter);
-    return roster_.promised(rank) && rank.report.vouched && rank.report.sequence >= sequence;
+  const VoterSet& voter_set = context_.ledger.voter_sets().front();
+  const size_t echoes = std::ranges::count_if(voter_set.voters, [&](const RankName& voter) {
+    const RankView& rank = sessions_.at(voter);
+    return sessions_.promised(rank) && rank.report.caught_up && rank.report.sequence >= sequence;
   });
-  return echoes >= electorate.meets_every_quorum(reign_.config.replicas);
+  return echoes >= voter_set.meets_every_quorum(context_.config.replicas);
 }
 
 bool Readers::step(uint64_t sequence) {
@@ -38,33 +38,33 @@ bool Readers::step(uint64_t sequence) {
   }
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     if (waiting.round <= rounds_done_ && sequencer_.is_published(waiting.ticket)) {
-      waiting.reader(&reign_.published());
-    } else if (reign_.now() > waiting.deadline) {
+      waiting.reader(&context_.published());
+    } else if (context_.now() > waiting.deadline) {
       waiting.reader(nullptr);
     } else {
       waiting_.push_back(std::move(waiting));
     }
   }
   const auto needs_round = [this](const Waiting& waiting) { return waiting.round > rounds_done_; };
-  if (round_ || !reign_.serving() || std::ranges::none_of(waiting_, needs_round)) return false;
+  if (round_ || !context_.serving() || std::ranges::none_of(waiting_, needs_round)) return false;
   round_ = Round{sequence};
   etcd_.confirm([this] {
     round_->etcd_agrees = true;
-    reign_.changed();
+    context_.changed();
   });
   return true;
 }
 
 void Readers::pin(Epoch epoch, Duration lifetime) {
-  if (epoch > reign_.decided().epoch()) return;
+  if (epoch > context_.appended().epoch()) return;
   Pin& pin = pins_[epoch];
   pin.lifetime = std::max(pin.lifetime, lifetime);
-  pin.until = reign_.now() + pin.lifetime;
+  pin.until = context_.now() + pin.lifetime;
   if (pins_.size() > kMostPins) pins_.erase(pins().back());
 }
 
 std::vector<Epoch> Readers::pins() {
-  std::erase_if(pins_, [this](const auto& pin) { return pin.second.until < reign_.now(); });
+  std::erase_if(pins_, [this](const auto& pin) { return pin.second.until < context_.now(); });
   std::vector<Epoch> epochs;
   for (const auto& [epoch, pin] : pins_) epochs.push_back(epoch);
   std::ranges::stable_sort(epochs, std::greater(),

@@ -11,8 +11,9 @@ namespace quorra {
 // asked. Also keeps their pins.
 class Readers {
  public:
-  Readers(Reign& reign, const Roster& roster, const Sequencer& sequencer, EtcdLedger& etcd)
-      : reign_(reign), roster_(roster), sequencer_(sequencer), etcd_(etcd) {}
+  Readers(LeaderContext& context, const RankSessions& sessions, const Sequencer& sequencer,
+          EtcdLedger& etcd)
+      : context_(context), sessions_(sessions), sequencer_(sequencer), etcd_(etcd) {}
   // Turns away the readers that still wait.
   ~Readers();
 
@@ -44,8 +45,8 @@ class Readers {
 
   bool enough_echo(uint64_t sequence) const;
 
-  Reign& reign_;
-  const Roster& roster_;
+  LeaderContext& context_;
+  const RankSessions& sessions_;
   const Sequencer& sequencer_;
   EtcdLedger& etcd_;
   std::vector<Waiting> waiting_;

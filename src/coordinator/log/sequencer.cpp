@@ -20,16 +20,16 @@ Sequencer::Ticket Sequencer::submit(Operation operation) {
     last_reshaping_ = submitted_;
   }
   queue_.push_back(std::move(operation));
-  reign_.changed();
+  context_.changed();
   return submitted_;
 }
 
 bool Sequencer::append_due() {
-  const Ledger& ledger = reign_.ledger;
-  const Duration idle = reign_.now() - last_append_;
-  if (ledger.head().term != reign_.term || reshaping()) return true;
+  const Ledger& ledger = context_.ledger;
+  const Duration idle = context_.now() - last_append_;
+  if (ledger.head().term != context_.term || reshaping()) return true;
   if (!queue_.empty()) {
-    const bool due = idle >= gathering(ledger.decided().running().size());
+    const bool due = idle >= gathering(ledger.appended().running().size());
     if (!due) wake_.request();
     return due;
   }
@@ -41,7 +41,7 @@ bool Sequencer::append_due() {
 
 void Sequencer::append_if_due() {
   if (appending_ || !append_due()) return;
-  Entry entry{.term = reign_.term, .published = reign_.published().index()};
+  Entry entry{.term = context_.term, .published = context_.published().index()};
   for (size_t bytes = 0; !queue_.empty() && bytes < EtcdLedger::kMostBytesPerWrite;) {
     bytes += encode(queue_.front()).size();
     entry.operations.push_back(std::move(queue_.front()));
@@ -50,76 +50,77 @@ void Sequencer::append_if_due() {
   appending_ = true;
   etcd_.append(entry, [this, entry] {
     appending_ = false;
-    last_append_ = reign_.now();
-    decided_ += entry.operations.size();
-    reign_.ledger.append(entry);
-    last_ticket_of_entry_[reign_.ledger.head().index] = decided_;
-    reign_.changed();
+    last_append_ = context_.now();
+    appended_ += entry.operations.size();
+    context_.ledger.append(entry);
+    last_ticket_of_entry_[context_.ledger.head().index] = appended_;
+    context_.changed();
   });
 }
 
-uint64_t Sequencer::marked_by_all(const std::vector<RankName>& ranks) const {
+uint64_t Sequencer::persisted_by_all(const std::vector<RankName>& ranks) const {
   uint64_t least = UINT64_MAX;
-  for (const RankName& rank : ranks) least = std::min(least, roster_.marked(roster_.at(rank)));
+  for (const RankName& rank : ranks)
+    least = std::min(least, sessions_.persisted(sessions_.at(rank)));
   return least;
 }
 
-// A voter that is not vouched may have forgotten a promise to a later leader. Only processes that
+// A voter that is not caught up may have forgotten a promise to a later leader. Only processes that
 // began before an entry vote on it, so that the disks which they lost were all lost at one moment.
-uint64_t Sequencer::marked_decisively(const Electorate& electorate) const {
+uint64_t Sequencer::persisted_by_safe_quorum(const VoterSet& voter_set) const {
   struct Vote {
     uint64_t from, through;
-    bool vouched;
+    bool caught_up;
   };
   std::vector<Vote> votes;
   std::set<uint64_t, std::greater<>> marks;
-  for (const RankName& voter : electorate.voters) {
-    const RankView& rank = roster_.at(voter);
-    votes.push_back({reign_.decided().members().at(voter).enlisted_at, roster_.marked(rank),
-                     rank.report.vouched});
+  for (const RankName& voter : voter_set.voters) {
+    const RankView& rank = sessions_.at(voter);
+    votes.push_back({context_.appended().members().at(voter).registered_at,
+                     sessions_.persisted(rank), rank.report.caught_up});
     marks.insert(votes.back().through);
   }
   for (const uint64_t index : marks) {
-    size_t heard = 0, unvouched = 0;
+    size_t heard = 0, not_caught_up = 0;
     for (const Vote& vote : votes) {
       if (index < vote.from || vote.through < index) continue;
       ++heard;
-      unvouched += !vote.vouched;
+      not_caught_up += !vote.caught_up;
     }
-    if (electorate.is_decisive(reign_.config.replicas, heard, unvouched)) return index;
+    if (voter_set.is_safe_quorum(context_.config.replicas, heard, not_caught_up)) return index;
   }
   return 0;
 }
 
-// Every holder had synced the epoch when it was decided, but one may have lost its disk since.
+// Every holder had synced the epoch when it was appended, but one may have lost its disk since.
 bool Sequencer::newest_epoch_is_replicated() const {
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     for (const RankName& holder : ledger.holders(shard)) {
-      if (!roster_.current(roster_.at(holder), shard)) return false;
+      if (!sessions_.current(sessions_.at(holder), shard)) return false;
     }
   }
   return true;
 }
 
-void Sequencer::publish_if_marked() {
-  Ledger& ledger = reign_.ledger;
+void Sequencer::publish_if_persisted() {
+  Ledger& ledger = context_.ledger;
   if (ledger.published().index() == ledger.head().index) return;
-  const std::span<const Electorate> electorates = ledger.electorates();
+  const std::span<const VoterSet> voter_sets = ledger.voter_sets();
   uint64_t best = 0;
-  uint64_t allowed = ledger.head().index;  // by this electorate and the earlier ones
-  for (size_t i = 0; i < electorates.size(); ++i) {
-    const Electorate& electorate = electorates[i];
-    allowed = std::min(allowed, marked_decisively(electorate));
-    uint64_t index = std::min(allowed, marked_by_all(electorate.holders));
-    if (i + 1 < electorates.size()) index = std::min(index, electorates[i + 1].from - 1);
-    if (index >= electorate.from) best = index;
+  uint64_t allowed = ledger.head().index;  // by this voter set and the earlier ones
+  for (size_t i = 0; i < voter_sets.size(); ++i) {
+    const VoterSet& voter_set = voter_sets[i];
+    allowed = std::min(allowed, persisted_by_safe_quorum(voter_set));
+    uint64_t index = std::min(allowed, persisted_by_all(voter_set.holders));
+    if (i + 1 < voter_sets.size()) index = std::min(index, voter_sets[i + 1].from - 1);
+    if (index >= voter_set.from) best = index;
   }
-  const LedgerState& decided = ledger.decided();
-  if (decided.epoch() > ledger.published().epoch() && !newest_epoch_is_replicated()) {
-    best = std::min(best, decided.at(ledger.published().epoch() + 1).index - 1);
+  const LedgerState& appended = ledger.appended();
+  if (appended.epoch() > ledger.published().epoch() && !newest_epoch_is_replicated()) {
+    best = std::min(best, appended.at(ledger.published().epoch() + 1).index - 1);
   }
-  if (best <= ledger.published().index() || ledger.head_at(best).term != reign_.term) return;
+  if (best <= ledger.published().index() || ledger.head_at(best).term != context_.term) return;
   ledger.publish_through(best);
   published_ = last_ticket_of_entry_.at(best);
   last_ticket_of_entry_.erase(last_ticket_of_entry_.begin(),
@@ -128,31 +129,31 @@ void Sequencer::publish_if_marked() {
 
 std::vector<RankName> Sequencer::missing_voters() const {
   std::set<RankName> names;
-  for (const Electorate& electorate : reign_.ledger.electorates()) {
-    size_t heard = 0, unvouched = 0;
+  for (const VoterSet& voter_set : context_.ledger.voter_sets()) {
+    size_t heard = 0, not_caught_up = 0;
     std::vector<RankName> down;
-    for (const RankName& voter : electorate.voters) {
-      const RankView& rank = roster_.at(voter);
-      if (rank.down() && !roster_.follows(rank)) {
+    for (const RankName& voter : voter_set.voters) {
+      const RankView& rank = sessions_.at(voter);
+      if (rank.down() && !sessions_.follows(rank)) {
         down.push_back(voter);
       } else {
         ++heard;
-        unvouched += !rank.report.vouched;
+        not_caught_up += !rank.report.caught_up;
       }
     }
-    if (!electorate.is_decisive(reign_.config.replicas, heard, unvouched)) {
+    if (!voter_set.is_safe_quorum(context_.config.replicas, heard, not_caught_up)) {
       names.insert(down.begin(), down.end());
     }
   }
   return {names.begin(), names.end()};
 }
 
-std::vector<RankName> Sequencer::unmarked() const {
+std::vector<RankName> Sequencer::unpersisted() const {
   std::vector<RankName> names;
-  for (const auto& [name, shards] : reign_.decided().loads()) {
+  for (const auto& [name, shards] : context_.appended().loads()) {
     // One that has no marks yet is waiting for etcd to enlist it.
-    const uint64_t marked = roster_.marked(roster_.at(name));
-    if (0 < marked && marked < reign_.ledger.head().index) names.push_back(name);
+    const uint64_t persisted = sessions_.persisted(sessions_.at(name));
+    if (0 < persisted && persisted < context_.ledger.head().index) names.push_back(name);
   }
   return names;
 }

@@ -4,51 +4,51 @@
 #include <map>
 
 #include "coordinator/log/etcd_ledger.h"
-#include "coordinator/roster.h"
+#include "coordinator/rank_sessions.h"
 
 namespace quorra {
 
-// Takes operations through the ledger's stages: decided in etcd, marked by the ranks, published.
+// Takes operations through the ledger's stages: appended in etcd, marked by the ranks, published.
 class Sequencer {
  public:
   // Counts the operations submitted.
   using Ticket = uint64_t;
 
-  Sequencer(Reign& reign, const Roster& roster, EtcdLedger& etcd)
-      : reign_(reign), roster_(roster), etcd_(etcd) {}
+  Sequencer(LeaderContext& context, const RankSessions& sessions, EtcdLedger& etcd)
+      : context_(context), sessions_(sessions), etcd_(etcd) {}
 
   Ticket submit(Operation operation);
   // Both only after the takeover.
   void append_if_due();
-  void publish_if_marked();
+  void publish_if_persisted();
 
-  bool is_decided(Ticket ticket) const { return ticket <= decided_; }
+  bool is_appended(Ticket ticket) const { return ticket <= appended_; }
   bool is_published(Ticket ticket) const { return ticket <= published_; }
   // Whether the epoch, the placement or the set of arbiters is about to change.
-  bool reshaping() const { return !is_decided(last_reshaping_); }
+  bool reshaping() const { return !is_appended(last_reshaping_); }
   // The holders that have yet to mark the head.
-  std::vector<RankName> unmarked() const;
+  std::vector<RankName> unpersisted() const;
   // Voters that are down, and without which nothing more can be published.
   std::vector<RankName> missing_voters() const;
 
  private:
   bool append_due();
-  uint64_t marked_by_all(const std::vector<RankName>& ranks) const;
-  uint64_t marked_decisively(const Electorate& electorate) const;
+  uint64_t persisted_by_all(const std::vector<RankName>& ranks) const;
+  uint64_t persisted_by_safe_quorum(const VoterSet& voter_set) const;
   bool newest_epoch_is_replicated() const;
 
-  Reign& reign_;
-  const Roster& roster_;
+  LeaderContext& context_;
+  const RankSessions& sessions_;
   EtcdLedger& etcd_;
   std::deque<Operation> queue_;
-  Ticket decided_ = 0;
+  Ticket appended_ = 0;
   Ticket submitted_ = 0;
   Ticket published_ = 0;
   Ticket last_reshaping_ = 0;
   std::map<uint64_t, Ticket> last_ticket_of_entry_;
   bool appending_ = false;
   Time last_append_;
-  Deferred wake_{reign_.loop, [this] { reign_.changed(); }, 10ms};
+  Deferred wake_{context_.loop, [this] { context_.changed(); }, 10ms};
 };
 
 }  // namespace quorra

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "coordinator/log/etcd_ledger.h"
-#include "coordinator/roster.h"
+#include "coordinator/rank_sessions.h"
 
 namespace quorra {
 
@@ -12,12 +12,13 @@ namespace quorra {
 // and some ranks may have forgotten things. docs/internals/protocol.md gives the argument.
 class Takeover {
  public:
-  Takeover(Reign& reign, Roster& roster, EtcdLedger& etcd, std::optional<uint64_t> witness);
+  Takeover(LeaderContext& context, RankSessions& sessions, EtcdLedger& etcd,
+           std::optional<uint64_t> high_water_mark);
 
   void step();
-  void receive(VisitorId visitor, const wire::Entries& entries);
+  void receive(ChannelId channel_id, const wire::Entries& entries);
 
-  // The reign's ledger is the true one, and etcd has it. If it is empty, the study may be founded.
+  // The leader's ledger is the true one, and etcd has it. If it is empty, the study may be founded.
   bool complete() const { return stage_ == Stage::kComplete; }
   // The study looks new, but only a coordinator on the host that created it may found it.
   bool needs_founder() const;
@@ -26,11 +27,11 @@ class Takeover {
  private:
   enum class Stage { kLoading, kCanvassing, kRewriting, kComplete };
 
-  // Which answers count: all, or only those that the last roll call confirmed.
+  // Which answers count: all, or only those that the last confirmation round confirmed.
   enum class Answers { kAll, kConfirmed };
 
   void outbid(Term seen);
-  void call_the_roll();
+  void start_confirmation_round();
   bool is_newer(const Head& a, const Head& b) const;
   bool has_answered(const RankView& rank, Answers answers = Answers::kAll) const;
   // Returns whether no rank has a newer ledger.
@@ -38,16 +39,16 @@ class Takeover {
   // Each of these returns what is missing, or nothing if all is well.
   std::string doubt(Answers answers) const;
   std::string doubt_about_founding() const;
-  std::string doubt_about(const Electorate& electorate, Answers answers) const;
+  std::string doubt_about(const VoterSet& voter_set, Answers answers) const;
 
-  Reign& reign_;
-  Roster& roster_;
+  LeaderContext& context_;
+  RankSessions& sessions_;
   EtcdLedger& etcd_;
-  const std::optional<uint64_t> witness_;
+  const std::optional<uint64_t> high_water_mark_;
   Stage stage_ = Stage::kLoading;
-  VisitorId fetching_from_ = 0;
-  uint64_t roll_call_ = 0;
-  std::set<VisitorId> called_;  // the ranks that had promised when it began
+  ChannelId fetching_from_ = 0;
+  uint64_t confirmation_round_ = 0;
+  std::set<ChannelId> called_;  // the ranks that had promised when it began
   std::string waiting_for_ = "etcd to answer";
 };
 

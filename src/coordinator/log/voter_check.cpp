@@ -11,13 +11,13 @@ constexpr Duration kSignsExpire = 1s;
 }  // namespace
 
 bool VoterCheck::allows(const std::set<RankName>& voters) {
-  const std::span<const Electorate> earlier = reign_.ledger.electorates();
+  const std::span<const VoterSet> earlier = context_.ledger.voter_sets();
   const std::vector<RankName>& present = earlier.back().voters;
   if (std::ranges::equal(voters, present)) return true;
   // The change could not be published until they are back, and who knows who else is gone by then.
   if (!sequencer_.missing_voters().empty()) return false;
 
-  const Time now = reign_.now();
+  const Time now = context_.now();
   std::erase_if(asked_, [&](const auto& change) { return now - change.second > kSignsExpire; });
   const auto [change, is_new] = asked_.try_emplace(voters, now);
   wants_reports_ |= is_new;
@@ -25,9 +25,9 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
   const auto may_vote = [&](const RankName& name) {
     return std::ranges::binary_search(present, name) || heard_since(name, asked);
   };
-  const auto is_decisive = [&](const Electorate& each) { return decisive_since(each, asked); };
-  if (!std::ranges::all_of(voters, may_vote) || !std::ranges::all_of(earlier, is_decisive) ||
-      !is_decisive({.voters = {voters.begin(), voters.end()}})) {
+  const auto is_safe_quorum = [&](const VoterSet& each) { return decisive_since(each, asked); };
+  if (!std::ranges::all_of(voters, may_vote) || !std::ranges::all_of(earlier, is_safe_quorum) ||
+      !is_safe_quorum({.voters = {voters.begin(), voters.end()}})) {
     return false;
   }
   asked_.clear();
@@ -35,18 +35,18 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
 }
 
 bool VoterCheck::heard_since(const RankName& name, Time asked) const {
-  const RankView& rank = roster_.at(name);
-  return rank.last_heard > asked && roster_.follows(rank) && rank.report.problem.empty();
+  const RankView& rank = sessions_.at(name);
+  return rank.last_heard > asked && sessions_.follows(rank) && rank.report.problem.empty();
 }
 
-bool VoterCheck::decisive_since(const Electorate& electorate, Time asked) const {
-  size_t heard = 0, unvouched = 0;
-  for (const RankName& voter : electorate.voters) {
+bool VoterCheck::decisive_since(const VoterSet& voter_set, Time asked) const {
+  size_t heard = 0, not_caught_up = 0;
+  for (const RankName& voter : voter_set.voters) {
     if (!heard_since(voter, asked)) continue;
     ++heard;
-    unvouched += !roster_.at(voter).report.vouched;
+    not_caught_up += !sessions_.at(voter).report.caught_up;
   }
-  return electorate.is_decisive(reign_.config.replicas, heard, unvouched);
+  return voter_set.is_safe_quorum(context_.config.replicas, heard, not_caught_up);
 }
 
 }  // namespace quorra

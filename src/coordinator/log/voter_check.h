@@ -7,13 +7,13 @@
 
 namespace quorra {
 
-// A change of voters cannot be taken back: once it is decided, nothing later is published without
+// A change of voters cannot be taken back: once it is appended, nothing later is published without
 // the new voters. And a machine that has lost its power seems to be up for seconds. So ranks are
 // asked for a sign of life before each change.
 class VoterCheck {
  public:
-  VoterCheck(const Reign& reign, const Roster& roster, const Sequencer& sequencer)
-      : reign_(reign), roster_(roster), sequencer_(sequencer) {}
+  VoterCheck(const LeaderContext& context, const RankSessions& sessions, const Sequencer& sequencer)
+      : context_(context), sessions_(sessions), sequencer_(sequencer) {}
 
   // Whether an operation that leads to these voters may be submitted now. If not, ask again at each
   // step. No `Place` or `Appoint` may be undecided.
@@ -23,10 +23,10 @@ class VoterCheck {
 
  private:
   bool heard_since(const RankName& name, Time asked) const;
-  bool decisive_since(const Electorate& electorate, Time asked) const;
+  bool decisive_since(const VoterSet& voter_set, Time asked) const;
 
-  const Reign& reign_;
-  const Roster& roster_;
+  const LeaderContext& context_;
+  const RankSessions& sessions_;
   const Sequencer& sequencer_;
   std::map<std::set<RankName>, Time> asked_;  // about each change that is wanted
   bool wants_reports_ = false;

@@ -16,10 +16,10 @@ constexpr Epoch kNotBegun = UINT32_MAX;
 
 void CopyWatch::step(const Work& work) {
   const Duration elapsed =
-      std::min(kLongestStep, reign_.now() - std::exchange(last_step_, reign_.now()));
+      std::min(kLongestStep, context_.now() - std::exchange(last_step_, context_.now()));
   std::map<RankName, Worker> before = std::exchange(workers_, {});
   for (const auto& [name, copies] : work) {
-    const RankView& rank = roster_.at(name);
+    const RankView& rank = sessions_.at(name);
     if (!rank.up()) continue;
     if (!before.contains(name)) before[name] = resume(name, copies);
     workers_[name] = follow(std::move(before[name]), rank, copies, elapsed);
@@ -29,10 +29,10 @@ void CopyWatch::step(const Work& work) {
 
 CopyWatch::Worker CopyWatch::resume(const RankName& name,
                                     const std::vector<wire::Copy>& copies) const {
-  const CopyTimer& recorded = reign_.decided().members().at(name).copying;
+  const CopyTimer& recorded = context_.appended().members().at(name).copying;
   Worker worker{.idle = recorded.idle_ms * 1ms};
   for (const wire::Copy& copy : copies) {
-    Furthest& best = worker.copies[copy.shard] = measure(roster_.at(name), copy);
+    Furthest& best = worker.copies[copy.shard] = measure(sessions_.at(name), copy);
     best.doubts_source = recorded.doubts_source;
     // A download may begin again under a new leader, and to repeat it is no progress.
     best.downloaded = std::max(best.downloaded, recorded.downloaded);
@@ -41,9 +41,9 @@ CopyWatch::Worker CopyWatch::resume(const RankName& name,
 }
 
 void CopyWatch::record_timers() {
-  if (!reign_.serving() || !sequencer_.is_decided(timers_ticket_)) return;
-  for (const auto& [name, member] : reign_.decided().members()) {
-    if (!roster_.at(name).up()) continue;
+  if (!context_.serving() || !sequencer_.is_appended(timers_ticket_)) return;
+  for (const auto& [name, member] : context_.appended().members()) {
+    if (!sessions_.at(name).up()) continue;
     CopyTimer timer{name};
     if (const auto worker = workers_.find(name); worker != workers_.end()) {
       const auto& [copies, idle] = worker->second;
@@ -61,7 +61,7 @@ void CopyWatch::record_timers() {
 CopyWatch::Furthest CopyWatch::measure(const RankView& rank, const wire::Copy& copy) const {
   const wire::Holding* holding = rank.holding(copy.shard);
   if (!holding) return {.stored_lag = kNotBegun, .loaded_lag = kNotBegun};
-  const Epoch epoch = reign_.decided().epoch();
+  const Epoch epoch = context_.appended().epoch();
   const Epoch loaded_lag = holding->loaded ? epoch - *holding->loaded : kNotBegun;
   return {holding->downloaded, holding->rebuilt, epoch - holding->stored,
           copy.load ? loaded_lag : 0};
@@ -93,7 +93,7 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
 
 bool CopyWatch::doubts_source(const RankName& rank, ShardId shard) const {
   const auto worker = workers_.find(rank);
-  if (worker == workers_.end()) return reign_.decided().members().at(rank).copying.doubts_source;
+  if (worker == workers_.end()) return context_.appended().members().at(rank).copying.doubts_source;
   const auto copy = worker->second.copies.find(shard);
   return copy != worker->second.copies.end() && copy->second.doubts_source;
 }

@@ -15,8 +15,8 @@ class CopyWatch {
  public:
   using Work = std::map<RankName, std::vector<wire::Copy>>;
 
-  CopyWatch(const Reign& reign, const Roster& roster, Sequencer& sequencer)
-      : reign_(reign), roster_(roster), sequencer_(sequencer), last_step_(reign.now()) {}
+  CopyWatch(const LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer)
+      : context_(context), sessions_(sessions), sequencer_(sequencer), last_step_(context.now()) {}
 
   // `work` is all that ranks should be copying or loading now.
   void step(const Work& work);
@@ -46,8 +46,8 @@ class CopyWatch {
                 Duration elapsed) const;
   void record_timers();
 
-  const Reign& reign_;
-  const Roster& roster_;
+  const LeaderContext& context_;
+  const RankSessions& sessions_;
   Sequencer& sequencer_;
   Sequencer::Ticket timers_ticket_ = 0;
   std::map<RankName, Worker> workers_;

@@ -13,23 +13,23 @@ bool holds_up_commits(const RankView& rank) { return rank.missed() || rank.block
 
 void Placement::found() {
   TargetChooser::Candidates ranks;
-  for (const auto& [name, rank] : roster_.views()) {
-    if (rank.enlisted) ranks[name].host = rank.hello.card.host;
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (rank.registered) ranks[name].host = rank.hello.card.host;
   }
-  for (Place& place : TargetChooser(reign_.decided(), ranks, reign_.config.replicas).found()) {
+  for (Place& place : TargetChooser(context_.appended(), ranks, context_.config.replicas).found()) {
     sequencer_.submit(std::move(place));
   }
 }
 
 bool Placement::shunned(const RankName& rank) const {
-  return roster_.at(rank).slow || reign_.decided().members().at(rank).draining;
+  return sessions_.at(rank).slow || context_.appended().members().at(rank).draining;
 }
 
 std::string Placement::situation() const {
   std::string text;
-  for (const auto& [name, member] : reign_.decided().members()) {
-    const RankView& rank = roster_.at(name);
-    const bool fit = rank.up() && roster_.marked(rank) > 0;
+  for (const auto& [name, member] : context_.appended().members()) {
+    const RankView& rank = sessions_.at(name);
+    const bool fit = rank.up() && sessions_.persisted(rank) > 0;
     text += rank.missed() || shunned(name) ? '-' : fit ? '+' : '?';
   }
   return text;
@@ -37,9 +37,9 @@ std::string Placement::situation() const {
 
 TargetChooser::Candidates Placement::candidates() const {
   TargetChooser::Candidates ranks;
-  for (const auto& [name, member] : reign_.decided().members()) {
-    const RankView& rank = roster_.at(name);
-    if (!rank.up() || rank.quiet || shunned(name) || roster_.marked(rank) == 0) continue;
+  for (const auto& [name, member] : context_.appended().members()) {
+    const RankView& rank = sessions_.at(name);
+    if (!rank.up() || rank.quiet || shunned(name) || sessions_.persisted(rank) == 0) continue;
     TargetChooser::Candidate& candidate = ranks[name] = {member.card.host};
     for (const wire::Holding& holding : rank.report.holdings) {
       candidate.copies[holding.shard] = holding.stored;
@@ -49,21 +49,21 @@ TargetChooser::Candidates Placement::candidates() const {
 }
 
 void Placement::choose_targets() {
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   const std::string now = situation();
   if (std::exchange(chosen_for_, now) != now) {
     // Copies already made are preferred, so choosing afresh wastes little.
     balanced_at_version_ = 0;
     std::set<RankName> keep, failed;
     for (const auto& [name, member] : ledger.members()) {
-      if (!roster_.at(name).missed() && !shunned(name)) keep.insert(name);
-      if (roster_.at(name).missed() || roster_.at(name).slow) failed.insert(name);
+      if (!sessions_.at(name).missed() && !shunned(name)) keep.insert(name);
+      if (sessions_.at(name).missed() || sessions_.at(name).slow) failed.insert(name);
     }
-    targets_ = TargetChooser(ledger, candidates(), reign_.config.replicas).repair(keep, failed);
+    targets_ = TargetChooser(ledger, candidates(), context_.config.replicas).repair(keep, failed);
     // A rank that is only slow or draining is a better primary than one that is down.
     for (auto& [shard, target] : targets_) {
       std::ranges::stable_partition(target,
-                                    [&](const RankName& r) { return !roster_.at(r).missed(); });
+                                    [&](const RankName& r) { return !sessions_.at(r).missed(); });
     }
   }
   std::erase_if(targets_,
@@ -76,40 +76,41 @@ void Placement::choose_targets() {
   const TargetChooser::Candidates ranks = candidates();
   const auto is_candidate = [&](const auto& holder) { return ranks.contains(holder.first); };
   if (std::ranges::all_of(ledger.loads(), is_candidate)) {
-    targets_ = TargetChooser(ledger, ranks, reign_.config.replicas).balance();
+    targets_ = TargetChooser(ledger, ranks, context_.config.replicas).balance();
   }
 }
 
 const RankName* Placement::source_for(ShardId shard) const {
   const RankName* source = nullptr;
-  for (const RankName& holder : reign_.decided().holders(shard)) {
-    if (!roster_.current(roster_.at(holder), shard)) continue;
-    if (!roster_.at(holder).slow && !roster_.at(holder).quiet) return &holder;
-    if (!source || !roster_.at(holder).quiet) source = &holder;
+  for (const RankName& holder : context_.appended().holders(shard)) {
+    if (!sessions_.current(sessions_.at(holder), shard)) continue;
+    if (!sessions_.at(holder).slow && !sessions_.at(holder).quiet) return &holder;
+    if (!source || !sessions_.at(holder).quiet) source = &holder;
   }
   if (source) return source;
-  for (const auto& [name, member] : reign_.decided().members()) {
-    if (roster_.current(roster_.at(name), shard)) return &name;
+  for (const auto& [name, member] : context_.appended().members()) {
+    if (sessions_.current(sessions_.at(name), shard)) return &name;
   }
   return nullptr;
 }
 
 const RankName& Placement::other_source(ShardId shard, const RankName& source) const {
-  for (const RankName& holder : reign_.decided().holders(shard)) {
-    const RankView& rank = roster_.at(holder);
-    if (holder != source && roster_.current(rank, shard) && !rank.slow) return holder;
+  for (const RankName& holder : context_.appended().holders(shard)) {
+    const RankView& rank = sessions_.at(holder);
+    if (holder != source && sessions_.current(rank, shard) && !rank.slow) return holder;
   }
   return source;
 }
 
 Epoch Placement::lag(ShardId shard, const Holders& target) const {
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   const RankName& primary = ledger.holders(shard).front();
   // There is no pause to save by loading first, if the present primary is not working either.
-  const bool must_load = target.front() != primary && roster_.loaded(roster_.at(primary), shard);
+  const bool must_load =
+      target.front() != primary && sessions_.loaded(sessions_.at(primary), shard);
   Epoch lag = 0;
   for (const RankName& name : target) {
-    const RankView& rank = roster_.at(name);
+    const RankView& rank = sessions_.at(name);
     if (!rank.up() && ledger.holds(name, shard) && name != target.front())
       continue;  // irreplaceable
     const wire::Holding* holding = rank.up() ? rank.holding(shard) : nullptr;
@@ -123,10 +124,10 @@ Epoch Placement::lag(ShardId shard, const Holders& target) const {
 }
 
 bool Placement::can_leave_slow_ranks() const {
-  const auto is_slow = [this](const RankName& rank) { return roster_.at(rank).slow; };
+  const auto is_slow = [this](const RankName& rank) { return sessions_.at(rank).slow; };
   bool any = false;
   for (const auto& [shard, target] : targets_) {
-    if (std::ranges::none_of(reign_.decided().holders(shard), is_slow)) continue;
+    if (std::ranges::none_of(context_.appended().holders(shard), is_slow)) continue;
     if (lag(shard, target) != 0) return false;
     any = true;
   }
@@ -134,12 +135,12 @@ bool Placement::can_leave_slow_ranks() const {
 }
 
 void Placement::order_copies(ShardId shard, const Holders& target, const RankName& source) {
-  const Holders& holders = reign_.decided().holders(shard);
+  const Holders& holders = context_.appended().holders(shard);
   const auto is_current = [&](const RankName& rank) {
-    return roster_.current(roster_.at(rank), shard);
+    return sessions_.current(sessions_.at(rank), shard);
   };
   const bool urgent = std::ranges::any_of(holders, [&](const RankName& rank) {
-    return holds_up_commits(roster_.at(rank)) || !is_current(rank);
+    return holds_up_commits(sessions_.at(rank)) || !is_current(rank);
   });
   const auto order = [&](const RankName& rank, bool load) {
     const bool doubted = watch_.doubts_source(rank, shard);
@@ -150,19 +151,19 @@ void Placement::order_copies(ShardId shard, const Holders& target, const RankNam
   }
   for (const RankName& rank : target) {
     const bool promoted = rank == target.front() && rank != holders.front();
-    if (promoted || !reign_.decided().holds(rank, shard) || !is_current(rank))
+    if (promoted || !context_.appended().holds(rank, shard) || !is_current(rank))
       order(rank, promoted);
   }
 }
 
 bool Placement::in_suspense(ShardId shard) const {
-  return std::ranges::any_of(reign_.decided().holders(shard), [this](const RankName& rank) {
-    return roster_.at(rank).quiet && !shunned(rank);
+  return std::ranges::any_of(context_.appended().holders(shard), [this](const RankName& rank) {
+    return sessions_.at(rank).quiet && !shunned(rank);
   });
 }
 
 std::set<RankName> Placement::voters_after_moves() const {
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   std::map<RankName, uint32_t> loads = ledger.loads();
   for (const auto& [shard, target] : targets_) {
     if (lag(shard, target) != 0 || in_suspense(shard)) continue;
@@ -177,12 +178,13 @@ std::set<RankName> Placement::voters_after_moves() const {
 }
 
 void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
-  const LedgerState& ledger = reign_.decided();
+  const LedgerState& ledger = context_.appended();
   const Holders& holders = ledger.holders(shard);
   const auto is_current = [&](const RankName& rank) {
-    return roster_.current(roster_.at(rank), shard);
+    return sessions_.current(sessions_.at(rank), shard);
   };
-  if (std::ranges::count_if(holders, is_current) < reign_.config.replicas) short_.push_back(shard);
+  if (std::ranges::count_if(holders, is_current) < context_.config.replicas)
+    short_.push_back(shard);
   const RankName* source = source_for(shard);
   if (!source && !in_suspense(shard)) lost_.push_back(shard);
   if (!source) return;
@@ -193,7 +195,7 @@ void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
   if (in_suspense(shard)) return;
 
   const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
-  const RankView& primary = roster_.at(holders.front());
+  const RankView& primary = sessions_.at(holders.front());
   if (behind == 0 && may_move) {
     sequencer_.submit(Place{shard, target});
   } else if ((primary.down() || (primary.up() && !is_current(holders.front()))) &&
@@ -209,10 +211,10 @@ void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
 void Placement::step(bool proposal_open) {
   // Reports from before the last epoch or placement would make every copy look old. Only a rank
   // that is being given up is not waited for.
-  const auto& views = roster_.views();
+  const auto& views = sessions_.views();
   if (sequencer_.reshaping() || std::ranges::any_of(views, [this](const auto& view) {
         return view.second.up() && !holds_up_commits(view.second) &&
-               reign_.decided().loads().contains(view.first) && !roster_.informed(view.second);
+               context_.appended().loads().contains(view.first) && !sessions_.informed(view.second);
       })) {
     return;
   }
@@ -226,7 +228,7 @@ void Placement::step(bool proposal_open) {
   const bool may_move = !targets_.empty() && (!proposal_open || can_leave_slow_ranks()) &&
                         voters_.allows(voters_after_moves());
   bool nearly_ready = false;
-  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
+  for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
     tend(shard, may_move, nearly_ready);
   }
   watch_progress();
@@ -234,16 +236,16 @@ void Placement::step(bool proposal_open) {
   if (!nearly_ready || proposal_open) {
     holding_since_.reset();
   } else if (!holding_since_) {
-    holding_since_ = reign_.now();
+    holding_since_ = context_.now();
   }
 }
 
 void Placement::watch_progress() {
   CopyWatch::Work work = copies_;
-  for (ShardId shard = 0; shard < reign_.decided().shards(); ++shard) {
-    const RankName& primary = reign_.decided().holders(shard).front();
-    const RankView& rank = roster_.at(primary);
-    if (roster_.current(rank, shard) && !roster_.loaded(rank, shard)) {
+  for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
+    const RankName& primary = context_.appended().holders(shard).front();
+    const RankView& rank = sessions_.at(primary);
+    if (sessions_.current(rank, shard) && !sessions_.loaded(rank, shard)) {
       work[primary].push_back({.shard = shard, .load = true});
     }
   }
@@ -254,9 +256,9 @@ std::set<RankName> Placement::arriving() const {
   std::set<RankName> names;
   for (const auto& [shard, target] : targets_) {
     for (const RankName& rank : target) {
-      if (!reign_.decided().holds(rank, shard)) names.insert(rank);
+      if (!context_.appended().holds(rank, shard)) names.insert(rank);
     }
-    if (target.front() != reign_.decided().holders(shard).front()) names.insert(target.front());
+    if (target.front() != context_.appended().holders(shard).front()) names.insert(target.front());
   }
   return names;
 }

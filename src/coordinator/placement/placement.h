@@ -16,8 +16,9 @@ namespace quorra {
 // that has only gone quiet are copied and loaded, but not placed until it is down.
 class Placement {
  public:
-  Placement(Reign& reign, const Roster& roster, Sequencer& sequencer, VoterCheck& voters)
-      : reign_(reign), roster_(roster), sequencer_(sequencer), voters_(voters) {}
+  Placement(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,
+            VoterCheck& voters)
+      : context_(context), sessions_(sessions), sequencer_(sequencer), voters_(voters) {}
 
   // Submits the study's first placement, on the ranks that are up.
   void found();
@@ -28,7 +29,7 @@ class Placement {
   std::set<RankName> arriving() const;
   std::vector<RankName> stuck() const { return watch_.stuck(); }
   // A move is nearly ready, and would be overtaken by another epoch.
-  bool holds_commits() const { return holding_since_ && reign_.now() - *holding_since_ < 500ms; }
+  bool holds_commits() const { return holding_since_ && context_.now() - *holding_since_ < 500ms; }
   bool fully_replicated() const { return short_.empty(); }
   bool settled() const { return settled_ && !sequencer_.reshaping(); }
   // Shards with fewer current copies than they should have; and of those, with none.
@@ -56,15 +57,15 @@ class Placement {
   // By how many epochs the target's slowest member trails.
   Epoch lag(ShardId shard, const Holders& target) const;
 
-  Reign& reign_;
-  const Roster& roster_;
+  LeaderContext& context_;
+  const RankSessions& sessions_;
   Sequencer& sequencer_;
   VoterCheck& voters_;
   std::map<ShardId, Holders> targets_;
   std::string chosen_for_;
   uint64_t balanced_at_version_ = 0;
   CopyWatch::Work copies_;
-  CopyWatch watch_{reign_, roster_, sequencer_};
+  CopyWatch watch_{context_, sessions_, sequencer_};
   std::optional<Time> holding_since_;
   std::vector<ShardId> short_{0};
   std::vector<ShardId> lost_;

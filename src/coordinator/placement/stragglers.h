@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "coordinator/roster.h"
+#include "coordinator/rank_sessions.h"
 
 namespace quorra {
 
@@ -13,11 +13,11 @@ namespace quorra {
 //
 // Whatever is slow in a rank, the symptom is the same: all the others are waiting for it. A rank
 // that is waited for most of the time is marked slow, and loses its shards. It gets them back when
-// it passes probes about as quickly as a healthy rank.
+// it passes speed tests about as quickly as a healthy rank.
 class Stragglers {
  public:
-  Stragglers(Reign& reign, Roster& roster)
-      : reign_(reign), roster_(roster), last_step_(reign.now()) {}
+  Stragglers(LeaderContext& context, RankSessions& sessions)
+      : context_(context), sessions_(sessions), last_step_(context.now()) {}
 
   // What the study is waiting for at this moment.
   struct Waits {
@@ -29,7 +29,7 @@ class Stragglers {
   };
 
   void step(Waits waits);
-  void receive(VisitorId visitor, const wire::Probe& probe);
+  void receive(ChannelId channel_id, const wire::SpeedTest& speed_test);
 
  private:
   struct Record {
@@ -39,10 +39,10 @@ class Stragglers {
     Duration away{};     // in its present absence
     uint32_t offences = 0;
     uint32_t suspicions = 0;
-    uint32_t probes_passed = 0;
+    uint32_t speed_tests_passed = 0;
     Time cleared_at;
     Time earliest_return;
-    std::optional<Duration> probe_time;  // in the present round
+    std::optional<Duration> speed_test_time;  // in the present round
     uint64_t bytes_received = 0;
     double intake = 0;       // bytes a second for each primary shard, lately
     double best_intake = 0;  // the same at its recent best
@@ -52,21 +52,21 @@ class Stragglers {
   void measure_intake();
   bool trickles(const RankName& rank) const;
   // How long the evidence against a rank must last.
-  Duration patience(const RankView& rank) const;
+  Duration timeout(const RankView& rank) const;
   // The same, when it lets nothing at all be committed.
-  Duration patience_with_standstill(const RankView& rank) const;
+  Duration timeout_with_standstill(const RankView& rank) const;
   void assign_blame(Duration elapsed, const std::set<RankName>& excused);
   void time_standstill(Duration elapsed, bool runs_wait);
   void shed(const RankName& rank, std::string_view why);
   void isolate_the_unreachable();
-  void probe();
-  void judge_probes();
+  void speed_test();
+  void judge_speed_tests();
   void recall_if_needed();
   bool can_spare_one() const;
   void suspect(const RankName& rank, std::string why);
 
-  Reign& reign_;
-  Roster& roster_;
+  LeaderContext& context_;
+  RankSessions& sessions_;
   std::map<RankName, Record> records_;
   std::vector<RankName> laggards_;
   Time last_step_;
@@ -78,9 +78,9 @@ class Stragglers {
   double pace_ = 0;         // the same at its recent longest, in seconds
   RankName disputed_;
   Time disputed_since_;
-  uint64_t probe_round_ = 0;
-  Time probed_at_;
-  std::vector<Duration> healthy_probe_times_;
+  uint64_t speed_test_round_ = 0;
+  Time speed_tested_at_;
+  std::vector<Duration> healthy_speed_test_times_;
 };
 
 }  // namespace quorra

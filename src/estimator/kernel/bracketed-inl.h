@@ -25,14 +25,14 @@ class BracketedKernel {
                           TileLog& log) {
     const uint32_t phase = phase_of(advance.slab.first_cell + cell, advance.slab.step);
     if (advance.before) prefetch_tile(advance.before + (cell + 2 * kTileCells) * kSeriesBytes);
-    State strips[kTileCells / kLanes<Real>];
-    for (size_t lane = 0; State & strip : strips) {
+    State vectors[kTileCells / kLanes<Real>];
+    for (size_t lane = 0; State & series : vectors) {
       if (advance.before) {
-        strip.load(advance.before + cell * kSeriesBytes + lane * sizeof(Real));
+        series.load(advance.before + cell * kSeriesBytes + lane * sizeof(Real));
       } else {
-        for (auto& word : strip.state) word = 0;
+        for (auto& word : series.state) word = 0;
       }
-      StripUpdate<Real, kMarkers, Source>(batch, log, source, lane, strip).run(phase);
+      VectorUpdate<Real, kMarkers, Source>(batch, log, source, lane, series).run(phase);
       lane += kLanes<Real>;
     }
     // A folded state will not be read again before it has left the cache, so it bypasses it. A
@@ -41,31 +41,31 @@ class BracketedKernel {
 #pragma GCC unroll 8
     for (int word = 0; word < State::kWords; ++word) {
 #pragma GCC unroll 4
-      for (const State& strip : strips) {
+      for (const State& series : vectors) {
         if constexpr (Source::kHasCodes) {
-          hn::Store(strip.state[word].v, kTag<KeyOf<Real>>, out);
+          hn::Store(series.state[word].v, kTag<KeyOf<Real>>, out);
         } else {
-          hn::Stream(strip.state[word].v, kTag<KeyOf<Real>>, out);
+          hn::Stream(series.state[word].v, kTag<KeyOf<Real>>, out);
         }
         out += kLanes<Real>;
       }
     }
   }
 
-  void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
+  void read(const std::byte* tile, uint32_t runs, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) const {
     prefetch_tile(tile + kTileCells * kSeriesBytes);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
-      State strip;
-      strip.load(tile + lane * sizeof(Real));
-      StripReader<Real, kMarkers>::read(words_, strip, runs, probes, readings, lane);
+      State series;
+      series.load(tile + lane * sizeof(Real));
+      VectorReader<Real, kMarkers>::read(words_, series, runs, plans, readings, lane);
     }
   }
 
   const Model model;
 
  private:
-  using State = Strip<Real, kMarkers>;
+  using State = SeriesVector<Real, kMarkers>;
   static constexpr size_t kSeriesBytes = State::kWords * sizeof(Real);
 
   static HWY_INLINE void prefetch_tile(const std::byte* tile) {

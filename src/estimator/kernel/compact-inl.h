@@ -14,7 +14,7 @@ HWY_BEFORE_NAMESPACE();
 namespace quorra::HWY_NAMESPACE {
 
 template <class Real>
-class CompactStrip {
+class CompactVector {
  public:
   using Key = KeyOf<Real>;
   using Keys = Pack<Key>;
@@ -22,8 +22,8 @@ class CompactStrip {
   using Bools = Keys::Bools;
   using Model = CompactRules<Real>;
 
-  // `first` is the first word of the strip's first series in a tile, or null before the first run.
-  HWY_INLINE CompactStrip(const Model& rules, const std::byte* first)
+  // `first` is the first word of the vector's first series in a tile, or null before the first run.
+  HWY_INLINE CompactVector(const Model& rules, const std::byte* first)
       : size_(rules.percentiles.size()) {
     const auto word = [first](int i)
                           HWY_ATTR { return first ? Keys::load(first + i * kRowBytes) : Keys(0); };
@@ -180,7 +180,7 @@ class CompactKernel {
     const uint32_t phase = phase_of(advance.slab.first_cell + cell, advance.slab.step);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
       const size_t offset = (cell * plan.rules.words() + lane) * sizeof(Key);
-      CompactStrip<Real> strip(plan.rules, advance.before ? advance.before + offset : nullptr);
+      CompactVector<Real> series(plan.rules, advance.before ? advance.before + offset : nullptr);
       for (uint32_t run = 0; run < advance.runs; ++run) {
         const uint32_t runs = advance.runs_before + run + 1;
         const size_t row = run * plan.rules.percentiles.size();
@@ -189,22 +189,22 @@ class CompactKernel {
         if constexpr (Source::kHasCodes) {
           code = load_bytes<Key>(&log.rows[run][lane]), escaped = log.escapes<Key>(run, lane);
         } else {
-          store_bytes(code = strip.classify(x), &log.rows[run][lane]);
-          escaped = runs == 1 ? cells_in_slab(advance.slab, cell, lane) : strip.escapes(x);
+          store_bytes(code = series.classify(x), &log.rows[run][lane]);
+          escaped = runs == 1 ? cells_in_slab(advance.slab, cell, lane) : series.escapes(x);
           if (escaped.any()) log.add_escapes(run, lane, escaped);
         }
-        if (runs == 1) strip.start(pick(escaped, x, 0));
-        escaped.any() ? strip.count(code, &plan.due[row], escaped, x)
-                      : strip.count(code, &plan.due[row]);
-        if (Model::steps_at(runs, phase)) strip.step(runs, &plan.targets[row]);
+        if (runs == 1) series.start(pick(escaped, x, 0));
+        escaped.any() ? series.count(code, &plan.due[row], escaped, x)
+                      : series.count(code, &plan.due[row]);
+        if (Model::steps_at(runs, phase)) series.step(runs, &plan.targets[row]);
       }
-      strip.store(advance.after + offset);
+      series.store(advance.after + offset);
     }
   }
 
-  void read(const std::byte* tile, uint32_t runs, std::span<const Probe<Real>> probes,
+  void read(const std::byte* tile, uint32_t runs, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) const {
-    scalar_->read(tile, runs, probes, readings);
+    scalar_->read(tile, runs, plans, readings);
   }
 
   const Model model;

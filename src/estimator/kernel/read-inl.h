@@ -12,9 +12,9 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::HWY_NAMESPACE {
 
-// Writes the readings of one strip, whose first cell in its tile is `lane`.
+// Writes the readings of one vector, whose first cell in its tile is `lane`.
 template <class Real, int kMarkers>
-class StripReader {
+class VectorReader {
  public:
   using Key = KeyOf<Real>;
   using Keys = Pack<Key>;
@@ -24,26 +24,28 @@ class StripReader {
   using enum Statistic::Kind;
   static constexpr int kTop = kMarkers + 1;
 
-  static void read(const Words<Real>& words, Strip<Real, kMarkers>& strip, uint32_t runs,
-                   std::span<const Probe<Real>> probes, TileReading<Real>* out, size_t lane) {
-    if (runs <= strip.kWords) {
-      for (const Probe<Real>& probe : probes) read_sorted(strip.state, probe).store(*out++, lane);
+  static void read(const Words<Real>& words, SeriesVector<Real, kMarkers>& series, uint32_t runs,
+                   std::span<const StatisticPlan<Real>> plans, TileReading<Real>* out,
+                   size_t lane) {
+    if (runs <= series.kWords) {
+      for (const StatisticPlan<Real>& plan : plans)
+        read_sorted(series.state, plan).store(*out++, lane);
       return;
     }
-    List list(words, strip, runs);
-    list.learn(words, strip, runs);
+    List list(words, series, runs);
+    list.learn(words, series, runs);
     for (int i = kMarkers; i > 0; --i) {
       Marker<Real>& marker = list.markers[i];
       marker.high = min(marker.high, list.markers[i + 1].high);
       marker.rank = min(marker.rank, marker.high);
     }
-    for (const Probe<Real>& probe : probes) {
-      if (probe.kind == kPercentile) {
-        percentile(list, probe).store(*out++, lane);
-      } else if (probe.kind == kExceedance) {
-        exceedance(list, probe).store(*out++, lane);
+    for (const StatisticPlan<Real>& plan : plans) {
+      if (plan.kind == kPercentile) {
+        percentile(list, plan).store(*out++, lane);
+      } else if (plan.kind == kExceedance) {
+        exceedance(list, plan).store(*out++, lane);
       } else {
-        const Keys key = probe.kind == kMinimum ? strip.min() : strip.max();
+        const Keys key = plan.kind == kMinimum ? series.min() : series.max();
         interval(key, key, key, 0).store(*out++, lane);
       }
     }
@@ -74,25 +76,25 @@ class StripReader {
     return {estimate, lower, upper, max(estimate - lower, upper - estimate) * kRoundUp<Real>};
   }
 
-  static HWY_INLINE Reals bound(const Probe<Real>& probe, Reals fewest, Reals most) {
-    const Reals ranks = max(Reals(probe.position_up) - fewest, most - probe.position_down);
-    return max(ranks, 0) * (kRoundUp<Real> / probe.runs);
+  static HWY_INLINE Reals bound(const StatisticPlan<Real>& plan, Reals fewest, Reals most) {
+    const Reals ranks = max(Reals(plan.position_up) - fewest, most - plan.position_down);
+    return max(ranks, 0) * (kRoundUp<Real> / plan.runs);
   }
 
-  static HWY_INLINE Planes read_sorted(const Keys* sorted, const Probe<Real>& probe) {
+  static HWY_INLINE Planes read_sorted(const Keys* sorted, const StatisticPlan<Real>& plan) {
     const auto up_to = [&](Keys limit) HWY_ATTR {
       Keys count = 0;
-      for (const Keys& key : std::span(sorted, probe.runs)) count = plus(count, key <= limit);
+      for (const Keys& key : std::span(sorted, plan.runs)) count = plus(count, key <= limit);
       return convert<Real>(count);
     };
-    if (probe.kind == kExceedance) {
-      const Reals most = up_to(probe.threshold);
-      return shares(most, up_to(probe.surely_not_above), most, probe.runs);
+    if (plan.kind == kExceedance) {
+      const Reals most = up_to(plan.threshold);
+      return shares(most, up_to(plan.surely_not_above), most, plan.runs);
     }
-    const Keys key = sorted[size_t(probe.target) - 1];
-    if (probe.kind != kPercentile || !probe.rounded) return interval(key, key, key, 0);
+    const Keys key = sorted[size_t(plan.target) - 1];
+    if (plan.kind != kPercentile || !plan.rounded) return interval(key, key, key, 0);
     return interval(key, key, key,
-                    pick(key == 0, Reals(0), bound(probe, up_to(key - 1), up_to(key))));
+                    pick(key == 0, Reals(0), bound(plan, up_to(key - 1), up_to(key))));
   }
 
   static HWY_INLINE Reals fewest_up_to(const List& list, Keys key) {
@@ -109,19 +111,19 @@ class StripReader {
     return most;
   }
 
-  static HWY_NOINLINE void snap(const List& list, const Probe<Real>& probe, Keys& estimate,
+  static HWY_NOINLINE void snap(const List& list, const StatisticPlan<Real>& plan, Keys& estimate,
                                 Marker<Real>& a, Marker<Real>& b) {
-    const Reals target = probe.target;
+    const Reals target = plan.target;
     Keys below = 0, above = kTop;
     for (int i = 1; i < kTop; ++i) {
       const Marker<Real>& marker = list.markers[i];
-      const Bools tight = marker.high - marker.low <= Real(tuning::kTightSlack) * probe.runs;
+      const Bools tight = marker.high - marker.low <= Real(tuning::kTightSlack) * plan.runs;
       below = pick(tight & (marker.rank < target), Keys(i), below);
       above = pick(tight & (marker.rank >= target), min(above, i), above);
     }
     const Window<Real> lower = list.window(below + 1), upper = list.window(above);
-    const Real loose = Real(tuning::kLooseBound) * probe.runs;
-    const Real near = Real(tuning::kSnapShare) * probe.runs;
+    const Real loose = Real(tuning::kLooseBound) * plan.runs;
+    const Real near = Real(tuning::kSnapShare) * plan.runs;
     const Reals from_a = target - lower.a.rank, to_b = upper.b.rank - target;
     const Bools down = (from_a < to_b) & (from_a <= near) & (lower.b.high - target > loose);
     const Bools up = (from_a >= to_b) & (to_b <= near) & (target - upper.a.low > loose);
@@ -130,8 +132,8 @@ class StripReader {
     b = pick(down, lower.b, pick(up, upper.b, b));
   }
 
-  static HWY_INLINE Planes percentile(const List& list, const Probe<Real>& probe) {
-    const Reals target = probe.target;
+  static HWY_INLINE Planes percentile(const List& list, const StatisticPlan<Real>& plan) {
+    const Reals target = plan.target;
     Keys index = 0, below_lower = list.markers[0].key, upper = list.markers[kTop].key;
     for (const Marker<Real>& marker : list.markers) {
       index = plus(index, marker.rank < target);
@@ -143,29 +145,28 @@ class StripReader {
     const Bools stepping = is_open(a, b) & (target < b.rank);
     Keys estimate = stepping.any() ? pick(stepping, Curve<Real>(gap).key_at(target), b.key) : b.key;
     // Bounds ascend, so nothing snaps unless the gap itself is loose.
-    const Real loose = Real(tuning::kLooseBound) * probe.runs;
+    const Real loose = Real(tuning::kLooseBound) * plan.runs;
     if (((b.high - target > loose) | (target - a.low > loose)).any())
-      snap(list, probe, estimate, a, b);
+      snap(list, plan, estimate, a, b);
     estimate = clamp(estimate, below_lower + 1, upper);
 
-    const Reals exact = bound(probe, pick(estimate < b.key, a.low, b.low),
+    const Reals exact = bound(plan, pick(estimate < b.key, a.low, b.low),
                               pick(estimate > a.key + 1, b.high, a.high));
-    if (!probe.rounded) return interval(estimate, below_lower + 1, upper, exact);
-    const Reals blurred =
-        bound(probe, fewest_up_to(list, estimate - 1), most_up_to(list, estimate));
+    if (!plan.rounded) return interval(estimate, below_lower + 1, upper, exact);
+    const Reals blurred = bound(plan, fewest_up_to(list, estimate - 1), most_up_to(list, estimate));
     return interval(estimate, below_lower + 1, upper, pick(estimate == 0, exact, blurred));
   }
 
-  static HWY_INLINE Planes exceedance(const List& list, const Probe<Real>& probe) {
-    const Keys threshold = probe.threshold;
+  static HWY_INLINE Planes exceedance(const List& list, const StatisticPlan<Real>& plan) {
+    const Keys threshold = plan.threshold;
     Keys index = 0;
     for (const Marker<Real>& marker : list.markers) index = plus(index, marker.key < threshold);
     Window<Real> gap = list.window(clamp(index, 1, kTop));
     gap.a = pick(index > kTop, gap.b, gap.a), gap.b = pick(index == 0, gap.a, gap.b);
     const Bools inside = (gap.a.key < threshold) & (threshold < gap.b.key);
     return shares(pick(inside, Curve<Real>(gap).rank_at(threshold), gap.b.rank),
-                  pick(gap.b.key > probe.surely_not_above, gap.a.low, gap.b.low), gap.b.high,
-                  probe.runs);
+                  pick(gap.b.key > plan.surely_not_above, gap.a.low, gap.b.low), gap.b.high,
+                  plan.runs);
   }
 };
 

@@ -1,4 +1,4 @@
-// The markers of a strip, with their counts as numbers.
+// The markers of a vector, with their counts as numbers.
 #if defined(QUORRA_KERNEL_UNPACKED) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_KERNEL_UNPACKED
 #undef QUORRA_KERNEL_UNPACKED
@@ -6,7 +6,7 @@
 #define QUORRA_KERNEL_UNPACKED
 #endif
 
-#include "estimator/kernel/strip-inl.h"
+#include "estimator/kernel/series_vector-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::HWY_NAMESPACE {
@@ -21,10 +21,10 @@ struct Unpacked {
   static constexpr int kTop = kMarkers + 1;
   Marker<Real> markers[kTop + 1];
 
-  HWY_INLINE Unpacked(const Words<Real> words, Strip<Real, kMarkers>& strip, Real runs) {
-    markers[0] = {strip.min() - 1, 0, 0, 0};
-    for (int i = 1; i < kTop; ++i) markers[i] = words.unpack(strip.key(i), strip.word(i), runs);
-    markers[kTop] = {strip.max(), runs, runs, runs};
+  HWY_INLINE Unpacked(const Words<Real> words, SeriesVector<Real, kMarkers>& series, Real runs) {
+    markers[0] = {series.min() - 1, 0, 0, 0};
+    for (int i = 1; i < kTop; ++i) markers[i] = words.unpack(series.key(i), series.word(i), runs);
+    markers[kTop] = {series.max(), runs, runs, runs};
   }
 
   // `gap` is from 1 to kTop.
@@ -41,24 +41,24 @@ struct Unpacked {
             {key[3], low[3], rank[3], high[3]}};
   }
 
-  // Lineup::learn(). It changes the strip's words too.
+  // Marker editor::learn(). It changes the vector's words too.
   //
   // A newcomer settles its neighbours, so of each pair of markers at most one is young. The sums
   // are a long chain, of which a processor overlaps only a few; in short passes it overlaps all.
-  HWY_INLINE void learn(const Words<Real> words, Strip<Real, kMarkers>& strip, Real runs) {
+  HWY_INLINE void learn(const Words<Real> words, SeriesVector<Real, kMarkers>& series, Real runs) {
     Lesson lessons[kTop / 2];
-    for (int i = 1; Lesson & lesson : lessons) begin(lesson, words, strip, i), i += 2;
+    for (int i = 1; Lesson & lesson : lessons) begin(lesson, words, series, i), i += 2;
     for (Lesson& lesson : lessons) lesson.find_margin();
     for (Lesson& lesson : lessons) lesson.correct_rank();
     for (Lesson& lesson : lessons) lesson.correct_word(words);
     Reals floor = 0;
     for (int i = 1; const Lesson& lesson : lessons) {
       const Reals rank = words.unpack(0, lesson.word, runs).rank;
-      const Bools first = is_young(words, strip.word(i));
-      strip.word(i) = pick(first, lesson.word, unwatched(words, strip.word(i)));
+      const Bools first = is_young(words, series.word(i));
+      series.word(i) = pick(first, lesson.word, unwatched(words, series.word(i)));
       floor = markers[i].rank = max(pick(first, rank, markers[i].rank), floor);
       if (++i == kTop) break;
-      strip.word(i) = unwatched(words, pick(first, strip.word(i), lesson.word));
+      series.word(i) = unwatched(words, pick(first, series.word(i), lesson.word));
       floor = markers[i].rank = max(pick(first, markers[i].rank, rank), floor);
       ++i;
     }
@@ -103,14 +103,14 @@ struct Unpacked {
   }
 
   // For marker i if it is young, and otherwise for the next.
-  HWY_INLINE void begin(Lesson& lesson, const Words<Real>& words, Strip<Real, kMarkers>& strip,
-                        int i) const {
+  HWY_INLINE void begin(Lesson& lesson, const Words<Real>& words,
+                        SeriesVector<Real, kMarkers>& series, int i) const {
     const int next = std::min(i + 1, kMarkers);
-    const Bools first = is_young(words, strip.word(i));
+    const Bools first = is_young(words, series.word(i));
     const Marker<Real> a = pick(first, markers[i - 1], markers[next - 1]);
     const Marker<Real> x = pick(first, markers[i], markers[next]);
     const Marker<Real> b = pick(first, markers[i + 1], markers[next + 1]);
-    lesson.word = pick(first, strip.word(i), strip.word(next));
+    lesson.word = pick(first, series.word(i), series.word(next));
     lesson.rank = x.rank;
     lesson.below = max(x.low - a.low, 0);
     lesson.later = lesson.below + max(b.high - x.high, 0);

@@ -1,4 +1,4 @@
-// series.h for a vector of series: takes a strip through a batch of runs.
+// series.h for a vector of series: takes a vector through a batch of runs.
 #if defined(QUORRA_KERNEL_UPDATE) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_KERNEL_UPDATE
 #undef QUORRA_KERNEL_UPDATE
@@ -7,7 +7,7 @@
 #endif
 
 #include "estimator/kernel/count-inl.h"
-#include "estimator/kernel/lineup-inl.h"
+#include "estimator/kernel/marker_editor-inl.h"
 #include "estimator/kernel/observations-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -42,36 +42,36 @@ struct Batch {
 };
 
 template <class Real, int kMarkers, class Source>
-class StripUpdate {
+class VectorUpdate {
  public:
   using Key = KeyOf<Real>;
   using Keys = Pack<Key>;
   using Bools = Keys::Bools;
 
-  // `lane` is the strip's first cell in its tile.
-  HWY_INLINE StripUpdate(const Batch<Real>& batch, TileLog& log, Source source, size_t lane,
-                         Strip<Real, kMarkers>& strip)
-      : batch_(batch), log_(log), source_(source), lane_(lane), strip_(strip) {}
+  // `lane` is the vector's first cell in its tile.
+  HWY_INLINE VectorUpdate(const Batch<Real>& batch, TileLog& log, Source source, size_t lane,
+                          SeriesVector<Real, kMarkers>& series)
+      : batch_(batch), log_(log), source_(source), lane_(lane), series_(series) {}
 
   HWY_INLINE void run(uint32_t phase) {
     uint32_t run = 0;
     for (; run < batch_.warm_runs; ++run) keep_sorted(run);
-    if (run < batch_.runs && batch_.runs_before + run == strip_.kWords) end_warm_up();
+    if (run < batch_.runs && batch_.runs_before + run == series_.kWords) end_warm_up();
     const uint32_t* move = batch_.moves[phase].data();
-    if (!(strip_.min() < strip_.max()).any()) run = count_constant(run);
+    if (!(series_.min() < series_.max()).any()) run = count_constant(run);
     while (*move <= run && run < batch_.runs) ++move;
     for (; run < batch_.runs; run = *move++) {
       count(run, std::min(*move, batch_.runs));
-      if (*move <= batch_.runs) lineup(*move - 1).move();
+      if (*move <= batch_.runs) editor(*move - 1).move();
     }
   }
 
  private:
-  HWY_INLINE Lineup<Real, kMarkers> lineup(uint32_t run) const {
-    return {batch_.words, batch_.moments[run - batch_.warm_runs], strip_};
+  HWY_INLINE MarkerEditor<Real, kMarkers> editor(uint32_t run) const {
+    return {batch_.words, batch_.moments[run - batch_.warm_runs], series_};
   }
 
-  // The strip's cells of its tile, a bit for each.
+  // The vector's cells of its tile, a bit for each.
   HWY_INLINE uint16_t cells() const { return ((1 << kLanes<Key>)-1) << lane_; }
 
   HWY_INLINE void keep_sorted(uint32_t run) {
@@ -83,7 +83,7 @@ class StripUpdate {
     }
     const uint32_t kept = batch_.runs_before + run;
     // Each place takes the middle one of x, its own value and the one below.
-    Keys* const sorted = strip_.state;
+    Keys* const sorted = series_.state;
     Keys carried = x;
 #pragma GCC unroll 4
     for (uint32_t i = 0; i < kept; ++i) {
@@ -95,25 +95,25 @@ class StripUpdate {
   }
 
   HWY_NOINLINE void end_warm_up() {
-    const Strip<Real, kMarkers> warm = strip_;
+    const SeriesVector<Real, kMarkers> warm = series_;
     const Keys* sorted = warm.state;
-    strip_.max() = sorted[strip_.kWords - 1];
+    series_.max() = sorted[series_.kWords - 1];
     for (int i = 1; i <= kMarkers; ++i) {
       const Keys value = sorted[2 * i - 1];
       const Keys key =
           minus(value, (value == sorted[2 * i + 1]) & (value != sorted[std::max(2 * i - 3, 0)]));
-      Keys count = strip_.kWords;
+      Keys count = series_.kWords;
 #pragma GCC unroll 8
       for (const Keys& kept : warm.state) count = minus(count, kept > key);
-      strip_.key(i) = key;
-      strip_.word(i) = count;
+      series_.key(i) = key;
+      series_.word(i) = count;
     }
   }
 
   // Much of a mesh is dry. While a series has had only one value, its codes are 0 and nothing
   // moves. Returns the first run that is not so.
   HWY_INLINE uint32_t count_constant(const uint32_t first) {
-    const Keys value = strip_.min();
+    const Keys value = series_.min();
     uint32_t run = first;
     if constexpr (Source::kHasCodes) {
       run = std::min<size_t>(batch_.runs, log_.next_escape(run, batch_.runs, cells()));
@@ -122,19 +122,19 @@ class StripUpdate {
         std::fill_n(&log_.rows[run][lane_], kLanes<Key>, 0);
       }
     }
-    for (int i = 1; i <= kMarkers; ++i) strip_.word(i) = strip_.word(i) + (run - first);
+    for (int i = 1; i <= kMarkers; ++i) series_.word(i) = series_.word(i) + (run - first);
     return run;
   }
 
-  // Takes the strip through runs between which no move comes.
+  // Takes the vector through runs between which no move comes.
   HWY_NOINLINE void count(size_t run, size_t end) {
-    Keys watched = Lineup<Real, kMarkers>::watcher(strip_);
+    Keys watched = MarkerEditor<Real, kMarkers>::watcher(series_);
     while (run < end) {
       const Bools escaped = Source::kHasCodes ? count_codes(run, end) : classify(run, end, watched);
       if (!escaped.any()) return;
       if constexpr (!Source::kHasCodes) log_.add_escapes(run - 1, lane_, escaped);
       const Keys code = load_bytes<Key>(&log_.rows[run - 1][lane_]);
-      lineup(run - 1).escape(escaped, source_.keys(run - 1, lane_), code, watched);
+      editor(run - 1).escape(escaped, source_.keys(run - 1, lane_), code, watched);
     }
   }
 
@@ -145,11 +145,11 @@ class StripUpdate {
     uint8_t* const codes = &log_.rows[0][lane];
     Keys keys[kMarkers];
 #pragma GCC unroll 31
-    for (int i = 0; i < kMarkers; ++i) keys[i] = strip_.key(i + 1).v;
+    for (int i = 0; i < kMarkers; ++i) keys[i] = series_.key(i + 1).v;
     // Shifted so that the values below the floor wrap round to above the ceiling.
-    const Keys floor = plus(strip_.min(), strip_.key(1) > strip_.min());
+    const Keys floor = plus(series_.min(), series_.key(1) > series_.min());
     const Keys shift = Keys(std::numeric_limits<Key>::min()) - floor;
-    const Keys ceiling = minus(strip_.max(), strip_.key(kMarkers) < strip_.max() - 1) + shift;
+    const Keys ceiling = minus(series_.max(), series_.key(kMarkers) < series_.max() - 1) + shift;
     Bools escaped = Bools::all(false);
     do {
       Tally<Key, kMarkers> tally;
@@ -164,7 +164,7 @@ class StripUpdate {
         ++run;
         if (HWY_UNLIKELY(escaped.any())) break;
       }
-      tally.add_to(&strip_.word(1));
+      tally.add_to(&series_.word(1));
     } while (run < end && !escaped.any());
     return escaped;
   }
@@ -177,7 +177,7 @@ class StripUpdate {
       const size_t full = std::min(end, run + tally.kCapacity);
 #pragma GCC unroll 4
       for (; run < full; ++run) tally.add(load_bytes<Key>(&rows[run][lane_]));
-      tally.add_to(&strip_.word(1));
+      tally.add_to(&series_.word(1));
     } while (run < end);
     return log_.escapes<Key>(run - 1, lane_);
   }
@@ -186,7 +186,7 @@ class StripUpdate {
   TileLog& log_;
   Source source_;
   size_t lane_;
-  Strip<Real, kMarkers>& strip_;
+  SeriesVector<Real, kMarkers>& series_;
 };
 
 }  // namespace quorra::HWY_NAMESPACE

@@ -12,7 +12,7 @@ namespace quorra {
 
 using Address = std::string;  // host:port
 
-// Of a frame's head, and of its bulk. A head may hold the whole ledger of the longest study.
+// Of a frame's head, and of its payload. A head may hold the whole ledger of the longest study.
 constexpr size_t kMaxFramePartBytes = size_t{2} << 30;
 
 // A node never gives its last descriptors to callers, so that it can always open a file or dial.
@@ -24,8 +24,9 @@ constexpr size_t kSpareDescriptors = 64;
 class Link {
  public:
   struct Handlers {
-    // `bulk` is the sender's pieces, joined. It was received in place: keep it instead of copying.
-    std::function<void(ByteView head, Buffer bulk)> on_frame;
+    // `payload` is the sender's pieces, joined. It was received in place: keep it instead of
+    // copying.
+    std::function<void(ByteView head, Buffer payload)> on_frame;
     // Called at most once: the link failed to open, was refused, broke or was closed by the peer.
     std::function<void(const std::string& reason)> on_closed;
     // Optional. Called when queued_bytes() has fallen to zero after a send.
@@ -36,7 +37,7 @@ class Link {
   // Call once, before returning to the loop.
   virtual void start(Handlers handlers) = 0;
   // Never blocks, and may be called before the link has opened. Callers bound the queue.
-  virtual void send(Bytes head, std::vector<Buffer> bulk) = 0;
+  virtual void send(Bytes head, std::vector<Buffer> payload) = 0;
   virtual size_t queued_bytes() const = 0;
   // When bytes last arrived, even part of a frame; at first, when the link was made.
   virtual Time last_heard() const = 0;

@@ -1,6 +1,6 @@
 #include "platform/etcd/etcd_store.h"
 
-#include "platform/etcd/gateway.h"
+#include "platform/etcd/client.h"
 
 namespace quorra {
 namespace {
@@ -8,10 +8,10 @@ namespace {
 class EtcdStore final : public MetaStore {
  public:
   EtcdStore(OsLoop& loop, const EtcdOptions& options)
-      : prefix_("quorra/" + options.credentials.study_id + "/"), gateway_(loop, options) {}
+      : prefix_("quorra/" + options.credentials.study_id + "/"), client_(loop, options) {}
 
   void transact(Transaction transaction, std::function<void(std::optional<Result>)> done) override {
-    gateway_.call(
+    client_.call(
         {.method = "kv/txn",
          .body = transaction_request(transaction, prefix_),
          .repeatable = transaction.puts.empty() && transaction.erase_prefixes.empty()},
@@ -20,19 +20,19 @@ class EtcdStore final : public MetaStore {
 
   void grant_lease(Duration lifetime, std::function<void(std::optional<Lease>)> done) override {
     const auto whole_seconds = std::chrono::ceil<std::chrono::seconds>(lifetime).count();
-    gateway_.call({.method = "lease/grant", .body = {{"TTL", whole_seconds}}, .repeatable = true},
-                  lease_in, std::move(done));
+    client_.call({.method = "lease/grant", .body = {{"TTL", whole_seconds}}, .repeatable = true},
+                 lease_in, std::move(done));
   }
 
   void renew_lease(Lease lease, std::function<void(std::optional<bool>)> done) override {
-    gateway_.call(
+    client_.call(
         {.method = "lease/keepalive", .body = {{"ID", std::to_string(lease)}}, .repeatable = true},
         was_renewed, std::move(done));
   }
 
  private:
   const std::string prefix_;
-  Gateway gateway_;
+  EtcdClient client_;
 };
 
 }  // namespace

@@ -27,7 +27,7 @@ struct ExternalEtcd {
 struct EtcdOptions {
   // Keys are kept under "quorra/<study id>/".
   Credentials credentials;
-  // The members' URLs: MemberKeeper::client_url(), or an external "http[s]://host:port". Called on
+  // The members' URLs: MemberManager::client_url(), or an external "http[s]://host:port". Called on
   // the loop, at first and after each failure. It may return none, but must not throw.
   std::function<std::vector<std::string>()> endpoints;
   // Nothing: the members are the study's own, and both sides prove that they hold its secret.

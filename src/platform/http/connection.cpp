@@ -6,12 +6,12 @@ namespace quorra::http {
 namespace {
 
 // For a whole request, so that trickling its bytes gains nothing.
-constexpr Duration kFirstRequestPatience = 10s;
-constexpr Duration kNextRequestPatience = 2min;
-constexpr Duration kWritePatience = 30s;
-constexpr Duration kHandlerPatience = 1h;
-constexpr Duration kHandshakePatience = 2s;  // with an upstream, which may be a silent stranger
-constexpr Duration kLingerPatience = 2s;
+constexpr Duration kFirstRequestTimeout = 10s;
+constexpr Duration kNextRequestTimeout = 2min;
+constexpr Duration kWriteTimeout = 30s;
+constexpr Duration kHandlerTimeout = 1h;
+constexpr Duration kHandshakeTimeout = 2s;  // with an upstream, which may be a silent stranger
+constexpr Duration kLingerTimeout = 2s;
 
 constexpr size_t kReadBytes = 16 << 10;
 constexpr size_t kRelayBytes = 256 << 10;
@@ -53,14 +53,14 @@ Connection::Connection(Owner& owner, uint64_t id, std::unique_ptr<Socket> socket
     : owner_(owner), id_(id), socket_(std::move(socket)) {}
 
 void Connection::start(bool or_plain) {
-  enter(Phase::kReading, kFirstRequestPatience);
+  enter(Phase::kReading, kFirstRequestTimeout);
   socket_->accept(or_plain, [this](bool opened) { opened ? await_request() : owner_.drop(id_); });
 }
 
-void Connection::enter(Phase phase, Duration patience) {
+void Connection::enter(Phase phase, Duration timeout) {
   phase_ = phase;
   since_ = last_written_ = now();
-  deadline_ = since_ + patience;
+  deadline_ = since_ + timeout;
   written_ = 0;
 }
 
@@ -71,12 +71,12 @@ void Connection::enforce_deadline() {
 
 bool Connection::dawdling() const {
   if (phase_ != Phase::kWriting || upstream_ || now() - since_ < 250ms) return false;
-  const double left = text_bytes() + (holds_bulk() ? response_.bulk->size() : 0) - written_;
+  const double left = text_bytes() + (holds_payload() ? response_.payload->size() : 0) - written_;
   return now() - last_written_ > 1s || left / (written_ + 1) * (now() - since_) > 5s;
 }
 
 void Connection::await_request() {
-  enter(Phase::kReading, trusted_ ? kNextRequestPatience : kFirstRequestPatience);
+  enter(Phase::kReading, trusted_ ? kNextRequestTimeout : kFirstRequestTimeout);
   parser_.emplace();
   parse();
 }
@@ -92,7 +92,7 @@ void Connection::parse() {
     return respond(error.response());
   }
   if (progress == RequestParser::Progress::kDone) {
-    enter(Phase::kWaiting, kHandlerPatience);
+    enter(Phase::kWaiting, kHandlerTimeout);
     return owner_.handle(id_, parser_->request());
   }
   socket_->read(kReadBytes, [this](ByteView bytes) {
@@ -108,16 +108,17 @@ void Connection::respond(Response response) {
 }
 
 void Connection::send_response() {
-  enter(Phase::kWriting, kWritePatience);
-  const ByteView bulk = holds_bulk() ? response_.bulk->view() : ByteView();
+  enter(Phase::kWriting, kWriteTimeout);
+  const ByteView payload = holds_payload() ? response_.payload->view() : ByteView();
   const std::string text = std::exchange(response_.text, {});
   text_ = std::make_shared<std::string>(fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}{}\r\n{}",
-      response_.status, phrase(response_.status), response_.content_type, text.size() + bulk.size(),
-      parser_->keep_alive() ? "keep-alive" : "close", advice(response_.status),
-      owner_.common_headers(), text));
-  write(*socket_, bytes_of(*text_), text_,
-        [this, bulk] { write(*socket_, bulk, response_.bulk, [this] { finish_response(); }); });
+      response_.status, phrase(response_.status), response_.content_type,
+      text.size() + payload.size(), parser_->keep_alive() ? "keep-alive" : "close",
+      advice(response_.status), owner_.common_headers(), text));
+  write(*socket_, bytes_of(*text_), text_, [this, payload] {
+    write(*socket_, payload, response_.payload, [this] { finish_response(); });
+  });
 }
 
 void Connection::write(Socket& socket, ByteView bytes, std::shared_ptr<const void> keep,
@@ -129,7 +130,7 @@ void Connection::write(Socket& socket, ByteView bytes, std::shared_ptr<const voi
     if (phase_ == Phase::kWriting) {
       written_ += size;
       last_written_ = now();
-      deadline_ = last_written_ + kWritePatience;
+      deadline_ = last_written_ + kWriteTimeout;
     }
     write(socket, bytes.subspan(size), keep, then);
   });
@@ -141,7 +142,7 @@ void Connection::finish_response() {
   text_.reset();
   upstream_.reset();
   if (again) return await_request();
-  enter(Phase::kReading, kLingerPatience);
+  enter(Phase::kReading, kLingerTimeout);
   socket_->finish();
   linger();
 }
@@ -154,7 +155,7 @@ void Connection::linger() {
 
 // The upstream's answer is passed on byte for byte, so its "Connection: close" holds here too.
 void Connection::ask_upstream() {
-  enter(Phase::kWaiting, kHandshakePatience);
+  enter(Phase::kWaiting, kHandshakeTimeout);
   const Request& request = parser_->request();
   const auto text = std::make_shared<std::string>(fmt::format(
       "{} {}?{}{}{} HTTP/1.1\r\nHost: quorra\r\nAuthorization: Bearer {}\r\nVia: 1.1 quorra\r\n"
@@ -165,7 +166,7 @@ void Connection::ask_upstream() {
   upstream_ = owner_.new_socket();
   upstream_->connect(response_.upstream.url, [this, text](bool opened) {
     if (!opened) return give_up_on_upstream();
-    enter(Phase::kWaiting, response_.upstream.patience);
+    enter(Phase::kWaiting, response_.upstream.timeout);
     write(*upstream_, bytes_of(*text), text, [this] { relay(); });
   });
 }
@@ -175,7 +176,7 @@ void Connection::relay() {
     if (bytes.empty()) return phase_ == Phase::kWaiting ? give_up_on_upstream() : finish_response();
     if (phase_ == Phase::kWaiting) {
       if (text_of(bytes).starts_with("HTTP/1.1 421")) return give_up_on_upstream();
-      enter(Phase::kWriting, kWritePatience);
+      enter(Phase::kWriting, kWriteTimeout);
     }
     const auto piece = std::make_shared<Buffer>(Buffer::copy_of(bytes));
     write(*socket_, piece->view(), piece, [this] { relay(); });

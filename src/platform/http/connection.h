@@ -39,11 +39,11 @@ class Connection {
   Time since() const { return since_; }
   // Whether it is taking its response so slowly that the memory is better used by another.
   bool dawdling() const;
-  bool holds_bulk() const { return response_.bulk != nullptr; }
+  bool holds_payload() const { return response_.payload != nullptr; }
   size_t text_bytes() const { return text_ ? text_->size() : 0; }
 
  private:
-  void enter(Phase phase, Duration patience);
+  void enter(Phase phase, Duration timeout);
   void await_request();
   void parse();
   void send_response();

@@ -33,16 +33,16 @@ struct Request {
 struct Upstream {
   std::string url;
   std::string bearer;     // our own credential: the caller's is never passed on
-  Duration patience{};    // for the first byte of its answer
+  Duration timeout{};     // for the first byte of its answer
   std::string parameter;  // NAME=VALUE, to add to the request's
 };
 
-// The body is `text`, and then `bulk`.
+// The body is `text`, and then `payload`.
 struct Response {
   int status = 200;
   std::string content_type = "application/json";
   std::string text;
-  std::shared_ptr<const Buffer> bulk;  // held until it is sent, and never copied
+  std::shared_ptr<const Buffer> payload;  // held until it is sent, and never copied
   // If it has a url, that server answers instead, and this response is sent only if it does not.
   Upstream upstream;
 };

@@ -86,9 +86,9 @@ class Server::Listener final : public Connection::Owner {
     thread_ = std::thread([this] { loop_.run(); });
   }
 
-  void reclaim_bulk() {
+  void reclaim_payload() {
     mailbox_->post([this] {
-      drop_first([](const Connection& one) { return one.holds_bulk() && one.dawdling(); });
+      drop_first([](const Connection& one) { return one.holds_payload() && one.dawdling(); });
     });
   }
 
@@ -197,6 +197,6 @@ Server::~Server() = default;
 const std::string& Server::url() const { return listener_->url(); }
 void Server::start(Handlers handlers) { listener_->start(std::move(handlers)); }
 void Server::stop() { listener_->stop(); }
-void Server::reclaim_bulk() { listener_->reclaim_bulk(); }
+void Server::reclaim_payload() { listener_->reclaim_payload(); }
 
 }  // namespace quorra::http

@@ -39,8 +39,8 @@ class Server {
   void start(Handlers handlers);
   // No handler runs afterwards, and replies are ignored.
   void stop();
-  // Closes one connection that is dawdling over a response's bulk, if any is. Thread-safe.
-  void reclaim_bulk();
+  // Closes one connection that is dawdling over a response's payload, if any is. Thread-safe.
+  void reclaim_payload();
 
  private:
   class Listener;

@@ -12,7 +12,7 @@ namespace {
 // A fold reads the same place in a hundred frames at once. Large buffers start on a page, where
 // they would all compete for a few sets of the cache, so each frame starts a line further in.
 // Whole blocks stay aligned, since those can go to the disk without a copy.
-Buffer room_for_bulk(size_t size) {
+Buffer room_for_payload(size_t size) {
   constexpr size_t kStaggeredFrom = 64 << 10;
   if (size < kStaggeredFrom || size % kDiskBlock == 0) return Buffer::allocate(size);
   thread_local size_t offset = 0;
@@ -42,15 +42,15 @@ std::optional<Frame> FrameReader::next(ByteView& input) {
   }
   const ByteView head = take(input, sizes_[0] - frame_.head.size());
   frame_.head.insert(frame_.head.end(), head.begin(), head.end());
-  filled(fill(bulk_gap(), input));
-  if (frame_.head.size() < sizes_[0] || bulk_filled_ < sizes_[1]) return std::nullopt;
-  sizes_filled_ = bulk_filled_ = 0;
+  filled(fill(payload_gap(), input));
+  if (frame_.head.size() < sizes_[0] || payload_filled_ < sizes_[1]) return std::nullopt;
+  sizes_filled_ = payload_filled_ = 0;
   return std::exchange(frame_, {});
 }
 
-MutableBytes FrameReader::bulk_gap() const {
+MutableBytes FrameReader::payload_gap() const {
   if (frame_.head.size() != sizes_[0]) return {};
-  return frame_.bulk.writable().subspan(bulk_filled_);
+  return frame_.payload.writable().subspan(payload_filled_);
 }
 
 void FrameReader::begin_frame() {
@@ -58,17 +58,18 @@ void FrameReader::begin_frame() {
     throw CorruptData("the peer sent an oversized frame");
   }
   try {
-    frame_.bulk = room_for_bulk(sizes_[1]);
+    frame_.payload = room_for_payload(sizes_[1]);
   } catch (const std::bad_alloc&) {
     throw CorruptData("the peer sent a frame for which there is no memory");
   }
 }
 
-void FrameQueue::push(Bytes head, std::vector<Buffer> bulk) {
-  size_t bulk_size = 0;
-  for (const Buffer& piece : bulk) bulk_size += piece.size();
-  QUORRA_CHECK(std::max(head.size(), bulk_size) <= kMaxFramePartBytes);
-  const uint32_t sizes[] = {static_cast<uint32_t>(head.size()), static_cast<uint32_t>(bulk_size)};
+void FrameQueue::push(Bytes head, std::vector<Buffer> payload) {
+  size_t payload_size = 0;
+  for (const Buffer& piece : payload) payload_size += piece.size();
+  QUORRA_CHECK(std::max(head.size(), payload_size) <= kMaxFramePartBytes);
+  const uint32_t sizes[] = {static_cast<uint32_t>(head.size()),
+                            static_cast<uint32_t>(payload_size)};
   const Buffer front = Buffer::allocate(sizeof sizes + head.size());
   std::memcpy(front.data(), sizes, sizeof sizes);
   std::copy_n(head.data(), head.size(), front.data() + sizeof sizes);
@@ -77,8 +78,8 @@ void FrameQueue::push(Bytes head, std::vector<Buffer> bulk) {
   for (size_t offset = 0; offset < front.size(); offset += kPiece) {
     pieces_.push_back(front.slice(offset, std::min(kPiece, front.size() - offset)));
   }
-  bytes_ += front.size() + bulk_size;
-  for (Buffer& piece : bulk) {
+  bytes_ += front.size() + payload_size;
+  for (Buffer& piece : payload) {
     if (!piece.empty()) pieces_.push_back(std::move(piece));
   }
 }

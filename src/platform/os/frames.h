@@ -1,4 +1,4 @@
-// A frame is the sizes of its head and its bulk, each in 32 little-endian bits, then the two.
+// A frame is the sizes of its head and its payload, each in 32 little-endian bits, then the two.
 #pragma once
 
 #include <sys/uio.h>
@@ -13,7 +13,7 @@ namespace quorra {
 
 struct Frame {
   Bytes head;
-  Buffer bulk;
+  Buffer payload;
 };
 
 // Cuts a stream of bytes into frames. It holds no memory between frames.
@@ -23,24 +23,24 @@ class FrameReader {
   // CorruptData if a frame is too large.
   std::optional<Frame> next(ByteView& input);
 
-  // Where the stream's next bytes belong, if they are bulk, so that they need not be copied.
-  MutableBytes bulk_gap() const;
+  // Where the stream's next bytes belong, if they are payload, so that they need not be copied.
+  MutableBytes payload_gap() const;
   // Notes that the gap's first `count` bytes have been filled. Call next() afterwards.
-  void filled(size_t count) { bulk_filled_ += count; }
+  void filled(size_t count) { payload_filled_ += count; }
 
  private:
   void begin_frame();
 
   uint32_t sizes_[2] = {};
   size_t sizes_filled_ = 0;
-  size_t bulk_filled_ = 0;
+  size_t payload_filled_ = 0;
   Frame frame_;
 };
 
-// Frames that wait to be written. It never copies their bulk.
+// Frames that wait to be written. It never copies their payload.
 class FrameQueue {
  public:
-  void push(Bytes head, std::vector<Buffer> bulk);
+  void push(Bytes head, std::vector<Buffer> payload);
   size_t bytes() const { return bytes_; }
   // Points as much of `room` as it can at the next bytes, and returns that part.
   std::span<iovec> peek(std::span<iovec> room) const;

@@ -132,7 +132,7 @@ std::unique_ptr<Link> OsNetwork::connect(const std::string& address) {
   return std::make_unique<TcpLink>(parts_->loop, parts_->key, address, parts_->lends);
 }
 
-void OsNetwork::lend_bulk() { parts_->lends = true; }
+void OsNetwork::lend_payload() { parts_->lends = true; }
 
 void OsNetwork::listen(Acceptor accept) {
   QUORRA_CHECK(parts_->listener.has_value());

@@ -14,7 +14,7 @@ constexpr size_t kTurnReads = 4;
 constexpr size_t kTurnPieces = 256;
 // Heads and small frames are read through a buffer on the stack, so that idle links cost little.
 constexpr size_t kScratchBytes = 16 << 10;
-// While bulk is arriving, the loop sleeps until this much of it has, or the rest.
+// While payload is arriving, the loop sleeps until this much of it has, or the rest.
 constexpr size_t kLowWater = 512 << 10;
 
 RawEndpoint raw_endpoint(const Endpoint& endpoint) {
@@ -72,9 +72,9 @@ void TcpLink::start(Handlers handlers) {
   if (stage_ == Stage::kOpen) loop_.after({}, task(&TcpLink::receive));
 }
 
-void TcpLink::send(Bytes head, std::vector<Buffer> bulk) {
+void TcpLink::send(Bytes head, std::vector<Buffer> payload) {
   if (stage_ == Stage::kClosed) return;
-  outgoing_.push(std::move(head), std::move(bulk));
+  outgoing_.push(std::move(head), std::move(payload));
   // Waiting for the next turn lets the frames of this one share a system call.
   if (stage_ == Stage::kOpen && !std::exchange(transmitting_, true)) {
     loop_.after({}, task(&TcpLink::transmit));
@@ -165,7 +165,7 @@ void TcpLink::finish_opening() {
 void TcpLink::receive() {
   std::byte scratch[kScratchBytes];
   for (size_t reads = 0, total = 0; reads < kTurnReads && total < kTurnBytes; ++reads) {
-    const MutableBytes gap = incoming_.bulk_gap();
+    const MutableBytes gap = incoming_.payload_gap();
     iovec parts[] = {{gap.data(), gap.size()}, {scratch, sizeof scratch}};
     const size_t room = std::min(gap.size(), kTurnBytes) + sizeof scratch;
     const size_t count = stream().read(limit(parts, room));
@@ -192,7 +192,7 @@ bool TcpLink::deliver(ByteView input) {
     }
     if (!frame) break;
     alive = false;
-    handlers->on_frame(frame->head, std::move(frame->bulk));
+    handlers->on_frame(frame->head, std::move(frame->payload));
     note_alive();
   }
   return alive;
@@ -201,7 +201,7 @@ bool TcpLink::deliver(ByteView input) {
 void TcpLink::await_input() {
   // TLS may already hold most of a record that the frame still lacks.
   const size_t held = tls_ ? 2 * kScratchBytes : 0;
-  const size_t missing = incoming_.bulk_gap().size();
+  const size_t missing = incoming_.payload_gap().size();
   holding_off_ = missing > held + kScratchBytes;
   unread_seen_ = 0;
   socket_->set_low_water(holding_off_ ? std::min(missing - held, kLowWater) : 1);

@@ -20,7 +20,7 @@ class TcpLink final : public Link {
   TcpLink(OsLoop& loop, const LinkKey& key, Descriptor socket, std::function<void(bool)> vetted);
 
   void start(Handlers handlers) override;
-  void send(Bytes head, std::vector<Buffer> bulk) override;
+  void send(Bytes head, std::vector<Buffer> payload) override;
   size_t queued_bytes() const override { return outgoing_.bytes(); }
   Time last_heard() const override;
 

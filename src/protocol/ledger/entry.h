@@ -27,7 +27,7 @@ struct NodeCard {
 };
 
 // Introduces a rank, or a new process of a known one.
-struct Enlist {
+struct Register {
   NodeCard card;
   uint64_t incarnation = 0;  // random, new for each process
   QUORRA_FIELDS(card, incarnation)
@@ -67,10 +67,10 @@ struct Claim {
 struct Admit {
   RunId run = 0;
   Token token = 0;
-  uint32_t claim = 0;   // the claimed attempt that this solver was started for, or 0
-  bool pinned = false;  // the solver cannot keep the whole run, so ranks must never evict it
+  uint32_t claim = 0;       // the claimed attempt that this solver was started for, or 0
+  bool unbuffered = false;  // the solver cannot keep the whole run, so ranks must never evict it
   std::optional<MeshFingerprint> mesh;  // if the solver gave its cells' centres
-  QUORRA_FIELDS(run, token, claim, pinned, mesh)
+  QUORRA_FIELDS(run, token, claim, unbuffered, mesh)
 };
 
 // Ends an open attempt, so that it can never be committed.
@@ -93,7 +93,7 @@ struct Commit {
 };
 
 // An attempt that has been fenced no longer counts against max_attempts.
-struct Pardon {
+struct ResetFailures {
   RunId run = 0;
   uint32_t attempt = 0;  // 0 for all that the run has had so far
   QUORRA_FIELDS(run, attempt)
@@ -141,8 +141,9 @@ struct SilenceTimer {
   QUORRA_FIELDS(rank, silent_ms)
 };
 
-using Operation = std::variant<Enlist, Drain, Place, Settings, Claim, Admit, Fence, Commit, Pardon,
-                               Amend, Appoint, AttemptTimers, CopyTimer, SilenceTimer>;
+using Operation =
+    std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
+                 Amend, Appoint, AttemptTimers, CopyTimer, SilenceTimer>;
 
 struct Entry {
   Term term = 0;

@@ -15,22 +15,22 @@ Excerpt Ledger::excerpt_after(const Head& head) const {
 
 void Ledger::append(Entry entry) {
   heads_.push_back(next_head(head(), entry));
-  decided_.apply(entry);
-  if (decided_.placement_version() == head().index && !decided_.loads().empty()) {
-    Electorate electorate = Electorate::of(decided_);
-    if (electorates_.empty() || electorates_.back().voters != electorate.voters ||
-        electorates_.back().holders != electorate.holders) {
-      electorates_.push_back(std::move(electorate));
+  appended_.apply(entry);
+  if (appended_.placement_version() == head().index && !appended_.loads().empty()) {
+    VoterSet voter_set = VoterSet::of(appended_);
+    if (voter_sets_.empty() || voter_sets_.back().voters != voter_set.voters ||
+        voter_sets_.back().holders != voter_set.holders) {
+      voter_sets_.push_back(std::move(voter_set));
     }
   }
   publish_through(std::min(entry.published, head().index - 1));
   entries_.push_back(std::move(entry));
 }
 
-std::span<const Electorate> Ledger::electorates() const {
-  size_t first = electorates_.size();
-  while (first > 0 && electorates_[--first].from > published_.index()) continue;
-  return std::span(electorates_).subspan(first);
+std::span<const VoterSet> Ledger::voter_sets() const {
+  size_t first = voter_sets_.size();
+  while (first > 0 && voter_sets_[--first].from > published_.index()) continue;
+  return std::span(voter_sets_).subspan(first);
 }
 
 std::optional<uint64_t> Ledger::merge(const Excerpt& excerpt) {
@@ -56,9 +56,9 @@ void Ledger::publish_through(uint64_t index) {
 void Ledger::truncate(uint64_t length) {
   entries_.resize(length);
   heads_.resize(length + 1);
-  std::erase_if(electorates_, [&](const Electorate& later) { return later.from > length; });
-  decided_ = LedgerState(shards_);
-  for (const Entry& kept : entries_) decided_.apply(kept);
+  std::erase_if(voter_sets_, [&](const VoterSet& later) { return later.from > length; });
+  appended_ = LedgerState(shards_);
+  for (const Entry& kept : entries_) appended_.apply(kept);
 }
 
 }  // namespace quorra

@@ -3,16 +3,16 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/ledger/electorate.h"
 #include "protocol/ledger/state.h"
+#include "protocol/ledger/voter_set.h"
 
 namespace quorra {
 
 // A hash-chained list of entries in memory, with the state at its head and at its published prefix.
-// Entries beyond that prefix are decided, but a leader that never saw them may yet replace them.
+// Entries beyond that prefix are appended, but a leader that never saw them may yet replace them.
 class Ledger {
  public:
-  explicit Ledger(uint32_t shards) : shards_(shards), decided_(shards), published_(shards) {}
+  explicit Ledger(uint32_t shards) : shards_(shards), appended_(shards), published_(shards) {}
 
   const Head& head() const { return heads_.back(); }
   const Head& head_at(uint64_t index) const { return heads_.at(index); }
@@ -25,11 +25,11 @@ class Ledger {
   // What a ledger that ends at `head` lacks: everything, unless it is a prefix of this one.
   Excerpt excerpt_after(const Head& head) const;
 
-  const LedgerState& decided() const { return decided_; }
+  const LedgerState& appended() const { return appended_; }
   const LedgerState& published() const { return published_; }
 
-  // The electorates of the last published entry and of all later ones, oldest first.
-  std::span<const Electorate> electorates() const;
+  // The voter sets of the last published entry and of all later ones, oldest first.
+  std::span<const VoterSet> voter_sets() const;
 
   static Head next_head(const Head& previous, const Entry& entry);
   // Also publishes as far as the entry says was published.
@@ -45,8 +45,8 @@ class Ledger {
   uint32_t shards_;
   std::vector<Entry> entries_;
   std::vector<Head> heads_{1};
-  std::vector<Electorate> electorates_;
-  LedgerState decided_;
+  std::vector<VoterSet> voter_sets_;
+  LedgerState appended_;
   LedgerState published_;
 };
 

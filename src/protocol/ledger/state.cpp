@@ -58,14 +58,14 @@ bool LedgerState::retired(const RankName& rank) const {
          !arbiters_.contains(rank);
 }
 
-void LedgerState::apply(const Enlist& enlist) {
-  Member& member = members_[enlist.card.name];
-  if (member.card.address != enlist.card.address) placement_version_ = index_;
-  member.card = enlist.card;
-  member.incarnation = enlist.incarnation;
-  member.enlisted_at = index_;
+void LedgerState::apply(const Register& registration) {
+  Member& member = members_[registration.card.name];
+  if (member.card.address != registration.card.address) placement_version_ = index_;
+  member.card = registration.card;
+  member.incarnation = registration.incarnation;
+  member.registered_at = index_;
   member.silent_ms = 0;
-  member.copying = {enlist.card.name};
+  member.copying = {registration.card.name};
 }
 
 void LedgerState::apply(const Drain& drain) {
@@ -142,7 +142,7 @@ void LedgerState::apply(const Admit& admit) {
   Attempt& attempt =
       running_.contains(admit.run) ? attempts_[admit.run].back() : open_attempt(admit.run);
   attempt.token = admit.token;
-  attempt.pinned = admit.pinned;
+  attempt.unbuffered = admit.unbuffered;
   attempt.state = Attempt::State::kLive;
   admitted_[admit.token] = {admit.run, attempt.number};
   if (admit.mesh) hold_to_one_mesh(attempt, *admit.mesh);
@@ -200,10 +200,11 @@ std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
   return fields;
 }
 
-void LedgerState::apply(const Pardon& pardon) {
-  if (!attempts_.contains(pardon.run)) return;
-  for (Attempt& attempt : attempts_[pardon.run]) {
-    if (pardon.attempt == 0 || pardon.attempt == attempt.number) attempt.counts = false;
+void LedgerState::apply(const ResetFailures& reset_failures) {
+  if (!attempts_.contains(reset_failures.run)) return;
+  for (Attempt& attempt : attempts_[reset_failures.run]) {
+    if (reset_failures.attempt == 0 || reset_failures.attempt == attempt.number)
+      attempt.counts = false;
   }
 }
 

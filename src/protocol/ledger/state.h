@@ -18,7 +18,7 @@ struct Attempt {
   Token token = 0;      // 0 until a solver attaches
   std::string owner;    // from the Claim, if there was one
   State state = State::kClaimed;
-  bool pinned = false;
+  bool unbuffered = false;
   Epoch epoch = 0;      // when committed
   std::string reason;   // when fenced
   bool counts = false;  // when fenced: against max_attempts
@@ -31,7 +31,7 @@ enum class RunState : uint8_t { kWaiting, kRunning, kCommitted, kFailed };
 struct Member {
   NodeCard card;
   uint64_t incarnation = 0;
-  uint64_t enlisted_at = 0;  // the index of the entry that introduced that process
+  uint64_t registered_at = 0;  // the index of the entry that introduced that process
   bool draining = false;
   uint32_t silent_ms = 0;  // from the last SilenceTimer for that process
   CopyTimer copying;       // the last for that process
@@ -40,7 +40,7 @@ struct Member {
 struct EpochRecord {
   ProposalId proposal = 0;
   uint32_t runs = 0;   // the manifest's length at this epoch
-  uint64_t index = 0;  // of the entry that decided it
+  uint64_t index = 0;  // of the entry that appended it
 };
 
 // What the ledger's entries add up to. Pointers into it last until the next apply().
@@ -55,8 +55,8 @@ class LedgerState {
 
   Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
   const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
-  // Whether `proposal` is the one that was decided as `epoch`.
-  bool decided(Epoch epoch, ProposalId proposal) const {
+  // Whether `proposal` is the one that was appended as `epoch`.
+  bool appended(Epoch epoch, ProposalId proposal) const {
     return epoch < epochs_.size() && epochs_[epoch].proposal == proposal;
   }
   std::span<const RunId> manifest(Epoch epoch) const { return {manifest_.data(), at(epoch).runs}; }
@@ -94,7 +94,7 @@ class LedgerState {
   uint64_t placement_version() const { return placement_version_; }
 
  private:
-  void apply(const Enlist& enlist);
+  void apply(const Register& registration);
   void apply(const Drain& drain);
   void apply(const Place& place);
   void apply(const Settings& settings);
@@ -103,7 +103,7 @@ class LedgerState {
   void apply(const Admit& admit);
   void apply(const Fence& fence);
   void apply(const Commit& commit);
-  void apply(const Pardon& pardon);
+  void apply(const ResetFailures& reset_failures);
   void apply(const Appoint& appoint);
   void apply(const AttemptTimers& timers);
   void apply(const CopyTimer& timer);

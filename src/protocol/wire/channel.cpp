@@ -8,10 +8,10 @@ Channel::Channel(std::unique_ptr<Link> link, Handlers handlers) : link_(std::mov
     on_closed(reason);
   });
   const auto receive = [close = close, on_message = std::move(handlers.on_message)](
-                           ByteView head, Buffer bulk) mutable {
+                           ByteView head, Buffer payload) mutable {
     try {
       auto message = decode<wire::Message>(head);
-      on_message(message, std::move(bulk));
+      on_message(message, std::move(payload));
     } catch (const CorruptData& error) {
       close(std::string("malformed message: ") + error.what());
     }
@@ -19,8 +19,8 @@ Channel::Channel(std::unique_ptr<Link> link, Handlers handlers) : link_(std::mov
   link_->start({receive, close, std::move(handlers.on_drained)});
 }
 
-void Channel::send(const wire::Message& message, std::vector<Buffer> bulk) {
-  if (link_) link_->send(encode(message), std::move(bulk));
+void Channel::send(const wire::Message& message, std::vector<Buffer> payload) {
+  if (link_) link_->send(encode(message), std::move(payload));
 }
 
 }  // namespace quorra

@@ -8,7 +8,7 @@
 
 namespace quorra {
 
-// Builds a visitor for std::visit from lambdas.
+// Builds a peer for std::visit from lambdas.
 template <class... Cases>
 struct Overloaded : Cases... {
   using Cases::operator()...;
@@ -21,7 +21,7 @@ class Channel {
  public:
   struct Handlers {
     // May throw CorruptData, before it has changed anything, to have the channel closed.
-    std::function<void(wire::Message& message, Buffer bulk)> on_message;
+    std::function<void(wire::Message& message, Buffer payload)> on_message;
     // Called at most once, also for a malformed message. The channel is dead from then on.
     std::function<void(const std::string& reason)> on_closed;
     Task on_drained;
@@ -29,7 +29,7 @@ class Channel {
 
   Channel(std::unique_ptr<Link> link, Handlers handlers);
 
-  void send(const wire::Message& message, std::vector<Buffer> bulk = {});
+  void send(const wire::Message& message, std::vector<Buffer> payload = {});
   size_t queued_bytes() const { return link_ ? link_->queued_bytes() : 0; }
   Time last_heard() const { return link_ ? link_->last_heard() : Time{}; }
 

@@ -9,7 +9,7 @@ constexpr Duration kSilence = 2500ms;  // the leader speaks at least once a seco
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestPause = 200ms;
 constexpr Duration kTick = 250ms;
-constexpr uint32_t kTicksBeforeScouting = 5;
+constexpr uint32_t kTicksBeforeSearch = 5;
 
 }  // namespace
 
@@ -30,14 +30,14 @@ void LeaderLink::send(const wire::Message& message) {
 
 void LeaderLink::watch() {
   if (channel_ && loop_.now() - channel_->last_heard() > kSilence) hang_up("no answer");
-  if (++ticks_without_leader_ < kTicksBeforeScouting) return;
-  if (!scout_) scout_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this));
+  if (++ticks_without_leader_ < kTicksBeforeSearch) return;
+  if (!finder_) finder_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this));
   const auto others = [this] {
     std::vector<Address> known = contacts_.coordinators();
     std::erase(known, address_);
     return known;
   };
-  scout_->ask(others, if_unreachable_ == IfUnreachable::kComplain);
+  finder_->ask(others, if_unreachable_ == IfUnreachable::kComplain);
 }
 
 void LeaderLink::hear_of(const Address& leader, bool first_hand) {
@@ -71,7 +71,7 @@ void LeaderLink::receive(wire::Message& message) {
     return hang_up("it does not lead");
   }
   ticks_without_leader_ = 0;  // even one that is behind is no cause for complaint to the standbys
-  scout_.reset();
+  finder_.reset();
   if (std::holds_alternative<wire::Behind>(message)) {
     return hang_up("it is behind what this run has seen, as if the study had been rolled back");
   }

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "platform/env/contacts.h"
-#include "protocol/wire/scout.h"
+#include "protocol/wire/leader_finder.h"
 
 namespace quorra {
 
@@ -49,7 +49,7 @@ class LeaderLink {
   Address address_;
   Address suggested_;
   uint32_t ticks_without_leader_ = 0;
-  std::optional<Scout> scout_;
+  std::optional<LeaderFinder> finder_;
   std::vector<Address> learnt_;
   Head seen_;
   uint64_t turn_ = 0;

@@ -104,7 +104,7 @@ struct Outcome {
 };
 
 // From any sender, on a short-lived link, when a primary cannot be reached. Answered by Routes.
-// A sender whose pinned data is lost sends Abandon in the same way, and is answered by Outcome.
+// A sender whose unbuffered data is lost sends Abandon in the same way, and is answered by Outcome.
 struct GetRoutes {
   Token token = 0;
   QUORRA_FIELDS(token)
@@ -113,7 +113,7 @@ struct GetRoutes {
 // ---- A sender and a primary ----
 
 // Opens every link: the sender has this attempt's values for these shards.
-struct Offer {
+struct OpenStream {
   Token token = 0;
   ShardRange shards;
   uint64_t routes_version = 0;  // the rank sends Routes whenever it knows newer ones
@@ -134,7 +134,7 @@ struct Grant {
   QUORRA_FIELDS(shards)
 };
 
-// The bulk is one slab's values for the cells of `shards`, in the field's precision.
+// The payload is one slab's values for the cells of `shards`, in the field's precision.
 struct Values {
   ShardRange shards;
   uint32_t sequence = 0;  // 0, 1, ...: the slabs in the order in which the solver sent them
@@ -151,15 +151,15 @@ struct Alive {
 
 // Opens every link.
 struct Hello {
-  Enlist rank;
+  Register rank;
   QUORRA_FIELDS(rank)
 };
 
 // Asks the rank to sync a promise to follow no lower term. Answered by a Report.
 struct Lead {
   Term term = 0;
-  uint64_t roll_call = 0;  // for the rank to echo
-  QUORRA_FIELDS(term, roll_call)
+  uint64_t confirmation_round = 0;  // for the rank to echo
+  QUORRA_FIELDS(term, confirmation_round)
 };
 
 // Asks a rank for its ledger, during a takeover.
@@ -207,8 +207,8 @@ struct Directive {
 
 struct Holding {
   ShardId shard = 0;
-  Epoch stored = 0;             // synced files rebuild the shard up to this decided epoch
-  std::optional<Epoch> loaded;  // the decided epoch that is in memory
+  Epoch stored = 0;             // synced files rebuild the shard up to this appended epoch
+  std::optional<Epoch> loaded;  // the appended epoch that is in memory
   uint64_t downloaded = 0;      // bytes so far, of a checkpoint that it lacks
   uint32_t rebuilt = 0;         // slabs so far, of a state that it is loading
   QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt)
@@ -237,12 +237,12 @@ struct RankStats {
 
 // All that a rank has to tell the leader.
 struct Report {
-  Term promised = 0;       // synced
-  uint64_t roll_call = 0;  // of the last Lead in that term
-  uint64_t sequence = 0;   // of the last Directive in that term
-  Head head;               // its ledger in memory, to which the rest refers
-  Head marked;             // its ledger on disk
-  bool vouched = false;    // this process has caught up with a published ledger, and forgot nothing
+  Term promised = 0;                // synced
+  uint64_t confirmation_round = 0;  // of the last Lead in that term
+  uint64_t sequence = 0;            // of the last Directive in that term
+  Head head;                        // its ledger in memory, to which the rest refers
+  Head persisted;                   // its ledger on disk
+  bool caught_up = false;  // this process has caught up with a published ledger, and forgot nothing
   std::vector<Holding> holdings;
   std::vector<Token> whole;  // sealed attempts that are fully staged for all its primary shards
   ProposalId folded = 0;     // its primary shards have this proposal's record, synced
@@ -254,29 +254,29 @@ struct Report {
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
-  QUORRA_FIELDS(promised, roll_call, sequence, head, marked, vouched, holdings, whole, folded,
-                prepared, refused, record_budget, record_bytes_per_run, most_senders, unreachable,
-                problem, stats)
+  QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, caught_up, holdings, whole,
+                folded, prepared, refused, record_budget, record_bytes_per_run, most_senders,
+                unreachable, problem, stats)
 };
 
-// The rank computes on the ballast, syncs it to its disk, and sends the message back without it.
-// The time that this takes shows whether a rank that was slow has recovered.
-struct Probe {
+// The rank computes on the test payload, syncs it to its disk, and sends the message back without
+// it. The time that this takes shows whether a rank that was slow has recovered.
+struct SpeedTest {
   uint64_t id = 0;
-  Bytes ballast;
-  QUORRA_FIELDS(id, ballast)
+  Bytes test_payload;
+  QUORRA_FIELDS(id, test_payload)
 };
 
 // ---- Two ranks ----
 
-// The bulk is a shard's log record that was asked for, and perhaps some that follow it.
+// The payload is a shard's log record that was asked for, and perhaps some that follow it.
 struct Record {
   ShardId shard = 0;
   Epoch checkpoint = 0;  // the sender's newest
   QUORRA_FIELDS(shard, checkpoint)
 };
 
-// Answered by Record, as soon as a proposal's has been made; or by NotHeld if a decided one is not
+// Answered by Record, as soon as a proposal's has been made; or by NotHeld if a appended one is not
 // in the log. A later request for the same shard replaces one that is still waiting.
 struct GetRecord {
   ShardId shard = 0;
@@ -295,7 +295,7 @@ struct GetCheckpoint {
   QUORRA_FIELDS(shard, epoch, offset, urgent, verify)
 };
 
-// The bulk is the next part of a checkpoint file.
+// The payload is the next part of a checkpoint file.
 struct CheckpointPart {
   ShardId shard = 0;
   Epoch epoch = 0;
@@ -329,7 +329,7 @@ struct Read {
   QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch)
 };
 
-// The bulk is the estimator's answer for each step, joined.
+// The payload is the estimator's answer for each step, joined.
 struct Answer {
   enum class Status : uint8_t {
     kOk,
@@ -346,8 +346,8 @@ struct Answer {
 
 using Message =
     std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress, Abandon,
-                 Outcome, GetRoutes, Offer, Grant, Values, Alive, Hello, Lead, GetEntries, Entries,
-                 Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart, NotHeld, Read,
-                 Answer, Probe, WhoLeads, Behind>;
+                 Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello, Lead, GetEntries,
+                 Entries, Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart,
+                 NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind>;
 
 }  // namespace quorra::wire

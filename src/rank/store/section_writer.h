@@ -2,15 +2,15 @@
 
 #include <vector>
 
-#include "rank/store/bundle.h"
+#include "rank/store/segment.h"
 
 namespace quorra {
 
-// Turns consecutive sections of a bundle into pieces. It checks and copies each while it is in the
+// Turns consecutive sections of a segment into pieces. It checks and copies each while it is in the
 // processor's cache. Long pieces are whole disk blocks, which are written without another copy.
 class SectionWriter {
  public:
-  // It fills `rows` of the bundle's table. `scratch` is its own until finish().
+  // It fills `rows` of the segment's table. `scratch` is its own until finish().
   SectionWriter(std::span<Section> rows, Bytes& scratch);
 
   // Append a section's contents to this, and then call end_section().

@@ -19,11 +19,11 @@ std::vector<ByteView> views_of(std::span<const Buffer> pieces) {
   return views;
 }
 
-Epoch epoch_of(const BundlePtr& checkpoint) { return checkpoint ? checkpoint->label().epoch : 0; }
+Epoch epoch_of(const SegmentPtr& checkpoint) { return checkpoint ? checkpoint->label().epoch : 0; }
 
-std::optional<BundleHeader> header_at(const File& file, uint64_t offset, uint64_t study_id) {
+std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64_t study_id) {
   try {
-    std::byte raw[BundleHeader::kBytes];
+    std::byte raw[SegmentHeader::kBytes];
     file.read(offset, raw);
     return parse_header(study_id, raw);
   } catch (const CorruptData&) {
@@ -33,11 +33,12 @@ std::optional<BundleHeader> header_at(const File& file, uint64_t offset, uint64_
 
 // The first offset from this one on at which a record might begin, or else the file's size.
 uint64_t find_record_mark(const File& file, uint64_t offset) {
-  const Bytes mark = encode(BundleKind::kRecord);
-  for (Bytes chunk; offset + mark.size() <= file.size(); offset += chunk.size() - mark.size() + 1) {
+  const Bytes update = encode(SegmentKind::kRecord);
+  for (Bytes chunk; offset + update.size() <= file.size();
+       offset += chunk.size() - update.size() + 1) {
     chunk.resize(std::min<uint64_t>(1 << 16, file.size() - offset));
     file.read(offset, chunk);
-    const size_t found = text_of(chunk).find(text_of(mark));
+    const size_t found = text_of(chunk).find(text_of(update));
     if (found != std::string_view::npos) return offset + found;
   }
   return file.size();
@@ -67,48 +68,49 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
 bool ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file) {
   bool any = false;
   for (uint64_t offset = 0; offset < file->size();) {
-    const std::optional<BundleHeader> header = header_at(*file, offset, volume_.study_id);
+    const std::optional<SegmentHeader> header = header_at(*file, offset, volume_.study_id);
     if (!header) {  // torn or damaged; later records may still be sound
       offset = find_record_mark(*file, offset + 1);
       continue;
     }
     if (header->total_bytes() > file->size() - offset) break;
-    auto bundle = std::make_shared<StoredBundle>(file, name, offset, *header, volume_.study_id);
-    offset += bundle->bytes();
-    if (header->label.shard != shard_ || header->sections != volume_.slabs || !bundle->verify()) {
+    auto segment = std::make_shared<StoredSegment>(file, name, offset, *header, volume_.study_id);
+    offset += segment->bytes();
+    if (header->label.shard != shard_ || header->sections != volume_.slabs || !segment->verify()) {
       ++volume_.damage_found;
       continue;
     }
-    index(file, std::move(bundle));
+    index(file, std::move(segment));
     any = true;
   }
   return any;
 }
 
-void ShardStore::index(const std::shared_ptr<File>& file, BundlePtr bundle) {
+void ShardStore::index(const std::shared_ptr<File>& file, SegmentPtr segment) {
   const std::lock_guard lock(mutex_);
-  StoredFile& stored = files_[bundle->file_name()];
+  StoredFile& stored = files_[segment->file_name()];
   stored.file = file;
-  stored.bytes += bundle->bytes();
-  stored.bundles.push_back(bundle);
-  const BundleLabel& label = bundle->label();
-  if (label.kind == BundleKind::kCheckpoint) {
-    checkpoints_.emplace(label.epoch, bundle);
+  stored.bytes += segment->bytes();
+  stored.segments.push_back(segment);
+  const SegmentLabel& label = segment->label();
+  if (label.kind == SegmentKind::kCheckpoint) {
+    checkpoints_.emplace(label.epoch, segment);
   } else {
-    records_.emplace(std::pair(label.epoch, label.proposal), bundle);
+    records_.emplace(std::pair(label.epoch, label.proposal), segment);
   }
 }
 
-BundlePtr ShardStore::checkpoint(const LedgerState& ledger, Epoch epoch) const {
+SegmentPtr ShardStore::checkpoint(const LedgerState& ledger, Epoch epoch) const {
   const std::lock_guard lock(mutex_);
   for (auto it = checkpoints_.upper_bound(epoch); it != checkpoints_.begin();) {
-    const BundlePtr& bundle = (--it)->second;
-    if (!bundle->damaged() && ledger.decided(it->first, bundle->label().proposal)) return bundle;
+    const SegmentPtr& segment = (--it)->second;
+    if (!segment->damaged() && ledger.appended(it->first, segment->label().proposal))
+      return segment;
   }
   return nullptr;
 }
 
-BundlePtr ShardStore::record(Epoch epoch, ProposalId proposal) const {
+SegmentPtr ShardStore::record(Epoch epoch, ProposalId proposal) const {
   const std::lock_guard lock(mutex_);
   for (auto [copy, end] = records_.equal_range({epoch, proposal}); copy != end; ++copy) {
     if (!copy->second->damaged()) return copy->second;
@@ -116,11 +118,11 @@ BundlePtr ShardStore::record(Epoch epoch, ProposalId proposal) const {
   return nullptr;
 }
 
-std::vector<BundlePtr> ShardStore::records(const LedgerState& ledger, Epoch after,
-                                           Epoch through) const {
-  std::vector<BundlePtr> chain;
+std::vector<SegmentPtr> ShardStore::records(const LedgerState& ledger, Epoch after,
+                                            Epoch through) const {
+  std::vector<SegmentPtr> chain;
   for (Epoch epoch = after + 1; epoch <= through; ++epoch) {
-    BundlePtr next = record(epoch, ledger.at(epoch).proposal);
+    SegmentPtr next = record(epoch, ledger.at(epoch).proposal);
     if (!next) break;
     chain.push_back(std::move(next));
   }
@@ -134,7 +136,7 @@ Epoch ShardStore::stored(const LedgerState& ledger) const {
   for (auto it = records_.lower_bound({last + 1, 0}); it != records_.end(); ++it) {
     const auto [epoch, proposal] = it->first;
     if (epoch > last + 1) break;
-    if (ledger.decided(epoch, proposal) && !it->second->damaged()) last = epoch;
+    if (ledger.appended(epoch, proposal) && !it->second->damaged()) last = epoch;
   }
   return last;
 }
@@ -181,10 +183,10 @@ std::vector<std::string> ShardStore::truncate(const LedgerState& ledger,
     }
   }
   kept[newest] = UINT32_MAX;
-  const auto needed = [&](const BundlePtr& bundle) {
-    const Epoch epoch = bundle->label().epoch;
-    if (bundle->damaged()) return false;
-    if (bundle->label().kind == BundleKind::kCheckpoint) {
+  const auto needed = [&](const SegmentPtr& segment) {
+    const Epoch epoch = segment->label().epoch;
+    if (segment->damaged()) return false;
+    if (segment->label().kind == SegmentKind::kCheckpoint) {
       return epoch > newest || kept.contains(epoch);
     }
     return std::ranges::any_of(
@@ -194,7 +196,7 @@ std::vector<std::string> ShardStore::truncate(const LedgerState& ledger,
   const std::lock_guard lock(mutex_);
   std::set<std::string> names;
   for (const auto& [name, stored] : files_) {
-    if (name != log_name_ && std::ranges::none_of(stored.bundles, needed)) names.insert(name);
+    if (name != log_name_ && std::ranges::none_of(stored.segments, needed)) names.insert(name);
   }
   if (names.empty()) return {};
   const auto goes = [&](const auto& entry) { return names.contains(entry.second->file_name()); };
@@ -208,7 +210,7 @@ std::string ShardStore::new_file_name(std::string_view kind) {
   return fmt::format("shard-{}-{}.{}", shard_, volume_.next_file++, kind);
 }
 
-void ShardStore::append(std::span<const BundleHeader> headers, std::span<const Buffer> pieces,
+void ShardStore::append(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces,
                         uint64_t file_limit) {
   const std::lock_guard writing(writing_);
   if (destroyed_) return;
@@ -223,8 +225,8 @@ void ShardStore::append(std::span<const BundleHeader> headers, std::span<const B
   uint64_t offset = log->size();
   log->append(views_of(pieces));
   log->sync();
-  for (const BundleHeader& header : headers) {
-    index(log, std::make_shared<StoredBundle>(log, log_name_, offset, header, volume_.study_id));
+  for (const SegmentHeader& header : headers) {
+    index(log, std::make_shared<StoredSegment>(log, log_name_, offset, header, volume_.study_id));
     offset += header.total_bytes();
     volume_.bytes_written += header.total_bytes();
   }
@@ -270,10 +272,10 @@ void ShardStore::scrub() {
       if (name == log_name_) log_.reset();
     }
     stored.file->drop_cache();
-    for (const BundlePtr& bundle : stored.bundles) {
+    for (const SegmentPtr& segment : stored.segments) {
       if (vanished) {
-        bundle->condemn();
-      } else if (!bundle->damaged() && !bundle->verify()) {
+        segment->condemn();
+      } else if (!segment->damaged() && !segment->verify()) {
         ++volume_.damage_found;
       }
     }

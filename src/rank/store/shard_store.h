@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "protocol/ledger/state.h"
-#include "rank/store/stored_bundle.h"
+#include "rank/store/stored_segment.h"
 
 namespace quorra {
 
@@ -26,12 +26,12 @@ struct Volume {
 
 // How to rebuild a shard at some epoch: a checkpoint (null at epoch 0), then records in order.
 struct Recipe {
-  BundlePtr checkpoint;
-  std::vector<BundlePtr> records;
+  SegmentPtr checkpoint;
+  std::vector<SegmentPtr> records;
 };
 
 // One shard's checkpoints and log. It keeps whatever it is given; only the ledger says which
-// bundles count. Thread-safe. The methods that take a ledger never block, and the rest do, and may
+// segments count. Thread-safe. The methods that take a ledger never block, and the rest do, and may
 // throw DiskError.
 class ShardStore {
  public:
@@ -45,26 +45,26 @@ class ShardStore {
   // Reads and checks every shard's files, and removes those with nothing sound in them.
   static std::map<ShardId, std::shared_ptr<ShardStore>> recover(Volume& volume);
 
-  // The last decided epoch that the files rebuild.
+  // The last appended epoch that the files rebuild.
   Epoch stored(const LedgerState& ledger) const;
   // The newest checkpoint at or before `epoch`, or null.
-  BundlePtr checkpoint(const LedgerState& ledger, Epoch epoch) const;
+  SegmentPtr checkpoint(const LedgerState& ledger, Epoch epoch) const;
   // The records of the epochs after `after`, as far as `through` or the first that is missing.
-  std::vector<BundlePtr> records(const LedgerState& ledger, Epoch after, Epoch through) const;
+  std::vector<SegmentPtr> records(const LedgerState& ledger, Epoch after, Epoch through) const;
   std::optional<Recipe> recipe(const LedgerState& ledger, Epoch epoch) const;
   // Forgets the files that neither the newest checkpoint's future nor the pins need, and returns
   // their names for removal. Pins are honoured in order, up to a bound.
   std::vector<std::string> truncate(const LedgerState& ledger, std::span<const Epoch> pins);
 
   // These three never block either.
-  BundlePtr record(Epoch epoch, ProposalId proposal) const;
+  SegmentPtr record(Epoch epoch, ProposalId proposal) const;
   uint64_t log_bytes_after(Epoch epoch) const;
   uint64_t total_bytes() const;
   size_t file_count() const;  // each is kept open
 
   // Appends whole records that this rank has made or verified, given in pieces, and syncs them.
   // A new log file is begun when the last has reached `file_limit` bytes.
-  void append(std::span<const BundleHeader> headers, std::span<const Buffer> pieces,
+  void append(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces,
               uint64_t file_limit);
   Draft begin_checkpoint();
   void extend(const Draft& draft, std::span<const Buffer> pieces);
@@ -78,14 +78,14 @@ class ShardStore {
  private:
   struct StoredFile {
     std::shared_ptr<File> file;
-    std::vector<BundlePtr> bundles;
+    std::vector<SegmentPtr> segments;
     uint64_t bytes = 0;
   };
 
   std::string new_file_name(std::string_view kind);
-  // Indexes the sound bundles in a synced file, and returns whether there were any.
+  // Indexes the sound segments in a synced file, and returns whether there were any.
   bool scan(const std::string& name, const std::shared_ptr<File>& file);
-  void index(const std::shared_ptr<File>& file, BundlePtr bundle);
+  void index(const std::shared_ptr<File>& file, SegmentPtr segment);
 
   Volume& volume_;
   const ShardId shard_;
@@ -97,9 +97,9 @@ class ShardStore {
   mutable std::mutex mutex_;
   std::string log_name_;  // the file being appended to, which is never truncated
   std::map<std::string, StoredFile> files_;
-  // A bundle may have been stored twice, and then either copy will do.
-  std::multimap<Epoch, BundlePtr> checkpoints_;
-  std::multimap<std::pair<Epoch, ProposalId>, BundlePtr> records_;
+  // A segment may have been stored twice, and then either copy will do.
+  std::multimap<Epoch, SegmentPtr> checkpoints_;
+  std::multimap<std::pair<Epoch, ProposalId>, SegmentPtr> records_;
 };
 
 }  // namespace quorra

@@ -17,7 +17,7 @@ using Kind = Distribution::Kind;
 constexpr double kLeastMass = 1e-9;
 const std::vector<std::string> kBuiltInPlaceholders = {"run", "attempt", "home"};
 
-Distribution read_distribution(StudySection section) {
+Distribution read_distribution(TomlTable section) {
   Distribution law;
   if (!section.has("distribution")) {
     section.refuse("distribution",
@@ -54,7 +54,7 @@ bool contains(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-void read_table(StudySection& design, const std::filesystem::path& table_copy, Study& study) {
+void read_table(TomlTable& design, const std::filesystem::path& table_copy, Study& study) {
   std::string name;
   design.get("table", name);
   const std::filesystem::path file = table_copy.empty() ? study.home / name : table_copy;
@@ -80,8 +80,8 @@ void read_table(StudySection& design, const std::filesystem::path& table_copy, S
 
 }  // namespace
 
-void read_design(StudySection design, StudySection parameters,
-                 const std::filesystem::path& table_copy, Study& study) {
+void read_design(TomlTable design, TomlTable parameters, const std::filesystem::path& table_copy,
+                 Study& study) {
   study.design.seed = study.estimator.seed;
   design.get_choice("sampling", study.design.sampling, {"monte-carlo", "latin-hypercube", "sobol"});
   if (design.has("table")) read_table(design, table_copy, study);
@@ -97,7 +97,7 @@ void read_design(StudySection design, StudySection parameters,
   }
 }
 
-void check_placeholders(const StudySection& runs, const Study& study) {
+void check_placeholders(const TomlTable& runs, const Study& study) {
   std::vector<std::string> known = draw_parameters(study.design, 0, 0).names;
   known.insert(known.end(), kBuiltInPlaceholders.begin(), kBuiltInPlaceholders.end());
   const auto check = [&](const std::string& key, const std::string& text) {

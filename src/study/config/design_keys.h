@@ -1,18 +1,18 @@
 // The keys of a study file that say what each run is given.
 #pragma once
 
-#include "study/config/section.h"
+#include "study/config/toml_table.h"
 #include "study/study.h"
 
 namespace quorra {
 
 // Reads [design] and [parameters] into a study that has its `home`, seed and [runs]. The table is
 // read from `table_copy`, if that is given, and not from where the file says.
-void read_design(StudySection design, StudySection parameters,
-                 const std::filesystem::path& table_copy, Study& study);
+void read_design(TomlTable design, TomlTable parameters, const std::filesystem::path& table_copy,
+                 Study& study);
 
 // Refuses an argument such as {inflw}, which would otherwise reach every solver as it is.
-void check_placeholders(const StudySection& runs, const Study& study);
+void check_placeholders(const TomlTable& runs, const Study& study);
 
 // Throws UserError unless each run of the study `before` keeps its parameters `after`.
 void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs);

@@ -8,7 +8,7 @@
 namespace quorra {
 namespace {
 
-void check_grid(const StudySection& section, const MeshSpec& grid, uint64_t cells) {
+void check_grid(const TomlTable& section, const MeshSpec& grid, uint64_t cells) {
   const size_t axes = grid.shape.size();
   if (axes < 1 || axes > 3) {
     section.refuse("shape",
@@ -31,7 +31,7 @@ void check_grid(const StudySection& section, const MeshSpec& grid, uint64_t cell
 
 }  // namespace
 
-MeshSpec read_mesh_table(StudySection section, const Study& study) {
+MeshSpec read_mesh_table(TomlTable section, const Study& study) {
   MeshSpec mesh;
   section.get("units", mesh.units);
   if (section.has("file")) {
@@ -51,7 +51,7 @@ MeshSpec read_mesh_table(StudySection section, const Study& study) {
   return mesh;
 }
 
-TimeSpec read_time_table(StudySection section) {
+TimeSpec read_time_table(TomlTable section) {
   TimeSpec time;
   section.get("start", time.start);
   section.get("step", time.step);

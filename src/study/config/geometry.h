@@ -1,13 +1,13 @@
 #pragma once
 
-#include "study/config/section.h"
+#include "study/config/toml_table.h"
 #include "study/study.h"
 
 namespace quorra {
 
 // The [mesh] table. Needs the study's cells and home.
-MeshSpec read_mesh_table(StudySection section, const Study& study);
+MeshSpec read_mesh_table(TomlTable section, const Study& study);
 // The [time] table.
-TimeSpec read_time_table(StudySection section);
+TimeSpec read_time_table(TomlTable section);
 
 }  // namespace quorra

@@ -10,7 +10,7 @@
 #include "platform/os/files.h"
 #include "study/config/design_keys.h"
 #include "study/config/geometry.h"
-#include "study/config/section.h"
+#include "study/config/toml_table.h"
 
 namespace quorra {
 namespace {
@@ -42,7 +42,7 @@ bool is_field_name(const std::string& name) {
          std::ranges::all_of(name, allowed);
 }
 
-std::vector<FieldSpec> read_fields(StudySection section) {
+std::vector<FieldSpec> read_fields(TomlTable section) {
   std::vector<FieldSpec> fields;
   const std::vector<std::string> names = section.keys();
   for (const std::string& name : names) {
@@ -61,7 +61,7 @@ std::vector<FieldSpec> read_fields(StudySection section) {
                                        "begin with {}.\n  Rename the field.",
                                        prefix));
     }
-    StudySection table = section.section(name);
+    TomlTable table = section.section(name);
     FieldSpec& field = fields.emplace_back(FieldSpec{.name = name});
     table.get("units", field.units);
     table.get_choice("precision", field.precision, {"float32", "float64"});
@@ -70,7 +70,7 @@ std::vector<FieldSpec> read_fields(StudySection section) {
   return fields;
 }
 
-void read_estimator(StudySection& top, EstimatorSpec& estimator) {
+void read_estimator(TomlTable& top, EstimatorSpec& estimator) {
   top.get_choice("estimator", estimator.kind, {"bracketed", "bracketed-wide", "compact"});
   top.get("seed", estimator.seed, 0, INT64_MAX);
   top.get("gauges", estimator.gauges);
@@ -88,7 +88,7 @@ void read_estimator(StudySection& top, EstimatorSpec& estimator) {
   sort_without_repeats(estimator.gauges);
 }
 
-SlurmSpec read_slurm(StudySection section) {
+SlurmSpec read_slurm(TomlTable section) {
   SlurmSpec slurm;
   section.get("options", slurm.options);
   section.get("poll_interval", slurm.poll_interval);
@@ -97,14 +97,14 @@ SlurmSpec read_slurm(StudySection section) {
   return slurm;
 }
 
-RunsSpec read_runs(StudySection section) {
+RunsSpec read_runs(TomlTable section) {
   RunsSpec runs{.concurrency = std::max(1u, std::thread::hardware_concurrency())};
   section.get("count", runs.count, 1, kMostRuns);
   section.get("concurrency", runs.concurrency, 1, kMostRuns);
   section.get("command", runs.command);
   section.get_choice("scheduler", runs.scheduler, {"local", "slurm"});
   runs.slurm = read_slurm(section.section("slurm"));
-  StudySection environment = section.section("environment");
+  TomlTable environment = section.section("environment");
   for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
   section.get("templates", runs.templates);
   section.get("links", runs.links);
@@ -118,7 +118,7 @@ RunsSpec read_runs(StudySection section) {
   return runs;
 }
 
-ServerSpec read_server(StudySection section) {
+ServerSpec read_server(TomlTable section) {
   ServerSpec server;
   section.get("ranks", server.ranks, 1, kMostRanks);
   server.replicas = std::min(server.replicas, server.ranks);
@@ -149,7 +149,7 @@ ServerSpec read_server(StudySection section) {
   return server;
 }
 
-void check_sizes(const StudySection& top, const Study& study) {
+void check_sizes(const TomlTable& top, const Study& study) {
   if (study.fields.empty() || study.fields.size() > kMostFields) {
     top.refuse("fields",
                fmt::format("must hold from 1 to {} tables, such as [fields.depth].", kMostFields));
@@ -186,19 +186,19 @@ toml::table parse_toml(const std::string& text, const std::string& file) {
 Study parse_study(const std::string& text, const std::string& file,
                   const std::filesystem::path& home, const std::filesystem::path& table_copy) {
   const toml::table table = parse_toml(text, file);
-  StudySection top(table, file);
+  TomlTable top(table, file);
   Study study{.home = home, .text = text};
   top.get("name", study.name);
   top.get("cells", study.cells, 1, kMostCells);
   top.get("steps", study.steps, 1, kMostSteps);
   read_estimator(top, study.estimator);
-  const StudySection mesh = top.section("mesh");
-  const StudySection time = top.section("time");
-  const StudySection fields = top.section("fields");
-  const StudySection runs = top.section("runs");
-  const StudySection design = top.section("design");
-  const StudySection parameters = top.section("parameters");
-  const StudySection server = top.section("server");
+  const TomlTable mesh = top.section("mesh");
+  const TomlTable time = top.section("time");
+  const TomlTable fields = top.section("fields");
+  const TomlTable runs = top.section("runs");
+  const TomlTable design = top.section("design");
+  const TomlTable parameters = top.section("parameters");
+  const TomlTable server = top.section("server");
   top.finish({"name", "cells", "steps"});
 
   study.fields = read_fields(fields);

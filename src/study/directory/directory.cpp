@@ -10,9 +10,9 @@
 #include <sstream>
 
 #include "platform/os/files.h"
+#include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
-#include "study/directory/witness.h"
 
 namespace quorra {
 namespace {
@@ -128,7 +128,7 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) 
   record_origin(path);
   if (!study.table_text.empty()) replace_file(path / "design.csv", study.table_text);
   replace_file(path / "study.toml", study.text);
-  FileWitness::begin(path);
+  FileHighWaterMark::begin(path);
   const Identity identity{.study_id = unguessable<uint64_t>(),
                           .name = study.name,
                           .layout = study.fresh_layout(),

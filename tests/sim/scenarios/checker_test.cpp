@@ -107,7 +107,7 @@ TEST(Checker, DestroyedRankThatOnlyEtcdCallsAVoterExcusesNoStop) {
   for (RankMachine& rank : study.ranks) study.fabric.isolate(rank.node().address());
   study.viewer.submit({Place{0, {spare.name()}}}, [](const auto&, auto&) {});
   EXPECT_FALSE(stop_is_excused(study));
-  ASSERT_TRUE(Autopsy(study, Autopsy::Scope::kPresent).ledger().decided().holds(spare.name(), 0));
+  ASSERT_TRUE(Autopsy(study, Autopsy::Scope::kPresent).ledger().appended().holds(spare.name(), 0));
   EXPECT_FALSE(Autopsy(study).votes(spare.name()));
 }
 

@@ -73,16 +73,16 @@ TEST(Commit, WaveOfRunsPassesThroughStagingForOne) {
   EXPECT_THAT(study.query().manifest, SizeIs(40));
 }
 
-TEST(Commit, PinnedRunIsNeverEvictedForOthers) {
+TEST(Commit, UnbufferedRunIsNeverEvictedForOthers) {
   SimulatedStudy study({.staged_runs = 2});
-  Solver& big = study.start_run(0, 2, {.pinned = true});
+  Solver& big = study.start_run(0, 2, {.unbuffered = true});
   study.complete_runs(1, 8);
   EXPECT_TRUE(study.finish(big).counted);
 }
 
-TEST(Commit, PinnedRunLostToAServerIsRunAgainWithoutAStrike) {
+TEST(Commit, UnbufferedRunLostToAServerIsRunAgainAtNoCost) {
   SimulatedStudy study({.steps = 6});
-  Solver& big = study.start_run(0, 5, {.pinned = true});
+  Solver& big = study.start_run(0, 5, {.unbuffered = true});
   study.ranks[0].start();
   EXPECT_FALSE(study.finish(big).counted);
   study.submit({},
@@ -135,16 +135,16 @@ TEST(Reading, SnapshotInUseIsNotDisplacedByNewerOnesThatAreIdle) {
 TEST(Reading, PinnedEpochOutlivesCheckpointsUntilThePinEnds) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   study.complete_runs(0, 3);
-  const View pinned = study.try_view(5s, 60s).value();
-  const Snapshot before = study.try_read(pinned).value();
+  const View unbuffered = study.try_view(5s, 60s).value();
+  const Snapshot before = study.try_read(unbuffered).value();
 
   for (RunId run = 3; run < 40; ++run) {
     study.complete_runs(run, run + 1);
     study.world.run_for(500ms);
   }
-  EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
+  EXPECT_EQ(study.try_read(unbuffered).value().maps, before.maps);
   study.world.run_for(60s);
-  EXPECT_FALSE(study.try_read(pinned));
+  EXPECT_FALSE(study.try_read(unbuffered));
 }
 
 }  // namespace

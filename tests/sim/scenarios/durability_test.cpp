@@ -20,8 +20,8 @@ void lose_disk(SimulatedStudy& study, size_t rank, const SimulatedDisk::Image& l
 void await_preparation(SimulatedStudy& study, const RankMachine& rank) {
   bool prepared = false;
   const auto checker = study.fabric.on_send;
-  study.fabric.on_send = [&](const Node& from, const Address& to, ByteView head, auto& bulk) {
-    checker(from, to, head, bulk);
+  study.fabric.on_send = [&](const Node& from, const Address& to, ByteView head, auto& payload) {
+    checker(from, to, head, payload);
     if (&from != &rank.node()) return;
     const auto message = decode<wire::Message>(head);
     const auto* report = std::get_if<wire::Report>(&message);
@@ -338,7 +338,7 @@ TEST(Refusal, NamesTheShardsAndDirectoriesOfTooManyLostCopies) {
   study.complete_runs(4, 5);
 }
 
-TEST(Refusal, WitnessExposesAClusterWhoseEveryDiskWentBack) {
+TEST(Refusal, HighWaterMarkExposesAClusterWhoseEveryDiskWentBack) {
   SimulatedStudy study({.ranks = 2});
   study.complete_runs(0, 2);
   const SimulatedDisk::Image old[] = {study.ranks[0].disk().image(), study.ranks[1].disk().image()};

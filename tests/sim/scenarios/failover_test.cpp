@@ -169,7 +169,7 @@ TEST(Leadership, SolverCutOffWhileTheStudyIsOutOfOrderIsNotFenced) {
 TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
   SimulatedStudy study({});
   study.etcd.most_values_read = 1100;
-  for (int entry = 0; entry < 2100; ++entry) study.submit({Pardon{}});
+  for (int entry = 0; entry < 2100; ++entry) study.submit({ResetFailures{}});
   study.complete_runs(0, 1);
 
   study.leader()->node().kill();
@@ -179,7 +179,7 @@ TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
 
 TEST(Leadership, StandbyHasReadMostOfALongLedgerBeforeItTakesOver) {
   SimulatedStudy study({});
-  for (int entry = 0; entry < 2100; ++entry) study.submit({Pardon{}});
+  for (int entry = 0; entry < 2100; ++entry) study.submit({ResetFailures{}});
   study.world.run_for(10s);
 
   study.etcd.values_read = 0;

@@ -1,7 +1,7 @@
 // However short memory is, admitted runs finish, and nobody starves.
 #include <gmock/gmock.h>
 
-#include "rank/store/bundle.h"
+#include "rank/store/segment.h"
 #include "sim/simulated_study.h"
 #include "study/descriptors.h"
 
@@ -15,11 +15,11 @@ using testing::HasSubstr;
 using testing::Le;
 using testing::SizeIs;
 
-TEST(Overload, PinnedRunThatFailoversLeaveNoRoomForIsRunAgainWithoutAStrike) {
+TEST(Overload, UnbufferedRunThatFailoversLeaveNoRoomForIsRunAgainAtNoCost) {
   SimulatedStudy study({.ranks = 6, .steps = 6, .staged_runs = 4});
   study.complete_runs(2, 3);
-  Solver& first = study.start_run(0, 0, {.pinned = true});
-  Solver& second = study.start_run(1, 0, {.pinned = true});
+  Solver& first = study.start_run(0, 0, {.unbuffered = true});
+  Solver& second = study.start_run(1, 0, {.unbuffered = true});
   for (size_t rank = 2; rank < 6; ++rank) {  // the last two have three times the share: one slot
     study.ranks[rank].destroy();
     study.world.run_for(20s);
@@ -29,7 +29,7 @@ TEST(Overload, PinnedRunThatFailoversLeaveNoRoomForIsRunAgainWithoutAStrike) {
   study.submit({},
                [](const LedgerState& ledger) { EXPECT_FALSE(ledger.attempts_at(1)[0].counts); });
   EXPECT_TRUE(study.finish(first).counted);
-  EXPECT_TRUE(study.finish(study.launch(1, {.pinned = true})).counted);
+  EXPECT_TRUE(study.finish(study.launch(1, {.unbuffered = true})).counted);
 }
 
 // Returns the most links from solvers that any rank had meanwhile.
@@ -96,9 +96,9 @@ TEST(Overload, SolversThatTheLeaderHasNoDescriptorsForCallAgainLater) {
   finish_all(study);
 }
 
-TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAPinnedOne) {
+TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAnUnbufferedOne) {
   SimulatedStudy study({.steps = 6, .staged_runs = 1, .step_timeout = 80s});
-  Solver& big = study.start_run(0, 0, {.pinned = true, .step_time = 30s});
+  Solver& big = study.start_run(0, 0, {.unbuffered = true, .step_time = 30s});
   big.go_on();
   Solver& small = study.launch(1);
   study.await(
@@ -107,10 +107,10 @@ TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAPinnedOne) {
   EXPECT_TRUE(small.counted()) << small.outcome()->reason;
 }
 
-TEST(Overload, PinnedRunsTakeTurnsWithOthersAtASingleSlot) {
+TEST(Overload, UnbufferedRunsTakeTurnsWithOthersAtASingleSlot) {
   SimulatedStudy study({.runs = 50, .staged_runs = 1});
-  Solver& holder = study.start_run(0, 1, {.pinned = true});
-  for (RunId run = 1; run < 20; ++run) study.launch(run, {.pinned = true});
+  Solver& holder = study.start_run(0, 1, {.unbuffered = true});
+  for (RunId run = 1; run < 20; ++run) study.launch(run, {.unbuffered = true});
   for (RunId run = 20; run < 50; ++run) study.launch(run);
   study.world.run_for(10s);
 
@@ -143,10 +143,10 @@ class ShortOfRecordMemory : public testing::Test {
   ShortOfRecordMemory() {
     study.fabric.on_send = [this, checker = study.fabric.on_send](const Node& from,
                                                                   const Address& to, ByteView head,
-                                                                  const Buffer& bulk) {
-      checker(from, to, head, bulk);
+                                                                  const Buffer& payload) {
+      checker(from, to, head, payload);
       if (!std::holds_alternative<wire::Record>(decode<wire::Message>(head))) return;
-      largest = std::max(largest, parse_header(kStudyId, bulk.view()).payload_bytes);
+      largest = std::max(largest, parse_header(kStudyId, payload.view()).payload_bytes);
     };
   }
 

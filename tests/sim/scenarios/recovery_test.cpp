@@ -42,11 +42,11 @@ struct Moving : testing::Test {
   }
 
   // Until the rank is the primary of that many shards. It must never be called slow meanwhile.
-  void await_share(const RankMachine& rank, uint32_t primaries, Duration patience) {
+  void await_share(const RankMachine& rank, uint32_t primaries, Duration timeout) {
     study.await(
         "a share for " + rank.name(),
         [&] { return is_slow(study, rank) || health_of(study, rank).primaries >= primaries; },
-        patience);
+        timeout);
     EXPECT_FALSE(is_slow(study, rank));
   }
 
@@ -84,12 +84,12 @@ TEST_F(Moving, MoveThatMakesProgressMayTakeAsLongAsItNeeds) {
 }
 
 TEST_F(Moving, PinnedEpochCanStillBeReadWhereItWas) {
-  const View pinned = study.try_view(5s, 60s).value();
-  const Snapshot before = study.try_read(pinned).value();
+  const View unbuffered = study.try_view(5s, 60s).value();
+  const Snapshot before = study.try_read(unbuffered).value();
   study.complete_runs(kRuns, kRuns + 40);
   for (int added = 0; added < 9; ++added) study.add_rank();
   study.world.run_for(30s);
-  EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
+  EXPECT_EQ(study.try_read(unbuffered).value().maps, before.maps);
   study.await_rest();
 }
 
@@ -121,11 +121,11 @@ TEST_F(Moving, WhatWasLoadedForAQuietRankIsKeptUntilItIsDown) {
   study.world.run_for(2s);
   int orders_withdrawn = 0;
   study.fabric.on_send = [&, next = study.fabric.on_send](const Node& from, const std::string& to,
-                                                          ByteView head, const Buffer& bulk) {
+                                                          ByteView head, const Buffer& payload) {
     const auto message = decode<wire::Message>(head);
     const auto* directive = std::get_if<wire::Directive>(&message);
     orders_withdrawn += directive && to != victim.address() && directive->copies.empty();
-    next(from, to, head, bulk);
+    next(from, to, head, payload);
   };
   victim.kill();
   study.world.run_for(900ms);

@@ -33,12 +33,12 @@ std::vector<Bytes> history(const Sketch<Real>& sketch, const Runs<Real>& all) {
     sketch.replay({kSlab, done, runs, state.data(), replayed.data()}, {{{runs, codes}}});
     state = folded;
 
-    std::vector<Probe<Real>> probes;
-    for (const Statistic& statistic : kStatistics) probes.emplace_back(statistic, done + runs);
-    std::vector<TileReading<Real>> readings(tiles_in(kSlab) * probes.size());
+    std::vector<StatisticPlan<Real>> plans;
+    for (const Statistic& statistic : kStatistics) plans.emplace_back(statistic, done + runs);
+    std::vector<TileReading<Real>> readings(tiles_in(kSlab) * plans.size());
     for (size_t tile = 0; tile < tiles_in(kSlab); ++tile) {
-      sketch.read(state.data() + tile * tile_bytes, done + runs, probes,
-                  &readings[tile * probes.size()]);
+      sketch.read(state.data() + tile * tile_bytes, done + runs, plans,
+                  &readings[tile * plans.size()]);
     }
     for (const ByteView bytes :
          {folded.view(), ByteView(codes), replayed.view(), std::as_bytes(std::span(readings))}) {

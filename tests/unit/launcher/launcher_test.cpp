@@ -69,7 +69,7 @@ TEST(Launcher, AttemptsLostToAStopACrashOrAnOutageDoNotCount) {
   study.run_for(10min);
   study.down = false;
   EXPECT_EQ(outcome_of(study), Outcome::kComplete);
-  EXPECT_EQ(study.strikes(), 0);
+  EXPECT_EQ(study.failed_attempts(), 0);
 }
 
 TEST(Launcher, APreemptedAttemptDoesNotCountEvenIfTheServersNoticedFirst) {
@@ -80,7 +80,7 @@ TEST(Launcher, APreemptedAttemptDoesNotCountEvenIfTheServersNoticedFirst) {
   study.preempt({0, 1});
   study.preempt({1, 1});
   EXPECT_EQ(outcome_of(study), Outcome::kComplete);
-  EXPECT_EQ(study.strikes(), 0);
+  EXPECT_EQ(study.failed_attempts(), 0);
 }
 
 TEST(Launcher, HungSolversAreEndedBeforeAttachingAndAfterFinishing) {
@@ -116,7 +116,7 @@ TEST(Launcher, FollowsPausesConcurrencyExtensionsAndRetries) {
   EXPECT_TRUE(study.started.empty());
   study.submit(Settings{200, 9, 1});
   while (study.ledger.state_of(5) != RunState::kFailed) ASSERT_FALSE(study.run_for(100ms));
-  study.submit(Pardon{5});
+  study.submit(ResetFailures{5});
   EXPECT_EQ(outcome_of(study), Outcome::kComplete);
   EXPECT_EQ(study.committed(), 200);
   EXPECT_EQ(study.most_jobs, 9);

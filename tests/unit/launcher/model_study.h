@@ -43,7 +43,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   size_t jobs() const { return jobs_.size(); }
   size_t committed() const { return ledger.manifest(ledger.epoch()).size(); }
   double seconds() const { return std::chrono::duration<double>(now_ - kStart).count(); }
-  size_t strikes() const {
+  size_t failed_attempts() const {
     return std::ranges::count_if(ledger.ended(), [this](const auto& ended) {
       return ledger.attempts_at(ended.first)[ended.second - 1].counts;
     });
@@ -132,11 +132,11 @@ class ModelStudy : Servers, Scheduler, Workspace {
     require_servers();
     for (const Fence& fence : fences) {
       submit(fence);
-      if (!fence.counts) submit(Pardon{fence.run, fence.attempt});
+      if (!fence.counts) submit(ResetFailures{fence.run, fence.attempt});
     }
   }
-  void pardon(const std::vector<RunId>& runs) override {
-    for (RunId run : runs) submit(Pardon{run});
+  void reset_failures(const std::vector<RunId>& runs) override {
+    for (RunId run : runs) submit(ResetFailures{run});
   }
 
   size_t room() const override { return SIZE_MAX; }

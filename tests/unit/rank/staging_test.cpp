@@ -35,9 +35,9 @@ TEST_F(StagingTest, RunningAttemptsLeaveRoomForOneThatSeals) {
 TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEviction) {
   staging.allot({1, 2}, {.sealed = {1}});
   for (uint32_t slab = 0; slab < 2; ++slab) {
-    const Buffer bulk = Buffer::allocate(4 * layout.cells);
-    for (size_t i = 0; i < bulk.size(); ++i) bulk.data()[i] = std::byte(10 * slab + i / 64);
-    staging.receive(1, {{0, 4}, slab, slab}, bulk);
+    const Buffer payload = Buffer::allocate(4 * layout.cells);
+    for (size_t i = 0; i < payload.size(); ++i) payload.data()[i] = std::byte(10 * slab + i / 64);
+    staging.receive(1, {{0, 4}, slab, slab}, payload);
   }
   staging.allot({0, 2}, {.sealed = {1}});
   EXPECT_FALSE(staging.whole(1));
@@ -54,11 +54,11 @@ TEST_F(StagingTest, TheFirstSealedAttemptsEvictTheYoungestButNeverTheProposal) {
   EXPECT_THAT(tenants(), ElementsAre(1, 3, 7, 8));
 }
 
-TEST_F(StagingTest, FoldedAttemptsMakeWayOnlyForSealedOnesAndNeverIfPinned) {
+TEST_F(StagingTest, FoldedAttemptsMakeWayOnlyForSealedOnesAndNeverIfUnbuffered) {
   staging.allot({0, 1}, {.sealed = {1, 2, 3, 4}});
   staging.allot({0, 1}, {.streaming = {5, 6}, .folded = {1, 2, 3, 4}});
   EXPECT_THAT(tenants(), ElementsAre(1, 2, 3, 4));
-  staging.allot({0, 1}, {.pinned = {4}, .sealed = {5, 6, 7, 8}, .folded = {1, 2, 3, 4}});
+  staging.allot({0, 1}, {.unbuffered = {4}, .sealed = {5, 6, 7, 8}, .folded = {1, 2, 3, 4}});
   EXPECT_THAT(tenants(), ElementsAre(4, 5, 6, 7));
 }
 

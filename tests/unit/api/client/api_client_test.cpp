@@ -78,7 +78,7 @@ TEST(ApiClient, RefusesAnAnswerThatIsOutOfRange) {
               ThrowsMessage<ApiError>(HasSubstr("'shards' is not a whole number within range")));
 }
 
-TEST(ApiClient, InAHurryGivesUpOnAFrozenLeaderWhateverItsPatience) {
+TEST(ApiClient, InAHurryGivesUpOnAFrozenLeaderWhateverItsTimeout) {
   const FakeCoordinator frozen(kOurs, std::nullopt);
   EXPECT_THROW(ApiClient(access_to({frozen.url()}), 24h, [] { return true; }).get("/v1/status"),
                ApiError);

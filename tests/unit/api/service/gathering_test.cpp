@@ -44,9 +44,9 @@ struct FakeRank {
 };
 
 // Its body starts with each shard's digit.
-class DigitInquiry : public Inquiry {
+class DigitQuery : public Query {
  public:
-  explicit DigitInquiry(size_t bytes) : text_(bytes, '.') {}
+  explicit DigitQuery(size_t bytes) : text_(bytes, '.') {}
   size_t memory(const Snapshot&) const override { return text_.size(); }
   std::vector<wire::Read> plan(const Snapshot&) override {
     return {{.shard = 0, .steps = {0}}, {.shard = 1, .steps = {0}}};
@@ -65,17 +65,17 @@ struct Gathering : testing::Test {
 
   void ask(const std::string& question = "map", size_t bytes = 2) {
     answers.get(
-        question, {.epoch = newest, .recent = true}, std::make_unique<DigitInquiry>(bytes),
+        question, {.epoch = newest, .recent = true}, std::make_unique<DigitQuery>(bytes),
         [this](const http::Response& response) { responses.push_back(response); },
-        [=, this] { gateway.after(1ms, [=, this] { ask(question, bytes); }); });
+        [=, this] { context.after(1ms, [=, this] { ask(question, bytes); }); });
   }
   // Each one's body, or else its status.
   std::vector<std::string> outcomes_after(Duration time) {
     world.run_for(time);
     std::vector<std::string> outcomes;
     for (const http::Response& one : responses) {
-      outcomes.emplace_back(one.bulk ? text_of(one.bulk->view()).substr(0, 2)
-                                     : std::to_string(one.status));
+      outcomes.emplace_back(one.payload ? text_of(one.payload->view()).substr(0, 2)
+                                        : std::to_string(one.status));
     }
     return outcomes;
   }
@@ -85,13 +85,13 @@ struct Gathering : testing::Test {
 
   simulated::World world{1};
   simulated::Fabric fabric{world};
-  Node gateway{fabric, "gateway"};
+  Node context{fabric, "gateway"};
   FakeRank a{fabric, "a"}, b{fabric, "b"}, c{fabric, "c"};
   std::shared_ptr<Placement> placement{new Placement{1, {{"a", "b"}, {"b", "a"}}}};
-  Gatherer gatherer{gateway, gateway, [this] { gatherer.learn(placement); }};
+  Gatherer gatherer{context, context, [this] { gatherer.learn(placement); }};
   Epoch newest = 1;
   Task reclaim = [] {};
-  Answers answers{gateway, gatherer, kBudget, [this] { reclaim(); }};
+  Answers answers{context, gatherer, kBudget, [this] { reclaim(); }};
   std::vector<http::Response> responses;
 };
 
@@ -145,7 +145,7 @@ TEST_F(Gathering, RequestOutlastsAFailover) {
   a.node.kill();
   b.status = Status::kUnavailable;
   ask();
-  world.run_for(Gatherer::kPatience / 2);
+  world.run_for(Gatherer::kTimeout / 2);
   move_every_shard_to_c();
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
 }
@@ -154,7 +154,7 @@ TEST_F(Gathering, ShardWithNoCopyGivesNoPartOfTheMap) {
   gatherer.learn(std::make_shared<Placement>(Placement{2, {{"a"}, {"b"}}}));
   b.node.kill();
   ask();
-  ASSERT_THAT(outcomes_after(Gatherer::kPatience + 1s), ElementsAre("503"));
+  ASSERT_THAT(outcomes_after(Gatherer::kTimeout + 1s), ElementsAre("503"));
   EXPECT_THAT(responses[0].text, HasSubstr("shard 1"));
 }
 

@@ -14,8 +14,8 @@ class FakeServer {
   FakeServer(simulated::Fabric& fabric, const Address& address) : node(fabric, address) {
     node.listen([this](std::unique_ptr<Link> link) {
       const int id = ++links;
-      const auto hear = [this, id](wire::Message& message, Buffer bulk) {
-        heard_.emplace_back(message, bulk);
+      const auto hear = [this, id](wire::Message& message, Buffer payload) {
+        heard_.emplace_back(message, payload);
         if (answer) channels_.at(id).send(*answer);
       };
       const auto forget = [this, id](const std::string&) { channels_.erase(id); };
@@ -32,8 +32,8 @@ class FakeServer {
   template <class Kind>
   std::vector<std::pair<Kind, Buffer>> take() {
     std::vector<std::pair<Kind, Buffer>> taken;
-    for (auto& [message, bulk] : std::exchange(heard_, {})) {
-      if (auto* wanted = std::get_if<Kind>(&message)) taken.emplace_back(*wanted, bulk);
+    for (auto& [message, payload] : std::exchange(heard_, {})) {
+      if (auto* wanted = std::get_if<Kind>(&message)) taken.emplace_back(*wanted, payload);
     }
     return taken;
   }

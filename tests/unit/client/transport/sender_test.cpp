@@ -39,11 +39,11 @@ struct Sending : testing::Test {
   std::vector<std::string> frames(FakeServer& rank) {
     world.run_for(1s);
     std::vector<std::string> found;
-    for (const auto& [values, bulk] : rank.take<wire::Values>()) {
-      EXPECT_EQ(bulk.size(), (values.shards.end - values.shards.first) * kShardBytes);
+    for (const auto& [values, payload] : rank.take<wire::Values>()) {
+      EXPECT_EQ(payload.size(), (values.shards.end - values.shards.first) * kShardBytes);
       found.push_back(fmt::format("{}:{}-{}", values.sequence,
-                                  static_cast<int>(bulk.view().front()),
-                                  static_cast<int>(bulk.view().back())));
+                                  static_cast<int>(payload.view().front()),
+                                  static_cast<int>(payload.view().back())));
     }
     return found;
   }
@@ -115,7 +115,7 @@ TEST_F(Sending, OnlyNewerRoutesFromARankAreFollowed) {
   EXPECT_EQ(heir.links, 0);
   left.say(wire::Routes{2, {{{0, 8}, "heir"}}});
   world.run_for(1s);
-  EXPECT_THAT(heir.take<wire::Offer>(), SizeIs(1));
+  EXPECT_THAT(heir.take<wire::OpenStream>(), SizeIs(1));
   EXPECT_EQ(leader.links, 0);
 }
 
@@ -124,11 +124,11 @@ TEST_F(Sending, BrokenOrSenselessLinkIsRedialled) {
   left.hang_up();
   right.say(wire::Grant{{{7, 0}}});
   world.run_for(1s);
-  EXPECT_THAT(left.take<wire::Offer>(), SizeIs(2));
-  EXPECT_THAT(right.take<wire::Offer>(), SizeIs(2));
+  EXPECT_THAT(left.take<wire::OpenStream>(), SizeIs(2));
+  EXPECT_THAT(right.take<wire::OpenStream>(), SizeIs(2));
 }
 
-TEST_F(Sending, PinnedRunDropsOnlyWhatAllHaveAndGivesUpBlamelessIfThatIsLost) {
+TEST_F(Sending, UnbufferedRunDropsOnlyWhatAllHaveAndGivesUpBlamelessIfThatIsLost) {
   start(4 * kShardBytes);
   left.say(wire::Grant{{{2, 0}, {3, 0}}});
   add({1, 2, 3});

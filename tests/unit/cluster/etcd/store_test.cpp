@@ -6,17 +6,17 @@
 #include <sstream>
 
 #include "cluster/etcd/child_process.h"
-#include "platform/etcd/gateway.h"
+#include "platform/etcd/client.h"
 #include "platform/os/address.h"
 #include "platform/os/certificates.h"
-#include "unit/cluster/etcd/keepers.h"
+#include "unit/cluster/etcd/managers.h"
 
 namespace quorra {
 namespace {
 
 using namespace std::string_literals;
 
-class EtcdStore : public Keepers {
+class EtcdStore : public Managers {
  protected:
   void SetUp() override {
     start("a");
@@ -25,7 +25,7 @@ class EtcdStore : public Keepers {
 
   // The value of one of the member's flags.
   std::string flag(const std::string& name) {
-    std::ifstream words(fmt::format("/proc/{}/cmdline", keeper("a").member_pid()));
+    std::ifstream words(fmt::format("/proc/{}/cmdline", manager("a").member_pid()));
     for (std::string word; std::getline(words, word, '\0');) {
       if (word.starts_with(name + "=")) return word.substr(name.size() + 1);
     }
@@ -107,7 +107,7 @@ TEST_F(EtcdStore, CanBeReachedAsAnExternalOneWithCertificatesFromFiles) {
   EXPECT_THROW(with("/no/such/file"), UserError);
 }
 
-using ExternalStore = Keepers;
+using ExternalStore = Managers;
 
 TEST_F(ExternalStore, LogsInAndKeepsStudiesApart) {
   HostPort client{"127.0.0.1"}, peer{"127.0.0.1"};
@@ -124,7 +124,7 @@ TEST_F(ExternalStore, LogsInAndKeepsStudiesApart) {
     return EtcdOptions{{study}, [&] { return std::vector{"nonsense"s, url}; }, external};
   };
   everything(make_etcd_store(loop, options("one", {})).get());
-  Gateway admin(loop, options("", {}));
+  EtcdClient admin(loop, options("", {}));
   const auto administer = [&](const std::string& method, Json body) {
     std::optional<bool> done;
     admin.call(

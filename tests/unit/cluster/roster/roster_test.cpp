@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/roster/staffing.h"
+#include "cluster/roster/assignment.h"
 #include "unit/scratch.h"
 
 namespace quorra {
@@ -11,78 +11,78 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::UnorderedElementsAre;
 
-class Roster : public ::testing::Test {
+class RosterTest : public ::testing::Test {
  protected:
-  void add_host(const Site& site) {
-    settle(roster_, site);
+  void add_host(const HostConfig& host_config) {
+    settle(roster_, host_config);
     for (const Role role : {Role::kRank, Role::kCoordinator, Role::kEtcd}) {
-      add_node(roster_, role, site, true);
+      add_node(roster_, role, host_config, true);
     }
   }
 
-  std::vector<std::string> hosts_on_duty(Role role) {
+  std::vector<std::string> wanted_hosts(Role role) {
     std::vector<std::string> hosts;
-    for (const Duty& duty : roster_.on_duty(study_.server)) {
-      if (duty.role == role) hosts.push_back(duty.site.host);
+    for (const NodeSpec& spec : roster_.wanted_nodes(study_.server)) {
+      if (spec.role == role) hosts.push_back(spec.host_config.host);
     }
     return hosts;
   }
 
   ScratchDirectory scratch_;
   Study study_{.name = "dam", .cells = 100, .steps = 3, .fields = {{"depth"}}};
-  StudyRoster roster_{StudyDirectory::create(scratch_.path / "study", study_)};
+  Roster roster_{StudyDirectory::create(scratch_.path / "study", study_)};
 };
 
-TEST_F(Roster, EtcdGetsThreeMembersOnThreeHostsAndNoMore) {
+TEST_F(RosterTest, EtcdGetsThreeMembersOnThreeHostsAndNoMore) {
   add_host({"a"});
   add_node(roster_, Role::kEtcd, {"a"}, false);
   add_host({"b"});
-  EXPECT_THAT(hosts_on_duty(Role::kEtcd), ElementsAre("a"));
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a"));
   add_host({"c"});
   add_host({"d"});
-  EXPECT_THAT(hosts_on_duty(Role::kEtcd), ElementsAre("a", "b", "c"));
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "b", "c"));
 
-  Duty leaving = *roster_.duty("etcd-b-0");
-  leaving.state = Duty::State::kRetired;
+  NodeSpec leaving = *roster_.spec("etcd-b-0");
+  leaving.state = NodeSpec::State::kRetired;
   roster_.set(leaving);
-  EXPECT_THAT(hosts_on_duty(Role::kEtcd), ElementsAre("a", "c", "d"));
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "c", "d"));
 }
 
-TEST_F(Roster, FixedPortsDoNotOverlap) {
+TEST_F(RosterTest, FixedPortsDoNotOverlap) {
   add_host({.host = "a", .base_port = 7000});
   add_node(roster_, Role::kRank, {.host = "a", .base_port = 7000}, false);
   std::vector<int> ports;
-  for (const Duty& duty : roster_.duties()) ports.push_back(duty.port);
+  for (const NodeSpec& spec : roster_.specs()) ports.push_back(spec.port);
   EXPECT_THAT(ports, ElementsAre(7000, 7001, 7002, 7004, 7007));
 }
 
-TEST_F(Roster, OnlyStoppedHostsWhoseDataIsInReachLoseTheirRanks) {
+TEST_F(RosterTest, OnlyStoppedHostsWhoseDataIsInReachLoseTheirRanks) {
   add_host({"stopped"});
   add_host({"answering"});
   add_host({.host = "own-disk", .data_dir = "/nowhere"});
   adopt_abandoned_nodes(roster_, {{"new"}}, {"answering"});
-  EXPECT_THAT(hosts_on_duty(Role::kRank), UnorderedElementsAre("new", "answering", "own-disk"));
+  EXPECT_THAT(wanted_hosts(Role::kRank), UnorderedElementsAre("new", "answering", "own-disk"));
 }
 
-TEST(NoticeBoard, CopiesAgreeWhateverTheOrderOfMerging) {
+TEST(ReplicatedMap, CopiesAgreeWhateverTheOrderOfMerging) {
   const ScratchDirectory scratch;
-  NoticeBoard first(scratch.path / "1"), second(scratch.path / "2");
-  const Notice old{"key", 1, "old"}, rival{"key", 2, "a"}, winner{"key", 2, "b"};
+  ReplicatedMap first(scratch.path / "1"), second(scratch.path / "2");
+  const MapItem old{"key", 1, "old"}, rival{"key", 2, "a"}, winner{"key", 2, "b"};
   first.merge({old, rival, winner});
   second.merge({winner, rival, old});
-  EXPECT_EQ(NoticeBoard(scratch.path / "1").notices().at("key").text, "b");
-  EXPECT_EQ(NoticeBoard(scratch.path / "2").notices().at("key").text, "b");
+  EXPECT_EQ(ReplicatedMap(scratch.path / "1").items().at("key").text, "b");
+  EXPECT_EQ(ReplicatedMap(scratch.path / "2").items().at("key").text, "b");
 }
 
-TEST(NoticeBoard, APostWinsOverAHostWhoseClockIsAhead) {
+TEST(ReplicatedMap, APostWinsOverAHostWhoseClockIsAhead) {
   const ScratchDirectory scratch;
-  NoticeBoard board(scratch.path);
-  const Notice from_the_future{"key", UINT64_MAX / 2, "theirs"};
-  board.merge({from_the_future});
-  board.post("key", "ours");
-  board.merge({from_the_future});
-  EXPECT_EQ(board.notices().at("key").text, "ours");
-  EXPECT_THROW(board.merge({{"../secret", 1, ""}}), CorruptData);
+  ReplicatedMap map(scratch.path);
+  const MapItem from_the_future{"key", UINT64_MAX / 2, "theirs"};
+  map.merge({from_the_future});
+  map.post("key", "ours");
+  map.merge({from_the_future});
+  EXPECT_EQ(map.items().at("key").text, "ours");
+  EXPECT_THROW(map.merge({{"../secret", 1, ""}}), CorruptData);
 }
 
 }  // namespace

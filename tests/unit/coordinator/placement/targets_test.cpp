@@ -11,7 +11,7 @@ class TargetsTest : public testing::Test {
  protected:
   void add(const RankName& name, const std::string& host) {
     ranks[name].host = host;
-    ledger.apply({1, {Enlist{{.name = name, .address = name, .host = host}}}});
+    ledger.apply({1, {Register{{.name = name, .address = name, .host = host}}}});
   }
   void found(uint32_t count, uint32_t hosts) {
     for (uint32_t i = 0; i < count; ++i)

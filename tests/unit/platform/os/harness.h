@@ -12,8 +12,8 @@ namespace quorra {
 
 // Runs the loop until `done`. False if that takes so long that it will surely never happen.
 [[nodiscard]] inline bool run_until(OsLoop& loop, const std::function<bool()>& done,
-                                    Duration patience = 90s) {
-  const Time deadline = loop.now() + patience;
+                                    Duration timeout = 90s) {
+  const Time deadline = loop.now() + timeout;
   while (!done()) {
     if (loop.now() > deadline) return false;
     loop.after(2ms, [&loop] { loop.stop(); });

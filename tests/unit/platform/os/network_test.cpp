@@ -21,8 +21,8 @@ using testing::StartsWith;
 
 struct End {
   explicit End(std::unique_ptr<Link> made) : link(std::move(made)) {
-    link->start({[this](ByteView head, Buffer bulk) {
-                   frames.push_back({Bytes(head.begin(), head.end()), bulk});
+    link->start({[this](ByteView head, Buffer payload) {
+                   frames.push_back({Bytes(head.begin(), head.end()), payload});
                  },
                  [this](const std::string& why) { closed += why; }, [this] { ++drained; }});
   }
@@ -63,7 +63,7 @@ class RealNetwork : public testing::TestWithParam<bool> {
 
   End& dial_to_lend() {
     OsNetwork network(loop, credentials);
-    network.lend_bulk();
+    network.lend_payload();
     return dialed.emplace_back(network.connect(server->address()));
   }
 
@@ -164,19 +164,19 @@ void RealNetwork::expect_frames_of_any_shape_in_order(End& end) {
   std::vector<std::string> sent;
   for (int i = 0; i < 600; ++i) {
     const ByteView head = some(18).view();
-    std::vector<Buffer> bulk(i % 100 == 0 ? 2000 : random() % 3);
+    std::vector<Buffer> payload(i % 100 == 0 ? 2000 : random() % 3);
     std::string whole = std::to_string(head.size()) + std::string(text_of(head));
-    for (Buffer& piece : bulk) whole += text_of((piece = some(i % 100 == 0 ? 5 : 23)).view());
+    for (Buffer& piece : payload) whole += text_of((piece = some(i % 100 == 0 ? 5 : 23)).view());
     sent.push_back(whole);
-    end.link->send(Bytes(head.begin(), head.end()), bulk);
+    end.link->send(Bytes(head.begin(), head.end()), payload);
     if (random() % 8 > 0 && i < 599) continue;
     // With nothing behind it, the last frame must still arrive.
     ASSERT_TRUE(run_until(
         loop, [&] { return !accepted.empty() && accepted.front().frames.size() == sent.size(); }));
   }
-  for (size_t i = 0; const auto& [head, bulk] : accepted.front().frames) {
+  for (size_t i = 0; const auto& [head, payload] : accepted.front().frames) {
     ASSERT_TRUE(sent[i++] == std::to_string(head.size()) + std::string(text_of(head)) +
-                                 std::string(text_of(bulk.view())));
+                                 std::string(text_of(payload.view())));
   }
   EXPECT_EQ(end.link->queued_bytes(), 0);
   EXPECT_GT(end.drained, 0);
@@ -206,7 +206,7 @@ TEST_P(RealNetwork, WhatOneLinkCouldNotLendNeverReachesAnother) {
     const auto has_frame = [](const End& end) { return !end.frames.empty(); };
     ASSERT_TRUE(run_until(loop, [&] { return std::ranges::count_if(accepted, has_frame) == 2; }));
     for (const End& end : accepted) {
-      EXPECT_TRUE(text_of(end.frames.front().bulk.view()) == text_of(noise.view()));
+      EXPECT_TRUE(text_of(end.frames.front().payload.view()) == text_of(noise.view()));
     }
   });
 }
@@ -216,7 +216,7 @@ TEST_P(RealNetwork, CarriesTheWholeLedgerOfTheLongestStudy) {
   dial().link->send(Bytes(kBytes), {});
   ASSERT_TRUE(
       run_until(loop, [&] { return !accepted.empty() && !accepted.front().frames.empty(); }));
-  const auto& [head, bulk] = accepted.front().frames[0];
+  const auto& [head, payload] = accepted.front().frames[0];
   EXPECT_EQ(head.size(), kBytes);
 }
 
@@ -288,11 +288,11 @@ TEST_P(RealNetwork, AnOversizedFrameClosesOnlyItsLink) {
   expect_service();
 }
 
-TEST_P(RealNetwork, ATrickleOfBulkCountsAsBeingHeard) {
+TEST_P(RealNetwork, ATrickleOfPayloadCountsAsBeingHeard) {
   Stream& stream = insider();
   for (int i = 0; i < 4; ++i) {
     const Time before = accepted.back().link->last_heard();
-    stream.write_from(encode(uint64_t{1} << 52));  // At first, it announces 1 MiB of bulk.
+    stream.write_from(encode(uint64_t{1} << 52));  // At first, it announces 1 MiB of payload.
     stream.flush();
     ASSERT_TRUE(run_until(loop, [&] { return accepted.back().link->last_heard() > before; }));
   }

@@ -16,7 +16,7 @@ class LedgerTest : public testing::Test {
   void append(std::vector<Operation> operations, Term term = 1) {
     ledger.append({term, std::move(operations)});
   }
-  const LedgerState& state() const { return ledger.decided(); }
+  const LedgerState& state() const { return ledger.appended(); }
   std::vector<RunId> manifest() const {
     const auto runs = state().manifest(state().epoch());
     return {runs.begin(), runs.end()};
@@ -80,26 +80,26 @@ TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
   EXPECT_EQ(ledger.merge(rival.excerpt_after(ledger.head())), 1);
   EXPECT_THAT(manifest(), ElementsAre(2));
   EXPECT_EQ(published.merge(rival.excerpt_after(published.head())), std::nullopt);
-  EXPECT_TRUE(published.decided().decided(1, 7));
+  EXPECT_TRUE(published.appended().appended(1, 7));
 }
 
 TEST_F(LedgerTest, AnArbiterVotesWithoutShardsAndRetiresOnlyOnceDismissed) {
-  append({Enlist{{"a"}}, Enlist{{"b"}}, Place{0, {"a"}}, Appoint{{"b"}}, Drain{"b"}});
-  EXPECT_THAT(ledger.electorates().back().voters, ElementsAre("a", "b"));
-  EXPECT_FALSE(ledger.decided().retired("b"));
+  append({Register{{"a"}}, Register{{"b"}}, Place{0, {"a"}}, Appoint{{"b"}}, Drain{"b"}});
+  EXPECT_THAT(ledger.voter_sets().back().voters, ElementsAre("a", "b"));
+  EXPECT_FALSE(ledger.appended().retired("b"));
   append({Appoint{}});
-  EXPECT_TRUE(ledger.decided().retired("b"));
+  EXPECT_TRUE(ledger.appended().retired("b"));
 }
 
 TEST_F(LedgerTest, OldVotersCountUntilTheirReplacementIsPublished) {
-  append({Enlist{{"a"}}, Enlist{{"b"}}, Place{0, {"a"}}, Place{1, {"a"}}});
+  append({Register{{"a"}}, Register{{"b"}}, Place{0, {"a"}}, Place{1, {"a"}}});
   append({Place{0, {"b"}}, Place{1, {"b"}}});
   ledger.publish_through(2);
-  ASSERT_EQ(ledger.electorates().size(), 2);
-  EXPECT_THAT(ledger.electorates()[0].voters, ElementsAre("a"));
+  ASSERT_EQ(ledger.voter_sets().size(), 2);
+  EXPECT_THAT(ledger.voter_sets()[0].voters, ElementsAre("a"));
   ledger.publish_through(3);
-  ASSERT_EQ(ledger.electorates().size(), 1);
-  EXPECT_THAT(ledger.electorates()[0].voters, ElementsAre("b"));
+  ASSERT_EQ(ledger.voter_sets().size(), 1);
+  EXPECT_THAT(ledger.voter_sets()[0].voters, ElementsAre("b"));
 }
 
 }  // namespace

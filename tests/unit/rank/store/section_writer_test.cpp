@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "rank/store/stored_bundle.h"
+#include "rank/store/stored_segment.h"
 #include "simulated/disk.h"
 
 namespace quorra {
@@ -33,7 +33,7 @@ Written write(const std::vector<std::vector<size_t>>& groups) {
     }
     std::ranges::copy(writer.finish(), std::back_inserter(written.pieces));
   }
-  written.pieces[0] = bundle_preface(kStudy, {}, table);
+  written.pieces[0] = segment_preface(kStudy, {}, table);
   return written;
 }
 
@@ -44,26 +44,27 @@ TEST(SectionWriter, EverySectionCanBeReadBackWhateverThePadding) {
   simulated::SimulatedDisk disk{world};
   const auto file = disk.create("log");
   for (const Buffer& piece : written.pieces) file->append(std::array{piece.view()});
-  const StoredBundle bundle(file, "log", 0, parse_header(kStudy, written.pieces[0].view()), kStudy);
+  const StoredSegment segment(file, "log", 0, parse_header(kStudy, written.pieces[0].view()),
+                              kStudy);
 
-  EXPECT_TRUE(bundle.verify());
-  EXPECT_EQ(bundle.read_whole().size(), file->size());
-  const auto extents = bundle.extents();
+  EXPECT_TRUE(segment.verify());
+  EXPECT_EQ(segment.read_whole().size(), file->size());
+  const auto extents = segment.extents();
   ASSERT_EQ(extents.size(), written.sections.size());
   for (size_t i = 0; i < extents.size(); ++i) {
-    EXPECT_TRUE(std::ranges::equal(bundle.read(extents[i]).view(), written.sections[i])) << i;
+    EXPECT_TRUE(std::ranges::equal(segment.read(extents[i]).view(), written.sections[i])) << i;
   }
 }
 
-TEST(SectionWriter, ALargeBundleIsAllInAlignedBlocks) {
+TEST(SectionWriter, ALargeSegmentIsAllInAlignedBlocks) {
   for (const Buffer& piece : write({{200'001, 7}, {70'000, 70'000, 70'000}}).pieces) {
     EXPECT_EQ((piece.size() | reinterpret_cast<uintptr_t>(piece.data())) % kDiskBlock, 0);
   }
 }
 
-TEST(SectionWriter, ASmallBundleHasNoPadding) {
-  const BundleHeader header = parse_header(kStudy, write({{1000, 7}, {9}}).pieces[0].view());
-  EXPECT_EQ(header.total_bytes(), BundleHeader::kBytes + 4 + 3 * 12 + 1016);
+TEST(SectionWriter, ASmallSegmentHasNoPadding) {
+  const SegmentHeader header = parse_header(kStudy, write({{1000, 7}, {9}}).pieces[0].view());
+  EXPECT_EQ(header.total_bytes(), SegmentHeader::kBytes + 4 + 3 * 12 + 1016);
 }
 
 }  // namespace

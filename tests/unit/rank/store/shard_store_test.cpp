@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "rank/store/mark_file.h"
+#include "rank/store/ledger_file.h"
 #include "simulated/disk.h"
 
 namespace quorra {
@@ -23,15 +23,15 @@ class ShardStoreTest : public testing::Test {
     }
   }
 
-  static std::vector<Buffer> bundle(BundleKind kind, Epoch epoch, ProposalId proposal) {
+  static std::vector<Buffer> segment(SegmentKind kind, Epoch epoch, ProposalId proposal) {
     const Buffer contents = Buffer::copy_of(bytes_of("the codes of one slab"));
     return {
-        bundle_preface(kStudy, {kind, 0, epoch, proposal, epoch}, {Section::of(contents.view())}),
+        segment_preface(kStudy, {kind, 0, epoch, proposal, epoch}, {Section::of(contents.view())}),
         contents};
   }
   void log(Epoch epoch, ProposalId proposal, uint64_t file_limit) {
-    const std::vector<Buffer> pieces = bundle(BundleKind::kRecord, epoch, proposal);
-    const BundleHeader header = parse_header(kStudy, pieces[0].view());
+    const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, epoch, proposal);
+    const SegmentHeader header = parse_header(kStudy, pieces[0].view());
     store->append({&header, 1}, pieces, file_limit);
   }
   void log_through(Epoch last, uint64_t file_limit) {
@@ -39,7 +39,7 @@ class ShardStoreTest : public testing::Test {
   }
   void checkpoint(Epoch epoch) {
     const ShardStore::Draft draft = store->begin_checkpoint();
-    store->extend(draft, bundle(BundleKind::kCheckpoint, epoch, proposal_of(epoch)));
+    store->extend(draft, segment(SegmentKind::kCheckpoint, epoch, proposal_of(epoch)));
     ASSERT_TRUE(store->adopt(draft));
   }
   void truncate(std::vector<Epoch> pins) {
@@ -50,7 +50,7 @@ class ShardStoreTest : public testing::Test {
     auto stores = ShardStore::recover(volume);
     store = stores.empty() ? std::make_shared<ShardStore>(volume, 0) : stores.at(0);
   }
-  const LedgerState& state() const { return ledger.decided(); }
+  const LedgerState& state() const { return ledger.appended(); }
 
   simulated::World world{1};
   simulated::SimulatedDisk disk{world};
@@ -123,14 +123,14 @@ TEST_F(ShardStoreTest, AnotherStudysFilesCountForNothing) {
   EXPECT_EQ(store->stored(state()), 0);
 }
 
-TEST_F(ShardStoreTest, MarksSurviveAPowerCutAndBelongToOneRank) {
+TEST_F(ShardStoreTest, TheLedgerFileSurvivesAPowerCutAndBelongsToOneRank) {
   Ledger first{1}, second{1}, third{1};
-  MarkFile(disk, kStudy, "rank-0", first).write({7, ledger.excerpt_after({})});
+  LedgerFile(disk, kStudy, "rank-0", first).write({7, ledger.excerpt_after({})});
   disk.cut_power();
-  EXPECT_EQ(MarkFile(disk, kStudy, "rank-0", second).recovered_promise(), 7);
+  EXPECT_EQ(LedgerFile(disk, kStudy, "rank-0", second).recovered_promise(), 7);
   EXPECT_EQ(second.head(), ledger.head());
-  EXPECT_THROW(MarkFile(disk, kStudy, "rank-1", third), UserError);
-  EXPECT_THROW(MarkFile(disk, kStudy + 1, "rank-0", third), UserError);
+  EXPECT_THROW(LedgerFile(disk, kStudy, "rank-1", third), UserError);
+  EXPECT_THROW(LedgerFile(disk, kStudy + 1, "rank-0", third), UserError);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 #include "platform/os/files.h"
 #include "study/directory/contacts.h"
-#include "study/directory/witness.h"
+#include "study/directory/high_water_mark.h"
 #include "unit/scratch.h"
 
 namespace quorra {
@@ -76,15 +76,15 @@ TEST_F(Directory, IsTheSameWhenRenamedButASnapshotIfTheOriginalIsStillThere) {
   EXPECT_TRUE(StudyDirectory(moved).is_copy());
 }
 
-TEST_F(Directory, AnOldCoordinatorLeavesTheWitnessOfARestoredStudyAlone) {
-  FileWitness old(created_, "a");
+TEST_F(Directory, AnOldCoordinatorLeavesTheHighWaterMarkOfARestoredStudyAlone) {
+  FileHighWaterMark old(created_, "a");
   created_.begin_timeline({StudyDirectory::new_secret()});
   old.raise(10);
   EXPECT_EQ(old.read(), 0);
 }
 
-TEST_F(Directory, WitnessIsTheHighestThatAnyCoordinatorRaised) {
-  FileWitness first(created_, "a"), second(created_, "b");
+TEST_F(Directory, HighWaterMarkIsTheHighestThatAnyCoordinatorRaised) {
+  FileHighWaterMark first(created_, "a"), second(created_, "b");
   EXPECT_EQ(first.read(), 0);
   first.raise(10);
   second.raise(7);
@@ -92,13 +92,13 @@ TEST_F(Directory, WitnessIsTheHighestThatAnyCoordinatorRaised) {
   EXPECT_EQ(second.read(), 10);
 }
 
-TEST_F(Directory, WitnessNeverAllowsASecondFounding) {
-  FileWitness witness(created_, "a");
-  witness.raise(10);
+TEST_F(Directory, HighWaterMarkNeverAllowsASecondFounding) {
+  FileHighWaterMark high_water_mark(created_, "a");
+  high_water_mark.raise(10);
   replace_file(path_ / "witness" / "a", "");
-  EXPECT_EQ(witness.read(), 1);
+  EXPECT_EQ(high_water_mark.read(), 1);
   fs::remove(path_ / "witness" / "a");
-  EXPECT_EQ(witness.read(), std::nullopt);
+  EXPECT_EQ(high_water_mark.read(), std::nullopt);
 }
 
 TEST_F(Directory, ContactsPutTheLastKnownLeaderFirstAndLeaveNobodyOut) {

@@ -1,0 +1,122 @@
+#include <fmt/core.h>
+
+#include "api/service/routes.h"
+#include "estimator/accuracy.h"
+
+namespace quorra::query {
+namespace {
+
+constexpr uint64_t kSeriesInPart = 1 << 18;
+
+Json summary_json(const AccuracySummary& summary) {
+  Json percentiles = Json::array();
+  for (const auto& [percentile, bound, measured, at_resolution] : summary.percentiles) {
+    // Where every series is counted apart, 0 would read as a perfect bound.
+    const bool none_left = bound.count == 0 && at_resolution > 0;
+    percentiles.push_back(
+        {{"percentile", percentile},
+         {"bound",
+          {{"worst", none_left ? Json() : Json(bound.worst)},
+           {"mean", none_left ? Json() : Json(bound.mean())}}},
+         {"at_resolution", at_resolution},
+         {"measured",
+          {{"worst", measured.worst}, {"mean", measured.mean()}, {"series", measured.count}}}});
+  }
+  return {{"guaranteed", summary.guaranteed},
+          {"series", summary.series},
+          {"unresolved_series", summary.unresolved_series},
+          {"broken_intervals", summary.broken_intervals},
+          {"percentiles", percentiles}};
+}
+
+void add_warnings(const std::string& field, const AccuracySummary& summary, Json& warnings) {
+  if (!summary.guaranteed) {
+    warnings.push_back(fmt::format(
+        "{} uses the compact estimator, which has no guarantee: its bounds are only the extremes.",
+        field));
+  }
+  uint64_t at_resolution = 0;
+  for (const PercentileAccuracy& one : summary.percentiles) at_resolution += one.at_resolution;
+  if (at_resolution > 0) {
+    warnings.push_back(fmt::format(
+        "{} of the {} percentiles of {} examined are at float32's resolution. Each is known to "
+        "about seven digits, but its rank is not, because several runs were rounded to that same "
+        "value. They are left out of the worst and typical bounds. If the runs differ in later "
+        "digits that matter, give the field precision = \"float64\" in the next study.",
+        at_resolution, summary.series * summary.percentiles.size(), field));
+  }
+  if (summary.unresolved_series > 0) {
+    warnings.push_back(fmt::format(
+        "{} varies too little for float32 in {} of the {} series examined. Their bounds allow for "
+        "that, and may be wide; the measured errors do not. For tighter bounds, give the field "
+        "precision = \"float64\" in the next study.",
+        field, summary.unresolved_series, summary.series));
+  }
+  if (summary.broken_intervals > 0) {
+    warnings.push_back(fmt::format(
+        "{} intervals of {} miss the exact quantile. This is a bug in Quorra: please report it.",
+        summary.broken_intervals, field));
+  }
+}
+
+class AccuracyQuery final : public Query {
+ public:
+  AccuracyQuery(const Catalogue& catalogue, const Call& call)
+      : layout_(catalogue.layout),
+        stride_(call.number("stride", UINT32_MAX).value_or(1)),
+        summaries_(layout_.fields.size()) {
+    if (stride_ == 0) throw http::Error(400, "a stride of 0 examines nothing. Use 1 or more.");
+  }
+
+  size_t memory(const Snapshot&) const override {
+    return size_t{layout_.shards()} * layout_.slabs() * sizeof(uint32_t);
+  }
+
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
+    report_ = snapshot.describe(false);
+    std::vector<wire::Read> parts;
+    const uint64_t series = layout_.shard_cells / stride_ + kTileCells;
+    for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
+      for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
+        const uint32_t step = slab % layout_.steps;
+        if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {
+          fields_.push_back(layout_.field_of(slab));
+          const AccuracyQuestion question = {stride_,
+                                             snapshot.rounded_fields.contains(fields_.back())};
+          parts.push_back({.shard = shard, .field = fields_.back(), .question = question});
+        }
+        parts.back().steps.push_back(step);
+      }
+    }
+    return parts;
+  }
+
+  void take(size_t part, size_t, ByteView answer) override {
+    summaries_[fields_[part]].merge(decode<AccuracySummary>(answer));
+  }
+
+  Buffer finish() override {
+    report_.update({{"stride", stride_}, {"warnings", Json::array()}});
+    for (size_t field = 0; field < summaries_.size(); ++field) {
+      const std::string& name = layout_.fields[field].name;
+      report_["fields"][name] = summary_json(summaries_[field]);
+      add_warnings(name, summaries_[field], report_["warnings"]);
+    }
+    return json_body(report_);
+  }
+
+ private:
+  const Layout& layout_;
+  const uint32_t stride_;
+  std::vector<AccuracySummary> summaries_;
+  std::vector<uint32_t> fields_;  // of each part
+  Json report_;
+};
+
+}  // namespace
+
+std::unique_ptr<Query> accuracy_query(const Catalogue& catalogue, const Call& call) {
+  return std::make_unique<AccuracyQuery>(catalogue, call);
+}
+
+}  // namespace quorra::query

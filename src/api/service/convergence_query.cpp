@@ -1,0 +1,155 @@
+#include <cmath>
+
+#include "api/service/routes.h"
+#include "estimator/accuracy.h"
+
+namespace quorra::query {
+namespace {
+
+// Means over a few hundred series are steady enough to plot, and cheap enough to poll.
+constexpr uint64_t kWantedValues = 1 << 20;
+constexpr uint64_t kFewestSeries = 64;
+constexpr uint64_t kMostSeries = 512;
+constexpr uint64_t kMostParts = 512;
+constexpr double kNormal975 = 1.959964;
+
+// The manifest lengths to plot: four for each doubling, ending at `runs`.
+std::vector<uint32_t> lengths_up_to(uint32_t runs) {
+  std::set<uint32_t> lengths;
+  for (double length = runs; length >= 2; length /= std::pow(2, 0.25)) {
+    lengths.insert(std::lround(length));
+  }
+  return {lengths.begin(), lengths.end()};
+}
+
+// Half the distance between the order statistics that bracket the true quantile 95% of the time.
+double uncertainty(std::span<const double> sorted, double percentile) {
+  const double centre = percentile / 100 * sorted.size();
+  const double reach = kNormal975 * std::sqrt(centre * (1 - percentile / 100));
+  const double low = std::floor(centre - reach);
+  const double high = std::ceil(centre + reach);
+  if (low < 0 || high > sorted.size()) return NAN;
+  return (sorted[std::min<size_t>(high, sorted.size() - 1)] - sorted[std::max(low - 1, 0.0)]) / 2;
+}
+
+// Gives the first values of a series in sorted order, for lengths that never decrease.
+class SortedPrefix {
+ public:
+  explicit SortedPrefix(std::vector<double> values) : values_(std::move(values)) {}
+
+  std::span<const double> first(size_t length) {
+    const auto begin = values_.begin();
+    std::sort(begin + sorted_, begin + length);
+    std::inplace_merge(begin, begin + std::exchange(sorted_, length), begin + length);
+    return {values_.data(), length};
+  }
+
+ private:
+  std::vector<double> values_;
+  size_t sorted_ = 0;
+};
+
+class ConvergenceQuery final : public Query {
+ public:
+  ConvergenceQuery(const Catalogue& catalogue, const Call& call)
+      : layout_(catalogue.layout),
+        field_(catalogue.field_named(call.argument)),
+        period_(std::max(1u, layout_.estimator.planned_runs) *
+                value_bytes(layout_.fields[field_].precision)),
+        wanted_(std::clamp(kWantedValues * sizeof(float) / period_, kFewestSeries, kMostSeries)) {}
+
+  size_t memory(const Snapshot& snapshot) const override {
+    return std::min(kMostAnswerBytes, 4 * wanted_ * snapshot.manifest.size() * sizeof(double));
+  }
+
+  // Windows at the same scattered places in every epoch, each expected to hold one kept series.
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
+    answer_ = snapshot.describe(false);
+    runs_ = snapshot.manifest.size();
+    const uint64_t width = std::min<uint64_t>(period_, layout_.shard_cells);
+    const uint64_t per_shard = layout_.shard_cells / width;
+    const uint64_t across = per_shard * layout_.shards();
+    const uint64_t count = std::min(kMostParts, wanted_ * period_ / width);
+    std::set<std::pair<uint64_t, uint32_t>> windows;
+    for (uint64_t i = 0; i < count; ++i) {
+      const double golden = std::fmod((i + 0.5) * std::numbers::phi, 1.0);
+      windows.emplace((i + 0.5) / count * across, golden * layout_.steps);
+    }
+    std::vector<wire::Read> parts;
+    for (const auto& [window, step] : windows) {
+      const auto shard = static_cast<ShardId>(window / per_shard);
+      const uint64_t first = layout_.first_cell(shard) + window % per_shard * width;
+      parts.push_back({.shard = shard,
+                       .field = field_,
+                       .steps = {step},
+                       .question = KeptQuestion{first, first + width}});
+    }
+    kept_.resize(parts.size());
+    return parts;
+  }
+
+  void take(size_t part, size_t, ByteView answer) override {
+    kept_[part] = decode<std::vector<KeptSeries>>(answer);
+    for (const KeptSeries& series : kept_[part]) {
+      if (series.values.size() != runs_) throw CorruptData("a kept series lacks runs");
+    }
+  }
+
+  Buffer finish() override {
+    const std::vector<double>& percentiles = layout_.estimator.percentiles;
+    size_t series = 0;
+    for (const auto& some : kept_) series += runs_ > 0 ? some.size() : 0;
+    lengths_ = lengths_up_to(series > 0 ? runs_ : 0);
+    change_.assign(percentiles.size(), std::vector<double>(lengths_.size()));
+    uncertainty_ = change_;
+    for (const auto& some : kept_) {
+      for (const KeptSeries& one : some) {
+        if (runs_ > 0) add(one.values, 1.0 / series);
+      }
+    }
+    answer_.update({{"series", series},
+                    {"spread", spread_},
+                    {"percentiles", percentiles},
+                    {"runs", lengths_},
+                    {"change", change_},
+                    {"uncertainty", uncertainty_}});
+    return json_body(answer_);
+  }
+
+ private:
+  void add(const std::vector<double>& values, double weight) {
+    SortedPrefix whole(values);
+    SortedPrefix half(values);
+    for (size_t point = 0; point < lengths_.size(); ++point) {
+      const std::span<const double> now = whole.first(lengths_[point]);
+      const std::span<const double> then = half.first(lengths_[point] / 2);
+      for (size_t i = 0; i < change_.size(); ++i) {
+        const double p = layout_.estimator.percentiles[i];
+        change_[i][point] += weight * std::abs(exact_quantile(now, p) - exact_quantile(then, p));
+        uncertainty_[i][point] += weight * uncertainty(now, p);
+      }
+    }
+    const std::span<const double> all = whole.first(values.size());
+    spread_ += weight * (exact_quantile(all, 95) - exact_quantile(all, 5));
+  }
+
+  const Layout& layout_;
+  const uint32_t field_;
+  const uint64_t period_;  // about one cell in so many keeps its values
+  const uint64_t wanted_;
+  size_t runs_ = 0;
+  std::vector<std::vector<KeptSeries>> kept_;  // by part, so that sums have one order
+  std::vector<uint32_t> lengths_;
+  std::vector<std::vector<double>> change_;  // [percentile][length]
+  std::vector<std::vector<double>> uncertainty_;
+  double spread_ = 0;
+  Json answer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Query> convergence_query(const Catalogue& catalogue, const Call& call) {
+  return std::make_unique<ConvergenceQuery>(catalogue, call);
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,105 @@
+#include <fmt/core.h>
+
+#include "api/service/routes.h"
+#include "api/service/selection.h"
+#include "estimator/accuracy.h"
+#include "platform/http/text.h"
+
+namespace quorra::query {
+namespace {
+
+constexpr size_t kValuesInPart = 1 << 19;
+constexpr size_t kBytesPerJsonValue = 80;
+
+class GaugeQuery final : public Query {
+ public:
+  GaugeQuery(const Catalogue& catalogue, const Call& call)
+      : layout_(catalogue.layout),
+        field_(catalogue.field_named(call.argument)),
+        cells_(layout_.estimator.gauges),
+        percentiles_(layout_.estimator.percentiles),
+        with_values_(call.flag("values", false)) {
+    if (const auto cell = call.number("cell", layout_.cells - 1)) {
+      if (!std::ranges::binary_search(cells_, *cell)) {
+        throw http::Error(404, fmt::format("cell {} is not one of the study's gauges.", *cell));
+      }
+      cells_ = {*cell};
+    }
+    if (const auto list = call.text("percentiles")) {
+      percentiles_.clear();
+      for (const auto one : http::split(*list, ',')) percentiles_.push_back(parse_percentile(one));
+    }
+  }
+
+  size_t memory(const Snapshot& snapshot) const override {
+    const size_t bytes = cells_.size() * layout_.steps *
+                         (percentiles_.size() * kBytesPerJsonValue +
+                          snapshot.manifest.size() * (with_values_ ? kBytesPerJsonValue : 8));
+    if (bytes > kMostAnswerBytes) throw http::Error(413, "that is too much. Ask for one cell.");
+    return bytes;
+  }
+
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
+    answer_ = snapshot.describe(true);
+    values_.assign(cells_.size(), Series(layout_.steps));
+    runs_ = snapshot.manifest.size();
+    std::vector<wire::Read> parts;
+    for (size_t gauge = 0; gauge < cells_.size() && runs_ > 0; ++gauge) {
+      const uint64_t cell = cells_[gauge];
+      for (uint32_t step = 0; step < layout_.steps; ++step) {
+        if (step == 0 || parts.back().steps.size() * runs_ >= kValuesInPart) {
+          targets_.emplace_back(gauge, step);
+          parts.push_back({.shard = layout_.shard_of(cell),
+                           .field = field_,
+                           .question = KeptQuestion{cell, cell + 1}});
+        }
+        parts.back().steps.push_back(step);
+      }
+    }
+    return parts;
+  }
+
+  void take(size_t part, size_t step_index, ByteView answer) override {
+    auto kept = decode<std::vector<KeptSeries>>(answer);
+    if (kept.size() != 1 || kept[0].values.size() != runs_) throw CorruptData("a gauge lacks runs");
+    const auto [gauge, first_step] = targets_[part];
+    values_[gauge][first_step + step_index] = std::move(kept[0].values);
+  }
+
+  Buffer finish() override {
+    answer_.update({{"percentiles", percentiles_}, {"gauges", Json::array()}});
+    for (size_t gauge = 0; gauge < cells_.size(); ++gauge) {
+      Json one = {{"cell", cells_[gauge]}};
+      if (with_values_) one["values"] = values_[gauge];
+      for (std::vector<double>& values : values_[gauge]) {
+        std::ranges::sort(values);
+        for (size_t i = 0; i < percentiles_.size(); ++i) {
+          one["quantiles"][i].push_back(runs_ > 0 ? exact_quantile(values, percentiles_[i]) : NAN);
+        }
+      }
+      answer_["gauges"].push_back(std::move(one));
+    }
+    return json_body(answer_);
+  }
+
+ private:
+  using Series = std::vector<std::vector<double>>;  // [step][run]
+
+  const Layout& layout_;
+  const uint32_t field_;
+  std::vector<uint64_t> cells_;
+  std::vector<double> percentiles_;
+  const bool with_values_;
+  size_t runs_ = 0;
+  std::vector<std::pair<size_t, uint32_t>> targets_;  // each part's gauge and first step
+  std::vector<Series> values_;
+  Json answer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Query> gauge_query(const Catalogue& catalogue, const Call& call) {
+  return std::make_unique<GaugeQuery>(catalogue, call);
+}
+
+}  // namespace quorra::query

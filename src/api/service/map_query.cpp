@@ -1,0 +1,186 @@
+#include <fmt/core.h>
+
+#include "api/service/routes.h"
+#include "api/service/selection.h"
+#include "platform/http/framing.h"
+
+namespace quorra::query {
+namespace {
+
+// Small enough to spread a map over a rank's threads, and to let other viewers in between.
+constexpr size_t kPartBytes = 4 << 20;
+constexpr size_t kMostStepsInPart = 1024;
+constexpr size_t kMostJsonValues = 1'000'000;
+constexpr size_t kBytesPerJsonValue = 80;  // the value, its node and its text
+constexpr size_t kBytesPerListedNumber = 12;
+
+// Evenly spaced rows of cells in one shard.
+struct Patch {
+  ShardId shard;
+  Range row;        // the first
+  size_t position;  // of its first cell, among those selected
+  uint32_t rows = 1;
+  uint64_t pitch = 0;
+
+  uint64_t cells() const { return rows * row.count; }
+  // Takes in the next row of the selection, if that fits the pattern.
+  bool absorb(const Patch& next) {
+    const uint64_t distance = next.row.first - row.first;
+    if (next.shard != shard || next.row.count != row.count ||
+        (rows > 1 && distance != rows * pitch))
+      return false;
+    pitch = distance / rows++;
+    return true;
+  }
+};
+
+class MapQuery final : public Query {
+ public:
+  MapQuery(const Catalogue& catalogue, const Call& call)
+      : layout_(catalogue.layout),
+        field_(catalogue.field_named(call.argument)),
+        width_(value_bytes(layout_.fields[field_].precision)),
+        selection_(parse_selection(catalogue, call)),
+        with_manifest_(call.flag("manifest", true)),
+        as_json_(
+            parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {
+    if (!with_manifest_ && !call.text("epoch")) {
+      throw http::Error(400, "a map comes with its manifest, unless you name its epoch.");
+    }
+  }
+
+  std::string content_type() const override {
+    return as_json_ ? Query::content_type() : http::kFramedType;
+  }
+
+  size_t memory(const Snapshot& snapshot) const override {
+    const double values = 1.0 * selection_.layers() * selection_.steps.size() * selection_.cells();
+    const size_t most = as_json_ ? kMostJsonValues : kMostAnswerBytes / width_;
+    if (values > most) {
+      throw http::Error(413, fmt::format("that is {:.0f} values, and one answer holds {}. Ask for "
+                                         "fewer steps or cells at a time, or use `quorra export`.",
+                                         values, most));
+    }
+    return static_cast<size_t>(values) * (as_json_ ? kBytesPerJsonValue : width_) +
+           (snapshot.manifest.size() + selection_.steps.size()) * kBytesPerListedNumber;
+  }
+
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
+    const size_t steps = selection_.steps.size();
+    header_ = snapshot.describe(with_manifest_);
+    header_.update(
+        {{"field", layout_.fields[field_].name},
+         {"dtype", name_of(layout_.fields[field_].precision)},
+         {"statistics", selection_.statistic_names},
+         {"planes", selection_.plane_names},
+         {"steps", selection_.steps},
+         {"shape",
+          {selection_.statistics.size(), selection_.planes.size(), steps, selection_.cells()}}});
+    const Bytes head = http::frame_header(header_);
+    body_ =
+        Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
+    values_ = std::ranges::copy(head, body_.data()).out;
+
+    std::vector<wire::Read> parts;
+    for (const Patch& patch : cut_into_patches()) {
+      plan_patch(patch, snapshot.rounded_fields.contains(field_), parts);
+    }
+    return parts;
+  }
+
+  void take(size_t part, size_t step_index, ByteView answer) override {
+    const auto& [patch, first_step] = targets_[part];
+    const size_t bytes = patch.row.count * width_;
+    if (answer.size() != patch.rows * selection_.layers() * bytes)
+      throw CorruptData("a map has the wrong size");
+    const std::byte* from = answer.data();
+    for (size_t row = 0; row < patch.rows; ++row) {
+      for (size_t layer = 0; layer < selection_.layers(); ++layer, from += bytes) {
+        const size_t map = layer * selection_.steps.size() + first_step + step_index;
+        std::memcpy(values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes,
+                    from, bytes);
+      }
+    }
+  }
+
+  Buffer finish() override {
+    if (!as_json_) return body_;
+    const std::byte* next = values_;
+    header_["values"] = nest(header_["shape"].get<std::vector<size_t>>(), next);
+    return json_body(header_);
+  }
+
+ private:
+  size_t cell_bytes() const { return selection_.layers() * width_; }
+
+  std::vector<Patch> cut_into_patches() const {
+    const uint64_t most = kPartBytes / cell_bytes() + 1;
+    std::vector<Patch> patches;
+    size_t position = 0;
+    for (const Range& row : selection_.rows) {
+      for (uint64_t done = 0, cells; done < row.count; done += cells, position += cells) {
+        const uint64_t first = row.at(done);
+        const ShardId shard = layout_.shard_of(first);
+        const uint64_t in_shard = (layout_.first_cell(shard + 1) - first - 1) / row.stride + 1;
+        cells = std::min({in_shard, row.count - done, most});
+        const Patch patch = {shard, {first, cells, row.stride}, position};
+        if (patches.empty() || patches.back().cells() >= most || !patches.back().absorb(patch)) {
+          patches.push_back(patch);
+        }
+      }
+    }
+    return patches;
+  }
+
+  void plan_patch(const Patch& patch, bool rounded, std::vector<wire::Read>& parts) {
+    const Range& row = patch.row;
+    const MapQuestion question = {selection_.statistics,
+                                  selection_.planes,
+                                  row.first,
+                                  row.at(row.count - 1) + 1,
+                                  static_cast<uint32_t>(row.stride),
+                                  rounded};
+    const size_t bytes = patch.cells() * cell_bytes();
+    const size_t at_once = std::clamp<size_t>(kPartBytes / bytes, 1, kMostStepsInPart);
+    for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
+      const size_t count = std::min(at_once, selection_.steps.size() - step);
+      const auto steps = selection_.steps.begin() + step;
+      parts.push_back({.shard = patch.shard,
+                       .field = field_,
+                       .steps = {steps, steps + count},
+                       .question = question,
+                       .rows = patch.rows,
+                       .row_pitch = patch.pitch});
+      targets_.emplace_back(patch, step);
+    }
+  }
+
+  Json nest(std::span<const size_t> shape, const std::byte*& next) const {
+    if (shape.empty()) {
+      Decoder value({std::exchange(next, next + width_), width_});
+      return width_ == sizeof(float) ? value.next<float>() : value.next<double>();
+    }
+    Json list = Json::array();
+    while (list.size() < shape[0]) list.push_back(nest(shape.subspan(1), next));
+    return list;
+  }
+
+  const Layout& layout_;
+  const uint32_t field_;
+  const size_t width_;
+  const Selection selection_;
+  const bool with_manifest_;
+  const bool as_json_;
+  Json header_;
+  Buffer body_;
+  std::byte* values_ = nullptr;
+  std::vector<std::pair<Patch, size_t>> targets_;  // each part's, with its first step
+};
+
+}  // namespace
+
+std::unique_ptr<Query> map_query(const Catalogue& catalogue, const Call& call) {
+  return std::make_unique<MapQuery>(catalogue, call);
+}
+
+}  // namespace quorra::query

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <set>
+
+#include "api/service/call.h"
+#include "api/service/gatherer.h"
+
+namespace quorra::query {
+
+// One published epoch.
+struct Snapshot {
+  Epoch epoch = 0;
+  ProposalId proposal = 0;
+  std::vector<RunId> manifest;
+  bool recent = false;  // ranks may still have it in memory
+  std::set<uint32_t> rounded_fields;
+
+  // The members that tell an answer's reader what it reflects.
+  Json describe(bool with_manifest) const {
+    Json members = {{"epoch", epoch}, {"runs", manifest.size()}};
+    if (with_manifest) members["manifest"] = manifest;
+    return members;
+  }
+};
+
+// A request that is answered by gathering from the ranks. Used for one snapshot, in this order.
+class Query {
+ public:
+  virtual ~Query() = default;
+
+  virtual std::string content_type() const { return "application/json"; }
+  // The most memory that it will need. Throws http::Error if that is unreasonable.
+  virtual size_t memory(const Snapshot& snapshot) const = 0;
+  // The snapshot outlives the query.
+  virtual std::vector<wire::Read> plan(const Snapshot& snapshot) = 0;
+  // As in Gatherer::Job.
+  virtual void take(size_t part, size_t step_index, ByteView answer) = 0;
+  // The body. Runs off the loop, so it may take its time.
+  virtual Buffer finish() = 0;
+};
+
+constexpr size_t kMostAnswerBytes = size_t{512} << 20;
+
+inline Buffer json_body(const Json& value) {
+  return Buffer::copy_of(bytes_of(http::json_response(value).text));
+}
+
+}  // namespace quorra::query

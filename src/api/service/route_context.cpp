@@ -1,0 +1,145 @@
+#include "api/service/route_context.h"
+
+#include <fmt/core.h>
+
+#include "api/service/bookmark.h"
+
+namespace quorra::query {
+namespace {
+
+constexpr size_t kAnswerBudget = 3 * kMostAnswerBytes;
+constexpr Duration kLongestWait = 10s;  // for room to gather
+
+// Requests with the same one get the same body at the same epoch.
+std::string question_of(const http::Request& request) {
+  Json question = {request.path, request.parameters};
+  for (const char* name : {"epoch", kBookmarkParameter, kStandbysParameter})
+    question[1].erase(name);
+  return http::json_text(question);
+}
+
+}  // namespace
+
+std::string waiting_for(const Health& health) {
+  return health.waiting_for.empty() ? "a leader to confirm that it leads" : health.waiting_for;
+}
+
+http::Error unavailable(const Health& health) {
+  return {503, fmt::format("the study is waiting for {}.", waiting_for(health))};
+}
+
+RouteContext::RouteContext(const Catalogue& catalogue, const Credentials& credentials,
+                           Loop& coordinator_loop, Coordinator& coordinator, Task reclaim)
+    : catalogue(catalogue),
+      timeline(credentials.study_id),
+      long_lists(*this, coordinator_loop, reclaim),
+      coordinator_loop_(coordinator_loop),
+      coordinator_(coordinator),
+      network_(loop_, credentials),
+      gatherer_(loop_, network_, [this] { refresh_placement(); }),
+      answers_(loop_, gatherer_, kAnswerBudget, std::move(reclaim)),
+      thread_([this] { loop_.run(); }) {}
+
+RouteContext::~RouteContext() {
+  loop_.stop();
+  thread_.join();
+  loop_.finish_work();
+}
+
+Coordinator::Reader RouteContext::reader(const CallPtr& call, LedgerStep step, Task otherwise) {
+  return lifetime_.guard([=, this](const LedgerState* ledger) {
+    call->attempt([&] {
+      if (ledger) check_not_behind(*call, coordinator_);
+      if (ledger) return step(*ledger);
+      if (otherwise) return otherwise();
+      throw unavailable(health());
+    });
+  });
+}
+
+void RouteContext::read(const CallPtr& call, LedgerStep step, Task otherwise) {
+  coordinator_.read(reader(call, std::move(step), std::move(otherwise)));
+}
+
+void RouteContext::submit(const CallPtr& call, std::vector<Operation> operations, LedgerStep step) {
+  if (operations.empty()) return read(call, std::move(step));
+  if (health().serving) check_not_behind(*call, coordinator_);  // otherwise nothing is appended
+  coordinator_.submit(std::move(operations), reader(call, std::move(step), {}));
+}
+
+std::string RouteContext::bookmark(const LedgerState& ledger) const {
+  return bookmark_of(coordinator_.published_head(ledger.index()).value());
+}
+
+Snapshot RouteContext::snapshot(const Call& call, const LedgerState& ledger,
+                                Duration pin_lifetime) {
+  const Epoch epoch = call.number("epoch", UINT32_MAX).value_or(ledger.epoch());
+  if (epoch > ledger.epoch()) {
+    throw http::Error(
+        404, fmt::format("there is no epoch {} yet: the newest is {}.", epoch, ledger.epoch()));
+  }
+  coordinator_.pin(epoch, pin_lifetime);
+  const std::span<const RunId> manifest = ledger.manifest(epoch);
+  return {epoch,
+          ledger.at(epoch).proposal,
+          {manifest.begin(), manifest.end()},
+          epoch + 1 >= ledger.epoch(),
+          ledger.rounded_fields(epoch)};
+}
+
+void RouteContext::answer_query(const CallPtr& call, MakeQuery make) {
+  read(call, [=, this](const LedgerState& ledger) {
+    const Snapshot taken = snapshot(*call, ledger, kBriefPin);
+    share_placement(ledger);
+    loop_.after({}, [=, this] { call->attempt([&] { gather(call, make, taken); }); });
+  });
+}
+
+void RouteContext::gather(const CallPtr& call, MakeQuery make, Snapshot snapshot) {
+  const auto receive = [call](const http::Response& response) {
+    if (response.status != 410 || call->text("epoch")) return call->reply(response);
+    call->fail({503, "the newest epoch was let go while it was being read. Ask again."});
+  };
+  const auto ask_again = [=, this] {
+    if (loop_.now() - call->arrived < kLongestWait)
+      return after({}, call, [=, this] { answer_query(call, make); });
+    call->fail({503, "too many answers are being gathered or sent. Ask again, or for less."});
+  };
+  answers_.get(question_of(call->request), std::move(snapshot), make(catalogue, *call), receive,
+               ask_again);
+}
+
+void RouteContext::offload(const CallPtr& call, Task step) {
+  loop_.after({}, [this, call, step = std::move(step)]() mutable {
+    loop_.offload(
+        Lane::kCompute, [call, step = std::move(step)] { call->attempt(step); }, [] {});
+  });
+}
+
+void RouteContext::after(Duration delay, const CallPtr& call, Task step) {
+  coordinator_loop_.after(delay, lifetime_.guard([call, step] { call->attempt(step); }));
+}
+
+void RouteContext::share_placement(const LedgerState& ledger) {
+  if (shared_placement_ == ledger.placement_version()) return;
+  auto placement = std::make_shared<Placement>(Placement{ledger.placement_version()});
+  for (ShardId shard = 0; shard < catalogue.layout.shards(); ++shard) {
+    if (ledger.holders(shard).empty()) throw http::Error(503, "the study has no ranks yet.");
+    std::vector<Address>& addresses = placement->holders.emplace_back();
+    for (const RankName& rank : ledger.holders(shard)) {
+      addresses.push_back(ledger.members().at(rank).card.address);
+    }
+  }
+  shared_placement_ = placement->version;
+  loop_.after({}, [this, placement] { gatherer_.learn(placement); });
+}
+
+void RouteContext::refresh_placement() {
+  coordinator_loop_.after({}, lifetime_.guard([this] {
+    coordinator_.read(lifetime_.guard([this](const LedgerState* ledger) {
+      if (ledger) share_placement(*ledger);
+    }));
+  }));
+}
+
+}  // namespace quorra::query

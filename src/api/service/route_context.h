@@ -1,0 +1,75 @@
+#pragma once
+
+#include <thread>
+
+#include "api/service/answers.h"
+#include "api/service/catalogue.h"
+#include "api/service/ledger_json.h"
+#include "api/service/long_lists.h"
+#include "platform/os/os_network.h"
+
+namespace quorra::query {
+
+// Long enough to gather one answer, or to fill a page.
+constexpr Duration kBriefPin = 30s;
+
+// What routes work with. Use it on the coordinator's loop; it has another for the heavy work.
+// Whatever a callback throws becomes the call's answer, and so does a ledger that cannot be had.
+class RouteContext {
+ public:
+  using LedgerStep = std::function<void(const LedgerState&)>;
+  using MakeQuery = std::unique_ptr<Query> (*)(const Catalogue&, const Call&);
+
+  // `reclaim` is as for Answers.
+  RouteContext(const Catalogue& catalogue, const Credentials& credentials, Loop& coordinator_loop,
+               Coordinator& coordinator, Task reclaim);
+  ~RouteContext();
+
+  // `otherwise`, if given, runs in place of the 503.
+  void read(const CallPtr& call, LedgerStep step, Task otherwise = {});
+  void submit(const CallPtr& call, std::vector<Operation> operations, LedgerStep step);
+  // For an answer that is made from this ledger.
+  std::string bookmark(const LedgerState& ledger) const;
+  // Of the epoch that the call names, or else the newest. Pins it.
+  Snapshot snapshot(const Call& call, const LedgerState& ledger, Duration pin_lifetime);
+  // Answers the call by gathering from the ranks.
+  void answer_query(const CallPtr& call, MakeQuery make);
+
+  // Runs `step` on a thread where it holds nothing up.
+  void offload(const CallPtr& call, Task step);
+  // Runs `step` on the coordinator's loop. Any thread may call it.
+  void after(Duration delay, const CallPtr& call, Task step);
+
+  Health health() const { return coordinator_.health(); }
+  Json count_runs(const LedgerState& ledger) { return tally_.count(ledger, health()); }
+  std::vector<RunId> failed_runs(const LedgerState& ledger) { return tally_.failed(ledger); }
+  const Answers::Counts& answer_counts() const { return answers_.counts(); }
+
+  const Catalogue& catalogue;
+  const std::string timeline;
+  LongLists long_lists;
+
+ private:
+  void gather(const CallPtr& call, MakeQuery make, Snapshot snapshot);
+  Coordinator::Reader reader(const CallPtr& call, LedgerStep step, Task otherwise);
+  void share_placement(const LedgerState& ledger);
+  void refresh_placement();
+
+  Loop& coordinator_loop_;
+  Coordinator& coordinator_;
+  RunTally tally_;
+  std::optional<uint64_t> shared_placement_;  // its version
+  Lifetime lifetime_;
+
+  OsLoop loop_;
+  OsNetwork network_;
+  Gatherer gatherer_;
+  Answers answers_;
+  std::thread thread_;
+};
+
+// For a coordinator that cannot show the ledger: words to follow "waiting for".
+std::string waiting_for(const Health& health);
+http::Error unavailable(const Health& health);
+
+}  // namespace quorra::query

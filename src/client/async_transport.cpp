@@ -1,0 +1,130 @@
+#include "client/async_transport.h"
+
+#include "client/failure.h"
+#include "client/outbox.h"
+#include "client/transport/attempt_link.h"
+#include "platform/os/os_network.h"
+#include "study/directory/contacts.h"
+
+namespace quorra {
+
+struct AsyncTransport::Links {
+  Links(OsLoop& loop, const StudyDirectory& directory)
+      : loop(loop),
+        directory(directory),
+        layout(directory.layout()),
+        credentials(directory.credentials()),
+        contacts(directory.path()) {}
+
+  void take(std::vector<SlabValues> taken) {
+    slabs += static_cast<uint32_t>(taken.size());
+    if (sender) sender->add(std::move(taken));
+    if (attempt) attempt->advance(slabs);
+  }
+
+  OsLoop& loop;
+  const StudyDirectory directory;
+  const Layout layout;
+  const Credentials credentials;
+  FileContacts contacts;
+  std::optional<OsNetwork> network;
+  std::optional<AttemptLink> attempt;
+  std::optional<Ticker> lookout;
+  std::optional<wire::Routes> later_routes;  // than the admission's
+  std::optional<Sender> sender;
+  std::optional<LeaderRequest<wire::Outcome>> surrender;
+  uint32_t slabs = 0;
+  Outbox outbox{loop, std::bind_front(&Links::take, this)};
+};
+
+AsyncTransport::AsyncTransport(const StudyDirectory& directory)
+    : io_thread_(IoThread::acquire()),
+      links_(std::make_unique<Links>(io_thread_->loop(), directory)) {
+  post([this] { links_->network.emplace(links_->loop, links_->credentials); });
+}
+
+AsyncTransport::~AsyncTransport() {
+  post([this] {
+    links_.reset();
+    publish([this](News&) { closed_ = true; });
+  });
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return closed_; });
+}
+
+void AsyncTransport::attach(const wire::Attach& attempt) {
+  AttemptLink::Handlers handlers;
+  handlers.on_admitted = [this](const wire::Admitted& admitted) {
+    publish([&](News& news) { news.admitted = admitted; });
+  };
+  handlers.on_routes = [this](const wire::Routes& routes) {
+    links_->later_routes = routes;
+    if (links_->sender) links_->sender->follow(routes);
+  };
+  handlers.on_outcome = [this](const wire::Outcome& outcome) { conclude(outcome); };
+  post([this, attempt, handlers] {
+    if (links_->attempt) return;
+    links_->attempt.emplace(links_->loop, links_->network.value(), links_->contacts, attempt,
+                            handlers);
+    links_->lookout.emplace(links_->loop, 500ms, [this] {
+      const std::string trouble = links_->attempt->trouble();
+      const bool study_gone = !trouble.empty() && links_->directory.is_replaced();
+      const std::lock_guard lock(mutex_);
+      news_.trouble = trouble;
+      news_.study_gone = study_gone;
+    });
+  });
+}
+
+void AsyncTransport::seal(std::vector<uint32_t> rounded_fields) {
+  post([this, rounded_fields] { links_->attempt.value().seal(rounded_fields); });
+}
+
+void AsyncTransport::start_sending(const wire::Routes& routes, Sender::Options options) {
+  options.on_dropped = [this](size_t bytes) {
+    publish([&](News& news) { news.dropped_bytes += bytes; });
+  };
+  post([this, routes, options] {
+    if (!options.keep_bytes) links_->network.value().lend_payload();
+    links_->sender.emplace(links_->loop, links_->network.value(), links_->contacts, links_->layout,
+                           links_->later_routes.value_or(routes), options);
+  });
+}
+
+void AsyncTransport::add(SlabValues slab, bool urgent) {
+  links_->outbox.put(std::move(slab), urgent);
+}
+
+void AsyncTransport::abandon(const wire::Abandon& abandon) {
+  post([this, abandon] {
+    links_->sender.reset();
+    if (links_->attempt) return links_->attempt->abandon(abandon.reason, abandon.counts);
+    links_->surrender.emplace(links_->loop, links_->network.value(), links_->contacts, abandon,
+                              [this](const wire::Outcome& outcome) { conclude(outcome); });
+  });
+}
+
+bool AsyncTransport::wait(Duration timeout, const std::function<bool(const News&)>& wanted) {
+  std::unique_lock lock(mutex_);
+  // Even a wait of no time would cost a system call.
+  if (wanted(news_)) return true;
+  if (timeout > 0s && changed_.wait_for(lock, timeout, [&] { return wanted(news_); })) return true;
+  if (!io_thread_->faulted()) return false;
+  throw Failure{QUORRA_FAILED,
+                "the thread that sends its values failed. Check the solver's limits on memory and "
+                "open files"};
+}
+
+void AsyncTransport::publish(const std::function<void(News&)>& change) {
+  const std::lock_guard lock(mutex_);
+  change(news_);
+  changed_.notify_all();
+}
+
+void AsyncTransport::conclude(const wire::Outcome& outcome) {
+  publish([&](News& news) { news.outcome = outcome; });
+  links_->sender.reset();
+  links_->surrender.reset();
+}
+
+}  // namespace quorra

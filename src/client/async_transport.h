@@ -1,0 +1,59 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "client/io_thread.h"
+#include "client/transport/sender.h"
+#include "study/directory/directory.h"
+
+namespace quorra {
+
+// Does one rank's talking to the cluster, on a background thread, so that the solver's thread only
+// leaves orders and reads news. Nothing but wait() and the destructor ever blocks.
+class AsyncTransport {
+ public:
+  struct News {
+    std::optional<wire::Admitted> admitted;
+    std::optional<wire::Outcome> outcome;
+    uint64_t dropped_bytes = 0;
+    std::string trouble;      // why no leader answers, as of a moment ago; empty while one does
+    bool study_gone = false;  // its directory has been deleted or replaced
+  };
+
+  explicit AsyncTransport(const StudyDirectory& directory);
+  // Closes every link, and frees what was kept.
+  ~AsyncTransport();
+
+  // For the first rank. Attaching again does nothing.
+  void attach(const wire::Attach& attempt);
+  void seal(std::vector<uint32_t> rounded_fields);
+
+  // For senders. See Sender and Outbox. Unless the attempt is unbuffered, the kernel may read the
+  // values even after this object has gone: they must come from a SlabStore that outlives it.
+  void start_sending(const wire::Routes& routes, Sender::Options options);
+  void add(SlabValues slab, bool urgent);
+
+  // For any rank. The answer is the outcome.
+  void abandon(const wire::Abandon& abandon);
+
+  // Returns whether `wanted` came true within `timeout`. It is called under a lock, and may copy
+  // what it needs. Throws Failure if the background thread has.
+  bool wait(Duration timeout, const std::function<bool(const News&)>& wanted);
+
+ private:
+  struct Links;
+
+  void post(Task task) { io_thread_->loop().after({}, std::move(task)); }
+  void publish(const std::function<void(News&)>& change);
+  void conclude(const wire::Outcome& outcome);
+
+  const std::shared_ptr<IoThread> io_thread_;
+  std::unique_ptr<Links> links_;  // the background thread's, all but its outbox
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  News news_;
+  bool closed_ = false;
+};
+
+}  // namespace quorra

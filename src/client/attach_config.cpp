@@ -1,0 +1,121 @@
+#include "client/attach_config.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <cstdlib>
+
+#include "client/failure.h"
+#include "platform/os/credentials.h"
+#include "study/directory/directory.h"
+
+namespace quorra {
+namespace {
+
+constexpr double kDefaultPatienceSeconds = 3600;
+
+template <class Number>
+std::optional<Number> number_from_environment(const char* name) {
+  const char* found = std::getenv(name);
+  if (!found || !*found) return std::nullopt;
+  const std::string_view text = found;
+  Number number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end() && !text.starts_with('-')) return number;
+  throw UserError(fmt::format("{} is \"{}\". Set it to a {}number, from 0", name, text,
+                              std::is_integral_v<Number> ? "whole " : ""));
+}
+
+std::string choose_dir(const quorra_options& options) {
+  const char* dir = options.dir ? options.dir : std::getenv("QUORRA_DIR");
+  if (dir && *dir) return dir;
+  throw UserError(
+      "no study directory was given. Start the solver with `quorra run`, or set QUORRA_DIR to the "
+      "directory given to `quorra up`");
+}
+
+bool environment_is_for(const StudyDirectory& directory) {
+  const char* launchers_dir = std::getenv("QUORRA_DIR");
+  std::error_code ignored;
+  return !launchers_dir || std::filesystem::equivalent(launchers_dir, directory.path(), ignored);
+}
+
+// A path can pass to another study while a job is queued, or is busy before it attaches.
+void check_timeline(const StudyDirectory& directory) {
+  const char* timeline = std::getenv("QUORRA_TIMELINE");
+  if (!timeline || !*timeline || !environment_is_for(directory)) return;
+  if (timeline == directory.timeline()) return;
+  throw Failure{QUORRA_REFUSED,
+                fmt::format("it was started for a study that is no longer in {}, which has since "
+                            "been restored, or given to another study",
+                            directory.path().string())};
+}
+
+uint32_t choose_claim(const quorra_options& options, RunId run, const StudyDirectory& directory) {
+  if (options.claim != 0) return options.claim;
+  const bool launched =
+      number_from_environment<RunId>("QUORRA_RUN") == run && environment_is_for(directory);
+  return launched ? number_from_environment<uint32_t>("QUORRA_CLAIM").value_or(0) : 0;
+}
+
+uint64_t choose_memory(const quorra_options& options, const StudyDirectory& directory) {
+  if (options.memory_bytes != 0) return options.memory_bytes;
+  const auto mebibytes = number_from_environment<uint32_t>("QUORRA_MEMORY_MB");
+  return mebibytes ? uint64_t{*mebibytes} << 20 : directory.identity().client_memory;
+}
+
+uint64_t largest_block_bytes(const Layout& layout, int ranks) {
+  const uint32_t senders = layout.senders(ranks);
+  uint64_t largest = 0;
+  for (uint32_t sender = 0; sender < senders; ++sender) {
+    largest = std::max(largest, layout.run_bytes(layout.block(sender, senders)));
+  }
+  return largest;
+}
+
+Token random_token() {
+  Token token = 0;
+  while (token == 0) fill_random(std::as_writable_bytes(std::span(&token, 1)));
+  return token;
+}
+
+}  // namespace
+
+quorra_options complete_options(const quorra_options* options) {
+  quorra_options complete = QUORRA_OPTIONS_INIT;
+  if (options) std::memcpy(&complete, options, std::min(options->struct_size, sizeof complete));
+  return complete;
+}
+
+RunId choose_run(const quorra_options& options) {
+  if (options.struct_size == 0) {
+    throw UserError("its options have no struct_size. Start them from QUORRA_OPTIONS_INIT");
+  }
+  if (options.run > std::numeric_limits<RunId>::max()) {
+    throw UserError(fmt::format("{} is no run's id. Use one below runs.count", options.run));
+  }
+  if (options.run >= 0) return static_cast<RunId>(options.run);
+  if (const auto run = number_from_environment<RunId>("QUORRA_RUN")) return *run;
+  throw UserError("no run id was given. Start the solver with `quorra run`, or set QUORRA_RUN");
+}
+
+AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks) {
+  const StudyDirectory directory(choose_dir(options));
+  check_timeline(directory);
+  directory.require_original();
+  AttachConfig config{.dir = directory.path(),
+                      .layout = directory.layout(),
+                      .patience_s = options.patience_s,
+                      .memory_bytes = choose_memory(options, directory)};
+  if (!(config.patience_s > 0)) {
+    config.patience_s =
+        number_from_environment<double>("QUORRA_PATIENCE_S").value_or(kDefaultPatienceSeconds);
+  }
+  config.attempt = {.run = run,
+                    .token = random_token(),
+                    .claim = choose_claim(options, run, directory),
+                    .unbuffered = largest_block_bytes(config.layout, ranks) > config.memory_bytes};
+  return config;
+}
+
+}  // namespace quorra

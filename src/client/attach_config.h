@@ -1,0 +1,28 @@
+#pragma once
+
+#include <quorra/quorra.h>
+
+#include "platform/env/loop.h"
+#include "protocol/ledger/entry.h"
+#include "study/layout.h"
+
+namespace quorra {
+
+// What the first rank makes of its options, its environment and the study, and tells the others.
+struct AttachConfig {
+  std::string dir;
+  Layout layout;
+  Admit attempt;
+  double patience_s = 0;
+  uint64_t memory_bytes = 0;
+  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes)
+};
+
+// Accepts null, and the options of any version of the header.
+quorra_options complete_options(const quorra_options* options);
+
+// These throw UserError.
+RunId choose_run(const quorra_options& options);
+AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks);
+
+}  // namespace quorra

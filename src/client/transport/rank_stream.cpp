@@ -1,0 +1,109 @@
+#include "client/transport/rank_stream.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr size_t kQueueBytes = 1 << 20;
+constexpr size_t kFrameBytes = 4 << 20;  // unless one shard's slab is larger
+constexpr Duration kSuspectAfter = 3s;   // a rank speaks once a second
+constexpr Duration kRedialAfter = 6s;
+constexpr Duration kFirstPause = 20ms;
+constexpr Duration kLongestPause = 1s;
+
+}  // namespace
+
+RankStream::RankStream(Loop& loop, Network& network, Address primary, const Retention& retention,
+                       bool unbuffered, Handlers handlers)
+    : loop_(loop),
+      network_(network),
+      primary_(std::move(primary)),
+      retention_(retention),
+      unbuffered_(unbuffered),
+      handlers_(std::move(handlers)) {
+  dial();
+}
+
+bool RankStream::healthy() const {
+  return channel_ && failures_ == 0 && loop_.now() - channel_->last_heard() < kSuspectAfter;
+}
+
+void RankStream::check_pulse() {
+  if (channel_ && loop_.now() - channel_->last_heard() > kRedialAfter) hang_up();
+}
+
+void RankStream::dial() {
+  channel_.emplace(
+      network_.connect(primary_),
+      Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
+                        [this](const std::string&) { hang_up(); }, [this] { pump(); }});
+  channel_->send(handlers_.make_opening());
+}
+
+void RankStream::hang_up() {
+  channel_.reset();
+  cursors_.clear();
+  const Duration pause = std::min(kLongestPause, kFirstPause * (1 << std::min(failures_++, 10u)));
+  loop_.after(jittered(loop_, pause), lifetime_.guard([this] { dial(); }));
+  handlers_.on_closed();
+}
+
+void RankStream::receive(wire::Message& message) {
+  if (const auto* grant = std::get_if<wire::Grant>(&message)) accept(*grant);
+  failures_ = 0;
+  if (const auto* routes = std::get_if<wire::Routes>(&message)) {
+    const auto on_routes = handlers_.on_routes;  // a copy, because it may destroy this object
+    on_routes(*routes);
+  }
+}
+
+void RankStream::accept(const wire::Grant& grant) {
+  std::vector<Cursor> cursors;
+  for (const wire::Wanted& wanted : grant.shards) {
+    if (!retention_.block().contains(wanted.shard)) throw CorruptData("granted, but not offered");
+    // What is on its way to a rank that never evicts will arrive, though `held` cannot count it.
+    const auto old = std::ranges::lower_bound(cursors_, wanted.shard, {}, &Cursor::shard);
+    const bool goes_on = unbuffered_ && old != cursors_.end() && old->shard == wanted.shard;
+    cursors.push_back({wanted.shard, goes_on ? std::max(old->next, wanted.held) : wanted.held});
+  }
+  std::ranges::sort(cursors, {}, &Cursor::shard);
+  cursors_ = std::move(cursors);
+  pump();
+}
+
+void RankStream::pump() {
+  while (channel_ && channel_->queued_bytes() == 0) {
+    for (const Cursor& cursor : cursors_) handlers_.on_flushed(cursor.shard, cursor.next);
+    size_t queued = 0;
+    while (queued < kQueueBytes) {
+      const size_t sent = send_frame();
+      if (sent == 0) break;
+      queued += sent;
+    }
+    if (queued == 0) return;
+  }
+}
+
+// Serves the shard that is furthest behind, along with its neighbours that want the same slab.
+size_t RankStream::send_frame() {
+  auto cursor = std::ranges::min_element(cursors_, {}, &Cursor::next);
+  if (cursor == cursors_.end() || cursor->next >= retention_.end()) return 0;
+  const uint32_t sequence = cursor->next;
+  if (sequence < retention_.first()) {
+    cursors_.clear();
+    handlers_.on_lost();
+    return 0;
+  }
+  ShardRange shards{cursor->shard, cursor->shard};
+  do {
+    ++shards.end;
+    ++(cursor++)->next;
+  } while (cursor != cursors_.end() && cursor->shard == shards.end && cursor->next == sequence &&
+           retention_.size_of(sequence, {shards.first, shards.end + 1}) <= kFrameBytes);
+  channel_->send(wire::Values{shards, sequence, retention_.slab(sequence)},
+                 {retention_.values(sequence, shards)});
+  return retention_.size_of(sequence, shards);
+}
+
+}  // namespace quorra

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "client/transport/retention.h"
+#include "protocol/wire/channel.h"
+
+namespace quorra {
+
+// One sender's flow to one primary: a link that is redialled when it fails, a cursor for each
+// granted shard, and a short queue. A primary that is slow holds up no other stream.
+class RankStream {
+ public:
+  struct Handlers {
+    std::function<wire::OpenStream()> make_opening;
+    // May destroy the stream.
+    std::function<void(const wire::Routes&)> on_routes;
+    // The slabs of `shard` below `sequence` have left this process.
+    std::function<void(ShardId shard, uint32_t sequence)> on_flushed;
+    // The primary wants values that are no longer kept.
+    Task on_lost;
+    Task on_closed;
+  };
+
+  // `unbuffered`: the attempt is one that ranks never evict.
+  RankStream(Loop& loop, Network& network, Address primary, const Retention& retention,
+             bool unbuffered, Handlers handlers);
+
+  // Sends what is granted and new, as fast as the link takes it.
+  void pump();
+  // Call now and then. Redials a link that has long been silent.
+  void check_pulse();
+
+  // The primary has spoken lately on the present link, or the first link is still young.
+  bool healthy() const;
+  size_t granted_shards() const { return cursors_.size(); }
+
+ private:
+  struct Cursor {
+    ShardId shard;
+    uint32_t next;
+  };
+
+  void dial();
+  void hang_up();
+  void receive(wire::Message& message);
+  void accept(const wire::Grant& grant);
+  size_t send_frame();
+
+  Loop& loop_;
+  Network& network_;
+  const Address primary_;
+  const Retention& retention_;
+  const bool unbuffered_;
+  const Handlers handlers_;
+  std::optional<Channel> channel_;
+  std::vector<Cursor> cursors_;  // by shard
+  uint32_t failures_ = 0;        // since the primary last spoke
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra

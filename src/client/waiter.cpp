@@ -1,0 +1,58 @@
+#include "client/waiter.h"
+
+#include <fmt/core.h>
+
+#include <cstdio>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kCheckEvery = 100ms;
+constexpr Duration kMentionAfter = 15s;  // longer than a failover
+
+}  // namespace
+
+void check_not_refused(AsyncTransport& transport) {
+  transport.wait({}, [](const AsyncTransport::News& news) {
+    if (news.outcome && !news.outcome->counted) throw Failure{QUORRA_REFUSED, news.outcome->reason};
+    return false;
+  });
+}
+
+void Waiter::check() {
+  check_not_refused(transport_);
+  if (options_.interrupted && options_.interrupted(options_.interrupted_context)) {
+    throw Failure{QUORRA_UNKNOWN, "it was interrupted while it waited for the study"};
+  }
+  if (transport_.wait({}, [](const AsyncTransport::News& news) { return news.study_gone; })) {
+    throw Failure{QUORRA_UNKNOWN,
+                  fmt::format("{} has been deleted, moved or restored since the run "
+                              "attached",
+                              config_.dir)};
+  }
+  std::string trouble;
+  if (transport_.wait(
+          {}, [&](const AsyncTransport::News& news) { return (trouble = news.trouble).empty(); })) {
+    last_contact_ = Clock::now();
+    return;
+  }
+  const Duration silence = Clock::now() - last_contact_;
+  if (seconds(silence) > config_.patience_s) {
+    throw Failure{QUORRA_UNKNOWN,
+                  fmt::format("the study in {} has not answered for {:g} s ({}). Start it with "
+                              "`quorra up`, or raise QUORRA_PATIENCE_S",
+                              config_.dir, config_.patience_s, trouble)};
+  }
+  if (silence > kMentionAfter && !std::exchange(mentioned_, true)) {
+    std::fprintf(stderr, "quorra: run %u will wait up to %g s for the study in %s (%s)\n",
+                 config_.attempt.run, config_.patience_s, config_.dir.c_str(), trouble.c_str());
+  }
+}
+
+void Waiter::until(const std::function<bool(const AsyncTransport::News&)>& wanted) {
+  const auto over = [&](const AsyncTransport::News& news) { return wanted(news) || news.outcome; };
+  while (!transport_.wait(kCheckEvery, over)) check();
+  check_not_refused(transport_);
+}
+
+}  // namespace quorra

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/async_transport.h"
+#include "client/attach_config.h"
+#include "client/failure.h"
+
+namespace quorra {
+
+// One of the first rank's waits for the study. It may last for ever while a leader answers.
+class Waiter {
+ public:
+  // All three must outlive this object.
+  Waiter(AsyncTransport& transport, const AttachConfig& config, const quorra_options& options)
+      : transport_(transport), config_(config), options_(options) {}
+
+  // Throws Failure if the attempt has been refused, the study has been silent for too long, or the
+  // solver has been interrupted.
+  void check();
+  // Sleeps until `wanted` is true, with a check() now and then.
+  void until(const std::function<bool(const AsyncTransport::News&)>& wanted);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  AsyncTransport& transport_;
+  const AttachConfig& config_;
+  const quorra_options& options_;
+  Time last_contact_ = Clock::now();
+  bool mentioned_ = false;
+};
+
+// Throws Failure if the study has refused the attempt.
+void check_not_refused(AsyncTransport& transport);
+
+}  // namespace quorra

@@ -1,0 +1,40 @@
+// Changes to a roster's node specs. Everything here throws UserError.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/roster/roster.h"
+
+namespace quorra {
+
+// Those that are neither leaving nor retired, on `host` if it is given.
+std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host = {});
+
+// Rather than a copy of it.
+bool uses_this_directory(const Roster& roster, const std::string& host);
+
+// Refuses if this machine goes by the name of a host of the study, but has nothing of what that
+// host kept: it is another machine, or a disk is not mounted. Its ranks would start empty, which is
+// right only for those that the user is `replacing`.
+void check_not_another_machine(const Roster& roster, const std::string& host,
+                               const std::vector<std::string>& replacing);
+
+// Gives the host a supervisor, if it has none, and its present nodes these settings.
+void settle(Roster& roster, const HostConfig& host_config);
+// Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
+// so a `joining` node's name has its host in it.
+std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining);
+void check_replaceable(const Roster& roster, const std::string& name);
+// Moves a rank whose machine is gone to `host_config`, with its name and its vote but not its data.
+void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config);
+// Deals out over `host_configs` the nodes of other hosts that have stopped and are not `answering`,
+// if their data can be seen from here. This is how a study moves to a new allocation.
+void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
+                           const std::set<std::string>& answering);
+// The one with the fewest nodes of this role.
+const HostConfig& least_busy(const Roster& roster, Role role,
+                             const std::vector<HostConfig>& host_configs);
+
+}  // namespace quorra

@@ -1,0 +1,107 @@
+#include "cluster/roster/host_config.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include "cluster/roster/assignment.h"
+#include "platform/os/os_network.h"
+
+namespace quorra {
+namespace {
+
+constexpr char kLoopback[] = "127.0.0.1";
+constexpr char kAutomaticHost[] = "auto";
+
+std::string dotted(const sockaddr* address) {
+  char text[INET_ADDRSTRLEN];
+  return inet_ntop(AF_INET, &reinterpret_cast<const sockaddr_in*>(address)->sin_addr, text,
+                   sizeof text);
+}
+
+// The host's name, unless it stands for loopback here, as it does on many Debian machines.
+std::string reachable_name() {
+  char name[256] = {};
+  gethostname(name, sizeof name - 1);
+  std::string found;
+  const addrinfo hints{.ai_family = AF_INET};
+  if (addrinfo * addresses; getaddrinfo(name, nullptr, &hints, &addresses) == 0) {
+    if (!is_loopback(dotted(addresses->ai_addr))) found = name;
+    freeaddrinfo(addresses);
+  }
+  if (ifaddrs * interfaces; found.empty() && getifaddrs(&interfaces) == 0) {
+    for (const ifaddrs* i = interfaces; i && found.empty(); i = i->ifa_next) {
+      const bool usable = (i->ifa_flags & (IFF_UP | IFF_LOOPBACK)) == IFF_UP;
+      if (usable && i->ifa_addr && i->ifa_addr->sa_family == AF_INET) found = dotted(i->ifa_addr);
+    }
+    freeifaddrs(interfaces);
+  }
+  if (found.empty()) {
+    throw UserError(
+        "this machine has no address that others could reach.\n  Name one with --host.");
+  }
+  return found;
+}
+
+bool is_this_machine(const std::string& host) {
+  try {
+    OsLoop loop;
+    const OsNetwork probe(loop, Credentials{.secret = std::string(32, ' ')}, host + ":0");
+    return true;
+  } catch (const UserError&) {
+    return false;
+  }
+}
+
+std::string usual_host(const Roster& roster) {
+  std::string fallback = kLoopback;
+  for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
+    const std::string& host = spec.host_config.host;
+    if (uses_this_directory(roster, host) && is_this_machine(host)) return host;
+    if (!is_loopback(host)) fallback = kAutomaticHost;
+  }
+  return fallback;
+}
+
+}  // namespace
+
+bool is_loopback(const std::string& host) {
+  return host.starts_with("127.") || host == "localhost" || host == "[::1]";
+}
+
+HostConfig complete_host_config(const Roster& roster, HostConfig host_config) {
+  if (host_config.host.empty()) host_config.host = usual_host(roster);
+  if (host_config.host == kAutomaticHost) host_config.host = reachable_name();
+  if (host_config.host == "0.0.0.0" ||
+      host_config.host.find_first_of("/ \t\n") != std::string::npos) {
+    throw UserError(
+        fmt::format("\"{}\" is not a host that others could reach.\n  Give a name, an address or "
+                    "\"auto\". To listen on every interface, add --listen 0.0.0.0.",
+                    host_config.host));
+  }
+  if (!host_config.data_dir.empty()) {  // which several studies may then share
+    host_config.data_dir =
+        std::filesystem::absolute(host_config.data_dir) / ("quorra-" + roster.timeline());
+  }
+  if (const std::optional<NodeSpec> before = roster.spec(supervisor_name(host_config.host))) {
+    if (host_config.listen.empty()) host_config.listen = before->host_config.listen;
+    if (host_config.base_port == 0) host_config.base_port = before->host_config.base_port;
+    if (host_config.data_dir.empty()) host_config.data_dir = before->host_config.data_dir;
+  }
+  return host_config;
+}
+
+HostConfig local_host_config(const Roster& roster, HostConfig host_config) {
+  host_config = complete_host_config(roster, host_config);
+  const std::string& address = host_config.listen.empty() ? host_config.host : host_config.listen;
+  if (is_this_machine(address)) return host_config;
+  throw UserError(
+      fmt::format("{} is not a name or address of this machine.\n  Nothing was started. Give one "
+                  "that is, or \"auto\", as --host or server.host.",
+                  address));
+}
+
+}  // namespace quorra

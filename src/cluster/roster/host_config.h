@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/roster/roster.h"
+
+namespace quorra {
+
+bool is_loopback(const std::string& host);
+
+// Fills in what the user left empty, from what this machine used last time. A new study listens on
+// loopback. The host "auto" is a name or address of this machine that others can reach. Throws
+// UserError.
+HostConfig complete_host_config(const Roster& roster, HostConfig host_config);
+
+// The same, for a host that must be this machine.
+HostConfig local_host_config(const Roster& roster, HostConfig host_config);
+
+}  // namespace quorra

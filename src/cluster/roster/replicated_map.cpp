@@ -1,0 +1,82 @@
+#include "cluster/roster/replicated_map.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <utility>
+
+#include "platform/os/files.h"
+
+namespace quorra {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A folder's timestamp can miss a second change within its resolution, or lag on a network disk.
+constexpr auto kTimestampResolution = 1100ms;
+constexpr auto kLongestUnread = 5s;
+
+uint64_t microseconds_now() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
+
+}  // namespace
+
+ReplicatedMap::ReplicatedMap(std::filesystem::path folder) : folder_(std::move(folder)) {
+  refresh();
+}
+
+void ReplicatedMap::refresh() {
+  const auto now = std::chrono::steady_clock::now();
+  std::error_code ignored;
+  const auto written = std::filesystem::last_write_time(folder_, ignored);
+  if (std::exchange(folder_written_, written) != written) last_disturbed_ = now;
+  if (last_read_ > last_disturbed_ + kTimestampResolution && now < last_read_ + kLongestUnread) {
+    return;
+  }
+  last_read_ = now;
+  for (const auto& [key, contents] : read_folder(folder_)) {
+    MapItem item{.key = key};
+    const char* end = contents.data() + contents.size();
+    const char* rest = std::from_chars(contents.data(), end, item.version).ptr;
+    if (rest == contents.data() || rest == end) continue;
+    item.text.assign(rest + 1, end);
+    if (is_news(item)) remember(item);
+  }
+}
+
+void ReplicatedMap::post(const std::string& key, const std::string& text) {
+  refresh();
+  uint64_t version = microseconds_now();
+  if (const auto known = items_.find(key); known != items_.end()) {
+    if (known->second.text == text) return;
+    version = std::max(version, known->second.version + 1);
+  }
+  store({key, version, text});
+}
+
+void ReplicatedMap::merge(const std::vector<MapItem>& items) {
+  refresh();
+  for (const MapItem& item : items) {
+    if (item.key.empty() || item.key[0] == '.' || item.key.find('/') != std::string::npos) {
+      throw CorruptData("a notice's key is not a file name");
+    }
+    if (is_news(item)) store(item);
+  }
+}
+
+bool ReplicatedMap::is_news(const MapItem& item) const {
+  const auto known = items_.find(item.key);
+  return known == items_.end() ||
+         std::tie(item.version, item.text) > std::tie(known->second.version, known->second.text);
+}
+
+void ReplicatedMap::remember(const MapItem& item) {
+  items_[item.key] = item;
+  ++changes_;
+}
+
+void ReplicatedMap::store(const MapItem& item) {
+  replace_file(folder_ / item.key, fmt::format("{}\n{}", item.version, item.text));
+  remember(item);
+}
+
+}  // namespace quorra

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "platform/base/codec.h"
+
+namespace quorra {
+
+struct MapItem {
+  std::string key;
+  uint64_t version = 0;
+  std::string text;
+  QUORRA_FIELDS(key, version, text)
+};
+
+// Texts by key, as files in one folder, where the highest version of each wins. So any number of
+// processes may use one folder without a lock, and hosts that do not share it can merge theirs.
+// Keys are never removed. It tells processes where to find each other: no answer's truth rests on
+// it. Not thread-safe.
+class ReplicatedMap {
+ public:
+  explicit ReplicatedMap(std::filesystem::path folder);
+
+  // Reads what other processes have written. Cheap if there is nothing.
+  void refresh();
+  const std::map<std::string, MapItem>& items() const { return items_; }
+  // Grows whenever items() changes.
+  uint64_t changes() const { return changes_; }
+
+  // Does nothing if that is the text already. Throws UserError.
+  void post(const std::string& key, const std::string& text);
+  // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
+  void merge(const std::vector<MapItem>& items);
+
+ private:
+  bool is_news(const MapItem& item) const;
+  void remember(const MapItem& item);
+  void store(const MapItem& item);
+
+  std::filesystem::path folder_;
+  std::map<std::string, MapItem> items_;
+  uint64_t changes_ = 0;
+  std::filesystem::file_time_type folder_written_;
+  std::chrono::steady_clock::time_point last_read_;
+  std::chrono::steady_clock::time_point last_disturbed_;
+};
+
+}  // namespace quorra

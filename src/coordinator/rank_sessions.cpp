@@ -1,0 +1,225 @@
+#include "coordinator/rank_sessions.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr Duration kHeartbeat = 500ms;
+// A process that was killed is often back, with its files, within this time.
+constexpr Duration kRestartGrace = 1s;
+constexpr Duration kRecordingStep = 4s;
+
+}  // namespace
+
+const wire::Holding* RankView::holding(ShardId shard) const {
+  const auto found = std::ranges::lower_bound(report.holdings, shard, {}, &wire::Holding::shard);
+  return found != report.holdings.end() && found->shard == shard ? &*found : nullptr;
+}
+
+RankView* RankSessions::behind(ChannelId channel_id) {
+  const auto found = names_.find(channel_id);
+  return found == names_.end() ? nullptr : &views_.at(found->second);
+}
+
+size_t RankSessions::count_up() const {
+  return std::ranges::count_if(views_, [](const auto& view) { return view.second.up(); });
+}
+
+void RankSessions::receive(ChannelId channel_id, const wire::Hello& hello) {
+  if (behind(channel_id)) return;
+  const auto [found, is_new] = views_.try_emplace(hello.rank.card.name);
+  RankView& rank = found->second;
+  const bool same_process = rank.hello.incarnation == hello.rank.incarnation;
+  if (rank.channel_id != 0 && !same_process && context_.now() - rank.last_heard < 3 * kHeartbeat) {
+    spdlog::warn("turned away a second process named {}", found->first);
+    return context_.inbound.dismiss(channel_id);
+  }
+  if (is_new || rank.channel_id != 0) disconnect(rank, kRestartGrace);
+  if (!same_process) {
+    rank.report = {};
+    rank.registered = false;
+  }
+  rank.hello = hello.rank;
+  rank.channel_id = channel_id;
+  rank.earlier_silence.reset();
+  rank.last_heard = context_.now();
+  rank.ledger_sent.reset();
+  rank.directive_sent.clear();
+  names_[channel_id] = found->first;
+  if (context_.term != 0) context_.inbound.send(channel_id, wire::Lead{context_.term});
+}
+
+void RankSessions::receive(ChannelId channel_id, wire::Report& report) {
+  RankView* rank = behind(channel_id);
+  if (!rank) throw CorruptData("a report without a greeting");
+  rank->last_heard = context_.now();
+  rank->report = std::move(report);
+  if (!rank->ledger_sent && promised(*rank)) rank->ledger_sent = rank->report.head;
+}
+
+void RankSessions::forget(ChannelId channel_id) {
+  if (RankView* rank = behind(channel_id)) disconnect(*rank, kRestartGrace);
+}
+
+void RankSessions::disconnect(RankView& rank, Duration grace) {
+  context_.inbound.dismiss(rank.channel_id);
+  names_.erase(std::exchange(rank.channel_id, 0));
+  rank.ledger_sent.reset();
+  rank.give_up_at = context_.now() + grace;
+}
+
+void RankSessions::forgive_silence() {
+  for (auto& [name, rank] : views_) rank.last_heard = context_.now();
+}
+
+void RankSessions::refresh() {
+  const Time now = context_.now();
+  for (const auto& [name, member] : context_.appended().members()) {
+    const auto [found, is_new] = views_.try_emplace(name);
+    if (is_new) found->second.hello.card = member.card;
+    if (is_new || (found->second.earlier_silence && context_.ledger.head().term != context_.term))
+      await_first_word(found->second, member);
+  }
+  for (auto& [name, rank] : views_) {
+    if (rank.channel_id != 0 && now - rank.last_heard > context_.config.rank_timeout) {
+      disconnect(rank, {});
+    }
+    const bool faulty = !rank.report.problem.empty() || now < rank.suspected_until;
+
+    const bool just_arrived =
+        rank.channel_id != 0 && now < rank.give_up_at + context_.config.rank_timeout;
+    RankView::State state = RankView::State::kDown;
+    if (!faulty && follows(rank)) {
+      state = RankView::State::kUp;
+    } else if (!faulty && !rank.down() && (now < rank.give_up_at || just_arrived)) {
+      state = RankView::State::kAbsent;
+    }
+    if (std::exchange(rank.state, state) != state && state != RankView::State::kAbsent) {
+      spdlog::info("{} is {}", name, rank.up() ? "up" : "down");
+    }
+  }
+  note_the_quiet();
+}
+
+// At least half of its time is taken to have passed in the election, or under earlier leaders.
+void RankSessions::await_first_word(RankView& rank, const Member& member) {
+  const Duration timeout = context_.config.rank_timeout;
+  rank.earlier_silence = member.silent_ms * 1ms;
+  const Duration left = std::max(kTimeToReconnect, timeout - *rank.earlier_silence);
+  rank.give_up_at = since_ + std::min(left, timeout / 2);
+}
+
+std::vector<SilenceTimer> RankSessions::timers_to_record() const {
+  std::vector<SilenceTimer> timers;
+  for (const auto& [name, member] : context_.appended().members()) {
+    const RankView& rank = at(name);
+    if (rank.down()) continue;
+    const Time since = rank.earlier_silence ? since_ - *rank.earlier_silence : rank.last_heard;
+    const uint32_t silent_ms = (context_.now() - since) / kRecordingStep * (kRecordingStep / 1ms);
+    if (silent_ms != member.silent_ms) timers.push_back({name, silent_ms});
+  }
+  return timers;
+}
+
+void RankSessions::note_the_quiet() {
+  const Duration limit = std::max(3 * kHeartbeat, context_.config.rank_timeout / 3);
+  size_t quiet = 0;
+  for (auto& [name, rank] : views_) {
+    // It stays quiet while it is absent on its way down, or the work done meanwhile would be lost.
+    const bool awaited = rank.up() || (rank.quiet && !rank.down());
+    quiet += rank.quiet = awaited && context_.now() - rank.last_heard > limit;
+  }
+  if (3 * quiet <= views_.size()) return;
+  for (auto& [name, rank] : views_) rank.quiet = false;  // more likely, this process hears badly
+}
+
+void RankSessions::announce_term() {
+  for (auto& [name, rank] : views_) {
+    rank.ledger_sent.reset();
+    context_.inbound.send(rank.channel_id, wire::Lead{context_.term});
+  }
+}
+
+void RankSessions::send_entries() {
+  for (auto& [name, rank] : views_) {
+    if (!rank.ledger_sent || *rank.ledger_sent == context_.ledger.head()) continue;
+    context_.inbound.send(
+        rank.channel_id,
+        wire::Entries{context_.term, context_.ledger.excerpt_after(*rank.ledger_sent)});
+    rank.ledger_sent = context_.ledger.head();
+  }
+}
+
+void RankSessions::direct(RankView& rank, wire::Directive directive, bool always) {
+  if (!rank.ledger_sent) return;
+  const uint64_t sequence = std::exchange(directive.sequence, 0);
+  Bytes news = encode(directive);
+  if (!always && news == rank.directive_sent &&
+      context_.now() - rank.directive_sent_at < kHeartbeat) {
+    return;
+  }
+  rank.directive_sent = std::move(news);
+  rank.directive_sent_at = context_.now();
+  directive.sequence = sequence;
+  context_.inbound.send(rank.channel_id, std::move(directive));
+}
+
+bool RankSessions::promised(const RankView& rank) const {
+  return context_.term != 0 && rank.report.promised == context_.term;
+}
+
+bool RankSessions::follows(const RankView& rank) const {
+  return rank.ledger_sent && context_.ledger.extends(rank.report.head);
+}
+
+uint64_t RankSessions::persisted(const RankView& rank) const {
+  // A new process may have forgotten a promise to a later leader. Enlisting it proves there is
+  // none.
+  const auto& members = context_.appended().members();
+  const auto member = members.find(rank.hello.card.name);
+  const bool registered =
+      member != members.end() && member->second.incarnation == rank.hello.incarnation;
+  return registered && promised(rank) && context_.ledger.extends(rank.report.persisted)
+             ? rank.report.persisted.index
+             : 0;
+}
+
+bool RankSessions::informed(const RankView& rank) const {
+  const LedgerState& ledger = context_.appended();
+  return rank.report.head.index >=
+         std::max(ledger.placement_version(), ledger.at(ledger.epoch()).index);
+}
+
+bool RankSessions::current(const RankView& rank, ShardId shard) const {
+  const wire::Holding* holding = rank.holding(shard);
+  return rank.up() && holding && holding->stored == context_.appended().epoch();
+}
+
+bool RankSessions::loaded(const RankView& rank, ShardId shard) const {
+  return current(rank, shard) && rank.holding(shard)->loaded == context_.appended().epoch();
+}
+
+std::optional<uint32_t> RankSessions::staging_slots() const {
+  uint64_t slots = UINT32_MAX;
+  for (const auto& [name, shards] : context_.appended().primaries()) {
+    uint64_t bytes = 0;
+    for (ShardId shard : shards) bytes += context_.config.layout.run_bytes({shard, shard + 1});
+    const uint64_t budget = at(name).report.stats.staging_budget;
+    if (budget == 0) return std::nullopt;
+    slots = std::min(slots, budget / bytes);
+  }
+  return std::max<uint32_t>(1, slots);
+}
+
+uint64_t RankSessions::record_room() const {
+  uint64_t room = UINT64_MAX;
+  for (const auto& [name, shards] : context_.appended().loads()) {
+    room = std::min(room, at(name).report.record_budget / shards);
+  }
+  return room;
+}
+
+}  // namespace quorra

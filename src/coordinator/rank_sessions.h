@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "coordinator/context.h"
+
+namespace quorra {
+
+// What the leader knows of one rank's present process.
+struct RankView {
+  enum class State {
+    kUp,      // follows this leader, with a ledger that agrees
+    kAbsent,  // not up, but not for long enough to move its shards
+    kDown,
+  };
+
+  Register hello;
+  ChannelId channel_id = 0;  // 0 when not connected
+  wire::Report report;       // the last one
+  State state = State::kAbsent;
+  Time last_heard;
+  std::optional<Duration> earlier_silence;  // under earlier leaders, until this one hears it
+  Time give_up_at;                          // when absent becomes down
+  Time suspected_until;                     // treated as down until then, although it answers
+  std::string suspicion;                    // why
+  bool quiet = false;  // not down, but it has missed heartbeats, and may soon be
+  bool slow = false;
+  bool blocking = false;  // slow, and nothing has been committed since that was found
+  bool registered = false;
+
+  // What has been sent on the present channel.
+  std::optional<Head> ledger_sent;
+  Bytes directive_sent;
+  Time directive_sent_at;
+
+  bool up() const { return state == State::kUp; }
+  bool down() const { return state == State::kDown; }
+  bool missed() const { return down() || quiet; }
+  const wire::Holding* holding(ShardId shard) const;
+};
+
+// The leader's channels to the ranks, and their last reports.
+class RankSessions {
+ public:
+  explicit RankSessions(LeaderContext& context) : context_(context), since_(context.now()) {}
+
+  void receive(ChannelId channel_id, const wire::Hello& hello);
+  void receive(ChannelId channel_id, wire::Report& report);
+  void forget(ChannelId channel_id);
+  // Brings each rank's state up to date, and adds views for members that have not been heard.
+  void refresh();
+  // Silence does not count while this process was not running.
+  void forgive_silence();
+
+  // What the ledger should now be told of silent ranks, for the next leader's sake.
+  std::vector<SilenceTimer> timers_to_record() const;
+
+  void announce_term();
+  void send_entries();
+  // Sends it if it is news, if a heartbeat is due, or if `always`.
+  void direct(RankView& rank, wire::Directive directive, bool always);
+
+  std::map<RankName, RankView>& views() { return views_; }
+  const std::map<RankName, RankView>& views() const { return views_; }
+  // Members of the appended ledger have a view after refresh().
+  const RankView& at(const RankName& name) const { return views_.at(name); }
+  RankView* behind(ChannelId channel_id);
+  size_t count_up() const;
+
+  // Its last report came after its promise to this leader.
+  bool promised(const RankView& rank) const;
+  // It is connected, has promised, and has a ledger that agrees.
+  bool follows(const RankView& rank) const;
+  // How much of this leader's ledger it has synced.
+  uint64_t persisted(const RankView& rank) const;
+  // Its last report knows of the newest epoch and placement.
+  bool informed(const RankView& rank) const;
+  // It is up, and its files rebuild the shard at the newest appended epoch.
+  bool current(const RankView& rank, ShardId shard) const;
+  bool loaded(const RankView& rank, ShardId shard) const;
+  // How many whole attempts fit in the staging of the fullest rank, once every primary has said.
+  std::optional<uint32_t> staging_slots() const;
+  // How large each shard's record may be, for every rank to have room for those of all its shards.
+  uint64_t record_room() const;
+
+ private:
+  void await_first_word(RankView& rank, const Member& member);
+  void note_the_quiet();
+  void disconnect(RankView& rank, Duration grace);
+
+  LeaderContext& context_;
+  const Time since_;
+  std::map<RankName, RankView> views_;
+  std::map<ChannelId, RankName> names_;
+};
+
+}  // namespace quorra

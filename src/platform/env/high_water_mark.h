@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace quorra {
+
+// A number kept in the study's directory, apart from every rank and from etcd: the ledger has been
+// published at least this far. It exposes a cluster whose every disk has been rolled back.
+class HighWaterMark {
+ public:
+  virtual ~HighWaterMark() = default;
+  // 0 for a study that was created here and never founded: only then may a coordinator found it.
+  // Nothing if this host has no record.
+  virtual std::optional<uint64_t> read() = 0;
+  // Never lowers it. Best effort; called on a background thread, four times a second.
+  virtual void raise(uint64_t index) = 0;
+};
+
+}  // namespace quorra

@@ -1,0 +1,30 @@
+#include "protocol/ledger/voter_set.h"
+
+#include <algorithm>
+
+namespace quorra {
+
+VoterSet VoterSet::of(const LedgerState& state) {
+  VoterSet voter_set{.from = state.index()};
+  for (const auto& [name, shards] : state.loads()) voter_set.holders.push_back(name);
+  std::ranges::set_union(voter_set.holders, state.arbiters(), std::back_inserter(voter_set.voters));
+  return voter_set;
+}
+
+size_t VoterSet::quorum(uint32_t replicas) const {
+  return std::max(voters.size() / 2 + 1, std::min<size_t>(voters.size(), replicas));
+}
+
+size_t VoterSet::meets_every_quorum(uint32_t replicas) const {
+  return voters.size() - quorum(replicas) + 1;
+}
+
+bool VoterSet::is_safe_quorum(uint32_t replicas, size_t heard, size_t not_caught_up,
+                              size_t empty) const {
+  // There are fewer voters than replicas while a study grows from one rank.
+  const size_t losable = std::min<size_t>(replicas, voters.size()) - 1;
+  const size_t forgetful = std::max(empty, std::min(empty + not_caught_up, losable));
+  return heard >= quorum(replicas) && heard >= forgetful + meets_every_quorum(replicas);
+}
+
+}  // namespace quorra

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/ledger/state.h"
+
+namespace quorra {
+
+// The ranks that vote on the entries from index `from` until the next voter set's.
+// docs/internals/protocol.md argues for these rules.
+struct VoterSet {
+  uint64_t from = 0;
+  std::vector<RankName> holders;  // of any shard
+  std::vector<RankName> voters;   // the holders and the arbiters
+
+  static VoterSet of(const LedgerState& state);
+
+  // A majority, and more ranks than can lose their disks at once.
+  size_t quorum(uint32_t replicas) const;
+  // So many voters share at least one with every quorum.
+  size_t meets_every_quorum(uint32_t replicas) const;
+  // Whether the `heard` voters are a quorum, and include one that remembers what any other quorum
+  // did. Of them, `empty` have lost their disks, and `not_caught_up` others may have.
+  bool is_safe_quorum(uint32_t replicas, size_t heard, size_t not_caught_up,
+                      size_t empty = 0) const;
+};
+
+}  // namespace quorra

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "protocol/wire/channel.h"
+
+namespace quorra {
+
+// Numbers the channels that others have opened to a node. Never reused.
+using ChannelId = uint64_t;
+
+// The channels that others have opened to a node.
+class InboundChannels {
+ public:
+  struct Handlers {
+    std::function<void(ChannelId, wire::Message&, Buffer)> on_message;
+    std::function<void(ChannelId)> on_left;
+  };
+
+  InboundChannels(Network& network, Handlers handlers);
+
+  // Does nothing if the peer has left.
+  void send(ChannelId channel_id, const wire::Message& message, std::vector<Buffer> payload = {});
+  // Sends only if nothing is queued, so that a peer who stops reading costs no memory.
+  void send_if_idle(ChannelId channel_id, const wire::Message& message);
+  bool present(ChannelId channel_id) const { return channels_.contains(channel_id); }
+  size_t queued_bytes(ChannelId channel_id) const;
+  // Closes its channel. on_left is not called.
+  void dismiss(ChannelId channel_id) { channels_.erase(channel_id); }
+  void dismiss_all() { channels_.clear(); }
+
+ private:
+  Handlers handlers_;
+  std::map<ChannelId, Channel> channels_;
+  ChannelId last_ = 0;
+};
+
+}  // namespace quorra

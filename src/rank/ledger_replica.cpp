@@ -1,0 +1,68 @@
+#include "rank/ledger_replica.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+constexpr uint64_t kChecksPerScrub = 30;
+
+}  // namespace
+
+LedgerReplica::LedgerReplica(RankContext& context)
+    : context_(context),
+      file_(context.volume.disk, context.config.study_id, context.name(), context.ledger),
+      promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
+      synced_promise_(promised_),
+      persisted_(context.ledger.head()) {}
+
+void LedgerReplica::promise(Term term) {
+  promised_ = std::max(promised_, term);
+  write_if_behind();
+}
+
+void LedgerReplica::receive(const Excerpt& excerpt) {
+  if (context_.ledger.merge(excerpt)) return write_if_behind();
+  if (!context_.ledger.extends(excerpt.after)) {
+    throw CorruptData("the leader's entries do not fit this rank's ledger");
+  }
+  // Were it only to hang up and call again, the leader would wait for it for ever.
+  context_.fail(
+      "it has seen entries published that the leader lacks, so the study has been restored or "
+      "rolled back without it. If that was meant, empty its directory");
+}
+
+void LedgerReplica::check_disk() {
+  if (std::exchange(busy_, true)) return;
+  context_.run(
+      Lane::kCommitDisk,
+      [this, scrub = ++checks_ % kChecksPerScrub == 0] {
+        file_.check_present();
+        if (scrub) file_.scrub();
+      },
+      [this](bool) {
+        busy_ = false;
+        write_if_behind();
+      });
+}
+
+void LedgerReplica::write_if_behind() {
+  const Head head = context_.ledger.head();
+  if (busy_ || (promised_ == synced_promise_ && head == persisted_)) return;
+  busy_ = true;
+  context_.run(
+      Lane::kCommitDisk,
+      [this, update = LedgerFile::Update{promised_, context_.ledger.excerpt_after(persisted_)}] {
+        file_.write(update);
+      },
+      [this, head, promised = promised_, started = context_.loop.now()](bool) {
+        context_.stats.syncs += 1;
+        context_.stats.sync_ns += (context_.loop.now() - started).count();
+        synced_promise_ = promised;
+        persisted_ = head;
+        busy_ = false;
+        write_if_behind();
+      });
+}
+
+}  // namespace quorra

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "rank/context.h"
+#include "rank/store/ledger_file.h"
+
+namespace quorra {
+
+// The rank as a voter: it keeps its promise and its ledger, in memory at once and on disk soon.
+class LedgerReplica {
+ public:
+  // Recovers the context's ledger from the disk.
+  explicit LedgerReplica(RankContext& context);
+
+  // Whether the rank may act on the word of this term's leader.
+  bool follows(Term term) const { return term == promised_; }
+  void promise(Term term);
+  void receive(const Excerpt& excerpt);
+  // Makes sure, in the background, that the marks are still as a restart should find them.
+  void check_disk();
+
+  Term synced_promise() const { return synced_promise_; }
+  const Head& persisted() const { return persisted_; }
+
+ private:
+  void write_if_behind();
+
+  RankContext& context_;
+  LedgerFile file_;
+  Term promised_;
+  Term synced_promise_;
+  Head persisted_;
+  bool busy_ = false;
+  uint64_t checks_ = 0;
+};
+
+}  // namespace quorra

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "platform/env/disk.h"
+#include "protocol/ledger/ledger.h"
+
+namespace quorra {
+
+// A rank's own copy of the ledger, and the highest term that it has promised to follow.
+// Blocking, for one thread at a time. Throws DiskError.
+class LedgerFile {
+ public:
+  struct Update {
+    Term promised = 0;
+    Excerpt excerpt;
+    QUORRA_FIELDS(promised, excerpt)
+  };
+
+  // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
+  // or damaged mark is lost, as on an old disk. Throws UserError if the disk is someone else's.
+  LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledger& ledger);
+
+  // Merges a file's contents into `ledger` in the same way, and returns the promise in them.
+  static Term read(ByteView contents, uint64_t study_id, const RankName& rank, Ledger& ledger);
+  static constexpr char kName[] = "marks";
+
+  Term recovered_promise() const { return recovered_promise_; }
+  // Appends and syncs.
+  void write(const Update& update);
+  // Throws DiskError if the file has been removed or replaced under the running rank.
+  void check_present() const;
+  // Rereads it from the medium, and throws DiskError if it is damaged.
+  void scrub() const;
+
+ private:
+  Disk& disk_;
+  std::shared_ptr<File> file_;
+  Term recovered_promise_ = 0;
+};
+
+}  // namespace quorra

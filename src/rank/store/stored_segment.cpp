@@ -1,0 +1,82 @@
+#include "rank/store/stored_segment.h"
+
+#include <algorithm>
+
+namespace quorra {
+namespace {
+
+// A record's sections may be a few bytes each, and reading them one by one costs far more.
+constexpr uint64_t kWindowBytes = 1 << 20;
+
+}  // namespace
+
+template <class Read>
+auto StoredSegment::noting_damage(Read read) const {
+  try {
+    return read();
+  } catch (const CorruptData&) {
+    condemn();
+    throw;
+  }
+}
+
+Buffer StoredSegment::read_part(uint64_t offset, size_t bytes) const {
+  return noting_damage([&] {
+    Buffer part = Buffer::allocate(bytes);
+    file_->read(offset_ + offset, part.writable());
+    return part;
+  });
+}
+
+std::vector<StoredSegment::Extent> StoredSegment::extents() const {
+  return noting_damage([&] {
+    const Buffer preface = read_part(0, header_.payload_offset());
+    parse_header(study_id_, preface.view());
+    std::vector<Extent> extents;
+    uint64_t offset = header_.payload_offset();
+    for (Section section : parse_table(header_, preface.view().subspan(SegmentHeader::kBytes))) {
+      extents.push_back({section, offset});
+      offset += section.padded_bytes();
+    }
+    return extents;
+  });
+}
+
+Buffer StoredSegment::read(const Extent& extent) const {
+  return noting_damage([&] {
+    Buffer contents = read_part(extent.offset, extent.section.bytes);
+    extent.section.verify(contents.view());
+    return contents;
+  });
+}
+
+Buffer StoredSegment::read_whole() const {
+  return noting_damage([&] {
+    Buffer whole = read_part(0, bytes());
+    verify_segment(study_id_, whole.view());
+    return whole;
+  });
+}
+
+bool StoredSegment::verify() const {
+  try {
+    Buffer window;
+    uint64_t start = 0;
+    for (const auto& [section, offset] : extents()) {
+      if (offset + section.bytes > start + window.size()) {
+        start = offset - std::min(offset, (offset_ + offset) % kDiskBlock);
+        // Room for a whole number of sections like this one, so that little is read twice.
+        const uint64_t reach = std::max<uint64_t>(
+            section.bytes, kWindowBytes - kWindowBytes % (section.bytes + uint64_t{1}));
+        window = read_part(start, std::min((reach / kDiskBlock + 2) * kDiskBlock, bytes() - start));
+      }
+      section.verify(window.view().subspan(offset - start, section.bytes));
+    }
+    return true;
+  } catch (const CorruptData&) {
+    condemn();
+    return false;
+  }
+}
+
+}  // namespace quorra

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/env/disk.h"
+#include "rank/store/segment.h"
+
+namespace quorra {
+
+// A synced segment in a file. Thread-safe, and readable even after the file has been removed.
+// Reads block, and check what they read: on a mismatch they note the damage and throw CorruptData.
+class StoredSegment {
+ public:
+  // Where one section lies in the file.
+  struct Extent {
+    Section section;
+    uint64_t offset = 0;
+  };
+
+  StoredSegment(std::shared_ptr<File> file, std::string file_name, uint64_t offset,
+                SegmentHeader header, uint64_t study_id)
+      : file_(std::move(file)),
+        file_name_(std::move(file_name)),
+        offset_(offset),
+        header_(header),
+        study_id_(study_id) {}
+
+  const SegmentLabel& label() const { return header_.label; }
+  uint64_t bytes() const { return header_.total_bytes(); }
+  const std::string& file_name() const { return file_name_; }
+  bool damaged() const { return damaged_; }
+
+  std::vector<Extent> extents() const;
+  Buffer read(const Extent& extent) const;
+  Buffer read_whole() const;
+  // Unchecked: whoever gathers all the parts verifies them.
+  Buffer read_part(uint64_t offset, size_t bytes) const;
+  // Reads all of it, a part at a time, and returns whether it is sound.
+  bool verify() const;
+  // For when a reader finds that sound-looking contents cannot be right.
+  void condemn() const { damaged_ = true; }
+
+ private:
+  template <class Read>
+  auto noting_damage(Read read) const;
+
+  std::shared_ptr<File> file_;
+  std::string file_name_;
+  uint64_t offset_;
+  SegmentHeader header_;
+  uint64_t study_id_;
+  mutable std::atomic<bool> damaged_ = false;
+};
+
+using SegmentPtr = std::shared_ptr<const StoredSegment>;
+
+}  // namespace quorra

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <string>
+
+#include "platform/env/high_water_mark.h"
+#include "study/directory/directory.h"
+
+namespace quorra {
+
+// The high-water mark, as files in the study's directory. Each coordinator raises only its own, and
+// the highest counts, so no lock is needed. Thread-safe.
+class FileHighWaterMark : public HighWaterMark {
+ public:
+  FileHighWaterMark(const StudyDirectory& directory, const std::string& coordinator);
+  // Records that a study was created here, so that it may be founded.
+  static void begin(const std::filesystem::path& study_path);
+
+  std::optional<uint64_t> read() override;
+  void raise(uint64_t index) override;
+
+ private:
+  StudyDirectory directory_;
+  std::filesystem::path file_;
+  std::mutex raising_;
+};
+
+}  // namespace quorra
