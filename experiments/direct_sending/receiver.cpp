@@ -55,9 +55,9 @@ class Receiver {
       slab.pieces[flow.opening->first_offset] = payload;
     } else {
       if (slab.pieces.empty()) slab.pieces[0] = Buffer::allocate(cells_ * sizeof(float));
-      float* block = values_in<float>(slab.pieces[0]);
-      const uint32_t* offsets = values_in<uint32_t>(flow.offsets);
-      const float* values = values_in<float>(payload);
+      float* block = client::values_in<float>(slab.pieces[0]);
+      const uint32_t* offsets = client::values_in<uint32_t>(flow.offsets);
+      const float* values = client::values_in<float>(payload);
       for (size_t i = 0; i < count; ++i) block[offsets[i]] = values[i];
     }
     if ((slab.values += count) < cells_) return;
@@ -70,7 +70,7 @@ class Receiver {
   void check(const Staged& slab) const {
     for (const auto& [offset, piece] : slab.pieces) {
       for (size_t i = 0; i < piece.size() / sizeof(float); i += 997) {
-        QUORRA_CHECK(values_in<float>(piece)[i] == value_at(first_cell_ + offset + i));
+        QUORRA_CHECK(client::values_in<float>(piece)[i] == value_at(first_cell_ + offset + i));
       }
     }
   }

@@ -76,12 +76,12 @@ class Direct {
 
   Buffer pack(std::span<const double> values) {
     const Buffer packed = Buffer::allocate(values.size() * sizeof(float));
-    QUORRA_CHECK(moves_.apply(values.data(), values_in<float>(packed)));
+    QUORRA_CHECK(moves_.apply(values.data(), client::values_in<float>(packed)));
     return packed;
   }
 
  private:
-  Moves moves_;
+  client::Moves moves_;
 };
 
 // The shuffle that ships.
@@ -93,7 +93,7 @@ class Shuffled {
         blocks_(trial.layout, group_.size()),
         shuffle_(group_, trial.layout, blocks_,
                  {reinterpret_cast<const int64_t*>(ids.data()), ids.size()}) {
-    const ShardRange block = blocks_.of(group_.rank());
+    const study::ShardRange block = blocks_.of(group_.rank());
     cells_ = trial.layout.cells_in(block);
     for (uint32_t server = 0; server < trial.servers; ++server) {
       const uint64_t first =
@@ -107,15 +107,15 @@ class Shuffled {
 
   Buffer pack(std::span<const double> values) {
     const Buffer block = Buffer::allocate(cells_ * sizeof(float));
-    QUORRA_CHECK(!shuffle_.pack(values.data(), values_in<float>(block)));
-    shuffle_.complete(values_in<float>(block));
+    QUORRA_CHECK(!shuffle_.pack(values.data(), client::values_in<float>(block)));
+    shuffle_.complete(client::values_in<float>(block));
     return block;
   }
 
  private:
-  Group group_;
-  Blocks blocks_;
-  Shuffle shuffle_;
+  client::Group group_;
+  client::Blocks blocks_;
+  client::Shuffle shuffle_;
   size_t cells_;
 };
 

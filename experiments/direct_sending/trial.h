@@ -12,7 +12,7 @@
 namespace quorra::direct_sending {
 
 struct Trial {
-  Layout layout{.cells = 8'000'000, .steps = 20, .fields = {{"depth"}}};
+  study::Layout layout{.cells = 8'000'000, .steps = 20, .fields = {{"depth"}}};
   uint32_t servers = 48;
   uint32_t runs = 6;
   int solver_ranks = 64;

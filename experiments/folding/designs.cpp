@@ -27,7 +27,7 @@ nlohmann::ordered_json milliseconds(std::vector<double> seconds) {
 class Beside : public Design {
  public:
   explicit Beside(const Share& share) : Design(share) {
-    for (const Slab& slab : share.slabs) next_.push_back(allocate_state(slab));
+    for (const estimator::Slab& slab : share.slabs) next_.push_back(allocate_state(slab));
   }
 
  protected:
@@ -50,7 +50,7 @@ class Beside : public Design {
 class InPlace : public Design {
  public:
   explicit InPlace(const Share& share) : Design(share) {
-    for (const Slab& slab : share.slabs) files_.push_back({allocate_state(slab)});
+    for (const estimator::Slab& slab : share.slabs) files_.push_back({allocate_state(slab)});
   }
 
  private:
@@ -161,10 +161,10 @@ double timed(const std::function<void()>& work) {
 }
 
 Design::Design(const Share& share) : share_(share) {
-  for (const Slab& slab : share.slabs) parts_.push_back({slab, allocate_state(slab)});
+  for (const estimator::Slab& slab : share.slabs) parts_.push_back({slab, allocate_state(slab)});
 }
 
-Buffer Design::allocate_state(const Slab& slab) const {
+Buffer Design::allocate_state(const estimator::Slab& slab) const {
   Buffer state = Buffer::allocate(share_.estimator->state_bytes(slab, share_.planned_runs));
   std::fill_n(state.data(), state.size(), std::byte{0});
   return state;

@@ -11,8 +11,8 @@
 namespace quorra::experiment {
 
 struct Share {
-  std::unique_ptr<const Estimator> estimator;
-  std::vector<Slab> slabs;
+  std::unique_ptr<const estimator::Estimator> estimator;
+  std::vector<estimator::Slab> slabs;
   uint32_t planned_runs = 0;
 };
 
@@ -32,7 +32,7 @@ class Design {
 
  protected:
   struct Part {
-    Slab slab;
+    estimator::Slab slab;
     Buffer state;
     std::vector<Bytes> values;  // by run
     Bytes codes;
@@ -48,7 +48,7 @@ class Design {
   virtual size_t extra_bytes() const = 0;
   virtual void add_figures(nlohmann::ordered_json&) const {}
 
-  Buffer allocate_state(const Slab& slab) const;
+  Buffer allocate_state(const estimator::Slab& slab) const;
   MutableBytes at(const Part& part, const Buffer& state, uint32_t runs) const;
   void fold(Part& part, uint32_t runs, const Buffer& after) const;
   size_t state_bytes() const;

@@ -21,13 +21,14 @@ struct Options {
 };
 
 // That of scripts/bench throughput.
-Layout benchmark_layout(uint32_t runs) {
-  Layout layout{.cells = 250'000, .steps = 20, .fields = {{}}, .estimator = {.planned_runs = runs}};
+study::Layout benchmark_layout(uint32_t runs) {
+  study::Layout layout{
+      .cells = 250'000, .steps = 20, .fields = {{}}, .estimator = {.planned_runs = runs}};
   layout.cut_into_shards(4);
   return layout;
 }
 
-void send_run(const Layout& layout, const Share& share, uint32_t run, size_t index,
+void send_run(const study::Layout& layout, const Share& share, uint32_t run, size_t index,
               Design& design) {
   const synthetic::Ensemble ensemble{.steps = layout.steps, .cells = layout.cells};
   std::vector<uint64_t> ids(layout.shard_cells);
@@ -36,14 +37,16 @@ void send_run(const Layout& layout, const Share& share, uint32_t run, size_t ind
   for (size_t slab = 0; slab < share.slabs.size(); ++slab) {
     std::iota(ids.begin(), ids.end(), share.slabs[slab].first_cell);
     ensemble.generate(run, 0, share.slabs[slab].step, ids, sent.data());
-    std::ranges::transform(sent, values.begin(), narrow);
+    std::ranges::transform(sent, values.begin(), estimator::narrow);
     design.arrive(slab, index, values);
   }
 }
 
 nlohmann::ordered_json play(const Options& options) {
-  const Layout layout = benchmark_layout(options.runs);
-  Share share{make_estimator(layout.estimator, Precision::kFloat32), {}, options.runs};
+  const study::Layout layout = benchmark_layout(options.runs);
+  Share share{estimator::make_estimator(layout.estimator, estimator::Precision::kFloat32),
+              {},
+              options.runs};
   for (ShardId shard = 0; shard < options.shards; ++shard) {
     for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
       share.slabs.push_back(layout.slab(shard, slab));

@@ -9,7 +9,7 @@
 
 #include "unit/launcher/model_study.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 double quantile_of(std::vector<double> values, double p) {
@@ -18,15 +18,15 @@ double quantile_of(std::vector<double> values, double p) {
 }
 
 // A flood's depth by Manning's formula, from uncertain inflow, roughness and width.
-std::vector<double> depths(Sampling sampling, uint64_t seed, uint32_t runs) {
-  using Kind = Distribution::Kind;
-  const Design design = {sampling,
-                         seed,
-                         {{"inflow", {Kind::kExtremeValue, 800, 150, 0.1}},
-                          {"roughness", {Kind::kLognormal, 0.015, 0.15}},
-                          {"width", {.min = 38, .max = 42}}}};
+std::vector<double> depths(study::Sampling sampling, uint64_t seed, uint32_t runs) {
+  using Kind = study::Distribution::Kind;
+  const study::Design design = {sampling,
+                                seed,
+                                {{"inflow", {Kind::kExtremeValue, 800, 150, 0.1}},
+                                 {"roughness", {Kind::kLognormal, 0.015, 0.15}},
+                                 {"width", {.min = 38, .max = 42}}}};
   std::vector<double> result;
-  for (const auto& row : draw_parameters(design, runs, runs).rows) {
+  for (const auto& row : study::draw_parameters(design, runs, runs).rows) {
     result.push_back(std::pow(std::stod(row[0]) * std::stod(row[1]) / std::stod(row[2]), 0.6));
   }
   return result;
@@ -34,12 +34,13 @@ std::vector<double> depths(Sampling sampling, uint64_t seed, uint32_t runs) {
 
 void compare_samplings() {
   constexpr int kSeeds = 200;
-  const std::vector<double> truth = depths(Sampling::kSobol, kSeeds, 1 << 20);
+  const std::vector<double> truth = depths(study::Sampling::kSobol, kSeeds, 1 << 20);
   fmt::print("RMS error of the sample quantile, %, 4000 runs: Monte Carlo, hypercube, Sobol\n");
   for (double p : {0.5, 0.95, 0.99}) {
     const double exact = quantile_of(truth, p);
     fmt::print("  p{}", 100 * p);
-    for (Sampling sampling : {Sampling::kMonteCarlo, Sampling::kLatinHypercube, Sampling::kSobol}) {
+    for (study::Sampling sampling : {study::Sampling::kMonteCarlo, study::Sampling::kLatinHypercube,
+                                     study::Sampling::kSobol}) {
       double squares = 0;
       for (int seed = 0; seed < kSeeds; ++seed) {
         squares += std::pow(quantile_of(depths(sampling, seed, 4000), p) / exact - 1, 2);
@@ -51,11 +52,11 @@ void compare_samplings() {
 }
 
 // The rule that lost: stop when ten runs use up their attempts with no success between them.
-bool ten_failures_ended_in_a_row(const LedgerState& ledger) {
+bool ten_failures_ended_in_a_row(const protocol::LedgerState& ledger) {
   int streak = 0;
   for (const auto& [run, attempt] : ledger.ended()) {
     if (attempt != ledger.attempts_at(run).size()) continue;
-    streak = ledger.state_of(run) == RunState::kFailed ? streak + 1 : 0;
+    streak = ledger.state_of(run) == protocol::RunState::kFailed ? streak + 1 : 0;
     if (streak == 10) return true;
   }
   return false;
@@ -103,11 +104,11 @@ void compare_pacing() {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::launcher
 
 int main() {
   spdlog::set_level(spdlog::level::off);
-  quorra::compare_samplings();
-  quorra::compare_stopping_rules();
-  quorra::compare_pacing();
+  quorra::launcher::compare_samplings();
+  quorra::launcher::compare_stopping_rules();
+  quorra::launcher::compare_pacing();
 }

@@ -5,7 +5,7 @@
 #include "platform/base/errors.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 Command::Command(const std::string& name, std::string summary, Definition define)
     : summary_(std::move(summary)), define_(std::move(define)) {
@@ -46,8 +46,8 @@ std::shared_ptr<const std::string> add_directory_option(CLI::App& app) {
   app.add_option("--dir", *directory, "The study's directory")
       ->envname("QUORRA_DIR")
       ->required()
-      ->each(set_umask_for);
+      ->each(study::set_umask_for);
   return directory;
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -12,7 +12,7 @@
 #include <memory>
 #include <string>
 
-namespace quorra {
+namespace quorra::cli {
 
 class Command {
  public:
@@ -40,4 +40,4 @@ class Command {
 // Adds --dir, which defaults to $QUORRA_DIR. The value is there once the options are parsed.
 std::shared_ptr<const std::string> add_directory_option(CLI::App& app);
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -4,12 +4,12 @@
 #include "cli/operate/servers.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 int down(const std::string& path, const std::string& host) {
-  const StudyDirectory directory(path);
-  check_owner(path);
+  const study::StudyDirectory directory(path);
+  study::check_owner(path);
   if (directory.is_copy()) {
     fmt::print("{} is a copy, and has no servers of its own to stop.\n", path);
     return 0;
@@ -19,7 +19,7 @@ int down(const std::string& path, const std::string& host) {
     fmt::print("The nodes of {} on this machine are stopped.\n", host);
     return 0;
   }
-  stop_processes(Roster(directory), {Roster::kRunLock});
+  cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
   bring_down(directory);
   fmt::print("{} is stopped.\n", directory.identity().name);
   return 0;
@@ -35,4 +35,4 @@ Command::Action define(CLI::App& app) {
 const Command kDown("down", "Stop the study's servers, on every host; nothing is lost", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

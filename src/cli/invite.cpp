@@ -3,7 +3,7 @@
 #include "cli/command.h"
 #include "cli/operate/invitation.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 Command::Action define(CLI::App& app) {
@@ -11,7 +11,7 @@ Command::Action define(CLI::App& app) {
   app.add_option("file", *file, "The invitation to write")->required();
   const auto path = add_directory_option(app);
   return [=] {
-    write_invitation(StudyDirectory(*path), *file);
+    write_invitation(study::StudyDirectory(*path), *file);
     fmt::print(
         "{0} holds the study's secret: copy it privately. Then, on the other host:\n"
         "  quorra server --invitation {0} --dir DIRECTORY\n",
@@ -23,4 +23,4 @@ Command::Action define(CLI::App& app) {
 const Command kInvite("invite", "Write what a host needs to join without a shared disk", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

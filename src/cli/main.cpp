@@ -6,5 +6,5 @@
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);  // a peer that hangs up is an error code, not the end
   quorra::raise_descriptor_limit();
-  return quorra::Command::main(argc, argv);
+  return quorra::cli::Command::main(argc, argv);
 }

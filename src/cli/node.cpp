@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 const Command kNode("node", "", [](CLI::App& app) -> Command::Action {
@@ -17,4 +17,4 @@ const Command kNode("node", "", [](CLI::App& app) -> Command::Action {
 });
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -11,7 +11,7 @@
 #include "study/config/study_file.h"
 #include "study/sizing/forecast.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 using nlohmann::json;
@@ -23,38 +23,39 @@ struct Options {
   bool as_json = false;
 };
 
-std::string why_not_here(const Study& study, const Needs& needs) {
-  const Machine machine = this_machine(".");
-  const Share all{study.server.ranks, study.server.ranks};
+std::string why_not_here(const study::Study& study, const study::Needs& needs) {
+  const study::Machine machine = study::this_machine(".");
+  const study::Share all{study.server.ranks, study.server.ranks};
   try {
-    check_memory(study, needs, machine, all);
-    check_disk(needs, machine, all);
+    study::check_memory(study, needs, machine, all);
+    study::check_disk(needs, machine, all);
   } catch (const UserError& error) {
     return error.what();
   }
   return "";
 }
 
-json plan_of(const Study& study, const Options& options) {
-  const Layout layout = study.fresh_layout();
-  check_run_count(layout, study.runs.count);
-  const Needs needs = needs_of(study, layout);
+json plan_of(const study::Study& study, const Options& options) {
+  const study::Layout layout = study.fresh_layout();
+  study::check_run_count(layout, study.runs.count);
+  const study::Needs needs = study::needs_of(study, layout);
   const uint32_t ranks = study.server.ranks;
   const uint32_t solver_ranks =
-      options.solver_ranks ? options.solver_ranks : solver_ranks_in(study.runs.command);
+      options.solver_ranks ? options.solver_ranks : study::solver_ranks_in(study.runs.command);
   const uint32_t senders = layout.senders(solver_ranks);
   const uint32_t at_once = std::min(study.runs.concurrency, study.runs.count);
   const double runs_per_s = at_once / options.run_time_s;
   const uint64_t staging =
       study.server.staging_memory ? study.server.staging_memory : uint64_t(needs.staging / ranks);
-  const unsigned threads = threads_of_rank(study, this_machine("."), {ranks, ranks});
+  const unsigned threads = study::threads_of_rank(study, study::this_machine("."), {ranks, ranks});
   const auto most_memory = [&](uint32_t among) {
-    return memory_of_rank(study, needs, among, staging, threads).process;
+    return study::memory_of_rank(study, needs, among, staging, threads).process;
   };
-  const std::vector<uint32_t> flows = flows_of_run(layout, solver_ranks);
+  const std::vector<uint32_t> flows = study::flows_of_run(layout, solver_ranks);
   json errors = json::array();
-  for (const PercentileAccuracy& one : forecast_accuracy(layout.estimator, study.runs.count)) {
-    const bool guaranteed = layout.estimator.kind != EstimatorKind::kCompact;
+  for (const estimator::PercentileAccuracy& one :
+       study::forecast_accuracy(layout.estimator, study.runs.count)) {
+    const bool guaranteed = layout.estimator.kind != estimator::EstimatorKind::kCompact;
     errors.push_back({{"percentile", one.percentile},
                       {"typical", one.measured.mean()},
                       {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
@@ -72,13 +73,13 @@ json plan_of(const Study& study, const Options& options) {
           {"solver_ranks", solver_ranks},
           {"solver_rank_memory_bytes", needs.run / senders},
           {"flows", std::accumulate(flows.begin(), flows.end(), uint64_t{0}) * at_once},
-          {"descriptors", descriptors_needed(study, layout, solver_ranks)},
+          {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
           {"why_not_on_this_machine", why_not_here(study, needs)}};
 }
 
-void print_plan(const Study& study, const Options& options, const json& plan) {
+void print_plan(const study::Study& study, const Options& options, const json& plan) {
   const auto size = [&](const char* key) { return readable_bytes(plan[key]); };
   const auto each_and_all = [&](const std::string& what, const char* key,
                                 const std::string& per = "") {
@@ -123,7 +124,7 @@ void print_plan(const Study& study, const Options& options, const json& plan) {
              aligned(errors, "  "));
   const std::string problem = plan["why_not_on_this_machine"];
   fmt::print("On this machine alone, {}\n", problem.empty() ? "it fits." : problem);
-  fmt::print("{}", descriptor_warning(plan["descriptors"], descriptor_limit()));
+  fmt::print("{}", study::descriptor_warning(plan["descriptors"], descriptor_limit()));
 }
 
 Command::Action define(CLI::App& app) {
@@ -136,7 +137,7 @@ Command::Action define(CLI::App& app) {
       ->capture_default_str();
   app.add_flag("--json", options->as_json, "Print one JSON object");
   return [=] {
-    const Study study = read_study(options->study_file);
+    const study::Study study = study::read_study(options->study_file);
     const json plan = plan_of(study, *options);
     options->as_json ? fmt::print("{}\n", plan.dump(2)) : print_plan(study, *options, plan);
     return 0;
@@ -147,4 +148,4 @@ const Command kPlan("plan", "Work out a study's memory, disk, traffic and error 
                     define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

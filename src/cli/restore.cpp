@@ -6,16 +6,16 @@
 #include "cli/operate/servers.h"
 #include "cluster/roster/assignment.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
-void say_what_is_next(const StudyDirectory& directory, bool joined) {
+void say_what_is_next(const study::StudyDirectory& directory, bool joined) {
   const std::string path = directory.path();
   if (joined) return fmt::print("Start this host with: quorra server --dir {}\n", path);
-  const Roster roster(directory);
+  const cluster::Roster roster(directory);
   std::vector<std::string> others;
-  for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
-    if (!uses_this_directory(roster, spec.host_config.host))
+  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+    if (!cluster::uses_this_directory(roster, spec.host_config.host))
       others.push_back(spec.host_config.host);
   }
   fmt::print("It has a new secret, so no earlier job, process or link is let in.\n");
@@ -29,11 +29,11 @@ void say_what_is_next(const StudyDirectory& directory, bool joined) {
 }
 
 int restore_study(const std::string& path, const RestoreOptions& options) {
-  const StudyDirectory backup(path);
+  const study::StudyDirectory backup(path);
   const FileLock setup = lock_for_setup(backup.path());
   restore(backup, options);
   fmt::print("{} is restored in {}.\n", backup.identity().name, backup.path().string());
-  say_what_is_next(StudyDirectory(path), !options.invitation.empty());
+  say_what_is_next(study::StudyDirectory(path), !options.invitation.empty());
   return 0;
 }
 
@@ -51,4 +51,4 @@ Command::Action define(CLI::App& app) {
 const Command kRestore("restore", "Make a backup, which is now in --dir, the study", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

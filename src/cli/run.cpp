@@ -13,7 +13,7 @@
 #include "launcher/ending.h"
 #include "launcher/retry.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 using namespace std::chrono_literals;
@@ -27,26 +27,27 @@ constexpr size_t kMostFailuresPrinted = 20;
 std::string hold_up(const json& status, StartedStudy& started) {
   if (status["waiting_for"] != "") return "Waiting for " + shown(status["waiting_for"]);
   if (status["settings"]["paused"] == true) return "The study is paused, until `quorra resume`.";
-  const std::string problem = started.roster().node_status(kLauncherName).problem;
-  return problem.empty() ? read_notice(started.directory().path())
+  const std::string problem = started.roster().node_status(cluster::kLauncherName).problem;
+  return problem.empty() ? launcher::read_notice(started.directory().path())
                          : "The launcher failed: " + problem;
 }
 
 // Keeps a launcher running until it says that the study has ended. Nothing if interrupted.
-std::optional<Ending> launch_all(StartedStudy& started) {
-  const StudyDirectory& directory = started.directory();
-  const NodeSpec launcher{kLauncherName, Role::kLauncher, started.host_config()};
+std::optional<launcher::Ending> launch_all(StartedStudy& started) {
+  const study::StudyDirectory& directory = started.directory();
+  const cluster::NodeSpec launcher{cluster::kLauncherName, cluster::Role::kLauncher,
+                                   started.host_config()};
   started.roster().set(launcher);
-  clear_ending(directory.path());
-  Restarter restarter(directory, started.roster());
+  launcher::clear_ending(directory.path());
+  cluster::Restarter restarter(directory, started.roster());
   StatusReader reader(directory);
   fmt::print("Watch it at {}\n", reader.page());
   Progress progress;
-  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   for (int poll = 0; !stop_requested; poll = (poll + 1) % kPollsPerStatus) {
     started.supervisors().keep();
     restarter.reap();
-    const std::optional<Ending> ending = read_ending(directory.path());
+    const std::optional<launcher::Ending> ending = launcher::read_ending(directory.path());
     if (!ending) restarter.keep(launcher);
     if (poll == 0 || ending) {
       const json status = reader.ask_coordinators();
@@ -70,9 +71,9 @@ std::string failures(json failed, size_t most) {
       count > most ? "  ... report.txt lists them all.\n" : "");
 }
 
-void write_results(const StudyDirectory& directory, const Study& study) {
-  ApiClient api(api_access(directory), kTimeoutAtEnd);
-  const std::filesystem::path maps = maps_file(directory);
+void write_results(const study::StudyDirectory& directory, const study::Study& study) {
+  api::ApiClient api(api::api_access(directory), kTimeoutAtEnd);
+  const std::filesystem::path maps = api::maps_file(directory);
   export_with_progress(directory, study, {.file = maps});
   const json accuracy = api.get("/v1/accuracy");
   const json failed = api.get("/v1/runs?state=failed")["runs"];
@@ -88,8 +89,8 @@ void write_results(const StudyDirectory& directory, const Study& study) {
 }
 
 void warn_if_jobs_cannot_reach(const StartedStudy& started) {
-  if (started.study().runs.scheduler != SchedulerKind::kSlurm) return;
-  if (!is_loopback(started.host_config().host)) return;
+  if (started.study().runs.scheduler != study::SchedulerKind::kSlurm) return;
+  if (!cluster::is_loopback(started.host_config().host)) return;
   fmt::print(stderr,
              "warning: the servers listen on loopback, so Slurm jobs on other machines cannot "
              "reach them.\n  Start the study with --host auto, or --allocation.\n");
@@ -97,12 +98,12 @@ void warn_if_jobs_cannot_reach(const StartedStudy& started) {
 
 int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
-                       ServerMode::Kind::kRun);
-  std::optional<Ending> ending;
+                       cluster::ServerMode::Kind::kRun);
+  std::optional<launcher::Ending> ending;
   if (started.wait_until_ready(std::chrono::seconds(options.patience_s))) {
     warn_if_jobs_cannot_reach(started);
-    ApiClient api(api_access(started.directory()));
-    if (retry_failed) retry_failed_runs(api);
+    api::ApiClient api(api::api_access(started.directory()));
+    if (retry_failed) launcher::retry_failed_runs(api);
     ending = launch_all(started);
   }
   if (!ending) {
@@ -111,11 +112,11 @@ int run(const StartOptions& options, bool retry_failed) {
     return Command::kInterrupted;
   }
   write_results(started.directory(), started.study());
-  if (ending->outcome == Ending::Outcome::kBroken) {
+  if (ending->outcome == launcher::Ending::Outcome::kBroken) {
     std::fflush(stdout);
     fmt::print(stderr, "\nerror: {}\n", ending->message);
   }
-  return ending->outcome == Ending::Outcome::kComplete ? 0 : Command::kIncomplete;
+  return ending->outcome == launcher::Ending::Outcome::kComplete ? 0 : Command::kIncomplete;
 }
 
 Command::Action define(CLI::App& app) {
@@ -129,4 +130,4 @@ Command::Action define(CLI::App& app) {
 const Command kRun("run", "Run or resume a study to its end, and write its maps", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

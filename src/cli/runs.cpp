@@ -5,14 +5,14 @@
 #include "cli/operate/results.h"
 #include "cli/report/summary.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 int list_runs(const std::string& path, const std::vector<std::string>& states, bool as_json) {
   const std::string filter = states.empty() ? "" : fmt::format("?state={}", fmt::join(states, ","));
-  StudyDirectory directory(path);
+  study::StudyDirectory directory(path);
   const auto servers = start_if_stopped(directory);
-  ApiClient api(api_access(directory));
+  api::ApiClient api(api::api_access(directory));
   const nlohmann::json runs = api.get("/v1/runs" + filter)["runs"];
   fmt::print("{}", as_json ? runs.dump(2) + "\n" : readable_runs(runs));
   return 0;
@@ -32,4 +32,4 @@ Command::Action define(CLI::App& app) {
 const Command kRuns("runs", "List the runs, their parameters, and why attempts were lost", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

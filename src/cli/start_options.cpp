@@ -3,14 +3,14 @@
 #include "launcher/allocation.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 constexpr char kOverSsh[] = "ssh -o BatchMode=yes {host}";
 constexpr char kOverSlurm[] = "srun --overlap --whole -N1 -n1 -w {host} sh -c";
 
 void use_the_allocation(HostOptions& host_options) {
-  const Allocation allocation = present_allocation();
+  const launcher::Allocation allocation = launcher::present_allocation();
   host_options.hosts = allocation.nodes;
   if (!host_options.host_config.host.empty()) return;
   host_options.host_config.host = allocation.this_node.empty() ? "auto" : allocation.this_node;
@@ -18,7 +18,7 @@ void use_the_allocation(HostOptions& host_options) {
 
 }  // namespace
 
-void add_host_options(CLI::App& app, HostConfig& host_config) {
+void add_host_options(CLI::App& app, cluster::HostConfig& host_config) {
   app.add_option("--host", host_config.host,
                  "This machine's name or address, as others reach it; or \"auto\"");
   app.add_option("--listen", host_config.listen,
@@ -31,7 +31,7 @@ void add_host_options(CLI::App& app, HostConfig& host_config) {
 
 void add_group_option(CLI::App& app, std::string& group) {
   app.add_option("--group", group, "Open the study to this group, whose members you trust fully")
-      ->each([](const std::string& name) { ::setenv(kGroupVariable, name.c_str(), 1); });
+      ->each([](const std::string& name) { ::setenv(study::kGroupVariable, name.c_str(), 1); });
 }
 
 std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
@@ -59,4 +59,4 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   return options;
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

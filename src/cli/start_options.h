@@ -3,9 +3,9 @@
 #include "cli/command.h"
 #include "cli/operate/opening.h"
 
-namespace quorra {
+namespace quorra::cli {
 
-void add_host_options(CLI::App& app, HostConfig& host_config);
+void add_host_options(CLI::App& app, cluster::HostConfig& host_config);
 // Adds --group, which also has this process trust the group.
 void add_group_option(CLI::App& app, std::string& group);
 
@@ -18,4 +18,4 @@ struct StartOptions {
 };
 std::shared_ptr<StartOptions> add_start_options(CLI::App& app);
 
-}  // namespace quorra
+}  // namespace quorra::cli

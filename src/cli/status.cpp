@@ -6,24 +6,26 @@
 #include "cli/command.h"
 #include "cli/report/summary.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 // The bounds of this many series take the ranks a fraction of a second to examine.
 constexpr uint64_t kSeriesExamined = 500'000;
 
 // Null if it cannot be had now, which the rest of the status explains.
-nlohmann::json accuracy_of(const StudyDirectory& directory, const nlohmann::json& status) try {
+nlohmann::json accuracy_of(const study::StudyDirectory& directory,
+                           const nlohmann::json& status) try {
   if (status["fully_replicated"] != true || status["committed"] == 0) return nullptr;
   const uint64_t stride =
       1 + directory.layout().cells * directory.layout().slabs() / kSeriesExamined;
-  return ApiClient(api_access(directory), {}).get(fmt::format("/v1/accuracy?stride={}", stride));
-} catch (const ApiError&) {
+  return api::ApiClient(api::api_access(directory), {})
+      .get(fmt::format("/v1/accuracy?stride={}", stride));
+} catch (const api::ApiError&) {
   return nullptr;
 }
 
 int show_status(const std::string& path, bool as_json, bool with_accuracy) {
-  const StudyDirectory directory(path);
+  const study::StudyDirectory directory(path);
   StatusReader reader(directory);
   reader.call_other_hosts();
   nlohmann::json status = reader.read();
@@ -49,4 +51,4 @@ Command::Action define(CLI::App& app) {
 const Command kStatus("status", "Show the study's progress and the health of its nodes", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

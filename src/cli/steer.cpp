@@ -6,7 +6,7 @@
 #include "launcher/retry.h"
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 using nlohmann::json;
@@ -15,11 +15,11 @@ constexpr auto kTimeout = std::chrono::seconds(10);
 
 // `otherwise` says how to get the same effect on a study that has stopped.
 int steer(const std::string& path, std::string_view otherwise,
-          const std::function<void(ApiClient&)>& request) {
-  ApiClient api(api_access(StudyDirectory(path)), kTimeout);
+          const std::function<void(api::ApiClient&)>& request) {
+  api::ApiClient api(api::api_access(study::StudyDirectory(path)), kTimeout);
   try {
     request(api);
-  } catch (const ApiError& error) {
+  } catch (const api::ApiError& error) {
     if (error.status != 0) throw;
     throw UserError(fmt::format("{}.\n  If the study has stopped, {}.", error.what(), otherwise));
   }
@@ -27,7 +27,7 @@ int steer(const std::string& path, std::string_view otherwise,
 }
 
 int change_setting(const std::string& path, const json& change, std::string_view otherwise) {
-  return steer(path, otherwise, [&](ApiClient& api) {
+  return steer(path, otherwise, [&](api::ApiClient& api) {
     const json now = api.post("/v1/settings", change);
     fmt::print("The study has {} runs, {} at once{}.\n", now["run_count"].dump(),
                now["concurrency"].dump(), now["paused"] ? ", and is paused" : "");
@@ -56,8 +56,9 @@ Command::Action define_retry(CLI::App& app) {
   const auto runs = std::make_shared<std::vector<RunId>>();
   app.add_option("runs", *runs, "Their ids; by default, all that have failed");
   return [runs, path = add_directory_option(app)] {
-    return steer(*path, "use `quorra run --retry-failed`", [&](ApiClient& api) {
-      fmt::print("Failed runs that will be tried again: {}.\n", retry_failed_runs(api, *runs));
+    return steer(*path, "use `quorra run --retry-failed`", [&](api::ApiClient& api) {
+      fmt::print("Failed runs that will be tried again: {}.\n",
+                 launcher::retry_failed_runs(api, *runs));
     });
   };
 }
@@ -72,4 +73,4 @@ const Command kExtend("extend", "Add runs to a running study",
 const Command kRetry("retry", "Give failed runs their attempts anew", define_retry);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

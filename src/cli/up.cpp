@@ -4,12 +4,12 @@
 #include "cli/report/status.h"
 #include "cli/start_options.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 int up(const StartOptions& options, bool no_wait) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
-                       ServerMode::Kind::kUp);
+                       cluster::ServerMode::Kind::kUp);
   const std::string path = started.directory().path();
   if (no_wait) {
     started.supervisors().wait_until_listening();
@@ -37,4 +37,4 @@ Command::Action define(CLI::App& app) {
 const Command kUp("up", "Start the servers alone, for runs that are started elsewhere", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

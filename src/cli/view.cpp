@@ -6,16 +6,16 @@
 #include "cli/operate/results.h"
 #include "cli/report/status.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
-int view(StudyDirectory directory) {
+int view(study::StudyDirectory directory) {
   const auto servers = start_if_stopped(directory);
   fmt::print("{} is at {}\n", directory.identity().name, StatusReader(directory).page());
   if (!servers) return 0;
   fmt::print("Its servers run, and launch nothing, until you press Ctrl-C.\n");
   std::fflush(stdout);
-  for (const auto& stop_requested = catch_stop_signals(); !stop_requested;) {
+  for (const auto& stop_requested = cluster::catch_stop_signals(); !stop_requested;) {
     servers->supervisors().keep();
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
@@ -23,10 +23,11 @@ int view(StudyDirectory directory) {
 }
 
 Command::Action define(CLI::App& app) {
-  return [directory = add_directory_option(app)] { return view(StudyDirectory(*directory)); };
+  return
+      [directory = add_directory_option(app)] { return view(study::StudyDirectory(*directory)); };
 }
 
 const Command kView("view", "Show a study's page, even if it has finished", define);
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cli

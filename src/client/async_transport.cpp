@@ -6,10 +6,10 @@
 #include "platform/os/os_network.h"
 #include "study/directory/contacts.h"
 
-namespace quorra {
+namespace quorra::client {
 
 struct AsyncTransport::Links {
-  Links(OsLoop& loop, const StudyDirectory& directory)
+  Links(OsLoop& loop, const study::StudyDirectory& directory)
       : loop(loop),
         directory(directory),
         layout(directory.layout()),
@@ -23,10 +23,10 @@ struct AsyncTransport::Links {
   }
 
   OsLoop& loop;
-  const StudyDirectory directory;
-  const Layout layout;
+  const study::StudyDirectory directory;
+  const study::Layout layout;
   const Credentials credentials;
-  FileContacts contacts;
+  study::FileContacts contacts;
   std::optional<OsNetwork> network;
   std::optional<AttemptLink> attempt;
   std::optional<Ticker> lookout;
@@ -37,7 +37,7 @@ struct AsyncTransport::Links {
   Outbox outbox{loop, std::bind_front(&Links::take, this)};
 };
 
-AsyncTransport::AsyncTransport(const StudyDirectory& directory)
+AsyncTransport::AsyncTransport(const study::StudyDirectory& directory)
     : io_thread_(IoThread::acquire()),
       links_(std::make_unique<Links>(io_thread_->loop(), directory)) {
   post([this] { links_->network.emplace(links_->loop, links_->credentials); });
@@ -127,4 +127,4 @@ void AsyncTransport::conclude(const wire::Outcome& outcome) {
   links_->surrender.reset();
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

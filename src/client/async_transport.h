@@ -7,7 +7,7 @@
 #include "client/transport/sender.h"
 #include "study/directory/directory.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Does one rank's talking to the cluster, on a background thread, so that the solver's thread only
 // leaves orders and reads news. Nothing but wait() and the destructor ever blocks.
@@ -21,7 +21,7 @@ class AsyncTransport {
     bool study_gone = false;  // its directory has been deleted or replaced
   };
 
-  explicit AsyncTransport(const StudyDirectory& directory);
+  explicit AsyncTransport(const study::StudyDirectory& directory);
   // Closes every link, and frees what was kept.
   ~AsyncTransport();
 
@@ -56,4 +56,4 @@ class AsyncTransport {
   bool closed_ = false;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -9,7 +9,7 @@
 #include "platform/os/credentials.h"
 #include "study/directory/directory.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr double kDefaultPatienceSeconds = 3600;
@@ -34,14 +34,14 @@ std::string choose_dir(const quorra_options& options) {
       "directory given to `quorra up`");
 }
 
-bool environment_is_for(const StudyDirectory& directory) {
+bool environment_is_for(const study::StudyDirectory& directory) {
   const char* launchers_dir = std::getenv("QUORRA_DIR");
   std::error_code ignored;
   return !launchers_dir || std::filesystem::equivalent(launchers_dir, directory.path(), ignored);
 }
 
 // A path can pass to another study while a job is queued, or is busy before it attaches.
-void check_timeline(const StudyDirectory& directory) {
+void check_timeline(const study::StudyDirectory& directory) {
   const char* timeline = std::getenv("QUORRA_TIMELINE");
   if (!timeline || !*timeline || !environment_is_for(directory)) return;
   if (timeline == directory.timeline()) return;
@@ -51,20 +51,21 @@ void check_timeline(const StudyDirectory& directory) {
                             directory.path().string())};
 }
 
-uint32_t choose_claim(const quorra_options& options, RunId run, const StudyDirectory& directory) {
+uint32_t choose_claim(const quorra_options& options, RunId run,
+                      const study::StudyDirectory& directory) {
   if (options.claim != 0) return options.claim;
   const bool launched =
       number_from_environment<RunId>("QUORRA_RUN") == run && environment_is_for(directory);
   return launched ? number_from_environment<uint32_t>("QUORRA_CLAIM").value_or(0) : 0;
 }
 
-uint64_t choose_memory(const quorra_options& options, const StudyDirectory& directory) {
+uint64_t choose_memory(const quorra_options& options, const study::StudyDirectory& directory) {
   if (options.memory_bytes != 0) return options.memory_bytes;
   const auto mebibytes = number_from_environment<uint32_t>("QUORRA_MEMORY_MB");
   return mebibytes ? uint64_t{*mebibytes} << 20 : directory.identity().client_memory;
 }
 
-uint64_t largest_block_bytes(const Layout& layout, int ranks) {
+uint64_t largest_block_bytes(const study::Layout& layout, int ranks) {
   const uint32_t senders = layout.senders(ranks);
   uint64_t largest = 0;
   for (uint32_t sender = 0; sender < senders; ++sender) {
@@ -100,7 +101,7 @@ RunId choose_run(const quorra_options& options) {
 }
 
 AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks) {
-  const StudyDirectory directory(choose_dir(options));
+  const study::StudyDirectory directory(choose_dir(options));
   check_timeline(directory);
   directory.require_original();
   AttachConfig config{.dir = directory.path(),
@@ -118,4 +119,4 @@ AttachConfig make_attach_config(const quorra_options& options, RunId run, int ra
   return config;
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -6,13 +6,13 @@
 #include "protocol/ledger/entry.h"
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // What the first rank makes of its options, its environment and the study, and tells the others.
 struct AttachConfig {
   std::string dir;
-  Layout layout;
-  Admit attempt;
+  study::Layout layout;
+  protocol::Admit attempt;
   double patience_s = 0;
   uint64_t memory_bytes = 0;
   QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes)
@@ -25,4 +25,4 @@ quorra_options complete_options(const quorra_options* options);
 RunId choose_run(const quorra_options& options);
 AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks);
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -3,7 +3,7 @@
 #include "client/run_writer.h"
 #include "study/directory/trust.h"
 
-struct quorra_run : quorra::RunWriter {
+struct quorra_run : quorra::client::RunWriter {
   using RunWriter::RunWriter;
 };
 
@@ -26,7 +26,7 @@ quorra_status answer(quorra_run* run, Call call) noexcept {
       last_error = "the handle is NULL. Check the status that quorra_attach returned.";
       return QUORRA_BAD_INPUT;
     }
-    const quorra::RunWriter::Result failure = call();
+    const quorra::client::RunWriter::Result failure = call();
     if (!failure) return QUORRA_OK;
     last_message = run->inherited() ? explain_to_child(*failure, run->run())
                                     : explain(*failure, run->run(), run->epoch() != 0);
@@ -72,7 +72,7 @@ void quorra_abandon(quorra_run* run, const char* reason) {
   if (!run) return;
   answer(run, [&] {
     run->abandon(reason ? reason : "no reason was given");
-    return quorra::RunWriter::Result();
+    return quorra::client::RunWriter::Result();
   });
 }
 
@@ -82,7 +82,7 @@ void quorra_detach(quorra_run* run) {
 }
 
 quorra_status quorra_check_directory(const char* dir) try {
-  if (dir && quorra::check_study_directory(dir)) return QUORRA_OK;
+  if (dir && quorra::study::check_study_directory(dir)) return QUORRA_OK;
   last_error = "there is no such directory.";
   return QUORRA_BAD_INPUT;
 } catch (const std::exception& error) {
@@ -100,6 +100,6 @@ int64_t quorra_cell_count(const quorra_run* run) { return run->layout().cells; }
 int64_t quorra_step_count(const quorra_run* run) { return run->layout().steps; }
 
 const char* quorra_field_name(const quorra_run* run, size_t index) {
-  const std::vector<quorra::Field>& fields = run->layout().fields;
+  const std::vector<quorra::study::Field>& fields = run->layout().fields;
   return index < fields.size() ? fields[index].name.c_str() : nullptr;
 }

@@ -6,19 +6,19 @@
 
 #include "client/convert.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 // One rank's share.
 struct Part {
-  Fingerprinter fingerprinter;
+  study::Fingerprinter fingerprinter;
   uint64_t axes = 0;
 };
 
 Part own_part(const quorra_options& options, std::span<const int64_t> cell_ids, int rank) {
   Part part{.axes = options.axes};
   if (cell_ids.empty() || (!options.centres && options.axes == 0)) return part;
-  if (!options.centres || options.axes == 0 || options.axes > Fingerprinter::kMostAxes) {
+  if (!options.centres || options.axes == 0 || options.axes > study::Fingerprinter::kMostAxes) {
     throw UserError(fmt::format(
         "rank {} gave no usable centres. Give one, two or three coordinates for each cell id",
         rank));
@@ -37,10 +37,10 @@ Part own_part(const quorra_options& options, std::span<const int64_t> cell_ids, 
   return part;
 }
 
-MeshFingerprint join(std::vector<Part> parts, uint64_t cells) {
+study::MeshFingerprint join(std::vector<Part> parts, uint64_t cells) {
   std::erase_if(parts, [](const Part& part) { return part.fingerprinter.cells() == 0; });
   const DefaultArithmetic arithmetic;
-  Fingerprinter whole;
+  study::Fingerprinter whole;
   for (const Part& part : parts) {
     if (part.axes == parts.front().axes) whole.add(part.fingerprinter);
   }
@@ -52,25 +52,28 @@ MeshFingerprint join(std::vector<Part> parts, uint64_t cells) {
 
 }  // namespace
 
-std::optional<MeshFingerprint> fingerprint_centres(Group& group, const quorra_options& options,
-                                                   std::span<const int64_t> cell_ids,
-                                                   uint64_t cells) {
+std::optional<study::MeshFingerprint> fingerprint_centres(Group& group,
+                                                          const quorra_options& options,
+                                                          std::span<const int64_t> cell_ids,
+                                                          uint64_t cells) {
   Part part;
   const auto failure = failure_of([&] { part = own_part(options, cell_ids, group.rank()); });
   const bool none_given = group.agree(failure, 0, part.fingerprinter.cells() == 0).ready;
   if (none_given) return std::nullopt;
   const std::vector<Part> parts = group.gather(part);
-  std::optional<MeshFingerprint> mesh;
+  std::optional<study::MeshFingerprint> mesh;
   group.agree(failure_of([&] {
     if (group.rank() == 0) mesh = join(parts, cells);
   }));
   return mesh;
 }
 
-void check_against_study(const MeshFingerprint& mesh, const StudyDirectory& directory) {
+void check_against_study(const study::MeshFingerprint& mesh,
+                         const study::StudyDirectory& directory) {
   const DefaultArithmetic arithmetic;
-  const std::optional<MeshFingerprint> studys = directory.mesh_fingerprint();
-  const std::optional<double> distance = studys ? mesh_mismatch(mesh, *studys) : std::nullopt;
+  const std::optional<study::MeshFingerprint> studys = directory.mesh_fingerprint();
+  const std::optional<double> distance =
+      studys ? study::mesh_mismatch(mesh, *studys) : std::nullopt;
   if (!distance) return;
   throw UserError(fmt::format(
       "its mesh is not the study's: its cells lie about {:.2g} from where [mesh] has the same ids, "
@@ -79,4 +82,4 @@ void check_against_study(const MeshFingerprint& mesh, const StudyDirectory& dire
       *distance));
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -5,15 +5,17 @@
 #include "study/directory/directory.h"
 #include "study/fingerprint.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Collective. Returns the fingerprint of the run's mesh on the first rank, if there are centres.
 // `cell_ids` must be known to cover the study's `cells` once. Throws SharedFailure.
-std::optional<MeshFingerprint> fingerprint_centres(Group& group, const quorra_options& options,
-                                                   std::span<const int64_t> cell_ids,
-                                                   uint64_t cells);
+std::optional<study::MeshFingerprint> fingerprint_centres(Group& group,
+                                                          const quorra_options& options,
+                                                          std::span<const int64_t> cell_ids,
+                                                          uint64_t cells);
 
 // Throws UserError if the study has a [mesh], and it is another.
-void check_against_study(const MeshFingerprint& mesh, const StudyDirectory& directory);
+void check_against_study(const study::MeshFingerprint& mesh,
+                         const study::StudyDirectory& directory);
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -13,14 +13,14 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::client::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 template <class From, class To>
 bool convert_each(const From* in, To* out, size_t count) {
   for (size_t i = 0; i < count; ++i) {
     if (!fits<To>(in[i])) return false;
-    out[i] = std::is_same_v<To, float> ? narrow(in[i]) : in[i];
+    out[i] = std::is_same_v<To, float> ? estimator::narrow(in[i]) : in[i];
   }
   return true;
 }
@@ -105,11 +105,11 @@ bool f32_to_f64(const float* in, double* out, size_t n, Stores stores) {
   return convert_all(in, out, n, stores);
 }
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::client::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace quorra {
+namespace quorra::client {
 
 HWY_EXPORT(f64_to_f32);
 HWY_EXPORT(f32_to_f32);
@@ -129,5 +129,5 @@ bool convert(const float* in, double* out, size_t count, Stores stores) {
   return HWY_DYNAMIC_DISPATCH(f32_to_f64)(in, out, count, stores);
 }
 
-}  // namespace quorra
+}  // namespace quorra::client
 #endif

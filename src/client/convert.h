@@ -8,12 +8,12 @@
 
 #include "estimator/narrow.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Whether a field of type To can hold `value`.
 template <class To>
 bool fits(double value) {
-  return std::is_same_v<To, float> ? fits_float32(value) : std::isfinite(value);
+  return std::is_same_v<To, float> ? estimator::fits_float32(value) : std::isfinite(value);
 }
 
 // Results that nothing will read soon are best written past the cache, which spares fetching the
@@ -46,4 +46,4 @@ class DefaultArithmetic {
   std::fenv_t solvers_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

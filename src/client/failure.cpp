@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-namespace quorra {
+namespace quorra::client {
 
 Failure current_failure() {
   try {
@@ -41,4 +41,4 @@ std::string explain_to_child(const Failure& failure, int64_t run) {
                      run, failure.reason);
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

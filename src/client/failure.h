@@ -8,7 +8,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Why an attempt ends uncounted, or unheard. Thrown inside libquorra, and caught at its surface.
 struct Failure {
@@ -39,4 +39,4 @@ std::string explain(const Failure& failure, int64_t run, bool counted);
 // The same, for a call on a handle that a forked child inherited.
 std::string explain_to_child(const Failure& failure, int64_t run);
 
-}  // namespace quorra
+}  // namespace quorra::client

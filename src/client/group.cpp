@@ -5,7 +5,7 @@
 #include <array>
 #include <limits>
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr int64_t kNobody = std::numeric_limits<int64_t>::max();
@@ -92,4 +92,4 @@ void Group::exchange(const void* out, std::span<const quorra_extent> out_extents
       "exchange");
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

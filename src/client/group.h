@@ -5,7 +5,7 @@
 
 #include "client/failure.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // The ranks of one run. Every method but the accessors is collective, and throws Failure if a
 // callback fails.
@@ -67,4 +67,4 @@ class Group {
   quorra_group callbacks_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -11,7 +11,7 @@
 #include "client/failure.h"
 #include "platform/os/signals_blocked.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr size_t kMostThreads = 8;
@@ -115,4 +115,4 @@ void IoThread::serve() {
   while (failure_of([this] { loop_.run(); })) faulted_ = true;
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -6,7 +6,7 @@
 
 #include "platform/os/os_loop.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // A thread that runs a loop, for as long as someone holds it. It receives no signals. A fork waits
 // until it is between two tasks, and the child is left none of its sockets.
@@ -33,4 +33,4 @@ class IoThread {
   std::thread thread_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

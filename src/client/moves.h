@@ -7,7 +7,7 @@
 
 #include "client/convert.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // A fixed way to copy some elements of one array to places in another, converting as it goes.
 // It always writes in order and reads out of order, which is the faster way round.
@@ -84,4 +84,4 @@ class Moves {
   std::vector<Row> rows_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

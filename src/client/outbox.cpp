@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace quorra {
+namespace quorra::client {
 
 void Outbox::put(SlabValues slab, bool urgent) {
   std::unique_lock lock(mutex_);
@@ -37,4 +37,4 @@ void Outbox::keep_watch() {
   empty_out();
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -6,7 +6,7 @@
 #include "client/transport/retention.h"
 #include "platform/env/loop.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Passes slabs from the solver's thread to the loop's, in order. A slab that follows a pause goes
 // at once. Those that come in quick succession go together, because waking a thread, and through
@@ -38,4 +38,4 @@ class Outbox {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

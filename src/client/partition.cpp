@@ -4,7 +4,7 @@
 
 #include <limits>
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr uint64_t kMostCellsPerRank = std::numeric_limits<int32_t>::max();
@@ -37,16 +37,17 @@ bool covers_once(uint64_t cells, std::span<const std::span<const Piece>> pieces_
 
 }  // namespace
 
-Blocks::Blocks(const Layout& layout, int ranks) : blocks_(ranks), rank_for_(layout.shards()) {
+Blocks::Blocks(const study::Layout& layout, int ranks)
+    : blocks_(ranks), rank_for_(layout.shards()) {
   const uint32_t senders = layout.senders(ranks);
   for (uint32_t sender = 0; sender < senders; ++sender) {
     const auto rank = static_cast<int>(uint64_t{sender} * ranks / senders);
-    const ShardRange block = blocks_[rank] = layout.block(sender, senders);
+    const study::ShardRange block = blocks_[rank] = layout.block(sender, senders);
     std::fill(rank_for_.begin() + block.first, rank_for_.begin() + block.end, rank);
   }
 }
 
-std::vector<Stretch> cut_into_stretches(const Layout& layout, const Blocks& blocks, int rank,
+std::vector<Stretch> cut_into_stretches(const study::Layout& layout, const Blocks& blocks, int rank,
                                         std::span<const int64_t> cell_ids) {
   if (std::max<uint64_t>(cell_ids.size(), layout.cells_in(blocks.of(rank))) > kMostCellsPerRank) {
     throw UserError(fmt::format("rank {} would handle more than {} cells. Use more ranks", rank,
@@ -66,7 +67,7 @@ std::vector<Stretch> cut_into_stretches(const Layout& layout, const Blocks& bloc
                       rank, id, layout.cells - 1));
     }
     const int sender = blocks.rank_for(layout.shard_of(id));
-    const ShardRange block = blocks.of(sender);
+    const study::ShardRange block = blocks.of(sender);
     const size_t longest = std::min(cell_ids.size() - index, layout.first_cell(block.end) - id);
     uint32_t count = 1;
     while (count < longest && cell_ids[index + count] == id + count) ++count;
@@ -77,7 +78,7 @@ std::vector<Stretch> cut_into_stretches(const Layout& layout, const Blocks& bloc
   return stretches;
 }
 
-void check_cover(const Layout& layout, ShardRange block,
+void check_cover(const study::Layout& layout, study::ShardRange block,
                  std::span<const std::span<const Piece>> pieces_by_rank) {
   if (covers_once(layout.cells_in(block), pieces_by_rank)) return;
   enum : uint8_t { kUnclaimed, kClaimed, kDoubled };
@@ -107,4 +108,4 @@ void check_cover(const Layout& layout, ShardRange block,
       first + (std::ranges::find(claims, kUnclaimed) - claims.begin()), how_many(kUnclaimed)));
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

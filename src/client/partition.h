@@ -6,19 +6,19 @@
 
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Which ranks of a run send, and what. Senders are spread evenly, and the first rank is one.
 class Blocks {
  public:
-  Blocks(const Layout& layout, int ranks);
+  Blocks(const study::Layout& layout, int ranks);
 
   // Empty for a rank that does not send.
-  ShardRange of(int rank) const { return blocks_[rank]; }
+  study::ShardRange of(int rank) const { return blocks_[rank]; }
   int rank_for(ShardId shard) const { return rank_for_[shard]; }
 
  private:
-  std::vector<ShardRange> blocks_;
+  std::vector<study::ShardRange> blocks_;
   std::vector<int> rank_for_;
 };
 
@@ -36,11 +36,11 @@ struct Stretch {
 };
 
 // Leaves ghost cells out. Throws UserError for an id beyond the mesh.
-std::vector<Stretch> cut_into_stretches(const Layout& layout, const Blocks& blocks, int rank,
+std::vector<Stretch> cut_into_stretches(const study::Layout& layout, const Blocks& blocks, int rank,
                                         std::span<const int64_t> cell_ids);
 
 // Throws UserError unless the ranks' pieces hold each cell of `block` exactly once.
-void check_cover(const Layout& layout, ShardRange block,
+void check_cover(const study::Layout& layout, study::ShardRange block,
                  std::span<const std::span<const Piece>> pieces_by_rank);
 
-}  // namespace quorra
+}  // namespace quorra::client

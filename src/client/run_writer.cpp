@@ -4,7 +4,7 @@
 
 #include "client/centres.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 // In an agreement, a call to send is known by its slab.
@@ -48,7 +48,7 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
     schedule_.emplace(layout());
     value_count_ = count;
     group_.agree(failure_of([&] {
-      if (sends()) transport_.emplace(StudyDirectory(config_.dir));
+      if (sends()) transport_.emplace(study::StudyDirectory(config_.dir));
       if (!cell_ids && count > 0)
         throw UserError("it gave no usable cell ids. Pass an array of integers");
     }));
@@ -73,7 +73,7 @@ void RunWriter::agree_on_config() {
 void RunWriter::check_mesh(std::span<const int64_t> cell_ids) {
   const auto mesh = fingerprint_centres(group_, options_, cell_ids, layout().cells);
   group_.agree(failure_of([&] {
-    if (mesh) check_against_study(*mesh, StudyDirectory(config_.dir));
+    if (mesh) check_against_study(*mesh, study::StudyDirectory(config_.dir));
   }));
   config_.attempt.mesh = mesh;
 }
@@ -90,7 +90,7 @@ void RunWriter::get_admitted() {
   }));
   group_.broadcast(admitted);
   attempt_ = admitted.attempt;
-  const ShardRange block = blocks_->of(group_.rank());
+  const study::ShardRange block = blocks_->of(group_.rank());
   store_.emplace(layout(), block,
                  config_.attempt.unbuffered ? std::optional(config_.memory_bytes) : std::nullopt);
   if (!sends()) return;
@@ -225,7 +225,7 @@ void RunWriter::abandon(std::string_view reason) {
 void RunWriter::report(const std::string& reason) {
   if (config_.dir.empty()) return;
   failure_of([&] {
-    if (!transport_) transport_.emplace(StudyDirectory(config_.dir));
+    if (!transport_) transport_.emplace(study::StudyDirectory(config_.dir));
     if (first()) transport_->attach({config_.attempt, layout().senders(group_.size())});
     transport_->abandon({config_.attempt.token, reason});
     transport_->wait(kReportTimeout,
@@ -240,4 +240,4 @@ void RunWriter::end(const Failure& failure) {
   store_.reset();
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -7,7 +7,7 @@
 #include "client/slab_store.h"
 #include "client/waiter.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // One solver rank's part in one attempt: what quorra.h promises, with the same contracts. A method
 // that returns a Failure has ended the attempt, and freed its thread and memory.
@@ -32,11 +32,11 @@ class RunWriter {
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
   Epoch epoch() const { return epoch_; }
-  const Layout& layout() const { return config_.layout; }
+  const study::Layout& layout() const { return config_.layout; }
 
  private:
   bool first() const { return group_.rank() == 0; }
-  bool sends() const { return blocks_->of(group_.rank()) != ShardRange{}; }
+  bool sends() const { return blocks_->of(group_.rank()) != study::ShardRange{}; }
 
   template <class Call>
   Result guarded(Call call);
@@ -69,4 +69,4 @@ class RunWriter {
   std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

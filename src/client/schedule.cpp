@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-namespace quorra {
+namespace quorra::client {
 
 SlabIndex Schedule::check_next(std::string_view field, int64_t step) const {
-  const auto found = std::ranges::find(layout_.fields, field, &Field::name);
+  const auto found = std::ranges::find(layout_.fields, field, &study::Field::name);
   if (found == layout_.fields.end()) {
     std::vector<std::string_view> names;
-    for (const Field& known : layout_.fields) names.push_back(known.name);
+    for (const study::Field& known : layout_.fields) names.push_back(known.name);
     throw UserError(
         fmt::format("it sent an unknown field, \"{}\". Send one of the study's fields: {}", field,
                     fmt::join(names, ", ")));
@@ -46,4 +46,4 @@ std::string Schedule::describe(SlabIndex slab) const {
                      layout_.fields[layout_.field_of(slab)].name);
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -4,13 +4,14 @@
 
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Which slabs a run has sent, and which it may send next.
 class Schedule {
  public:
   // `layout` must outlive this object.
-  explicit Schedule(const Layout& layout) : layout_(layout), next_step_(layout.fields.size()) {}
+  explicit Schedule(const study::Layout& layout)
+      : layout_(layout), next_step_(layout.fields.size()) {}
 
   // Throws UserError unless this is the next step of a field of the study.
   SlabIndex check_next(std::string_view field, int64_t step) const;
@@ -23,8 +24,8 @@ class Schedule {
   std::string describe(SlabIndex slab) const;
 
  private:
-  const Layout& layout_;
+  const study::Layout& layout_;
   std::vector<uint32_t> next_step_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

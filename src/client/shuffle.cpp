@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 using Extents = std::vector<quorra_extent>;
@@ -24,7 +24,7 @@ Extents in_bytes(Extents extents, size_t item_bytes, int self) {
 
 }  // namespace
 
-Shuffle::Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
+Shuffle::Shuffle(Group& group, const study::Layout& layout, const Blocks& blocks,
                  std::span<const int64_t> cell_ids)
     : group_(group),
       layout_(layout),
@@ -135,4 +135,4 @@ void Shuffle::exchange(size_t value_bytes, void* in) {
                   in_bytes(in_extents_, value_bytes, group_.rank()));
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -4,7 +4,7 @@
 #include "client/moves.h"
 #include "client/partition.h"
 
-namespace quorra {
+namespace quorra::client {
 
 template <class T>
 T* values_in(const Buffer& buffer) {
@@ -25,7 +25,7 @@ class Shuffle {
 
   // Collective. Throws SharedFailure unless each cell has exactly one owner.
   // `group`, `layout` and `blocks` must outlive this object.
-  Shuffle(Group& group, const Layout& layout, const Blocks& blocks,
+  Shuffle(Group& group, const study::Layout& layout, const Blocks& blocks,
           std::span<const int64_t> cell_ids);
 
   // Begins a slab: takes this rank's values, and may fill some of its `block`.
@@ -85,7 +85,7 @@ class Shuffle {
   void exchange(size_t value_bytes, void* in);
 
   Group& group_;
-  const Layout& layout_;
+  const study::Layout& layout_;
   const Blocks& blocks_;
   const size_t value_count_;
   std::vector<Stretch> stretches_;
@@ -100,4 +100,4 @@ class Shuffle {
   bool in_place_ = true;  // in_extents_ are in the block, and in_ is not needed
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

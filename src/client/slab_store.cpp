@@ -7,7 +7,7 @@
 
 #include "platform/os/os_network.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr size_t kAlignment = 64;
@@ -17,7 +17,8 @@ size_t round_up(size_t size, size_t grain) { return (size + grain - 1) / grain *
 
 }  // namespace
 
-SlabStore::SlabStore(const Layout& layout, ShardRange block, std::optional<uint64_t> budget)
+SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
+                     std::optional<uint64_t> budget)
     : cells_(layout.cells_in(block)), still_to_come_(layout.run_bytes(block)) {
   if (!budget) return;
   keep_bytes_ = *budget - std::min(*budget, cells_ * layout.widest_value_bytes());
@@ -45,4 +46,4 @@ Buffer SlabStore::take(size_t value_bytes) {
   return std::exchange(spare_, spare_.slice(padded, spare_.size() - padded)).slice(0, size);
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

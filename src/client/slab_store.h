@@ -6,13 +6,13 @@
 #include "platform/base/bytes.h"
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Finds the memory for a sender's block of each slab, and keeps count of it.
 class SlabStore {
  public:
   // `budget` is set for an unbuffered attempt only.
-  SlabStore(const Layout& layout, ShardRange block, std::optional<uint64_t> budget);
+  SlabStore(const study::Layout& layout, study::ShardRange block, std::optional<uint64_t> budget);
   SlabStore(const SlabStore&) = delete;
   // The kernel may still be sending from the slabs of an attempt that is buffered, which may yet
   // be counted. So their pages are left to it, and what reuses the memory gets fresh ones.
@@ -35,4 +35,4 @@ class SlabStore {
   Buffer spare_;  // the rest of the last of them
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

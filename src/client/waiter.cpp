@@ -4,7 +4,7 @@
 
 #include <cstdio>
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr Duration kCheckEvery = 100ms;
@@ -55,4 +55,4 @@ void Waiter::until(const std::function<bool(const AsyncTransport::News&)>& wante
   check_not_refused(transport_);
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

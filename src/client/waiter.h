@@ -4,7 +4,7 @@
 #include "client/attach_config.h"
 #include "client/failure.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // One of the first rank's waits for the study. It may last for ever while a leader answers.
 class Waiter {
@@ -32,4 +32,4 @@ class Waiter {
 // Throws Failure if the study has refused the attempt.
 void check_not_refused(AsyncTransport& transport);
 
-}  // namespace quorra
+}  // namespace quorra::client

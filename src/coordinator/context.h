@@ -4,7 +4,7 @@
 #include "protocol/ledger/ledger.h"
 #include "protocol/wire/inbound_channels.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // After an outage a solver or a rank has this long to find the leader, however little of its time
 // was left. It may lose 2.5 s on a coordinator that has gone before it tries the next.
@@ -14,19 +14,19 @@ constexpr Duration kTimeToReconnect = 5s;
 // calls `changed`, and soon afterwards every part takes its next step.
 struct LeaderContext {
   Loop& loop;
-  InboundChannels& inbound;
+  protocol::InboundChannels& inbound;
   const CoordinatorConfig& config;
   Task changed;
 
-  Ledger ledger;
+  protocol::Ledger ledger;
   Term term = 0;  // 0 until etcd's ledger has been read
 
   Time now() const { return loop.now(); }
-  const LedgerState& appended() const { return ledger.appended(); }
-  const LedgerState& published() const { return ledger.published(); }
-  const Head& published_head() const { return ledger.head_at(published().index()); }
+  const protocol::LedgerState& appended() const { return ledger.appended(); }
+  const protocol::LedgerState& published() const { return ledger.published(); }
+  const protocol::Head& published_head() const { return ledger.head_at(published().index()); }
   // Once an entry of this term is published, so is all that any earlier leader published.
   bool serving() const { return term != 0 && published_head().term == term; }
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -4,7 +4,7 @@
 
 #include "coordinator/leader.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 class CoordinatorNode : public Coordinator {
@@ -16,14 +16,14 @@ class CoordinatorNode : public Coordinator {
         high_water_mark_(high_water_mark),
         config_(std::move(config)),
         inbound_(network, {std::bind_front(&CoordinatorNode::hear, this),
-                           [this](ChannelId channel_id) {
+                           [this](protocol::ChannelId channel_id) {
                              if (leader_) leader_->forget(channel_id);
                            }}),
         election_(loop, store, config_.card, [this] { follow_election_.request(); }) {}
 
   void read(Reader reader) override { submit({}, std::move(reader)); }
 
-  void submit(std::vector<Operation> operations, Reader reader) override {
+  void submit(std::vector<protocol::Operation> operations, Reader reader) override {
     if (leader_) return leader_->submit(std::move(operations), std::move(reader));
     loop_.after({}, [reader = std::move(reader)] { reader(nullptr); });
   }
@@ -32,7 +32,7 @@ class CoordinatorNode : public Coordinator {
     if (leader_) leader_->pin(epoch, lifetime);
   }
 
-  std::optional<Head> published_head(uint64_t index) const override {
+  std::optional<protocol::Head> published_head(uint64_t index) const override {
     return leader_ ? leader_->published_head(index) : std::nullopt;
   }
 
@@ -58,7 +58,7 @@ class CoordinatorNode : public Coordinator {
     return election_.leader() && election_.leader()->address != config_.card.address;
   }
 
-  void hear(ChannelId channel_id, wire::Message& message, const Buffer&) {
+  void hear(protocol::ChannelId channel_id, wire::Message& message, const Buffer&) {
     const auto* question = std::get_if<wire::WhoLeads>(&message);
     if (leader_ && !question) return leader_->receive(channel_id, message);
     if (question) election_.hear_complaint(question->unreachable, channel_id);
@@ -98,7 +98,7 @@ class CoordinatorNode : public Coordinator {
   MetaStore& store_;
   HighWaterMark& high_water_mark_;
   const CoordinatorConfig config_;
-  InboundChannels inbound_;
+  protocol::InboundChannels inbound_;
   Election election_;
   std::optional<std::string> leadership_;
   std::optional<Leader> leader_;
@@ -120,4 +120,4 @@ std::unique_ptr<Coordinator> start_coordinator(Loop& loop, Network& network, Met
                                            std::move(config));
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -15,13 +15,13 @@
 #include "protocol/wire/messages.h"
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 struct CoordinatorConfig {
-  NodeCard card;
-  Layout layout;
+  protocol::NodeCard card;
+  study::Layout layout;
   uint32_t replicas = 2;
-  Settings settings;               // at founding; later changes are submitted
+  protocol::Settings settings;     // at founding; later changes are submitted
   Duration rank_timeout = 3s;      // a rank that is silent for this long loses its shards
   Duration silence_timeout = 30s;  // an attempt whose process is silent for this long is fenced
   Duration step_timeout = 1h;      // as is one that is alive but sends nothing for this long
@@ -31,7 +31,7 @@ struct CoordinatorConfig {
 
 struct RankHealth {
   enum class State : uint8_t { kUp, kCatchingUp, kSlow, kDown, kDraining, kRetired };
-  NodeCard card;
+  protocol::NodeCard card;
   State state = State::kDown;
   std::string problem;
   uint32_t primaries = 0;
@@ -43,8 +43,8 @@ struct RankHealth {
 struct Health {
   bool leading = false;
   std::string waiting_for;  // why answers or commits are held up, and the remedy; or empty
-  std::optional<NodeCard> leader;
-  std::vector<NodeCard> coordinators;
+  std::optional<protocol::NodeCard> leader;
+  std::vector<protocol::NodeCard> coordinators;
   uint64_t published = 0;  // the published ledger's index; for a standby, the highest it has seen
   // The rest is known only when leading.
   bool serving = false;
@@ -64,21 +64,21 @@ class Coordinator {
   // Gets the published ledger, valid during the call. It includes everything that was acknowledged
   // or shown, by any leader, before the request. Null if that cannot be had within a few seconds:
   // health() says why, and who leads.
-  using Reader = std::function<void(const LedgerState* published)>;
+  using Reader = std::function<void(const protocol::LedgerState* published)>;
 
   virtual ~Coordinator() = default;
 
   virtual void read(Reader reader) = 0;
   // Appends Claims, Fences, Pardons, Drains or Amends, and then reads. After null they may yet
   // take effect; repeating them is harmless.
-  virtual void submit(std::vector<Operation> operations, Reader reader) = 0;
+  virtual void submit(std::vector<protocol::Operation> operations, Reader reader) = 0;
   // Asks the ranks to keep a published epoch readable for `lifetime` from now. Sure to work from
   // inside a Reader, for its epoch, and when renewed in time. Pins are bounded in number and in
   // the disk that they hold; reads of an epoch that has been let go fail with Answer::kGone.
   // Those that would last longest are let go last.
   virtual void pin(Epoch epoch, Duration lifetime) = 0;
   // Names the published ledger up to that index. Nothing if it is shorter, or if another leads.
-  virtual std::optional<Head> published_head(uint64_t index) const = 0;
+  virtual std::optional<protocol::Head> published_head(uint64_t index) const = 0;
   // Before a planned stop: lets another lead without waiting for the lease to lapse, if the loop
   // runs for a moment longer.
   virtual void step_down() = 0;
@@ -89,4 +89,4 @@ std::unique_ptr<Coordinator> start_coordinator(Loop& loop, Network& network, Met
                                                HighWaterMark& high_water_mark,
                                                CoordinatorConfig config);
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

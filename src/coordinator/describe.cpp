@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
-namespace quorra {
+namespace quorra::coordinator {
 
-std::string describe_ranks(const LedgerState& ledger, std::span<const RankName> ranks) {
+std::string describe_ranks(const protocol::LedgerState& ledger, std::span<const RankName> ranks) {
   std::vector<std::string> phrases;
   for (const RankName& rank : ranks) {
-    const NodeCard& card = ledger.members().at(rank).card;
+    const protocol::NodeCard& card = ledger.members().at(rank).card;
     phrases.push_back(fmt::format("{} ({}:{})", rank, card.host, card.dir));
   }
   return fmt::format("{}", fmt::join(phrases, ", "));
@@ -23,4 +23,4 @@ std::string describe_shards(std::span<const ShardId> shards) {
   return fmt::format("{}", fmt::join(phrases, ", "));
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

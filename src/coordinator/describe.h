@@ -6,11 +6,11 @@
 
 #include "protocol/ledger/state.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // "rank-1 (host:/its/directory), ..."
-std::string describe_ranks(const LedgerState& ledger, std::span<const RankName> ranks);
+std::string describe_ranks(const protocol::LedgerState& ledger, std::span<const RankName> ranks);
 // "0-3, 7, ...". The shards must be in order.
 std::string describe_shards(std::span<const ShardId> shards);
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/describe.h"
 #include "protocol/wire/routes.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kTick = 100ms;
@@ -19,13 +19,13 @@ constexpr Duration kAbstention = 6s;
 constexpr size_t kMostSealedListed = 1024;
 
 // A step looks at every shard, so in a big study it gathers more events first.
-Duration step_delay(const Layout& layout) { return 1ms + layout.shards() * 5us; }
+Duration step_delay(const study::Layout& layout) { return 1ms + layout.shards() * 5us; }
 
 }  // namespace
 
-Leader::Leader(Loop& loop, InboundChannels& inbound, MetaStore& store, Election& election,
+Leader::Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store, Election& election,
                const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark,
-               Ledger preview)
+               protocol::Ledger preview)
     : election_(election),
       context_{loop, inbound, config, [this] { request_step(); }, std::move(preview)},
       etcd_(loop, store, *election.leadership(), [this](const std::string& why) { resign(why); }),
@@ -48,16 +48,16 @@ void Leader::resign(const std::string& why, Duration pause) {
   election_.resign(pause);
 }
 
-void Leader::receive(ChannelId channel_id, wire::Message& message) {
+void Leader::receive(protocol::ChannelId channel_id, wire::Message& message) {
   std::visit(
-      Overloaded{
+      protocol::Overloaded{
           [&](const wire::Attach& attach) { attempts_.receive(channel_id, attach); },
           [&](const wire::Progress& progress) { attempts_.receive(channel_id, progress); },
           [&](const wire::Abandon& abandon) { attempts_.receive(channel_id, abandon); },
           [&](const wire::GetRoutes& request) {
             attempts_.receive(request);
             if (!takeover_.complete() || !founded()) return context_.inbound.dismiss(channel_id);
-            context_.inbound.send(channel_id, routes_of(context_.appended()));
+            context_.inbound.send(channel_id, protocol::routes_of(context_.appended()));
           },
           [&](const wire::Hello& hello) { sessions_.receive(channel_id, hello); },
           [&](wire::Report& report) {
@@ -74,17 +74,18 @@ void Leader::receive(ChannelId channel_id, wire::Message& message) {
       message);
 }
 
-void Leader::forget(ChannelId channel_id) {
+void Leader::forget(protocol::ChannelId channel_id) {
   sessions_.forget(channel_id);
   attempts_.forget(channel_id);
 }
 
-void Leader::submit(std::vector<Operation> operations, Coordinator::Reader reader) {
+void Leader::submit(std::vector<protocol::Operation> operations, Coordinator::Reader reader) {
   if (!operations.empty() && !context_.serving()) {
     return context_.loop.after({}, [reader = std::move(reader)] { reader(nullptr); });
   }
   Sequencer::Ticket ticket = 0;
-  for (Operation& operation : operations) ticket = sequencer_.submit(std::move(operation));
+  for (protocol::Operation& operation : operations)
+    ticket = sequencer_.submit(std::move(operation));
   readers_.add(std::move(reader), ticket);
 }
 
@@ -164,7 +165,7 @@ void Leader::register_newcomers() {
 void Leader::record_silent_ranks() {
   if (context_.ledger.head().term != context_.term || !sequencer_.is_appended(timers_ticket_))
     return;
-  for (SilenceTimer& timer : sessions_.timers_to_record())
+  for (protocol::SilenceTimer& timer : sessions_.timers_to_record())
     timers_ticket_ = sequencer_.submit(std::move(timer));
 }
 
@@ -188,7 +189,7 @@ void Leader::direct_ranks(bool always) {
 void Leader::send_heartbeats() {
   wire::Coordinators list{{context_.config.card.address}};
   if (context_.serving()) list.published = context_.published_head();
-  for (const NodeCard& card : election_.coordinators()) {
+  for (const protocol::NodeCard& card : election_.coordinators()) {
     if (card.address != list.addresses.front()) list.addresses.push_back(card.address);
   }
   attempts_.broadcast(list);
@@ -199,7 +200,7 @@ void Leader::send_heartbeats() {
 void Leader::yield_if_isolated() {
   if (context_.term == 0)
     last_in_company_ = context_.now();  // a part of the ledger names old voters
-  const auto hears_half = [this](const VoterSet& voter_set) {
+  const auto hears_half = [this](const protocol::VoterSet& voter_set) {
     const auto heard = [this](const RankName& voter) {
       return sessions_.at(voter).channel_id != 0;
     };
@@ -216,7 +217,7 @@ void Leader::yield_if_isolated() {
 std::string Leader::waiting_for() const {
   if (!takeover_.complete()) return takeover_.waiting_for();
   if (!founded()) return "the study to be founded";
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   const auto absent_holders = [&](const std::vector<ShardId>& shards) {
     std::set<RankName> names;
     for (ShardId shard : shards) {
@@ -250,7 +251,7 @@ std::string Leader::waiting_for() const {
 
 RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   using State = RankHealth::State;
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   RankHealth health{
       .card = rank.hello.card, .problem = rank.report.problem, .stats = rank.report.stats};
   bool current = rank.report.caught_up;
@@ -270,7 +271,7 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   return health;
 }
 
-std::optional<Head> Leader::published_head(uint64_t index) const {
+std::optional<protocol::Head> Leader::published_head(uint64_t index) const {
   return index <= published_index() ? std::optional(context_.ledger.head_at(index)) : std::nullopt;
 }
 
@@ -293,4 +294,4 @@ void Leader::describe(Health& health) const {
   health.commit_capacity = epochs_.capacity();
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -11,23 +11,24 @@
 #include "coordinator/placement/placement.h"
 #include "coordinator/placement/stragglers.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // One term as leader: a takeover, and then the study's business until the leadership ends.
 class Leader {
  public:
   // The leader does nothing more once it has called election.resign().
-  Leader(Loop& loop, InboundChannels& inbound, MetaStore& store, Election& election,
-         const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark, Ledger preview);
+  Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store, Election& election,
+         const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark,
+         protocol::Ledger preview);
 
-  void receive(ChannelId channel_id, wire::Message& message);
-  void forget(ChannelId channel_id);
+  void receive(protocol::ChannelId channel_id, wire::Message& message);
+  void forget(protocol::ChannelId channel_id);
 
-  void submit(std::vector<Operation> operations, Coordinator::Reader reader);
+  void submit(std::vector<protocol::Operation> operations, Coordinator::Reader reader);
   void pin(Epoch epoch, Duration lifetime) { readers_.pin(epoch, lifetime); }
   void describe(Health& health) const;
   uint64_t published_index() const { return context_.published().index(); }
-  std::optional<Head> published_head(uint64_t index) const;
+  std::optional<protocol::Head> published_head(uint64_t index) const;
 
  private:
   bool founded() const { return !context_.appended().loads().empty(); }
@@ -69,4 +70,4 @@ class Leader {
   Ticker ticker_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

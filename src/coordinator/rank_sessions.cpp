@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kHeartbeat = 500ms;
@@ -19,7 +19,7 @@ const wire::Holding* RankView::holding(ShardId shard) const {
   return found != report.holdings.end() && found->shard == shard ? &*found : nullptr;
 }
 
-RankView* RankSessions::behind(ChannelId channel_id) {
+RankView* RankSessions::behind(protocol::ChannelId channel_id) {
   const auto found = names_.find(channel_id);
   return found == names_.end() ? nullptr : &views_.at(found->second);
 }
@@ -28,7 +28,7 @@ size_t RankSessions::count_up() const {
   return std::ranges::count_if(views_, [](const auto& view) { return view.second.up(); });
 }
 
-void RankSessions::receive(ChannelId channel_id, const wire::Hello& hello) {
+void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& hello) {
   if (behind(channel_id)) return;
   const auto [found, is_new] = views_.try_emplace(hello.rank.card.name);
   RankView& rank = found->second;
@@ -52,7 +52,7 @@ void RankSessions::receive(ChannelId channel_id, const wire::Hello& hello) {
   if (context_.term != 0) context_.inbound.send(channel_id, wire::Lead{context_.term});
 }
 
-void RankSessions::receive(ChannelId channel_id, wire::Report& report) {
+void RankSessions::receive(protocol::ChannelId channel_id, wire::Report& report) {
   RankView* rank = behind(channel_id);
   if (!rank) throw CorruptData("a report without a greeting");
   rank->last_heard = context_.now();
@@ -60,7 +60,7 @@ void RankSessions::receive(ChannelId channel_id, wire::Report& report) {
   if (!rank->ledger_sent && promised(*rank)) rank->ledger_sent = rank->report.head;
 }
 
-void RankSessions::forget(ChannelId channel_id) {
+void RankSessions::forget(protocol::ChannelId channel_id) {
   if (RankView* rank = behind(channel_id)) disconnect(*rank, kRestartGrace);
 }
 
@@ -105,15 +105,15 @@ void RankSessions::refresh() {
 }
 
 // At least half of its time is taken to have passed in the election, or under earlier leaders.
-void RankSessions::await_first_word(RankView& rank, const Member& member) {
+void RankSessions::await_first_word(RankView& rank, const protocol::Member& member) {
   const Duration timeout = context_.config.rank_timeout;
   rank.earlier_silence = member.silent_ms * 1ms;
   const Duration left = std::max(kTimeToReconnect, timeout - *rank.earlier_silence);
   rank.give_up_at = since_ + std::min(left, timeout / 2);
 }
 
-std::vector<SilenceTimer> RankSessions::timers_to_record() const {
-  std::vector<SilenceTimer> timers;
+std::vector<protocol::SilenceTimer> RankSessions::timers_to_record() const {
+  std::vector<protocol::SilenceTimer> timers;
   for (const auto& [name, member] : context_.appended().members()) {
     const RankView& rank = at(name);
     if (rank.down()) continue;
@@ -188,7 +188,7 @@ uint64_t RankSessions::persisted(const RankView& rank) const {
 }
 
 bool RankSessions::informed(const RankView& rank) const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   return rank.report.head.index >=
          std::max(ledger.placement_version(), ledger.at(ledger.epoch()).index);
 }
@@ -222,4 +222,4 @@ uint64_t RankSessions::record_room() const {
   return room;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/context.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // What the leader knows of one rank's present process.
 struct RankView {
@@ -16,9 +16,9 @@ struct RankView {
     kDown,
   };
 
-  Register hello;
-  ChannelId channel_id = 0;  // 0 when not connected
-  wire::Report report;       // the last one
+  protocol::Register hello;
+  protocol::ChannelId channel_id = 0;  // 0 when not connected
+  wire::Report report;                 // the last one
   State state = State::kAbsent;
   Time last_heard;
   std::optional<Duration> earlier_silence;  // under earlier leaders, until this one hears it
@@ -31,7 +31,7 @@ struct RankView {
   bool registered = false;
 
   // What has been sent on the present channel.
-  std::optional<Head> ledger_sent;
+  std::optional<protocol::Head> ledger_sent;
   Bytes directive_sent;
   Time directive_sent_at;
 
@@ -46,16 +46,16 @@ class RankSessions {
  public:
   explicit RankSessions(LeaderContext& context) : context_(context), since_(context.now()) {}
 
-  void receive(ChannelId channel_id, const wire::Hello& hello);
-  void receive(ChannelId channel_id, wire::Report& report);
-  void forget(ChannelId channel_id);
+  void receive(protocol::ChannelId channel_id, const wire::Hello& hello);
+  void receive(protocol::ChannelId channel_id, wire::Report& report);
+  void forget(protocol::ChannelId channel_id);
   // Brings each rank's state up to date, and adds views for members that have not been heard.
   void refresh();
   // Silence does not count while this process was not running.
   void forgive_silence();
 
   // What the ledger should now be told of silent ranks, for the next leader's sake.
-  std::vector<SilenceTimer> timers_to_record() const;
+  std::vector<protocol::SilenceTimer> timers_to_record() const;
 
   void announce_term();
   void send_entries();
@@ -66,7 +66,7 @@ class RankSessions {
   const std::map<RankName, RankView>& views() const { return views_; }
   // Members of the appended ledger have a view after refresh().
   const RankView& at(const RankName& name) const { return views_.at(name); }
-  RankView* behind(ChannelId channel_id);
+  RankView* behind(protocol::ChannelId channel_id);
   size_t count_up() const;
 
   // Its last report came after its promise to this leader.
@@ -86,14 +86,14 @@ class RankSessions {
   uint64_t record_room() const;
 
  private:
-  void await_first_word(RankView& rank, const Member& member);
+  void await_first_word(RankView& rank, const protocol::Member& member);
   void note_the_quiet();
   void disconnect(RankView& rank, Duration grace);
 
   LeaderContext& context_;
   const Time since_;
   std::map<RankName, RankView> views_;
-  std::map<ChannelId, RankName> names_;
+  std::map<protocol::ChannelId, RankName> names_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

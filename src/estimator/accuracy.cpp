@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace quorra {
+namespace quorra::estimator {
 
 void ErrorTally::add(double error) {
   merge({.count = 1, .billionths = static_cast<uint64_t>(error * 1e9 + 0.5), .worst = error});
@@ -49,4 +49,4 @@ double rank_error(std::span<const double> sorted, double percentile, double esti
       {0.0, (first - sorted.begin()) / runs - level, level - (end - sorted.begin()) / runs});
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -9,7 +9,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // Errors of many series. Sums are integers, so the order of merging changes nothing.
 struct ErrorTally {
@@ -58,4 +58,4 @@ double exact_quantile(std::span<const double> sorted, double percentile);
 // The distance from percentile / 100 to [share below `estimate`, share at or below it].
 double rank_error(std::span<const double> sorted, double percentile, double estimate);
 
-}  // namespace quorra
+}  // namespace quorra::estimator

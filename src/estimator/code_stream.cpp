@@ -6,7 +6,7 @@
 
 #include "estimator/nibble_packing.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 constexpr uint64_t kLowNibbles = 0x0f0f'0f0f'0f0f'0f0f;
@@ -219,4 +219,4 @@ template class CodeWriter<double>;
 template class CodeReader<float>;
 template class CodeReader<double>;
 
-}  // namespace quorra
+}  // namespace quorra::estimator

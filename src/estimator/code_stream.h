@@ -7,7 +7,7 @@
 
 #include "estimator/estimator.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // One run's codes for one tile.
 using CodeRow = std::array<uint8_t, kTileCells>;
@@ -77,4 +77,4 @@ class CodeReader {
   uint64_t tile_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

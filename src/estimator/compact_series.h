@@ -7,7 +7,7 @@
 #include "estimator/markers.h"
 #include "estimator/observation.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // A series is its minimum, its maximum and its iterates; then, as bit fields, the number of ties
 // with each extreme and, for each iterate, how many more values are at or below it than should be.
@@ -154,4 +154,4 @@ class CompactSeries {
   std::array<int, Model::kMostCodes> excess_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -6,7 +6,7 @@
 #include "estimator/keys.h"
 #include "estimator/tuning.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // Invariant: low <= #(values <= key) <= high. `rank` is the best guess at that count.
 template <class Real>
@@ -162,4 +162,4 @@ class Curve {
   bool on_log_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -11,7 +11,7 @@
 #include "estimator/keys.h"
 #include "estimator/sketch.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 // Fewer float32 steps than this between the extremes, and rounding alone can cost a percentile
@@ -302,4 +302,4 @@ std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Preci
   return std::make_unique<SlabEstimator<float>>(spec, precision);
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -10,7 +10,7 @@
 #include "platform/base/codec.h"
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 enum class Precision : uint8_t { kFloat32, kFloat64 };
 constexpr size_t value_bytes(Precision precision) {
@@ -135,4 +135,4 @@ class Estimator {
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision);
 
-}  // namespace quorra
+}  // namespace quorra::estimator

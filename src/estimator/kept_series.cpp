@@ -6,7 +6,7 @@
 
 #include "estimator/sketch.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 uint64_t most_gauges(const EstimatorSpec& spec, uint64_t cells) {
   const size_t series_bytes = make_scalar_sketch<float>(spec)->bytes_per_series();
@@ -40,4 +40,4 @@ std::vector<uint32_t> KeptCells::in(const Slab& slab) const {
   return cells;
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator

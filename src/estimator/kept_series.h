@@ -7,7 +7,7 @@
 
 #include "estimator/estimator.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // Of the estimator's state, once the planned runs are in. Gauges have the rest of 1%.
 constexpr double kSampleShare = 0.0075;
@@ -28,4 +28,4 @@ class KeptCells {
   std::vector<uint64_t> gauges_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -8,7 +8,7 @@
 #include <limits>
 #include <type_traits>
 
-namespace quorra {
+namespace quorra::estimator {
 
 template <class Real>
 using KeyOf = std::conditional_t<sizeof(Real) == 4, int32_t, int64_t>;
@@ -29,4 +29,4 @@ Real to_value(KeyOf<Real> key) {
   return key < 0 ? -magnitude : magnitude;
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator

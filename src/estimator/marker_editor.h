@@ -7,7 +7,7 @@
 #include "estimator/markers.h"
 #include "estimator/rules.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // Packs and unpacks the word that WordLayout describes.
 template <class Real>
@@ -299,4 +299,4 @@ class MarkerEditor {
   std::array<uint32_t, 34> words_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

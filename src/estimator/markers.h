@@ -7,7 +7,7 @@
 #include "estimator/curve.h"
 #include "estimator/statistic_plan.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 template <class Real>
 Reading<Real> interval_reading(KeyOf<Real> estimate, KeyOf<Real> lower, KeyOf<Real> upper,
@@ -150,4 +150,4 @@ class MarkerList {
   std::span<const Marker<Real>> markers_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

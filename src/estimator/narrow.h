@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <limits>
 
-namespace quorra {
+namespace quorra::estimator {
 
 // False for NaN, the infinities and anything larger than the largest float.
 inline bool fits_float32(double value) {
@@ -30,4 +30,4 @@ inline float narrow(double value) {
   return std::bit_cast<float>(sign | (subnormal == 0 ? 1 : subnormal));
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -8,7 +8,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 // Each block of words starts with its form. Two words of a block choose it, so noise, which no
@@ -120,4 +120,4 @@ ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words) {
   return bytes;
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator

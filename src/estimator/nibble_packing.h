@@ -6,7 +6,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // Appends to `out`.
 void pack_nibbles(std::span<const uint64_t> words, Bytes& out);
@@ -14,4 +14,4 @@ void pack_nibbles(std::span<const uint64_t> words, Bytes& out);
 // Fills `words` from the start of `bytes`, and returns the rest. Throws CorruptData.
 ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words);
 
-}  // namespace quorra
+}  // namespace quorra::estimator

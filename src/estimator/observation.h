@@ -1,6 +1,6 @@
 #pragma once
 
-namespace quorra {
+namespace quorra::estimator {
 
 // What a series learns from one value. The log holds the code, and the key only if it escapes.
 template <class Key>
@@ -10,4 +10,4 @@ struct Observation {
   Key key;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -7,7 +7,7 @@
 #include "estimator/compact_series.h"
 #include "estimator/series.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 template <class Real>
 class Reference {
@@ -51,4 +51,4 @@ class Reference {
   Rules<Real> rules_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

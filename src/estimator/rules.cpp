@@ -5,7 +5,7 @@
 
 #include "estimator/tuning.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 WordLayout layout_for(uint32_t planned_runs) {
@@ -83,4 +83,4 @@ Rules<Real>::Moment Rules<Real>::moment(uint32_t runs) const {
 template class Rules<float>;
 template class Rules<double>;
 
-}  // namespace quorra
+}  // namespace quorra::estimator

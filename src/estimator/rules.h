@@ -8,7 +8,7 @@
 
 #include "estimator/estimator.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // A young marker still has the neighbours that it was born between.
 enum class Stage : uint32_t {
@@ -84,4 +84,4 @@ class Rules {
   mutable std::array<Era, 40> eras_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -4,7 +4,7 @@
 #include "estimator/series.h"
 #include "estimator/sketch.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 template <class Real, class Series>
@@ -115,4 +115,4 @@ std::unique_ptr<const Sketch<Real>> make_scalar_sketch(const EstimatorSpec& spec
 template std::unique_ptr<const Sketch<float>> make_scalar_sketch(const EstimatorSpec&);
 template std::unique_ptr<const Sketch<double>> make_scalar_sketch(const EstimatorSpec&);
 
-}  // namespace quorra
+}  // namespace quorra::estimator

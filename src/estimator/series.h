@@ -5,7 +5,7 @@
 #include "estimator/marker_editor.h"
 #include "estimator/observation.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // A view of one series' state, which is zeros before the first run.
 // In every call, `runs` includes the value at hand.
@@ -90,4 +90,4 @@ class BracketedSeries {
   uint32_t next_move_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -10,7 +10,7 @@
 #include "estimator/code_stream.h"
 #include "estimator/statistic_plan.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 // One statistic of one tile, indexed by Plane and then by cell.
 template <class Real>
@@ -58,4 +58,4 @@ std::unique_ptr<const Sketch<Real>> make_scalar_sketch(const EstimatorSpec& spec
 template <class Real>
 std::unique_ptr<const Sketch<Real>> make_vector_sketch(const EstimatorSpec& spec);
 
-}  // namespace quorra
+}  // namespace quorra::estimator

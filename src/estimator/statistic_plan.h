@@ -8,7 +8,7 @@
 #include "estimator/keys.h"
 #include "estimator/narrow.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 constexpr size_t kPlanes = 4;
 
@@ -71,4 +71,4 @@ struct StatisticPlan {
   KeyOf<Real> surely_not_above = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -2,7 +2,7 @@
 // synthetic data (journal/step-size.md). Changing any of them changes what old logs replay to.
 #pragma once
 
-namespace quorra::tuning {
+namespace quorra::estimator::tuning {
 
 // Demand: about each percentile, a core and a broader skirt. Widths add up a multiple of the
 // percentile's own standard error, a drift in ranks (long runs finish late) and a share of the
@@ -53,4 +53,4 @@ constexpr double kTightSlack = 0.09;
 constexpr double kLooseBound = 0.075;
 constexpr double kSnapShare = 0.025;
 
-}  // namespace quorra::tuning
+}  // namespace quorra::estimator::tuning

@@ -17,7 +17,7 @@
 #include "estimator/kernel/compact-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 namespace {
 
 // Takes a kernel over the tiles of a slab, and its codes to and from the log.
@@ -101,11 +101,11 @@ std::unique_ptr<const Sketch<Real>> make(const EstimatorSpec& spec) {
 [[maybe_unused]] auto make_float64(const EstimatorSpec& spec) { return make<double>(spec); }
 
 }  // namespace
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace quorra {
+namespace quorra::estimator {
 
 HWY_EXPORT(make_float32);
 HWY_EXPORT(make_float64);
@@ -120,5 +120,5 @@ std::unique_ptr<const Sketch<double>> make_vector_sketch(const EstimatorSpec& sp
   return HWY_DYNAMIC_DISPATCH(make_float64)(spec);
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator
 #endif

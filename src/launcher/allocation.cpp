@@ -6,7 +6,7 @@
 #include "launcher/process.h"
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 Allocation present_allocation() {
   Environment environment = own_environment();
@@ -23,4 +23,4 @@ Allocation present_allocation() {
   return {{std::istream_iterator<std::string>(lines), {}}, environment["SLURMD_NODENAME"]};
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::launcher {
 
 // The Slurm allocation that this process is in.
 struct Allocation {
@@ -14,4 +14,4 @@ struct Allocation {
 // Throws UserError if there is none.
 Allocation present_allocation();
 
-}  // namespace quorra
+}  // namespace quorra::launcher

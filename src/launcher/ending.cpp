@@ -4,7 +4,7 @@
 
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Ending::Outcome, {{Ending::Outcome::kBroken, "broken"},
                                                {Ending::Outcome::kComplete, "complete"},
@@ -47,4 +47,4 @@ std::string read_notice(const std::filesystem::path& study_dir) {
   return read_file(study_dir / kNoticeFile).value_or("");
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

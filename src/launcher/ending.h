@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-namespace quorra {
+namespace quorra::launcher {
 
 struct Ending {
   enum class Outcome : uint8_t {
@@ -26,4 +26,4 @@ void clear_ending(const std::filesystem::path& study_dir);
 void write_notice(const std::filesystem::path& study_dir, const std::string& notice);
 std::string read_notice(const std::filesystem::path& study_dir);
 
-}  // namespace quorra
+}  // namespace quorra::launcher

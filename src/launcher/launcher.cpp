@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using namespace std::chrono_literals;
@@ -53,7 +53,7 @@ std::optional<Ending> Launcher::step(TimePoint now) {
     end_jobs_without_attempts(*jobs);
     start_runs();
     return ending();
-  } catch (const ApiError& error) {
+  } catch (const api::ApiError& error) {
     if (!error.temporary()) throw;
     if (!std::exchange(in_outage_, true)) spdlog::warn("waiting for the servers: {}", error.what());
     next_follow_ = resume_at_ = now_ + kOutageRetryInterval;
@@ -64,13 +64,13 @@ std::optional<Ending> Launcher::step(TimePoint now) {
 void Launcher::stop() {
   try {
     book_.follow(servers_);
-    std::vector<Fence> fences;
+    std::vector<protocol::Fence> fences;
     for (const auto& [run, attempt] : book_.open()) {
       if (attempt.owner != kOwner) continue;
       fences.push_back({run, attempt.number, "the study was stopped", false});
     }
     if (!fences.empty()) servers_.fence(fences);
-  } catch (const ApiError& error) {
+  } catch (const api::ApiError& error) {
     spdlog::warn("open attempts are left for the next launcher to give up: {}", error.what());
   }
   scheduler_.cancel_all();
@@ -115,10 +115,10 @@ void Launcher::follow_the_ledger() {
 
 // Those whose answer was lost, or whose launcher was killed before it could start them.
 void Launcher::start_leftover_claims() {
-  std::vector<Attempt> leftovers;
+  std::vector<protocol::Attempt> leftovers;
   for (const auto& [run, attempt] : book_.open()) {
     const JobId id = {run, attempt.number};
-    if (attempt.owner == kOwner && attempt.state == Attempt::State::kClaimed &&
+    if (attempt.owner == kOwner && attempt.state == protocol::Attempt::State::kClaimed &&
         !watched_.contains(id) && !workspace_.was_prepared(id)) {
       leftovers.push_back(attempt);
     }
@@ -127,24 +127,26 @@ void Launcher::start_leftover_claims() {
 }
 
 void Launcher::fence_attempts_without_jobs(const Jobs& jobs) {
-  std::vector<Fence> fences;
+  std::vector<protocol::Fence> fences;
   for (const auto& [run, attempt] : book_.open()) {
     if (attempt.owner != kOwner) continue;
-    if (std::optional<Fence> fence = verdict_on(attempt, jobs)) fences.push_back(std::move(*fence));
+    if (std::optional<protocol::Fence> fence = verdict_on(attempt, jobs))
+      fences.push_back(std::move(*fence));
   }
   if (fences.empty()) return;
   servers_.fence(fences);
   follow_the_ledger();
 }
 
-std::optional<Fence> Launcher::verdict_on(const Attempt& attempt, const Jobs& jobs) const {
+std::optional<protocol::Fence> Launcher::verdict_on(const protocol::Attempt& attempt,
+                                                    const Jobs& jobs) const {
   const JobId id = {attempt.run, attempt.number};
   const auto job = jobs.find(id);
   if (job == jobs.end()) {
-    return Fence{id.run, id.attempt, "its job was lost while Quorra was down", false};
+    return protocol::Fence{id.run, id.attempt, "its job was lost while Quorra was down", false};
   }
   const Watch& seen = watched_.at(id);
-  const bool attached = attempt.state == Attempt::State::kLive;
+  const bool attached = attempt.state == protocol::Attempt::State::kLive;
   std::string reason;
   if (seen.ended && now_ - *seen.ended >= kTimeToReportItself) {
     reason = fmt::format("the solver {} without {}.", job->second.how,
@@ -154,8 +156,8 @@ std::optional<Fence> Launcher::verdict_on(const Attempt& attempt, const Jobs& jo
   } else {
     return std::nullopt;
   }
-  return Fence{id.run, id.attempt, reason + workspace_.quote_log(id, kLogLinesInReason),
-               to_blame(id, job->second)};
+  return protocol::Fence{id.run, id.attempt, reason + workspace_.quote_log(id, kLogLinesInReason),
+                         to_blame(id, job->second)};
 }
 
 // No solver can attach during an outage, nor in the first moments after one.
@@ -172,7 +174,7 @@ bool Launcher::to_blame(JobId id, const JobStatus& status) const {
 
 // The servers may have fenced an attempt before we learnt why its job had ended.
 void Launcher::excuse_the_blameless(const Jobs& jobs) {
-  std::vector<Fence> excuses;
+  std::vector<protocol::Fence> excuses;
   for (const auto& [id, status] : jobs) {
     if (status.state == State::kEnded && status.blameless && book_.just_failed(id)) {
       excuses.push_back({id.run, id.attempt, "the solver " + status.how, false});
@@ -205,16 +207,16 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
 
 void Launcher::start_runs() {
   if (book_.settings().paused || now_ < next_start_) return;
-  const std::vector<Claim> claims = choose_runs();
+  const std::vector<protocol::Claim> claims = choose_runs();
   if (claims.empty()) return;
-  const std::vector<Attempt> granted = servers_.claim(claims);
+  const std::vector<protocol::Attempt> granted = servers_.claim(claims);
   if (granted.size() < claims.size()) next_follow_ = now_;
-  for (const Attempt& attempt : granted) book_.claimed(attempt);
+  for (const protocol::Attempt& attempt : granted) book_.claimed(attempt);
   pacer_.spend(granted.size());
   start(granted);
 }
 
-std::vector<Claim> Launcher::choose_runs() {
+std::vector<protocol::Claim> Launcher::choose_runs() {
   // A job holds its place until its last process has gone. Others' attempts hold places too.
   const size_t taken = watched_.size() + std::ranges::count_if(book_.open(), [](const auto& open) {
                          return open.second.owner != kOwner;
@@ -224,7 +226,7 @@ std::vector<Claim> Launcher::choose_runs() {
       std::min({places - std::min(places, taken), scheduler_.room(),
                 pacer_.allowance(now_, book_.commit_capacity()), refusal_ ? size_t{1} : places});
   const std::vector<RunId>& suspects = trial_.suspects();
-  std::vector<Claim> claims;
+  std::vector<protocol::Claim> claims;
   for (const RunBook::Turn& turn : book_.waiting()) {
     if (claims.size() == wanted || (!suspects.empty() && turn.untroubled)) break;
     if (!suspects.empty() && std::ranges::find(suspects, turn.run) == suspects.end()) continue;
@@ -235,7 +237,7 @@ std::vector<Claim> Launcher::choose_runs() {
   return claims;
 }
 
-void Launcher::start(const std::vector<Attempt>& granted) {
+void Launcher::start(const std::vector<protocol::Attempt>& granted) {
   for (auto attempt = granted.begin(); attempt != granted.end(); ++attempt) {
     const JobId id = {attempt->run, attempt->number};
     try {
@@ -246,7 +248,7 @@ void Launcher::start(const std::vector<Attempt>& granted) {
       next_start_ = now_ + backoff_;
       spdlog::warn("run {} did not start, so none will for {}: {}", id.run,
                    std::chrono::round<std::chrono::seconds>(backoff_), refusal.what());
-      std::vector<Fence> fences;
+      std::vector<protocol::Fence> fences;
       for (; attempt != granted.end(); ++attempt) {
         fences.push_back({attempt->run, attempt->number, refusal.what(), false});
       }
@@ -297,4 +299,4 @@ Ending Launcher::give_up_on_the_solver() {
   return {Ending::Outcome::kBroken, message};
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -17,10 +17,10 @@
 #include "launcher/workspace.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 struct LauncherConfig {
-  RunsSpec runs;  // count, concurrency and max_attempts are taken from the ledger instead
+  study::RunsSpec runs;  // count, concurrency and max_attempts are taken from the ledger instead
   uint64_t seed = 0;
   double expected_capacity = 0;  // see Pacer
 };
@@ -54,14 +54,15 @@ class Launcher {
   void follow_the_ledger();
   void start_leftover_claims();
   void fence_attempts_without_jobs(const Jobs& jobs);
-  std::optional<Fence> verdict_on(const Attempt& attempt, const Jobs& jobs) const;
+  std::optional<protocol::Fence> verdict_on(const protocol::Attempt& attempt,
+                                            const Jobs& jobs) const;
   bool late_to_attach(const Watch& seen) const;
   bool to_blame(JobId id, const JobStatus& status) const;
   void excuse_the_blameless(const Jobs& jobs);
   void end_jobs_without_attempts(const Jobs& jobs);
   void start_runs();
-  std::vector<Claim> choose_runs();
-  void start(const std::vector<Attempt>& granted);
+  std::vector<protocol::Claim> choose_runs();
+  void start(const std::vector<protocol::Attempt>& granted);
   std::optional<Ending> ending();
   Ending give_up_on_the_solver();
 
@@ -84,4 +85,4 @@ class Launcher {
   TimePoint next_start_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

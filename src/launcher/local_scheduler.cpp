@@ -13,7 +13,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using namespace std::chrono_literals;
@@ -193,4 +193,4 @@ void LocalScheduler::conclude(JobId id, const Tree& tree) {
   jobs_[id] = {JobStatus::State::kEnded, ours ? describe_exit(status) : "ended"};
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -7,7 +7,7 @@
 
 #include "launcher/scheduler.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 // Runs jobs as processes on this machine.
 //
@@ -50,4 +50,4 @@ class LocalScheduler : public Scheduler {
   LauncherClock::time_point swept_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

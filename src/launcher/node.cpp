@@ -12,22 +12,24 @@
 #include "launcher/work_dirs.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 constexpr auto kStepInterval = std::chrono::milliseconds(20);
 
 // Exists from a launcher's start until it has seen its last job end.
-std::filesystem::path jobs_marker(const StudyDirectory& directory) {
+std::filesystem::path jobs_marker(const study::StudyDirectory& directory) {
   return directory.path() / "launcher" / "may-have-jobs";
 }
 
-std::unique_ptr<Scheduler> make_scheduler(const RunsSpec& runs, const std::string& timeline) {
-  if (runs.scheduler == SchedulerKind::kLocal) return std::make_unique<LocalScheduler>(timeline);
+std::unique_ptr<Scheduler> make_scheduler(const study::RunsSpec& runs,
+                                          const std::string& timeline) {
+  if (runs.scheduler == study::SchedulerKind::kLocal)
+    return std::make_unique<LocalScheduler>(timeline);
   return std::make_unique<SlurmScheduler>(timeline, runs.slurm);
 }
 
-std::optional<Ending> step_until_done(Launcher& launcher, const StudyDirectory& directory,
+std::optional<Ending> step_until_done(Launcher& launcher, const study::StudyDirectory& directory,
                                       const std::atomic<bool>& stop) {
   std::string notice = read_notice(directory.path());
   while (!stop) {
@@ -40,8 +42,8 @@ std::optional<Ending> step_until_done(Launcher& launcher, const StudyDirectory& 
 
 }  // namespace
 
-void run_launcher(const StudyDirectory& directory, const Study& study, ApiAccess access,
-                  const std::atomic<bool>& stop) {
+void run_launcher(const study::StudyDirectory& directory, const study::Study& study,
+                  api::ApiAccess access, const std::atomic<bool>& stop) {
   std::signal(SIGCHLD, SIG_DFL);  // were it ignored, exit codes would be thrown away
   const auto servers = servers_over_http(std::move(access), [&stop] { return stop.load(); });
   const auto scheduler = make_scheduler(study.runs, directory.timeline());
@@ -59,10 +61,10 @@ void run_launcher(const StudyDirectory& directory, const Study& study, ApiAccess
   write_ending(directory.path(), *ending);
 }
 
-void end_orphaned_jobs(const StudyDirectory& directory, const Study& study) {
+void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study) {
   if (!std::filesystem::exists(jobs_marker(directory))) return;
   static const std::atomic<bool> kStopAtOnce = true;
-  run_launcher(directory, study, api_access(directory), kStopAtOnce);
+  run_launcher(directory, study, api::api_access(directory), kStopAtOnce);
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

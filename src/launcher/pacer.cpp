@@ -4,7 +4,7 @@
 
 #include "platform/env/loop.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 constexpr double kBurstSeconds = 2;
@@ -24,9 +24,9 @@ size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity)
   return static_cast<size_t>(std::max(0.0, burst - spent_));
 }
 
-double expected_commit_capacity(const Layout& layout) {
+double expected_commit_capacity(const study::Layout& layout) {
   const double values_per_run = static_cast<double>(layout.cells) * layout.slabs();
   return kValuesPerRankSecond * std::min(layout.home_ranks, layout.shards()) / values_per_run;
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

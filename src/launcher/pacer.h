@@ -3,7 +3,7 @@
 #include "launcher/scheduler.h"
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 // Spreads starts out, because runs that start together finish together, and then wait for each
 // other's commits (journal/pacing.md). A token bucket: it lets through at once as many runs as can
@@ -28,6 +28,6 @@ class Pacer {
 };
 
 // A cautious guess at the runs a second that a study's servers can commit.
-double expected_commit_capacity(const Layout& layout);
+double expected_commit_capacity(const study::Layout& layout);
 
-}  // namespace quorra
+}  // namespace quorra::launcher

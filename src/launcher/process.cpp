@@ -17,7 +17,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 Environment own_environment() {
   Environment environment;
@@ -114,4 +114,4 @@ ToolResult run_tool(const std::vector<std::string>& command, const Environment& 
   return result;
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -9,7 +9,7 @@
 
 #include "launcher/scheduler.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 Environment own_environment();
 bool is_executable(const std::filesystem::path& file);
@@ -32,4 +32,4 @@ struct ToolResult {
 ToolResult run_tool(const std::vector<std::string>& command, const Environment& environment,
                     std::chrono::seconds limit);
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -4,11 +4,11 @@
 
 #include "study/sampling/design.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 void require(bool condition, std::string_view fault) {
-  if (!condition) throw ApiError::bad_answer("/v1/attempts", fault);
+  if (!condition) throw api::ApiError::bad_answer("/v1/attempts", fault);
 }
 
 }  // namespace
@@ -29,13 +29,13 @@ void RunBook::reread(Servers& servers) {
   *this = std::move(fresh);
 }
 
-void RunBook::claimed(const Attempt& attempt) {
+void RunBook::claimed(const protocol::Attempt& attempt) {
   dequeue(attempt.run);
   runs_[attempt.run].attempts = attempt.number;
   open_[attempt.run] = attempt;
 }
 
-const Attempt* RunBook::open_attempt(JobId id) const {
+const protocol::Attempt* RunBook::open_attempt(JobId id) const {
   const auto found = open_.find(id.run);
   return found != open_.end() && found->second.number == id.attempt ? &found->second : nullptr;
 }
@@ -64,27 +64,27 @@ void RunBook::check_size(const AttemptNews& news) const {
 void RunBook::check(const AttemptNews& news) const {
   check_size(news);
   std::set<RunId> newly_committed;
-  const auto check_attempt = [&](const Attempt& attempt, bool is_open) {
+  const auto check_attempt = [&](const protocol::Attempt& attempt, bool is_open) {
     const RunId run = attempt.run;
     require(run < news.settings.run_count, "it names a run that the study does not have");
     require(attempt.open() == is_open, "it lists an attempt in the wrong state");
     require(!newly_committed.contains(run) && !(run < runs_.size() && runs_[run].committed),
             "it has an attempt at a run that was committed already");
-    if (attempt.state == Attempt::State::kCommitted) newly_committed.insert(run);
+    if (attempt.state == protocol::Attempt::State::kCommitted) newly_committed.insert(run);
   };
-  for (const Attempt& attempt : news.ended) check_attempt(attempt, false);
-  for (const Attempt& attempt : news.open) check_attempt(attempt, true);
+  for (const protocol::Attempt& attempt : news.ended) check_attempt(attempt, false);
+  for (const protocol::Attempt& attempt : news.open) check_attempt(attempt, true);
 }
 
 void RunBook::apply(const AttemptNews& news) {
   cursor_ = news.cursor;
   commit_capacity_ = news.commit_capacity;
   change_settings(news.settings);
-  for (const Attempt& attempt : news.ended) record_end(attempt);
-  for (const Attempt& attempt : news.open) claimed(attempt);
+  for (const protocol::Attempt& attempt : news.ended) record_end(attempt);
+  for (const protocol::Attempt& attempt : news.open) claimed(attempt);
 }
 
-void RunBook::change_settings(const Settings& settings) {
+void RunBook::change_settings(const protocol::Settings& settings) {
   const bool changes_the_queue =
       settings.run_count != settings_.run_count || settings.max_attempts != settings_.max_attempts;
   settings_ = settings;
@@ -92,18 +92,18 @@ void RunBook::change_settings(const Settings& settings) {
   runs_.resize(settings.run_count);
   waiting_.clear();
   uint32_t position = 0;
-  for (RunId run : launch_order(seed_, settings.run_count)) {
+  for (RunId run : study::launch_order(seed_, settings.run_count)) {
     runs_[run].position = position++;
     enqueue_if_waiting(run);
   }
 }
 
-void RunBook::record_end(const Attempt& attempt) {
+void RunBook::record_end(const protocol::Attempt& attempt) {
   dequeue(attempt.run);
   open_.erase(attempt.run);
   Run& run = runs_[attempt.run];
   run.attempts = attempt.number;
-  if (attempt.state == Attempt::State::kCommitted) {
+  if (attempt.state == protocol::Attempt::State::kCommitted) {
     run.committed = true;
     ++committed_;
     most_failed_attempts_survived_ = std::max(most_failed_attempts_survived_, run.failed_attempts);
@@ -124,4 +124,4 @@ void RunBook::enqueue_if_waiting(RunId run) {
   waiting_.insert({runs_[run].failed_attempts == 0, runs_[run].position, run});
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -7,7 +7,7 @@
 #include "launcher/scheduler.h"
 #include "launcher/servers.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 // The launcher's copy of what the ledger says about each run. It is all read from the servers.
 class RunBook {
@@ -35,15 +35,15 @@ class RunBook {
   void follow(Servers& servers);
   // Likewise, after a pardon, which changes attempts that have been read already.
   void reread(Servers& servers);
-  void claimed(const Attempt& attempt);
+  void claimed(const protocol::Attempt& attempt);
 
-  const Settings& settings() const { return settings_; }
+  const protocol::Settings& settings() const { return settings_; }
   double commit_capacity() const { return commit_capacity_; }
   const Run& operator[](RunId run) const { return runs_.at(run); }
   const std::set<Turn>& waiting() const { return waiting_; }
-  const std::map<RunId, Attempt>& open() const { return open_; }
+  const std::map<RunId, protocol::Attempt>& open() const { return open_; }
   // The job's attempt if it is open, or null.
-  const Attempt* open_attempt(JobId id) const;
+  const protocol::Attempt* open_attempt(JobId id) const;
   bool committed(JobId id) const;
   // Whether the job's attempt has just been counted against its run.
   bool just_failed(JobId id) const;
@@ -57,20 +57,20 @@ class RunBook {
   void check_size(const AttemptNews& news) const;
   void check(const AttemptNews& news) const;
   void apply(const AttemptNews& news);
-  void change_settings(const Settings& settings);
-  void record_end(const Attempt& attempt);
+  void change_settings(const protocol::Settings& settings);
+  void record_end(const protocol::Attempt& attempt);
   void dequeue(RunId run);
   void enqueue_if_waiting(RunId run);
 
   uint64_t seed_;
   uint64_t cursor_ = 0;
-  Settings settings_;
+  protocol::Settings settings_;
   double commit_capacity_ = 0;
   std::vector<Run> runs_;
   std::set<Turn> waiting_;
-  std::map<RunId, Attempt> open_;
+  std::map<RunId, protocol::Attempt> open_;
   uint32_t committed_ = 0;
   uint32_t most_failed_attempts_survived_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -11,7 +11,7 @@
 
 #include "study/ids.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 using LauncherClock = std::chrono::steady_clock;
 
@@ -67,4 +67,4 @@ class Scheduler {
   virtual void cancel_all() = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using namespace std::chrono_literals;
@@ -10,13 +10,13 @@ using nlohmann::json;
 
 constexpr std::ptrdiff_t kMostItemsInARequest = 500;
 
-std::vector<Attempt> attempts_in(const json& list) {
-  static const std::map<std::string, Attempt::State> kStates = {
-      {"claimed", Attempt::State::kClaimed},
-      {"live", Attempt::State::kLive},
-      {"committed", Attempt::State::kCommitted},
-      {"fenced", Attempt::State::kFenced}};
-  std::vector<Attempt> attempts;
+std::vector<protocol::Attempt> attempts_in(const json& list) {
+  static const std::map<std::string, protocol::Attempt::State> kStates = {
+      {"claimed", protocol::Attempt::State::kClaimed},
+      {"live", protocol::Attempt::State::kLive},
+      {"committed", protocol::Attempt::State::kCommitted},
+      {"fenced", protocol::Attempt::State::kFenced}};
+  std::vector<protocol::Attempt> attempts;
   for (const json& item : list) {
     attempts.push_back({.run = item.at("run"),
                         .number = item.at("attempt"),
@@ -46,27 +46,27 @@ class HttpServers : public Servers {
             .commit_capacity = answer.at("commit_capacity")};
   }
 
-  std::vector<Attempt> claim(const std::vector<Claim>& claims) override {
+  std::vector<protocol::Attempt> claim(const std::vector<protocol::Claim>& claims) override {
     json list;
-    for (const Claim& claim : claims) {
+    for (const protocol::Claim& claim : claims) {
       list.push_back({{"run", claim.run}, {"attempt", claim.attempt}, {"owner", claim.owner}});
     }
-    std::vector<Attempt> granted;
+    std::vector<protocol::Attempt> granted;
     for (const json& answer : post_in_parts("/v1/claims", "claims", list)) {
       std::ranges::move(attempts_in(answer.at("granted")), std::back_inserter(granted));
     }
     std::map<RunId, uint32_t> asked;
-    for (const Claim& claim : claims) asked[claim.run] = claim.attempt;
-    for (const Attempt& attempt : granted) {
+    for (const protocol::Claim& claim : claims) asked[claim.run] = claim.attempt;
+    for (const protocol::Attempt& attempt : granted) {
       if (std::exchange(asked[attempt.run], 0) == attempt.number && attempt.open()) continue;
-      throw ApiError::bad_answer("/v1/claims", "it grants an attempt that was not claimed");
+      throw api::ApiError::bad_answer("/v1/claims", "it grants an attempt that was not claimed");
     }
     return granted;
   }
 
-  void fence(const std::vector<Fence>& fences) override {
+  void fence(const std::vector<protocol::Fence>& fences) override {
     json list;
-    for (const Fence& fence : fences) {
+    for (const protocol::Fence& fence : fences) {
       list.push_back({{"run", fence.run},
                       {"attempt", fence.attempt},
                       {"reason", fence.reason},
@@ -100,11 +100,11 @@ std::unique_ptr<Servers> servers_through(ApiCall call) {
   return std::make_unique<HttpServers>(std::move(call));
 }
 
-std::unique_ptr<Servers> servers_over_http(ApiAccess access, std::function<bool()> hurry) {
-  const auto client = std::make_shared<ApiClient>(std::move(access), 0ms, std::move(hurry));
+std::unique_ptr<Servers> servers_over_http(api::ApiAccess access, std::function<bool()> hurry) {
+  const auto client = std::make_shared<api::ApiClient>(std::move(access), 0ms, std::move(hurry));
   return servers_through([client](const std::string& target, const json& body) {
     return body.is_null() ? client->get(target) : client->post(target, body);
   });
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

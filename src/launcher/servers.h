@@ -9,13 +9,13 @@
 #include "api/client/api_client.h"
 #include "protocol/ledger/state.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 struct AttemptNews {
   uint64_t cursor = 0;
-  std::vector<Attempt> ended;  // since the cursor that was given
-  std::vector<Attempt> open;
-  Settings settings;
+  std::vector<protocol::Attempt> ended;  // since the cursor that was given
+  std::vector<protocol::Attempt> open;
+  protocol::Settings settings;
   uint32_t waiting = 0;  // runs
   double commit_capacity = 0;
 };
@@ -27,8 +27,8 @@ class Servers {
 
   virtual AttemptNews follow(uint64_t cursor) = 0;
   // Returns the attempts that were granted.
-  virtual std::vector<Attempt> claim(const std::vector<Claim>& claims) = 0;
-  virtual void fence(const std::vector<Fence>& fences) = 0;
+  virtual std::vector<protocol::Attempt> claim(const std::vector<protocol::Claim>& claims) = 0;
+  virtual void fence(const std::vector<protocol::Fence>& fences) = 0;
   virtual void reset_failures(const std::vector<RunId>& runs) = 0;
 };
 
@@ -37,6 +37,6 @@ using ApiCall =
     std::function<nlohmann::json(const std::string& target, const nlohmann::json& body)>;
 std::unique_ptr<Servers> servers_through(ApiCall call);
 // While `hurry` says so, calls give up after two seconds: frozen servers must not delay a stop.
-std::unique_ptr<Servers> servers_over_http(ApiAccess access, std::function<bool()> hurry);
+std::unique_ptr<Servers> servers_over_http(api::ApiAccess access, std::function<bool()> hurry);
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -8,7 +8,7 @@
 #include <sstream>
 #include <thread>
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using namespace std::chrono_literals;
@@ -87,7 +87,7 @@ JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state
   return status;
 }
 
-SlurmScheduler::SlurmScheduler(const std::string& timeline, SlurmSpec spec)
+SlurmScheduler::SlurmScheduler(const std::string& timeline, study::SlurmSpec spec)
     : spec_(std::move(spec)),
       job_name_("quorra-" + timeline),
       environment_(environment_for_jobs()) {
@@ -198,4 +198,4 @@ void SlurmScheduler::list_jobs() {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

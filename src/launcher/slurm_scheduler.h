@@ -6,7 +6,7 @@
 #include "launcher/scheduler.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 // Submits each attempt as a Slurm batch job, through sbatch, squeue and scancel.
 //
@@ -14,7 +14,7 @@ namespace quorra {
 // follows them all, and is also how a new launcher finds the jobs of the last.
 class SlurmScheduler : public Scheduler {
  public:
-  SlurmScheduler(const std::string& timeline, SlurmSpec spec);
+  SlurmScheduler(const std::string& timeline, study::SlurmSpec spec);
 
   size_t room() const override;
   void start(JobId id, const JobSpec& spec) override;
@@ -27,7 +27,7 @@ class SlurmScheduler : public Scheduler {
   void send_cancellations();
   void list_jobs();
 
-  SlurmSpec spec_;
+  study::SlurmSpec spec_;
   std::string job_name_;
   Environment environment_;
   std::map<JobId, JobStatus> jobs_;
@@ -52,4 +52,4 @@ std::vector<ListedJob> read_squeue(const std::string& output);
 // What one line of squeue's state and exit code means.
 JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state, int wait_status);
 
-}  // namespace quorra
+}  // namespace quorra::launcher

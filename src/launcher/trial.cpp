@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 constexpr size_t kShortestStreak = 10;
@@ -45,4 +45,4 @@ size_t Trial::telling_streak(const RunBook& book) const {
   return std::max(kShortestStreak, static_cast<size_t>(std::log(kChance) / std::log(rate)));
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

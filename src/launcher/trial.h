@@ -4,7 +4,7 @@
 
 #include "launcher/run_book.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 // Tells a solver that fails on every run from one that fails on some (journal/stopping-early.md).
 //
@@ -32,4 +32,4 @@ class Trial {
   std::vector<RunId> suspects_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -12,7 +12,7 @@
 #include "platform/os/files.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 namespace fs = std::filesystem;
@@ -32,7 +32,7 @@ fs::path destination_of(const fs::path& input) {
   return path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
 }
 
-void copy_filled(const fs::path& from, const fs::path& to, const Placeholders& values) {
+void copy_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values) {
   if (fs::is_directory(from)) {
     fs::create_directories(to);
     for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
@@ -43,7 +43,7 @@ void copy_filled(const fs::path& from, const fs::path& to, const Placeholders& v
   const std::optional<std::string> text = read_file(from);
   if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
   const bool binary = text->find('\0') != text->npos;
-  if (!(std::ofstream(to) << (binary ? *text : fill(*text, values)) << std::flush)) {
+  if (!(std::ofstream(to) << (binary ? *text : study::fill(*text, values)) << std::flush)) {
     throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
   }
   const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
@@ -69,23 +69,24 @@ std::vector<std::string> last_lines(const fs::path& file, size_t count) {
 
 }  // namespace
 
-WorkDirs::WorkDirs(Study study, fs::path study_dir, std::string timeline, uint32_t planned_runs)
+WorkDirs::WorkDirs(study::Study study, fs::path study_dir, std::string timeline,
+                   uint32_t planned_runs)
     : study_(std::move(study)),
       study_dir_(std::move(study_dir)),
       timeline_(std::move(timeline)),
       planned_runs_(planned_runs) {}
 
 JobSpec WorkDirs::prepare(JobId id) try {
-  const Placeholders values = placeholders_for(id);
+  const study::Placeholders values = placeholders_for(id);
   JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
-  if (!Trust(study_dir_).make_checked(spec.work_dir.parent_path())) {
+  if (!study::Trust(study_dir_).make_checked(spec.work_dir.parent_path())) {
     throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
   }
   fs::remove_all(spec.work_dir);  // of an earlier study in this directory
   fs::create_directory(spec.work_dir);
   place_inputs(spec.work_dir, values);
   for (const std::string& argument : study_.runs.command) {
-    const std::string filled = fill(argument, values);
+    const std::string filled = study::fill(argument, values);
     const bool program_on_path = spec.command.empty() && on_search_path(filled);
     spec.command.push_back(program_on_path ? filled : anchored(filled, spec.work_dir));
   }
@@ -95,7 +96,7 @@ JobSpec WorkDirs::prepare(JobId id) try {
   }
   for (const std::string& argument : spec.command) link_paths_named_in(argument, spec.work_dir);
   for (const auto& [name, value] : study_.runs.environment) {
-    spec.environment[name] = fill(value, values);
+    spec.environment[name] = study::fill(value, values);
   }
   spec.environment["PWD"] = spec.work_dir;
   spec.environment["QUORRA_DIR"] = study_dir_;
@@ -126,20 +127,20 @@ std::string WorkDirs::quote_log(JobId id, size_t lines) const {
   return fmt::format("\n  The end of {}:\n    {}", log.string(), fmt::join(tail, "\n    "));
 }
 
-const ParameterTable& WorkDirs::table_with(RunId run) {
+const study::ParameterTable& WorkDirs::table_with(RunId run) {
   if (run < table_.rows.size()) return table_;
   // Twice as many as are needed, so that an extended study does not draw them all for each run.
   size_t count = std::max<size_t>(study_.runs.count, 2 * size_t{run});
-  const ParameterTable& given = study_.design.given;
+  const study::ParameterTable& given = study_.design.given;
   if (!given.names.empty()) count = std::max<size_t>(given.rows.size(), run + 1);
-  return table_ = draw_parameters(study_.design, planned_runs_, count);
+  return table_ = study::draw_parameters(study_.design, planned_runs_, count);
 }
 
-Placeholders WorkDirs::placeholders_for(JobId id) {
-  Placeholders values = {{"run", std::to_string(id.run)},
-                         {"attempt", std::to_string(id.attempt)},
-                         {"home", study_.home}};
-  const ParameterTable& table = table_with(id.run);
+study::Placeholders WorkDirs::placeholders_for(JobId id) {
+  study::Placeholders values = {{"run", std::to_string(id.run)},
+                                {"attempt", std::to_string(id.attempt)},
+                                {"home", study_.home}};
+  const study::ParameterTable& table = table_with(id.run);
   for (size_t column = 0; column < table.names.size(); ++column) {
     values[table.names[column]] = table.rows[id.run][column];
   }
@@ -150,7 +151,7 @@ fs::path WorkDirs::work_dir(JobId id) const {
   return study_dir_ / "runs" / std::to_string(id.run) / std::to_string(id.attempt);
 }
 
-void WorkDirs::place_inputs(const fs::path& work_dir, const Placeholders& values) const {
+void WorkDirs::place_inputs(const fs::path& work_dir, const study::Placeholders& values) const {
   const auto place_for = [&](const std::string& input) {
     const fs::path place = work_dir / destination_of(input);
     fs::create_directories(place.parent_path());
@@ -160,7 +161,7 @@ void WorkDirs::place_inputs(const fs::path& work_dir, const Placeholders& values
     copy_filled(study_.home / input, place_for(input), values);
   }
   for (const std::string& input : study_.runs.links) {
-    const std::string filled = fill(input, values);
+    const std::string filled = study::fill(input, values);
     fs::create_symlink(fs::canonical(study_.home / filled), place_for(filled));
   }
 }
@@ -196,4 +197,4 @@ void WorkDirs::link_paths_named_in(const std::string& argument, const fs::path& 
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -6,12 +6,12 @@
 #include "study/sampling/placeholders.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 // Gives each attempt the directory runs/RUN/ATTEMPT in the study's, with its log and input files.
 class WorkDirs : public Workspace {
  public:
-  WorkDirs(Study study, std::filesystem::path study_dir, std::string timeline,
+  WorkDirs(study::Study study, std::filesystem::path study_dir, std::string timeline,
            uint32_t planned_runs);
 
   JobSpec prepare(JobId id) override;
@@ -20,19 +20,19 @@ class WorkDirs : public Workspace {
   std::string quote_log(JobId id, size_t lines) const override;
 
  private:
-  const ParameterTable& table_with(RunId run);
-  Placeholders placeholders_for(JobId id);
+  const study::ParameterTable& table_with(RunId run);
+  study::Placeholders placeholders_for(JobId id);
   std::filesystem::path work_dir(JobId id) const;
-  void place_inputs(const std::filesystem::path& work_dir, const Placeholders& values) const;
+  void place_inputs(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
   std::string anchored(const std::string& argument, const std::filesystem::path& work_dir) const;
   void link_paths_named_in(const std::string& argument,
                            const std::filesystem::path& work_dir) const;
 
-  Study study_;
+  study::Study study_;
   std::filesystem::path study_dir_;
   std::string timeline_;
   uint32_t planned_runs_;
-  ParameterTable table_;
+  study::ParameterTable table_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

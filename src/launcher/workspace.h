@@ -4,7 +4,7 @@
 
 #include "launcher/scheduler.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 // What each job is given, and what it leaves behind.
 class Workspace {
@@ -21,4 +21,4 @@ class Workspace {
   virtual std::string quote_log(JobId id, size_t lines) const = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <atomic>
 
-namespace quorra {
+namespace quorra::rank {
 
 bool RankContext::is_primary(ShardId shard) const {
   const std::vector<RankName>& holders = appended().holders(shard);
   return !holders.empty() && holders.front() == name();
 }
 
-const Commit* RankContext::proposal() const {
+const protocol::Commit* RankContext::proposal() const {
   const std::optional<wire::Proposal>& proposal = directive.proposal;
   const bool current = proposal && proposal->commit.epoch == appended().epoch() + 1 &&
                        proposal->placement_version == appended().placement_version();
@@ -63,4 +63,4 @@ void RankContext::run(Lane lane, Task work, Done done) {
       lane, 1, [work = std::move(work)](size_t) { work(); }, std::move(done));
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

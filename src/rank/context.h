@@ -9,7 +9,7 @@
 #include "rank/shard_arithmetic.h"
 #include "rank/store/shard_store.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // What the parts of one rank share. They never call each other back: a part that learns something
 // calls `changed`, and soon afterwards every part brings itself in line with the ledger and the
@@ -24,16 +24,16 @@ struct RankContext {
   std::function<void(const std::string& problem)> fail;
 
   const ShardArithmetic arithmetic{config.layout};
-  Ledger ledger{config.layout.shards()};
+  protocol::Ledger ledger{config.layout.shards()};
   wire::Directive directive;
   wire::RankStats stats;
   std::map<Lane, size_t> jobs_running;
 
   const RankName& name() const { return config.card.name; }
-  const LedgerState& appended() const { return ledger.appended(); }
+  const protocol::LedgerState& appended() const { return ledger.appended(); }
   bool is_primary(ShardId shard) const;
   // The leader's proposal, if it is for the next epoch under the present placement.
-  const Commit* proposal() const;
+  const protocol::Commit* proposal() const;
   // The leader's order to copy this shard, if any.
   const wire::Copy* copy_order(ShardId shard) const;
 
@@ -44,4 +44,4 @@ struct RankContext {
   void run(Lane lane, Task work, Done done);
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr Duration kSilence = 3s;
@@ -24,7 +24,7 @@ SegmentLabel last_label(uint64_t study_id, ByteView records) {
 }  // namespace
 
 const RankName* Fetcher::source_for(ShardId shard) const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   const RankName* source = nullptr;
   if (const wire::Copy* order = context_.copy_order(shard);
       order && order->source != context_.name()) {
@@ -69,7 +69,7 @@ void Fetcher::reconcile() {
   });
 }
 
-Channel* Fetcher::channel_to(const RankName& rank) {
+protocol::Channel* Fetcher::channel_to(const RankName& rank) {
   Peer& peer = peers_[rank];
   const Address& address = context_.appended().members().at(rank).card.address;
   const Time now = context_.loop.now();
@@ -83,7 +83,7 @@ Channel* Fetcher::channel_to(const RankName& rank) {
     };
     const auto on_closed = [this, rank](const std::string&) { hang_up(rank); };
     peer.channel.emplace(context_.network.connect(address),
-                         Channel::Handlers{on_message, on_closed});
+                         protocol::Channel::Handlers{on_message, on_closed});
     peer.channel->send(wire::Alive{});  // asks for heartbeats
   }
   return peer.channel ? &*peer.channel : nullptr;
@@ -123,7 +123,7 @@ bool Fetcher::urgent(ShardId shard) const {
 }
 
 std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fetch& fetch) const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   // The log after the source's checkpoint is fetched while that checkpoint is still on its way.
   Epoch have =
       std::max({shard.stored(), fetch.source_checkpoint, fetch.appending ? fetch.arrived : 0});
@@ -131,7 +131,7 @@ std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fe
   if (have < ledger.epoch()) {
     return wire::GetRecord{shard.id(), have + 1, ledger.at(have + 1).proposal};
   }
-  const Commit* proposal = context_.proposal();
+  const protocol::Commit* proposal = context_.proposal();
   if (fetch.appending || shard.stored() != have || !proposal ||
       ledger.holders(shard.id()).front() != fetch.source ||
       shard.store()->record(proposal->epoch, proposal->proposal)) {
@@ -179,7 +179,7 @@ void Fetcher::receive(const RankName& from, wire::Message& message, Buffer paylo
     const auto found = fetches_.find(shard);
     return found != fetches_.end() && found->second.source == from ? &found->second : nullptr;
   };
-  std::visit(Overloaded{
+  std::visit(protocol::Overloaded{
                  [&](const wire::Record& record) {
                    if (Fetch* fetch = errand_for(record.shard)) receive(*fetch, record, payload);
                  },
@@ -261,4 +261,4 @@ void Fetcher::discard(const std::shared_ptr<ShardStore::Draft>& draft) {
       nullptr);
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -6,7 +6,7 @@
 #include "protocol/wire/channel.h"
 #include "rank/shard.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // Pulls records and checkpoints from other ranks. This one mechanism replicates each proposal,
 // truncates a backup's log, repairs an old or damaged copy, and fills a new holder.
@@ -23,7 +23,7 @@ class Fetcher {
  private:
   struct Peer {
     Address address;
-    std::optional<Channel> channel;
+    std::optional<protocol::Channel> channel;
     Time redial_at;
     std::optional<Time> failing_since;
   };
@@ -48,7 +48,7 @@ class Fetcher {
   };
 
   const RankName* source_for(ShardId shard) const;
-  Channel* channel_to(const RankName& rank);
+  protocol::Channel* channel_to(const RankName& rank);
   void hang_up(const RankName& rank);
   bool urgent(ShardId shard) const;
   void ask_for_record(const Shard& shard, Fetch& fetch);
@@ -68,4 +68,4 @@ class Fetcher {
   std::map<ShardId, Fetch> fetches_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

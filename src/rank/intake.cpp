@@ -4,32 +4,33 @@
 
 #include "protocol/wire/routes.h"
 
-namespace quorra {
+namespace quorra::rank {
 
-void Intake::receive(ChannelId channel_id, const wire::OpenStream& opening) {
+void Intake::receive(protocol::ChannelId channel_id, const wire::OpenStream& opening) {
   senders_.try_emplace(channel_id, Sender{opening});
   context_.changed();
 }
 
-void Intake::receive(ChannelId channel_id, const wire::Values& values, const Buffer& payload) {
+void Intake::receive(protocol::ChannelId channel_id, const wire::Values& values,
+                     const Buffer& payload) {
   const auto sender = senders_.find(channel_id);
   if (sender == senders_.end()) throw CorruptData("values without an offer");
   context_.stats.bytes_received += payload.size();
   if (staging_.receive(sender->second.opening.token, values, payload)) context_.changed();
 }
 
-void Intake::forget(ChannelId channel_id) {
+void Intake::forget(protocol::ChannelId channel_id) {
   if (senders_.erase(channel_id) > 0) context_.changed();
 }
 
 void Intake::follow_ledger() {
   if (std::exchange(followed_, context_.ledger.head()) == context_.ledger.head()) return;
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   live_.clear();
   unbuffered_.clear();
   for (RunId run : ledger.running()) {
-    const Attempt& attempt = ledger.attempts_at(run).back();
-    if (attempt.state != Attempt::State::kLive) continue;
+    const protocol::Attempt& attempt = ledger.attempts_at(run).back();
+    if (attempt.state != protocol::Attempt::State::kLive) continue;
     live_.push_back(attempt.token);
     if (attempt.unbuffered) unbuffered_.push_back(attempt.token);
   }
@@ -41,7 +42,7 @@ Staging::Demand Intake::demand(bool folded) const {
   // Unbuffered attempts that have a slot keep it: they cannot be sent again.
   std::ranges::stable_partition(demand.unbuffered,
                                 [&](Token token) { return staging_.tenancy(token); });
-  if (const Commit* proposal = context_.proposal()) {
+  if (const protocol::Commit* proposal = context_.proposal()) {
     (folded ? demand.folded : demand.proposed) = proposal->tokens;
   }
   std::ranges::sort(demand.folded);
@@ -66,12 +67,12 @@ void Intake::shed_senders(size_t most) {
   const size_t slack =
       std::min<size_t>(most / 16, 32);  // for attempts that have ended, and are about to hang up
   if (senders_.size() <= most || senders_.size() - most <= slack) return;
-  std::map<Token, std::vector<ChannelId>> links;
+  std::map<Token, std::vector<protocol::ChannelId>> links;
   for (const auto& [channel_id, sender] : senders_)
     links[sender.opening.token].push_back(channel_id);
 
   std::vector<Token> order = unbuffered_;
-  if (const Commit* proposal = context_.proposal()) {
+  if (const protocol::Commit* proposal = context_.proposal()) {
     std::ranges::copy(proposal->tokens, std::back_inserter(order));
   }
   std::ranges::copy(context_.directive.sealed, std::back_inserter(order));
@@ -84,7 +85,7 @@ void Intake::shed_senders(size_t most) {
     kept += links.extract(found).mapped().size();
   }
   for (const auto& [token, inbound] : links) {
-    for (const ChannelId channel_id : inbound) {
+    for (const protocol::ChannelId channel_id : inbound) {
       inbound_.dismiss(channel_id);
       senders_.erase(channel_id);
     }
@@ -104,7 +105,7 @@ void Intake::reconcile(bool folded, size_t most_senders) {
   const uint64_t version = context_.appended().placement_version();
   for (auto& [channel_id, sender] : senders_) {
     if (sender.opening.routes_version < version) {
-      if (!routes) routes = routes_of(context_.appended());
+      if (!routes) routes = protocol::routes_of(context_.appended());
       inbound_.send(channel_id, *routes);
       sender.opening.routes_version = version;
     }
@@ -115,7 +116,7 @@ void Intake::reconcile(bool folded, size_t most_senders) {
   context_.stats.evictions = staging_.evictions();
 }
 
-void Intake::update_grant(ChannelId channel_id, Sender& sender) {
+void Intake::update_grant(protocol::ChannelId channel_id, Sender& sender) {
   const uint64_t tenancy = staging_.tenancy(sender.opening.token);
   const uint64_t version = context_.appended().placement_version();
   const bool same_slot = std::exchange(sender.tenancy, tenancy) == tenancy;
@@ -133,4 +134,4 @@ void Intake::heartbeat() {
     inbound_.send_if_idle(channel_id, wire::Alive{});
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -6,19 +6,19 @@
 #include "rank/context.h"
 #include "rank/staging.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // The rank's side of the conversation with solvers: grants them staging, and takes their values.
 class Intake {
  public:
-  Intake(RankContext& context, InboundChannels& inbound)
+  Intake(RankContext& context, protocol::InboundChannels& inbound)
       : context_(context),
         inbound_(inbound),
         staging_(context.config.layout, context.config.staging_bytes) {}
 
-  void receive(ChannelId channel_id, const wire::OpenStream& opening);
-  void receive(ChannelId channel_id, const wire::Values& values, const Buffer& payload);
-  void forget(ChannelId channel_id);
+  void receive(protocol::ChannelId channel_id, const wire::OpenStream& opening);
+  void receive(protocol::ChannelId channel_id, const wire::Values& values, const Buffer& payload);
+  void forget(protocol::ChannelId channel_id);
   // `folded`: every primary shard has folded the present proposal.
   void reconcile(bool folded, size_t most_senders);
   void heartbeat();
@@ -37,15 +37,15 @@ class Intake {
   void follow_ledger();
   Staging::Demand demand(bool folded) const;
   void shed_senders(size_t most);
-  void update_grant(ChannelId channel_id, Sender& sender);
+  void update_grant(protocol::ChannelId channel_id, Sender& sender);
 
   RankContext& context_;
-  InboundChannels& inbound_;
+  protocol::InboundChannels& inbound_;
   Staging staging_;
-  std::map<ChannelId, Sender> senders_;
-  Head followed_;            // the ledger from which these two come
+  std::map<protocol::ChannelId, Sender> senders_;
+  protocol::Head followed_;  // the ledger from which these two come
   std::vector<Token> live_;  // sorted
   std::vector<Token> unbuffered_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr uint64_t kChecksPerScrub = 30;
@@ -21,7 +21,7 @@ void LedgerReplica::promise(Term term) {
   write_if_behind();
 }
 
-void LedgerReplica::receive(const Excerpt& excerpt) {
+void LedgerReplica::receive(const protocol::Excerpt& excerpt) {
   if (context_.ledger.merge(excerpt)) return write_if_behind();
   if (!context_.ledger.extends(excerpt.after)) {
     throw CorruptData("the leader's entries do not fit this rank's ledger");
@@ -47,7 +47,7 @@ void LedgerReplica::check_disk() {
 }
 
 void LedgerReplica::write_if_behind() {
-  const Head head = context_.ledger.head();
+  const protocol::Head head = context_.ledger.head();
   if (busy_ || (promised_ == synced_promise_ && head == persisted_)) return;
   busy_ = true;
   context_.run(
@@ -65,4 +65,4 @@ void LedgerReplica::write_if_behind() {
       });
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

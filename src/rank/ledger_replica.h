@@ -3,7 +3,7 @@
 #include "rank/context.h"
 #include "rank/store/ledger_file.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // The rank as a voter: it keeps its promise and its ledger, in memory at once and on disk soon.
 class LedgerReplica {
@@ -14,12 +14,12 @@ class LedgerReplica {
   // Whether the rank may act on the word of this term's leader.
   bool follows(Term term) const { return term == promised_; }
   void promise(Term term);
-  void receive(const Excerpt& excerpt);
+  void receive(const protocol::Excerpt& excerpt);
   // Makes sure, in the background, that the marks are still as a restart should find them.
   void check_disk();
 
   Term synced_promise() const { return synced_promise_; }
-  const Head& persisted() const { return persisted_; }
+  const protocol::Head& persisted() const { return persisted_; }
 
  private:
   void write_if_behind();
@@ -28,9 +28,9 @@ class LedgerReplica {
   LedgerFile file_;
   Term promised_;
   Term synced_promise_;
-  Head persisted_;
+  protocol::Head persisted_;
   bool busy_ = false;
   uint64_t checks_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

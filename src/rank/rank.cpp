@@ -12,7 +12,7 @@
 #include "rank/upkeep.h"
 #include "study/descriptors.h"
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr Duration kTick = 250ms;
@@ -42,7 +42,7 @@ class RankNode : public Rank {
         incarnation_(loop.random()),
         replica_(context_),
         inbound_(network, {std::bind_front(&RankNode::hear_inbound, this),
-                           [this](ChannelId channel_id) {
+                           [this](protocol::ChannelId channel_id) {
                              intake_.forget(channel_id);
                              supplier_.forget(channel_id);
                            }}),
@@ -67,7 +67,7 @@ class RankNode : public Rank {
   void hear_leader(wire::Message& message) {
     context_.changed();
     if (!problem_.empty()) return;
-    std::visit(Overloaded{
+    std::visit(protocol::Overloaded{
                    [&](const wire::Lead& lead) {
                      replica_.promise(lead.term);
                      if (std::tie(lead.term, lead.confirmation_round) >
@@ -117,10 +117,10 @@ class RankNode : public Rank {
     }
   }
 
-  void hear_inbound(ChannelId channel_id, wire::Message& message, Buffer payload) {
+  void hear_inbound(protocol::ChannelId channel_id, wire::Message& message, Buffer payload) {
     if (!problem_.empty()) return inbound_.dismiss(channel_id);
     std::visit(
-        Overloaded{
+        protocol::Overloaded{
             [&](const wire::OpenStream& opening) { intake_.receive(channel_id, opening); },
             [&](const wire::Values& values) { intake_.receive(channel_id, values, payload); },
             [&](const wire::Alive&) { supplier_.greet(channel_id); },
@@ -162,7 +162,7 @@ class RankNode : public Rank {
   }
 
   void take_up_and_drop_shards() {
-    const LedgerState& ledger = context_.appended();
+    const protocol::LedgerState& ledger = context_.appended();
     const wire::Directive& directive = context_.directive;
     const bool may_drop =
         directive.settled && directive.published.index >= ledger.placement_version();
@@ -181,7 +181,7 @@ class RankNode : public Rank {
   // A new holder starts from the newest checkpoint, so older epochs may be nowhere else. They do
   // not keep a draining rank from retiring.
   bool serves_a_pin(const Shard& shard) const {
-    const LedgerState& ledger = context_.appended();
+    const protocol::LedgerState& ledger = context_.appended();
     return !ledger.retired(context_.name()) &&
            std::ranges::any_of(context_.directive.pins, [&](Epoch pin) {
              return pin < ledger.epoch() && pin <= shard.stored() &&
@@ -192,14 +192,14 @@ class RankNode : public Rank {
   size_t most_senders() const {
     size_t files = 0;
     for (const auto& [id, shard] : shards_) {
-      files += std::max(kFilesPerShard, shard.store()->file_count());
+      files += std::max(study::kFilesPerShard, shard.store()->file_count());
     }
-    return most_senders_of_rank(context_.config.descriptor_limit,
-                                context_.appended().loads().size(), files);
+    return study::most_senders_of_rank(context_.config.descriptor_limit,
+                                       context_.appended().loads().size(), files);
   }
 
   bool has_folded() const {
-    const Commit* proposal = context_.proposal();
+    const protocol::Commit* proposal = context_.proposal();
     return proposal && std::ranges::all_of(shards_, [&](const auto& shard) {
              return !context_.is_primary(shard.first) ||
                     shard.second.in_memory(proposal->epoch, proposal->proposal);
@@ -207,7 +207,7 @@ class RankNode : public Rank {
   }
 
   void prepare() {
-    const Commit* proposal = context_.proposal();
+    const protocol::Commit* proposal = context_.proposal();
     if (!proposal) return;
     const Staging& staging = intake_.staging();
     for (auto& [id, shard] : shards_) {
@@ -225,7 +225,7 @@ class RankNode : public Rank {
     }
   }
 
-  void report_preparation(const Commit& proposal, wire::Report& report) const {
+  void report_preparation(const protocol::Commit& proposal, wire::Report& report) const {
     report.folded = report.prepared = proposal.proposal;
     for (const auto& [id, shard] : shards_) {
       if (shard.stored() + 1 == proposal.epoch &&
@@ -238,7 +238,7 @@ class RankNode : public Rank {
   }
 
   bool is_caught_up() {
-    const LedgerState& published = context_.ledger.published();
+    const protocol::LedgerState& published = context_.ledger.published();
     const auto me = published.members().find(context_.name());
     caught_up_ =
         caught_up_ || (me != published.members().end() && me->second.incarnation == incarnation_ &&
@@ -271,7 +271,8 @@ class RankNode : public Rank {
     for (Token token : directive.sealed) {
       if (intake_.staging().whole(token)) report.whole.push_back(token);
     }
-    if (const Commit* proposal = context_.proposal()) report_preparation(*proposal, report);
+    if (const protocol::Commit* proposal = context_.proposal())
+      report_preparation(*proposal, report);
     if (Bytes news = encode(report); news != last_report_) {
       last_report_ = std::move(news);
       report.stats = stats();
@@ -290,8 +291,8 @@ class RankNode : public Rank {
   // Waits until the ledger itself records that the new placement was published. Before that, a
   // takeover would still ask for this rank's vote.
   void retire_if_drained() {
-    const Ledger& ledger = context_.ledger;
-    const LedgerState& published = ledger.published();
+    const protocol::Ledger& ledger = context_.ledger;
+    const protocol::LedgerState& published = ledger.published();
     if (!is_caught_up() || !shards_.empty() || !published.retired(context_.name()) ||
         !ledger.appended().retired(context_.name()) ||
         ledger.entry(published.index()).published < published.placement_version()) {
@@ -313,12 +314,12 @@ class RankNode : public Rank {
   const uint64_t incarnation_;
   LedgerReplica replica_;
   Shards shards_;
-  InboundChannels inbound_;
+  protocol::InboundChannels inbound_;
   Intake intake_{context_, inbound_};
   Supplier supplier_{context_, inbound_, shards_};
   Fetcher fetcher_{context_, shards_};
   Upkeep upkeep_{context_, shards_};
-  LeaderLink leader_;
+  protocol::LeaderLink leader_;
 
   std::string problem_;
   wire::Lead lead_;  // the latest
@@ -339,4 +340,4 @@ std::unique_ptr<Rank> start_rank(Loop& loop, Network& network, Disk& disk, Conta
   return std::make_unique<RankNode>(loop, network, disk, contacts, config);
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

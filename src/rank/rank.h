@@ -11,12 +11,12 @@
 #include "protocol/wire/leader_link.h"
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 struct RankConfig {
-  NodeCard card;
+  protocol::NodeCard card;
   uint64_t study_id = 0;
-  Layout layout;
+  study::Layout layout;
   uint64_t staging_bytes = 0;  // exceeded only if a single run's share is larger
   uint64_t record_bytes = 0;   // for an epoch's records, its own and others'; likewise
   // A shard is checkpointed when its log has grown to this multiple of its state.
@@ -37,4 +37,4 @@ class Rank {
 std::unique_ptr<Rank> start_rank(Loop& loop, Network& network, Disk& disk, Contacts& contacts,
                                  RankConfig config);
 
-}  // namespace quorra
+}  // namespace quorra::rank

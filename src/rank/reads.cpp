@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 using Status = wire::Answer::Status;
@@ -20,7 +20,7 @@ struct Reply {
 // `state` is null if the slabs must be rebuilt from the recipe.
 void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t runs,
              const StatePtr& state, const Recipe& recipe, Reply& reply) {
-  const Layout& layout = arithmetic.layout();
+  const study::Layout& layout = arithmetic.layout();
   const SlabRebuilder slabs(arithmetic, read.shard, state, recipe);
   thread_local Bytes out;  // keeps its pages from one answer to the next
   out.clear();
@@ -29,12 +29,12 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t
       const SlabIndex index = layout.slab_index(read.field, step);
       const size_t start = out.size();
       const Buffer slab = slabs.rebuild(index);
-      Question question = read.question;
+      estimator::Question question = read.question;
       for (uint32_t row = 0; row < read.rows; ++row) {
         arithmetic.estimator(index).answer(layout.slab(read.shard, index), runs, slab.view(),
                                            question, out);
         if (out.size() > kMostQueuedBytes) throw UserError("the answer is too large; ask for less");
-        if (auto* map = std::get_if<MapQuestion>(&question)) {
+        if (auto* map = std::get_if<estimator::MapQuestion>(&question)) {
           map->first_cell += read.row_pitch;
           map->end_cell += read.row_pitch;
         }
@@ -49,15 +49,15 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t
 
 }  // namespace
 
-void answer_read(RankContext& context, InboundChannels& inbound, const Shards& shards,
-                 ChannelId reader, wire::Read read) {
+void answer_read(RankContext& context, protocol::InboundChannels& inbound, const Shards& shards,
+                 protocol::ChannelId reader, wire::Read read) {
   const auto refuse = [&context, &inbound, reader, id = read.id, shard = read.shard](
                           Status status, std::string_view why) {
     inbound.send(reader, wire::Answer{id, status,
                                       fmt::format("{}, shard {}: {}", context.name(), shard, why)});
   };
-  const Layout& layout = context.config.layout;
-  const LedgerState& ledger = context.appended();
+  const study::Layout& layout = context.config.layout;
+  const protocol::LedgerState& ledger = context.appended();
   if (read.shard >= layout.shards() || read.field >= layout.fields.size() ||
       read.rows > layout.shard_cells ||
       std::ranges::any_of(read.steps, [&](uint32_t step) { return step >= layout.steps; })) {
@@ -91,4 +91,4 @@ void answer_read(RankContext& context, InboundChannels& inbound, const Shards& s
       });
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 // Bounds the time to replay a log whose codes compress well.
@@ -50,7 +50,7 @@ void Shard::reconcile() {
 }
 
 void Shard::load(bool urgent) {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   std::optional<Recipe> recipe = store_->recipe(ledger, stored_);
   if (!recipe) return;
   StatePtr base;
@@ -100,13 +100,13 @@ void Shard::load(bool urgent) {
           }));
 }
 
-bool Shard::can_prepare(const Commit& proposal) const {
+bool Shard::can_prepare(const protocol::Commit& proposal) const {
   return !computing_ && current_ && current_->epoch + 1 == proposal.epoch &&
          !(prepared_ && prepared_->proposal == proposal.proposal) && !overflowed(proposal) &&
          !(log_overgrown() && checkpoint_due());
 }
 
-void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs,
+void Shard::prepare(const protocol::Commit& proposal, std::vector<RunValues> runs,
                     uint64_t most_record_bytes) {
   QUORRA_CHECK(is_appended(current_));
   previous_ = prepared_ = nullptr;
@@ -114,7 +114,7 @@ void Shard::prepare(const Commit& proposal, std::vector<RunValues> runs,
   fresh_record_ = {};
   computing_ = true;
   const ShardArithmetic& arithmetic = context_.arithmetic;
-  const Layout& layout = arithmetic.layout();
+  const study::Layout& layout = arithmetic.layout();
   const auto count = static_cast<uint32_t>(runs.size());
   const uint64_t room = count > 1 ? most_record_bytes : UINT64_MAX;
   const StatePtr after =
@@ -258,4 +258,4 @@ StatePtr Shard::in_memory(Epoch epoch, ProposalId proposal) const {
   return nullptr;
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

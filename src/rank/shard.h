@@ -7,7 +7,7 @@
 
 #include "rank/context.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // One rank's copy of one shard: its files and, where it is or will be the primary, its state.
 class Shard {
@@ -25,11 +25,14 @@ class Shard {
   void reconcile();
   // Whether prepare() may be called for this proposal, and has not been yet. A shard whose log is
   // overgrown waits for its checkpoint.
-  bool can_prepare(const Commit& proposal) const;
+  bool can_prepare(const protocol::Commit& proposal) const;
   // Builds the proposal's state beside the present one, and logs its record. If there are several
   // runs and the record would be too large, it keeps neither, and has overflowed().
-  void prepare(const Commit& proposal, std::vector<RunValues> runs, uint64_t most_record_bytes);
-  bool overflowed(const Commit& proposal) const { return overflowed_ == proposal.proposal; }
+  void prepare(const protocol::Commit& proposal, std::vector<RunValues> runs,
+               uint64_t most_record_bytes);
+  bool overflowed(const protocol::Commit& proposal) const {
+    return overflowed_ == proposal.proposal;
+  }
   // In the last fold, even if it overflowed.
   uint64_t record_bytes_per_run() const { return record_bytes_per_run_; }
   // Checks and logs records from another holder. `done` is told whether they were sound.
@@ -89,4 +92,4 @@ class Shard {
 
 using Shards = std::map<ShardId, Shard>;
 
-}  // namespace quorra
+}  // namespace quorra::rank

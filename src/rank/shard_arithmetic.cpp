@@ -4,7 +4,7 @@
 
 #include "rank/store/section_writer.h"
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr uint64_t kSeriesPerGroup = 64 << 10;
@@ -13,9 +13,9 @@ constexpr uint32_t kRunsPerReplay = 128;
 
 }  // namespace
 
-ShardArithmetic::ShardArithmetic(const Layout& layout) : layout_(layout) {
-  for (const Field& field : layout.fields) {
-    estimators_.push_back(make_estimator(layout.estimator, field.precision));
+ShardArithmetic::ShardArithmetic(const study::Layout& layout) : layout_(layout) {
+  for (const study::Field& field : layout.fields) {
+    estimators_.push_back(estimator::make_estimator(layout.estimator, field.precision));
   }
 }
 
@@ -38,7 +38,7 @@ std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard) const {
 }
 
 std::shared_ptr<ShardState> ShardArithmetic::allocate(ShardId shard, Epoch epoch,
-                                                      EpochRecord record) const {
+                                                      protocol::EpochRecord record) const {
   auto state = std::make_shared<ShardState>(ShardState{epoch, record.proposal, record.runs});
   const Buffer memory = Buffer::allocate(state_bytes(shard, record.runs));
   size_t offset = 0;
@@ -74,8 +74,8 @@ SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, S
 }
 
 Buffer SlabRebuilder::rebuild(SlabIndex index) const {
-  const Estimator& estimator = arithmetic_.estimator(index);
-  const Slab slab = arithmetic_.layout().slab(shard_, index);
+  const estimator::Estimator& estimator = arithmetic_.estimator(index);
+  const estimator::Slab slab = arithmetic_.layout().slab(shard_, index);
   Buffer state;
   uint32_t runs = 0;
   if (base_) {
@@ -92,7 +92,7 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
   for (size_t next = 0; next < recipe_.records.size();) {
     const size_t first = next;
     std::vector<Buffer> codes;
-    std::vector<CodedBatch> batches;
+    std::vector<estimator::CodedBatch> batches;
     uint32_t runs_after = runs;
     for (; next < recipe_.records.size() && runs_after - runs < kRunsPerReplay; ++next) {
       const StoredSegment& record = *recipe_.records[next];
@@ -103,7 +103,7 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
     Buffer after = Buffer::allocate(estimator.state_bytes(slab, runs_after));
     try {
       estimator.replay(slab, runs, state.view(), batches, after.writable());
-    } catch (const CorruptBatch& error) {
+    } catch (const estimator::CorruptBatch& error) {
       recipe_.records[first + error.index]->condemn();
       throw;
     }
@@ -113,4 +113,4 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
   return state;
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

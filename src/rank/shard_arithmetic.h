@@ -8,7 +8,7 @@
 #include "rank/store/shard_store.h"
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // A shard's estimators at one epoch, appended or only proposed. Immutable once built.
 struct ShardState {
@@ -28,15 +28,18 @@ struct SlabGroup {
 // Applies the estimators to whole shards. Immutable; its methods run on any thread.
 class ShardArithmetic {
  public:
-  explicit ShardArithmetic(const Layout& layout);
+  explicit ShardArithmetic(const study::Layout& layout);
 
-  const Layout& layout() const { return layout_; }
-  const Estimator& estimator(SlabIndex slab) const { return *estimators_[layout_.field_of(slab)]; }
+  const study::Layout& layout() const { return layout_; }
+  const estimator::Estimator& estimator(SlabIndex slab) const {
+    return *estimators_[layout_.field_of(slab)];
+  }
   uint64_t state_bytes(ShardId shard, uint32_t runs) const;
   std::vector<SlabGroup> groups(ShardId shard) const;
 
   // A state whose slabs have yet to be filled.
-  std::shared_ptr<ShardState> allocate(ShardId shard, Epoch epoch, EpochRecord record) const;
+  std::shared_ptr<ShardState> allocate(ShardId shard, Epoch epoch,
+                                       protocol::EpochRecord record) const;
 
   // Fills the group's slabs of `after` and its rows of `table`, and returns its codes in pieces.
   std::vector<Buffer> fold(ShardId shard, SlabGroup group, const ShardState& before,
@@ -44,8 +47,8 @@ class ShardArithmetic {
                            std::span<Section> table) const;
 
  private:
-  Layout layout_;
-  std::vector<std::unique_ptr<const Estimator>> estimators_;
+  study::Layout layout_;
+  std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;
 };
 
 // Rebuilds single slabs from the disk, or from a state in memory and the records after it.
@@ -65,4 +68,4 @@ class SlabRebuilder {
   std::vector<std::vector<StoredSegment::Extent>> record_extents_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

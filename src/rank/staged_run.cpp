@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-namespace quorra {
+namespace quorra::rank {
 
-StagedRun::StagedRun(const Layout& layout, std::vector<ShardId> shards)
+StagedRun::StagedRun(const study::Layout& layout, std::vector<ShardId> shards)
     : layout_(layout),
       shards_(std::move(shards)),
       held_(shards_.size()),
@@ -32,7 +32,7 @@ size_t StagedRun::part_of(ShardId shard) const {
 }
 
 void StagedRun::receive(const wire::Values& values, const Buffer& payload) {
-  const ShardRange range = values.shards;
+  const study::ShardRange range = values.shards;
   const size_t width = layout_.value_bytes_of(values.slab);
   bool kept = false;
   for (size_t part = part_of(range.first), end = part_of(range.end); part < end; ++part) {
@@ -45,4 +45,4 @@ void StagedRun::receive(const wire::Values& values, const Buffer& payload) {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

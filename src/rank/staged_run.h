@@ -6,14 +6,14 @@
 
 #include "protocol/wire/messages.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // What has arrived of one attempt, for a fixed list of shards. Each shard's share is a part,
 // numbered by its place in that list. Once it is whole it is immutable, so any thread may read it.
 class StagedRun {
  public:
   // `shards` ascend.
-  StagedRun(const Layout& layout, std::vector<ShardId> shards);
+  StagedRun(const study::Layout& layout, std::vector<ShardId> shards);
   // Keeps what `former` has of those shards.
   StagedRun(const StagedRun& former, std::vector<ShardId> shards);
 
@@ -29,13 +29,13 @@ class StagedRun {
 
  private:
   struct Frame {
-    ShardRange shards;
+    study::ShardRange shards;
     Buffer payload;
   };
 
   size_t place(size_t part, SlabIndex slab) const { return slab * shards_.size() + part; }
 
-  const Layout& layout_;
+  const study::Layout& layout_;
   std::vector<ShardId> shards_;
   std::vector<uint32_t> held_;
   size_t whole_parts_ = 0;
@@ -51,4 +51,4 @@ struct RunValues {
   const std::byte* of(SlabIndex slab) const { return run->values(part, slab); }
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace quorra {
+namespace quorra::rank {
 
 void Staging::choose(const Demand& demand, size_t capacity) {
   size_t chosen = 0;
@@ -56,7 +56,7 @@ void Staging::change_primaries(std::vector<ShardId> primaries) {
 }
 
 bool Staging::receive(Token token, const wire::Values& values, const Buffer& payload) {
-  const ShardRange range = values.shards;
+  const study::ShardRange range = values.shards;
   if (range.first >= range.end || range.end > layout_.shards() || values.slab >= layout_.slabs() ||
       values.sequence >= layout_.slabs() ||
       payload.size() != layout_.cells_in(range) * layout_.value_bytes_of(values.slab)) {
@@ -73,7 +73,7 @@ uint64_t Staging::tenancy(Token token) const {
   return found == slots_.end() ? 0 : found->second.tenancy;
 }
 
-std::vector<wire::Wanted> Staging::wanted(Token token, ShardRange range) const {
+std::vector<wire::Wanted> Staging::wanted(Token token, study::ShardRange range) const {
   std::vector<wire::Wanted> wanted;
   if (const auto found = slots_.find(token); found != slots_.end()) {
     const StagedRun& run = *found->second.run;
@@ -95,4 +95,4 @@ RunValues Staging::values(Token token, ShardId shard) const {
   return {run, run->part_of(shard)};
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -7,7 +7,7 @@
 #include "protocol/wire/messages.h"
 #include "rank/staged_run.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // The values of unacknowledged attempts, for one rank's primary shards. It is a bounded cache:
 // solvers keep their own copy. Room is given out in slots, each for one whole attempt, so that
@@ -26,7 +26,7 @@ class Staging {
     std::vector<Token> folded;
   };
 
-  Staging(const Layout& layout, uint64_t budget) : layout_(layout), budget_(budget) {}
+  Staging(const study::Layout& layout, uint64_t budget) : layout_(layout), budget_(budget) {}
 
   // Drops what belongs to other shards, and evicts attempts that are in no list or have lost out.
   void allot(std::vector<ShardId> primaries, const Demand& demand);
@@ -37,7 +37,7 @@ class Staging {
   // Different each time that an attempt is given a slot; 0 if it has none.
   uint64_t tenancy(Token token) const;
   // The shards in `range` that the attempt has a slot for.
-  std::vector<wire::Wanted> wanted(Token token, ShardRange range) const;
+  std::vector<wire::Wanted> wanted(Token token, study::ShardRange range) const;
   bool whole(Token token) const;
   // The attempt must be whole.
   RunValues values(Token token, ShardId shard) const;
@@ -56,7 +56,7 @@ class Staging {
   void choose(const Demand& demand, size_t capacity);
   void change_primaries(std::vector<ShardId> primaries);
 
-  const Layout& layout_;
+  const study::Layout& layout_;
   uint64_t budget_;
   std::vector<ShardId> primaries_;
   uint64_t slot_bytes_ = 0;
@@ -65,4 +65,4 @@ class Staging {
   uint64_t evictions_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 // Small enough that a record which an acknowledgment waits for is not held up behind one.
@@ -12,7 +12,7 @@ constexpr size_t kMostReaders = 4;
 
 }  // namespace
 
-void Supplier::receive(ChannelId channel_id, const wire::GetRecord& request) {
+void Supplier::receive(protocol::ChannelId channel_id, const wire::GetRecord& request) {
   if (request.shard >= context_.appended().shards()) throw CorruptData("no such shard");
   auto& waiting = waiting_[channel_id];
   waiting.erase(request.shard);
@@ -26,7 +26,7 @@ void Supplier::reconcile() {
   }
 }
 
-bool Supplier::answer(ChannelId channel_id, const wire::GetRecord& request) {
+bool Supplier::answer(protocol::ChannelId channel_id, const wire::GetRecord& request) {
   if (const auto found = shards_.find(request.shard); found != shards_.end()) {
     const Shard& shard = found->second;
     if (request.proposal != 0 && shard.fresh_record().proposal == request.proposal) {
@@ -44,8 +44,8 @@ bool Supplier::answer(ChannelId channel_id, const wire::GetRecord& request) {
   return true;
 }
 
-void Supplier::send_from_log(ChannelId channel_id, const Shard& shard, SegmentPtr first) {
-  const LedgerState& ledger = context_.appended();
+void Supplier::send_from_log(protocol::ChannelId channel_id, const Shard& shard, SegmentPtr first) {
+  const protocol::LedgerState& ledger = context_.appended();
   std::vector<SegmentPtr> records{first};
   uint64_t bytes = first->bytes();
   for (SegmentPtr& next : shard.store()->records(ledger, first->label().epoch, ledger.epoch())) {
@@ -68,7 +68,7 @@ void Supplier::send_from_log(ChannelId channel_id, const Shard& shard, SegmentPt
       });
 }
 
-void Supplier::receive(ChannelId channel_id, const wire::GetCheckpoint& request) {
+void Supplier::receive(protocol::ChannelId channel_id, const wire::GetCheckpoint& request) {
   const auto shard = shards_.find(request.shard);
   const SegmentPtr file = shard == shards_.end() ? nullptr
                                                  : shard->second.store()->checkpoint(
@@ -102,4 +102,4 @@ void Supplier::heartbeat() {
     inbound_.send_if_idle(channel_id, wire::Alive{});
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

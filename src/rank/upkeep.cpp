@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr char kSpeedTestFile[] = "probe";
@@ -83,4 +83,4 @@ void Upkeep::scrub_next() {
       [this, rest](bool) { scrub_at_ = context_.loop.now() + rest; });
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

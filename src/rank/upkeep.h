@@ -2,7 +2,7 @@
 
 #include "rank/shard.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // The background care of a rank's files: checkpoints, truncation and scrubbing.
 class Upkeep {
@@ -29,4 +29,4 @@ class Upkeep {
   Time scrub_at_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

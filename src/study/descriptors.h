@@ -6,7 +6,7 @@
 
 #include "platform/env/network.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // The spare ones, the program's own, and room for callers that have yet to say who they are.
 constexpr size_t kReservedDescriptors = kSpareDescriptors + 96;
@@ -32,4 +32,4 @@ constexpr size_t most_attempts_of_coordinator(size_t limit, size_t ranks) {
   return std::max<size_t>(1, descriptors_left(limit, taken));
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-namespace quorra {
+namespace quorra::study {
 
 std::optional<double> mesh_mismatch(const MeshFingerprint& one, const MeshFingerprint& other) {
   bool match = true;
@@ -70,4 +70,4 @@ MeshFingerprint Fingerprinter::finish(size_t axes) const {
   return fingerprint;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -13,7 +13,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra {
+namespace quorra::study {
 
 struct MeshFingerprint {
   struct Axis {
@@ -63,4 +63,4 @@ class Fingerprinter {
   std::array<Totals, kMostAxes> totals_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

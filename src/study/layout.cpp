@@ -1,6 +1,6 @@
 #include "study/layout.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 // Enough that a failed rank's work is spread widely, and that a new rank gets a fair share.
@@ -20,7 +20,8 @@ void Layout::cut_into_shards(uint32_t ranks) {
   const uint64_t per_rank = std::max(
       divide_up(series_per_rank, kMostSeriesPerShard),
       std::clamp(series_per_rank / kFewestSeriesPerShard, kFewestShardsPerRank, kShardsPerRank));
-  shard_cells = static_cast<uint32_t>(divide_up(cells, per_rank * ranks * kTileCells) * kTileCells);
+  shard_cells = static_cast<uint32_t>(divide_up(cells, per_rank * ranks * estimator::kTileCells) *
+                                      estimator::kTileCells);
   home_ranks = ranks;
 }
 
@@ -36,14 +37,15 @@ uint32_t Layout::senders(uint32_t solver_ranks) const {
 
 size_t Layout::widest_value_bytes() const {
   size_t widest = 0;
-  for (const Field& field : fields) widest = std::max(widest, value_bytes(field.precision));
+  for (const Field& field : fields)
+    widest = std::max(widest, estimator::value_bytes(field.precision));
   return widest;
 }
 
 uint64_t Layout::run_bytes(ShardRange range) const {
   uint64_t per_cell = 0;
-  for (const Field& field : fields) per_cell += value_bytes(field.precision) * steps;
+  for (const Field& field : fields) per_cell += estimator::value_bytes(field.precision) * steps;
   return per_cell * cells_in(range);
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -9,11 +9,11 @@
 #include "platform/base/codec.h"
 #include "study/ids.h"
 
-namespace quorra {
+namespace quorra::study {
 
 struct Field {
   std::string name;
-  Precision precision = Precision::kFloat32;
+  estimator::Precision precision = estimator::Precision::kFloat32;
   QUORRA_FIELDS(name, precision)
 };
 
@@ -29,7 +29,7 @@ struct Layout {
   uint64_t cells = 0;
   uint32_t steps = 0;
   std::vector<Field> fields;
-  EstimatorSpec estimator;
+  estimator::EstimatorSpec estimator;
   uint32_t shard_cells = 0;  // a multiple of kTileCells; only the last shard may have fewer
   uint32_t home_ranks = 0;   // the number of ranks when the study began
   QUORRA_FIELDS(cells, steps, fields, estimator, shard_cells, home_ranks)
@@ -56,10 +56,10 @@ struct Layout {
   SlabIndex slab_index(uint32_t field, uint32_t step) const { return field * steps + step; }
   uint32_t field_of(SlabIndex slab) const { return slab / steps; }
   size_t value_bytes_of(SlabIndex slab) const {
-    return value_bytes(fields[field_of(slab)].precision);
+    return estimator::value_bytes(fields[field_of(slab)].precision);
   }
   size_t widest_value_bytes() const;
-  Slab slab(ShardId shard, SlabIndex index) const {
+  estimator::Slab slab(ShardId shard, SlabIndex index) const {
     return {first_cell(shard), static_cast<uint32_t>(cells_in({shard, shard + 1})), index % steps};
   }
 
@@ -67,4 +67,4 @@ struct Layout {
   uint64_t run_bytes(ShardRange range) const;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -1,6 +1,6 @@
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::study {
 
 double MeshSpec::centre(uint64_t cell, size_t axis) const {
   for (size_t before = 0; before < axis; ++before) cell /= shape[before];
@@ -14,4 +14,4 @@ Layout Study::fresh_layout() const {
   return layout;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -12,12 +12,12 @@
 #include "study/layout.h"
 #include "study/sampling/design.h"
 
-namespace quorra {
+namespace quorra::study {
 
 struct FieldSpec {
   std::string name;
   std::string units;
-  Precision precision = Precision::kFloat32;
+  estimator::Precision precision = estimator::Precision::kFloat32;
 };
 
 enum class SchedulerKind : uint8_t { kLocal, kSlurm };
@@ -93,9 +93,9 @@ struct Study {
   std::string table_text;      // the CSV file that design.table names, or empty
   uint64_t cells = 0;
   uint32_t steps = 0;
-  std::vector<FieldSpec> fields;  // sorted by name, as in the Layout
-  EstimatorSpec estimator;        // its seed is the study's `seed`
-  Design design;                  // its seed is the same
+  std::vector<FieldSpec> fields;       // sorted by name, as in the Layout
+  estimator::EstimatorSpec estimator;  // its seed is the study's `seed`
+  Design design;                       // its seed is the same
   std::optional<MeshSpec> mesh;
   std::optional<TimeSpec> time;
   RunsSpec runs;
@@ -106,4 +106,4 @@ struct Study {
   Layout fresh_layout() const;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

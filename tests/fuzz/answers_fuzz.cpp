@@ -22,10 +22,10 @@ struct Route {
 
 void show_status(json status) {
   [[maybe_unused]] static const FILE* const kQuiet = std::freopen("/dev/null", "w", stdout);
-  static Progress progress;  // which remembers earlier answers
+  static cli::Progress progress;  // which remembers earlier answers
   progress.update(status, "");
   status["stopped"] = false;
-  readable_status(status, "");
+  cli::readable_status(status, "");
 }
 
 void plan_export(json snapshot) {
@@ -55,12 +55,12 @@ const Route kRoutes[] = {
      R"({"next":null,"runs":[{"run":1,"state":"running","parameters":{"q":1.5},"attempts":[
      {"run":1,"attempt":1,"state":"fenced","owner":"","reason":"x","counts":true},
      {"run":1,"attempt":2,"state":"live","owner":"","progress":0.5}]}]})",
-     [](json page) { readable_runs(page["runs"]); }},
+     [](json page) { cli::readable_runs(page["runs"]); }},
     {"/v1/accuracy",
      R"({"runs":3,"stride":1,"warnings":["w"],"fields":{"depth":{"guaranteed":true,"series":9,
      "percentiles":[{"percentile":50,"bound":{"worst":0.1,"mean":0},"at_resolution":2,
      "measured":{"worst":0,"mean":0,"series":8}}]}}})",
-     [](json accuracy) { readable_accuracy(accuracy); }},
+     [](json accuracy) { cli::readable_accuracy(accuracy); }},
     {"/v1/snapshot",
      R"({"epoch":2,"runs":2,"manifest":[7,1],"pin_seconds":600,"planned_runs":9,"failed":[3]})",
      plan_export},
@@ -73,16 +73,16 @@ void fuzz(ByteView input) {
   const size_t choice = decoder.next<uint8_t>();
   const ByteView body = decoder.rest();
   if (choice < std::size(kRoutes)) {
-    return kRoutes[choice].use(read_answer(kRoutes[choice].target, text_of(body)));
+    return kRoutes[choice].use(api::read_answer(kRoutes[choice].target, text_of(body)));
   }
-  read_error(text_of(body));
-  QUORRA_CHECK(read_map(body, kMap).size() == 6 * sizeof(float));
+  api::read_error(text_of(body));
+  QUORRA_CHECK(api::read_map(body, kMap).size() == 6 * sizeof(float));
 }
 
 std::vector<Bytes> fuzz_seeds() {
   std::vector<Bytes> seeds;
   for (const Route& route : kRoutes) {
-    read_answer(route.target, route.example);  // or the example is out of date
+    api::read_answer(route.target, route.example);  // or the example is out of date
     seeds.push_back(joined({encode<uint8_t>(seeds.size()), bytes_of(route.example)}));
   }
   const Bytes other = encode<uint8_t>(seeds.size());

@@ -10,38 +10,39 @@
 namespace quorra {
 namespace {
 
-using namespace query;
-
 // A line is the route's letter, then a target, a space and a body.
-const std::map<char, void (*)(RouteContext&, const CallPtr&)> kRoutes = {
-    {'a', get_attempts}, {'c', post_claims}, {'d', post_drain},   {'e', get_epochs},
-    {'f', post_fences},  {'m', get_metrics}, {'n', get_snapshot}, {'p', post_retries},
-    {'r', get_runs},     {'s', get_status},  {'t', post_settings}};
+const std::map<char, void (*)(api::RouteContext&, const api::CallPtr&)> kRoutes = {
+    {'a', api::get_attempts}, {'c', api::post_claims},  {'d', api::post_drain},
+    {'e', api::get_epochs},   {'f', api::post_fences},  {'m', api::get_metrics},
+    {'n', api::get_snapshot}, {'p', api::post_retries}, {'r', api::get_runs},
+    {'s', api::get_status},   {'t', api::post_settings}};
 
 // Publishes whatever it is given, at once.
-class EagerCoordinator final : public Coordinator {
+class EagerCoordinator final : public coordinator::Coordinator {
  public:
   EagerCoordinator() : ledger_(small_catalogue().layout.shards()) {
-    ledger_.append({1, {Settings{6, 3, 2}, Register{{"a"}}, Register{{"b"}}, Register{{"c"}}}});
+    ledger_.append({1,
+                    {protocol::Settings{6, 3, 2}, protocol::Register{{"a"}},
+                     protocol::Register{{"b"}}, protocol::Register{{"c"}}}});
   }
 
   void read(Reader reader) override { reader(&ledger_.appended()); }
-  void submit(std::vector<Operation> operations, Reader reader) override {
+  void submit(std::vector<protocol::Operation> operations, Reader reader) override {
     ledger_.append({1, std::move(operations)});
     read(std::move(reader));
   }
   void pin(Epoch, Duration) override {}
-  std::optional<Head> published_head(uint64_t index) const override {
+  std::optional<protocol::Head> published_head(uint64_t index) const override {
     return index <= ledger_.head().index ? std::optional(ledger_.head_at(index)) : std::nullopt;
   }
   void step_down() override {}
-  Health health() const override { return {}; }
+  coordinator::Health health() const override { return {}; }
 
  private:
-  Ledger ledger_;
+  protocol::Ledger ledger_;
 };
 
-void ask(RouteContext& context, std::string_view line) try {
+void ask(api::RouteContext& context, std::string_view line) try {
   if (line.empty() || !kRoutes.contains(line[0])) return;
   const auto [target, body] = http::cut(line.substr(1), ' ');
   http::Request request{.body = std::string(body)};
@@ -49,10 +50,10 @@ void ask(RouteContext& context, std::string_view line) try {
   const auto check = [answered = false](const http::Response& response) mutable {
     QUORRA_CHECK(std::exchange(answered, true) || response.status < 500);
   };
-  const auto call = std::make_shared<Call>(request, check);
+  const auto call = std::make_shared<api::Call>(request, check);
   call->argument = request.path.substr(request.path.rfind('/') + 1);
   call->attempt([&] { kRoutes.at(line[0])(context, call); });
-  call->reply(Json{});  // it may be waiting for news
+  call->reply(api::Json{});  // it may be waiting for news
 } catch (const http::Error&) {
 }
 
@@ -61,7 +62,7 @@ void ask(RouteContext& context, std::string_view line) try {
 void fuzz(ByteView input) {
   OsLoop loop;
   EagerCoordinator coordinator;
-  RouteContext context(small_catalogue(), {"study", "secret"}, loop, coordinator, [] {});
+  api::RouteContext context(small_catalogue(), {"study", "secret"}, loop, coordinator, [] {});
   for (const std::string_view line : http::split(text_of(input), '\n')) ask(context, line);
 }
 

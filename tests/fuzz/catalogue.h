@@ -7,9 +7,9 @@
 namespace quorra {
 
 // A study on a grid, with shards that end in the middle of its rows.
-inline const query::Catalogue& small_catalogue() {
-  static const query::Catalogue catalogue = [] {
-    const Study study = parse_study(R"(
+inline const api::Catalogue& small_catalogue() {
+  static const api::Catalogue catalogue = [] {
+    const study::Study study = study::parse_study(R"(
         name = "small"
         cells = 1050
         steps = 3
@@ -19,8 +19,8 @@ inline const query::Catalogue& small_catalogue() {
         parameters.inflow = {distribution = "uniform", min = 1, max = 2}
         runs = {count = 6, concurrency = 3, max_attempts = 2}
         server.ranks = 3)",
-                                    "study.toml", "/");
-    return query::Catalogue(study, study.fresh_layout());
+                                                  "study.toml", "/");
+    return api::Catalogue(study, study.fresh_layout());
   }();
   return catalogue;
 }

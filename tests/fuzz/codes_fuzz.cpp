@@ -7,11 +7,11 @@
 namespace quorra {
 namespace {
 
-constexpr Slab kSlab{.cells = kTileCells + 3};
+constexpr estimator::Slab kSlab{.cells = estimator::kTileCells + 3};
 
 // One batch of runs, and the state that it follows.
 struct Case {
-  std::shared_ptr<const Estimator> estimator;
+  std::shared_ptr<const estimator::Estimator> estimator;
   uint32_t runs_before = 0;
   uint32_t runs = 0;
   Buffer before;
@@ -37,8 +37,9 @@ std::vector<Case> make_cases() {
   using enum EstimatorKind;
   std::vector<Case> cases;
   for (const auto kind : {kBracketed, kBracketedWide, kCompact}) {
-    for (const auto precision : {Precision::kFloat32, Precision::kFloat64}) {
-      Case next{make_estimator({.kind = kind, .planned_runs = 200, .gauges = {1}}, precision)};
+    for (const auto precision : {estimator::Precision::kFloat32, estimator::Precision::kFloat64}) {
+      Case next{
+          estimator::make_estimator({.kind = kind, .planned_runs = 200, .gauges = {1}}, precision)};
       for (uint32_t runs : {1, 29, 5, 27, 4, 30, 3}) {
         next.runs = runs;
         const Buffer after = fold_noise(cases.emplace_back(next));

@@ -31,19 +31,20 @@ constexpr const char* kFiles[] = {"identity",
                                   "roster/supervisor-a.duty"};
 
 fs::path make_directory() {
-  static const Study study = parse_study(
+  static const study::Study study = study::parse_study(
       "name = 'a'\ncells = 9\nsteps = 2\nfields.depth = {}\nruns.count = 2", "study.toml", "/");
-  const StudyDirectory directory = StudyDirectory::create(fresh_folder() / "study", study);
-  FileContacts(directory.path()).announce("a", "a:1", "http://a:2");
-  write_ending(directory.path(), {});
-  Roster roster(directory);
-  roster.set(ServerMode{ServerMode::Kind::kUp});
-  roster.set(StudyTexts{study.text});
+  const study::StudyDirectory directory =
+      study::StudyDirectory::create(fresh_folder() / "study", study);
+  study::FileContacts(directory.path()).announce("a", "a:1", "http://a:2");
+  launcher::write_ending(directory.path(), {});
+  cluster::Roster roster(directory);
+  roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
+  roster.set(cluster::StudyTexts{study.text});
   roster.set_applied({});
-  roster.set(NodeSpec{"rank-0", Role::kRank, {"a"}});
-  roster.set("rank-0", NodeStatus{"a:3"});
-  roster.set(NodeSpec{"supervisor-a", Role::kSupervisor, {"a"}});
-  write_invitation(directory, directory.path() / "invitation");
+  roster.set(cluster::NodeSpec{"rank-0", cluster::Role::kRank, {"a"}});
+  roster.set("rank-0", cluster::NodeStatus{"a:3"});
+  roster.set(cluster::NodeSpec{"supervisor-a", cluster::Role::kSupervisor, {"a"}});
+  cli::write_invitation(directory, directory.path() / "invitation");
   return directory.path();
 }
 
@@ -56,17 +57,17 @@ Bytes resealed_identity(ByteView contents) {
 }
 
 void read_everything(const fs::path& path) {
-  const StudyDirectory directory(path);
-  FileContacts(path).urls();
-  FileHighWaterMark(directory, "a").read();
+  const study::StudyDirectory directory(path);
+  study::FileContacts(path).urls();
+  study::FileHighWaterMark(directory, "a").read();
   directory.earlier_timelines();
-  read_ending(path);
-  Roster roster(directory);
+  launcher::read_ending(path);
+  cluster::Roster roster(directory);
   roster.wants("a");
   roster.study_texts();
   roster.applied_settings();
-  for (const NodeSpec& spec : roster.wanted_nodes({})) roster.node_status(spec.name);
-  add_node(roster, Role::kRank, {"a"}, true);
+  for (const cluster::NodeSpec& spec : roster.wanted_nodes({})) roster.node_status(spec.name);
+  cluster::add_node(roster, cluster::Role::kRank, {"a"}, true);
 }
 
 }  // namespace
@@ -78,7 +79,7 @@ void fuzz(ByteView input) try {
   fs::path path = make_directory();
   write_file(path / file, file == "identity" ? resealed_identity(contents) : joined({contents}));
   if (file == "invitation") {
-    accept_invitation(path / file, path / "copy");
+    cli::accept_invitation(path / file, path / "copy");
     path /= "copy";
   }
   read_everything(path);

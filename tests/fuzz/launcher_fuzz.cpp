@@ -16,44 +16,44 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 // Its jobs fail at once.
-struct Machine : Scheduler, Workspace {
+struct Machine : launcher::Scheduler, launcher::Workspace {
   size_t room() const override { return 4; }
-  void start(JobId id, const JobSpec&) override {
+  void start(launcher::JobId id, const launcher::JobSpec&) override {
     QUORRA_CHECK(id.run < most_runs);
-    jobs[id] = {JobStatus::State::kEnded, "failed", id.run % 2 == 1};
+    jobs[id] = {launcher::JobStatus::State::kEnded, "failed", id.run % 2 == 1};
   }
-  const std::map<JobId, JobStatus>* poll() override { return &jobs; }
-  void cancel(JobId) override {}
-  void forget(JobId id) override { jobs.erase(id); }
+  const std::map<launcher::JobId, launcher::JobStatus>* poll() override { return &jobs; }
+  void cancel(launcher::JobId) override {}
+  void forget(launcher::JobId id) override { jobs.erase(id); }
   void cancel_all() override {}
 
-  JobSpec prepare(JobId) override { return {}; }
-  bool was_prepared(JobId) const override { return false; }
+  launcher::JobSpec prepare(launcher::JobId) override { return {}; }
+  bool was_prepared(launcher::JobId) const override { return false; }
   std::string describe_parameters(RunId) override { return {}; }
-  std::string quote_log(JobId, size_t) const override { return {}; }
+  std::string quote_log(launcher::JobId, size_t) const override { return {}; }
 
-  std::map<JobId, JobStatus> jobs;
+  std::map<launcher::JobId, launcher::JobStatus> jobs;
   uint32_t most_runs = 0;  // that the study has been said to have
 };
 
 void launch(const std::vector<std::string_view>& answers) {
   Machine machine;
   size_t next = 0;
-  const auto servers = servers_through([&](const std::string& target, const json&) {
-    if (next == answers.size()) throw ApiError(0, "no more");
+  const auto servers = launcher::servers_through([&](const std::string& target, const json&) {
+    if (next == answers.size()) throw api::ApiError(0, "no more");
     try {
-      json answer = read_answer(target, answers[next++]);
+      json answer = api::read_answer(target, answers[next++]);
       if (!target.starts_with("/v1/attempts")) return answer;
       const uint32_t runs = answer["settings"]["run_count"];
       if (runs > 1000) throw CorruptData("it would only slow the fuzzer");
       machine.most_runs = std::max(machine.most_runs, runs);
       return answer;
     } catch (const CorruptData& fault) {
-      throw ApiError::bad_answer(target, fault.what());
+      throw api::ApiError::bad_answer(target, fault.what());
     }
   });
-  Launcher launcher({.expected_capacity = 100}, *servers, machine, machine);
-  LauncherClock::time_point now{1h};
+  launcher::Launcher launcher({.expected_capacity = 100}, *servers, machine, machine);
+  launcher::LauncherClock::time_point now{1h};
   while (next < answers.size() && !launcher.step(now += 1s)) launcher.notice();
   launcher.stop();
 }
@@ -78,9 +78,9 @@ std::string news(int waiting, const std::string& ended, const std::string& open)
 void fuzz(ByteView input) {
   spdlog::set_level(spdlog::level::off);
   launch(http::split(text_of(input), '\n'));
-  for (const ListedJob& job : read_squeue(std::string(text_of(input)))) {
+  for (const launcher::ListedJob& job : launcher::read_squeue(std::string(text_of(input)))) {
     QUORRA_CHECK(std::isdigit(job.slurm_id.at(0)));  // it becomes an argument of scancel
-    slurm_job_status(job.slurm_id, job.state, job.wait_status);
+    launcher::slurm_job_status(job.slurm_id, job.state, job.wait_status);
   }
 }
 

@@ -45,16 +45,16 @@ Bytes compressed(std::string_view raw) {
                  encode<uint64_t>(size), ByteView(block).first(size)});
 }
 
-Mesh read(ByteView input) {
+study::Mesh read(ByteView input) {
   const std::filesystem::path file = fresh_folder() / "mesh.vtu";
   write_file(file, input);
-  return read_mesh(file, kCells);
+  return study::read_mesh(file, kCells);
 }
 
 }  // namespace
 
 void fuzz(ByteView input) try {
-  const Mesh mesh = read(input);
+  const study::Mesh mesh = read(input);
   for (size_t cell = 0; cell < kCells; ++cell) mesh.centre(cell);
   mesh.bounds();
 } catch (const UserError&) {

@@ -11,17 +11,15 @@
 namespace quorra {
 namespace {
 
-using namespace query;
-
-constexpr RouteContext::MakeQuery kQueries[] = {map_query, accuracy_query, gauge_query,
-                                                convergence_query};
-const Layout& layout() { return small_catalogue().layout; }
+constexpr api::RouteContext::MakeQuery kQueries[] = {api::map_query, api::accuracy_query,
+                                                     api::gauge_query, api::convergence_query};
+const study::Layout& layout() { return small_catalogue().layout; }
 
 float label(uint64_t cell, uint32_t step) { return cell * layout().steps + step; }
 
 // What a rank would answer, if every map held its cells' labels.
 std::vector<float> labels(const wire::Read& read, uint32_t step) {
-  const auto& map = std::get<MapQuestion>(read.question);
+  const auto& map = std::get<estimator::MapQuestion>(read.question);
   std::vector<float> values;
   for (uint64_t row = 0; row < read.rows; ++row) {
     for (size_t layer = 0; layer < map.statistics.size() * map.planes.size(); ++layer) {
@@ -34,11 +32,11 @@ std::vector<float> labels(const wire::Read& read, uint32_t step) {
   return values;
 }
 
-void check_labels(const Selection& selection, ByteView body) {
+void check_labels(const api::Selection& selection, ByteView body) {
   Decoder values(http::unframe(body).arrays);
   for (size_t layer = 0; layer < selection.layers(); ++layer) {
     for (const uint32_t step : selection.steps) {
-      for (const Range& row : selection.rows) {
+      for (const api::Range& row : selection.rows) {
         for (uint64_t i = 0; i < row.count; ++i) {
           QUORRA_CHECK(row.at(i) < layout().cells);
           QUORRA_CHECK(values.next<float>() == label(row.at(i), step));
@@ -58,22 +56,22 @@ void fuzz(ByteView input) try {
   const auto [target, answer] = http::cut(text_of(decoder.rest()), '\n');
   http::Request request;
   http::parse_target(target, request);
-  Call call(request, [](const http::Response&) {});
+  api::Call call(request, [](const http::Response&) {});
   call.argument = "depth";
 
-  const Snapshot snapshot{.epoch = 1, .manifest = {4, 0, 2}};
-  const std::unique_ptr<Query> query = make(small_catalogue(), call);
+  const api::Snapshot snapshot{.epoch = 1, .manifest = {4, 0, 2}};
+  const std::unique_ptr<api::Query> query = make(small_catalogue(), call);
   query->memory(snapshot);
   const std::vector<wire::Read> parts = query->plan(snapshot);
   for (size_t part = 0; part < parts.size(); ++part) {
     for (size_t index = 0; const uint32_t step : parts[part].steps) {
-      const auto map = make == map_query ? labels(parts[part], step) : std::vector<float>{};
+      const auto map = make == api::map_query ? labels(parts[part], step) : std::vector<float>{};
       query->take(part, index++, map.empty() ? bytes_of(answer) : std::as_bytes(std::span(map)));
     }
   }
   const Buffer body = query->finish();
   if (query->content_type() == http::kFramedType) {
-    check_labels(parse_selection(small_catalogue(), call), body.view());
+    check_labels(api::parse_selection(small_catalogue(), call), body.view());
   }
 } catch (const http::Error&) {
 }
@@ -82,11 +80,11 @@ std::vector<Bytes> fuzz_seeds() {
   const auto seed = [](uint8_t kind, std::string_view target, const Bytes& answer = {}) {
     return joined({encode(kind), bytes_of(target), bytes_of("\n"), answer});
   };
-  const Bytes kept = encode(std::vector<KeptSeries>{{7, {1, 3, 2}}});
+  const Bytes kept = encode(std::vector<estimator::KeptSeries>{{7, {1, 3, 2}}});
   return {seed(0, "/?statistics=p5,min,exceed:1&planes=lower,upper&steps=2,0:2&cells=3:950:7"),
           seed(0, "/?box=1:18:3,2:9:2,1:4&manifest=false&epoch=1"),
           seed(0, "/?box=0:21,0:10:3,2&format=json"),
-          seed(1, "/?stride=2", encode(AccuracySummary{.percentiles = {{50}}})),
+          seed(1, "/?stride=2", encode(estimator::AccuracySummary{.percentiles = {{50}}})),
           seed(2, "/?cell=7&percentiles=1,50&values=true", kept),
           seed(3, "/", kept)};
 }

@@ -12,8 +12,8 @@ using simulated::SimulatedDisk;
 using simulated::SimulatedStudy;
 
 struct Input {
-  std::vector<Bytes> files;                  // in place of the real ones, in order
-  std::optional<LedgerFile::Update> update;  // is appended with a good checksum
+  std::vector<Bytes> files;                        // in place of the real ones, in order
+  std::optional<rank::LedgerFile::Update> update;  // is appended with a good checksum
   QUORRA_FIELDS(files, update)
 };
 
@@ -22,7 +22,7 @@ constexpr simulated::Shape kShape{.ranks = 1,
                                   .coordinators = 1,
                                   .shards = 1,
                                   .steps = 1,
-                                  .estimator = EstimatorKind::kCompact,
+                                  .estimator = estimator::EstimatorKind::kCompact,
                                   .checkpoint_log_ratio = 0.01};
 
 // Leaves a checkpoint, and a log after it.
@@ -48,8 +48,8 @@ void fuzz(ByteView bytes) {
   study.checker.harm(rank);
   rank.swap_disk(image);
   if (input.update) {
-    Ledger ledger(kShape.shards);
-    LedgerFile(rank.disk(), simulated::kStudyId, rank.name(), ledger).write(*input.update);
+    protocol::Ledger ledger(kShape.shards);
+    rank::LedgerFile(rank.disk(), simulated::kStudyId, rank.name(), ledger).write(*input.update);
   }
   rank.start();
   study.world.run_for(300ms);
@@ -62,9 +62,10 @@ std::vector<Bytes> fuzz_seeds() {
   Input whole;
   for (const auto& [name, contents] : study.ranks[0].disk().image())
     whole.files.push_back(contents);
-  Ledger ledger(kShape.shards);
-  LedgerFile::read(whole.files.front(), simulated::kStudyId, study.ranks[0].name(), ledger);
-  return {encode(whole), encode(Input{{{}}, LedgerFile::Update{1, ledger.excerpt_after({})}})};
+  protocol::Ledger ledger(kShape.shards);
+  rank::LedgerFile::read(whole.files.front(), simulated::kStudyId, study.ranks[0].name(), ledger);
+  return {encode(whole),
+          encode(Input{{{}}, rank::LedgerFile::Update{1, ledger.excerpt_after({})}})};
 }
 
 }  // namespace quorra

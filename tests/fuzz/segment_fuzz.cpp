@@ -11,8 +11,8 @@ constexpr uint64_t kStudy = 7;
 
 // Mends the header's two checksums, which no fuzzer would guess.
 Bytes resealed(ByteView input) {
-  auto header = Decoder(input).next<SegmentHeader>();
-  const ByteView rest = input.subspan(std::min(input.size(), SegmentHeader::kBytes));
+  auto header = Decoder(input).next<rank::SegmentHeader>();
+  const ByteView rest = input.subspan(std::min(input.size(), rank::SegmentHeader::kBytes));
   header.table_checksum = checksum(rest.first(std::min<size_t>(rest.size(), header.table_bytes)));
   return joined({encode(header), encode(checksum(encode(header), kStudy)), rest});
 }
@@ -21,13 +21,14 @@ Bytes resealed(ByteView input) {
 
 void fuzz(ByteView input) {
   const Bytes segment = resealed(input);
-  QUORRA_CHECK(verify_segment(kStudy, segment).total_bytes() <= segment.size());
-  verify_segment(kStudy, input);
+  QUORRA_CHECK(rank::verify_segment(kStudy, segment).total_bytes() <= segment.size());
+  rank::verify_segment(kStudy, input);
 }
 
 std::vector<Bytes> fuzz_seeds() {
   const ByteView contents = bytes_of("contents");
-  const Buffer preface = segment_preface(kStudy, {}, {Section::of(contents), Section::of({})});
+  const Buffer preface =
+      rank::segment_preface(kStudy, {}, {rank::Section::of(contents), rank::Section::of({})});
   return {joined({preface.view(), contents})};
 }
 

@@ -15,10 +15,11 @@ void read(ByteView input) {
   const auto [text, table] = http::cut(text_of(input), kSeparator);
   const std::filesystem::path home = fresh_folder();
   write_file(home / "design.csv", bytes_of(table));
-  const Study study = parse_study(std::string(text), "study.toml", home, home / "design.csv");
+  const study::Study study =
+      study::parse_study(std::string(text), "study.toml", home, home / "design.csv");
   QUORRA_CHECK(study.fresh_layout().shards() > 0);
   const uint32_t runs = std::min(study.runs.count, kMostRunsDrawn);
-  draw_parameters(study.design, runs, runs).describe(0);
+  study::draw_parameters(study.design, runs, runs).describe(0);
 }
 
 }  // namespace

@@ -26,32 +26,32 @@ struct Request {
 
 namespace {
 
-EstimatorSpec spec_of(const Request& request) {
-  return {.kind = static_cast<EstimatorKind>(request.kind),
+estimator::EstimatorSpec spec_of(const Request& request) {
+  return {.kind = static_cast<estimator::EstimatorKind>(request.kind),
           .percentiles = {request.percentiles, request.percentiles + request.percentile_count},
           .planned_runs = request.planned_runs,
           .seed = request.seed};
 }
 
-std::vector<Statistic> statistics_of(const Request& request) {
-  std::vector<Statistic> statistics;
+std::vector<estimator::Statistic> statistics_of(const Request& request) {
+  std::vector<estimator::Statistic> statistics;
   for (size_t i = 0; i < request.statistic_count; ++i) {
-    statistics.push_back(
-        {static_cast<Statistic::Kind>(request.statistic_kinds[i]), request.statistic_arguments[i]});
+    statistics.push_back({static_cast<estimator::Statistic::Kind>(request.statistic_kinds[i]),
+                          request.statistic_arguments[i]});
   }
   return statistics;
 }
 
 template <class Real>
 void read_each_series(const Request& request) {
-  const Reference<Real> reference(spec_of(request));
-  const std::vector<Statistic> statistics = statistics_of(request);
-  auto* out = static_cast<Reading<Real>*>(request.readings);
+  const estimator::Reference<Real> reference(spec_of(request));
+  const std::vector<estimator::Statistic> statistics = statistics_of(request);
+  auto* out = static_cast<estimator::Reading<Real>*>(request.readings);
   std::vector<Real> values(request.runs);
   for (size_t series = 0; series < request.series; ++series) {
     for (size_t run = 0; run < request.runs; ++run) {
       const double sent = request.values[series * request.runs + run];
-      values[run] = sizeof(Real) == 4 ? narrow(sent) : sent;
+      values[run] = sizeof(Real) == 4 ? estimator::narrow(sent) : sent;
     }
     const auto readings = reference.read(request.cells[series], request.steps[series], values,
                                          statistics, request.rounded);
@@ -62,7 +62,7 @@ void read_each_series(const Request& request) {
 }  // namespace
 
 extern "C" [[gnu::visibility("default")]] void quorra_reference(const Request* request) {
-  static_cast<Precision>(request->precision) == Precision::kFloat64
+  static_cast<estimator::Precision>(request->precision) == estimator::Precision::kFloat64
       ? read_each_series<double>(*request)
       : read_each_series<float>(*request);
 }

@@ -7,14 +7,14 @@
 namespace quorra::simulated {
 namespace {
 
-bool is_newer(const Head& a, const Head& b) {
+bool is_newer(const protocol::Head& a, const protocol::Head& b) {
   return std::pair(a.term, a.index) > std::pair(b.term, b.index);
 }
 
-Ledger ledger_in_etcd(const Cluster& cluster) {
-  Ledger ledger(cluster.layout.shards());
+protocol::Ledger ledger_in_etcd(const Cluster& cluster) {
+  protocol::Ledger ledger(cluster.layout.shards());
   for (const std::string& excerpt : cluster.etcd.peek_under("ledger/entries/")) {
-    if (const auto sound = from_etcd<Excerpt>(excerpt)) ledger.merge(*sound);
+    if (const auto sound = coordinator::from_etcd<protocol::Excerpt>(excerpt)) ledger.merge(*sound);
   }
   return ledger;
 }
@@ -24,23 +24,23 @@ Ledger ledger_in_etcd(const Cluster& cluster) {
 Autopsy::Autopsy(const Cluster& cluster, Scope scope)
     : replicas_(cluster.shape.replicas),
       ledger_(scope == Scope::kPresent ? ledger_in_etcd(cluster)
-                                       : Ledger(cluster.layout.shards())) {
+                                       : protocol::Ledger(cluster.layout.shards())) {
   World scratch(0);
   std::map<RankName, SimulatedDisk> copies;
   for (const RankMachine& rank : cluster.ranks) {
     SimulatedDisk& copy = copies.try_emplace(rank.name(), scratch).first->second;
     copy.restore(scope == Scope::kPresent ? rank.disk().image() : rank.disk().durable_image());
-    Ledger marks(cluster.layout.shards());
-    const LedgerFile file(copy, kStudyId, rank.name(), marks);
+    protocol::Ledger marks(cluster.layout.shards());
+    const rank::LedgerFile file(copy, kStudyId, rank.name(), marks);
     heads_[rank.name()] = marks.head();
-    for (const VoterSet& voter_set : marks.voter_sets()) {
+    for (const protocol::VoterSet& voter_set : marks.voter_sets()) {
       voters_known_to_[rank.name()].insert(voter_set.voters.begin(), voter_set.voters.end());
     }
     if (is_newer(marks.head(), ledger_.head())) ledger_ = std::move(marks);
   }
   for (auto& [name, copy] : copies) {
-    Volume volume{copy, kStudyId, cluster.layout.slabs()};
-    for (const auto& [shard, store] : ShardStore::recover(volume)) {
+    rank::Volume volume{copy, kStudyId, cluster.layout.slabs()};
+    for (const auto& [shard, store] : rank::ShardStore::recover(volume)) {
       stored_[{name, shard}] = store->stored(ledger_.appended());
     }
   }
@@ -52,7 +52,7 @@ bool Autopsy::holds(const RankName& rank, ShardId shard, Epoch epoch) const {
 }
 
 bool Autopsy::fully_replicated() const {
-  const LedgerState& state = ledger_.appended();
+  const protocol::LedgerState& state = ledger_.appended();
   for (ShardId shard = 0; shard < state.shards(); ++shard) {
     if (state.holders(shard).size() < replicas_) return false;
     for (const RankName& rank : state.holders(shard)) {
@@ -78,13 +78,13 @@ bool Autopsy::votes(const RankName& rank) const {
 // are just as they would be had it been acknowledged first, so no leader may go on without it.
 std::set<RankName> Autopsy::missing(uint64_t published) const {
   std::set<RankName> names;
-  const LedgerState& state = ledger_.appended();
+  const protocol::LedgerState& state = ledger_.appended();
   for (ShardId shard = 0; shard < state.shards(); ++shard) {
     const auto has_copy = [&](const auto& rank) { return holds(rank.first, shard, state.epoch()); };
     if (std::ranges::any_of(heads_, has_copy)) continue;
     names.insert(state.holders(shard).begin(), state.holders(shard).end());
   }
-  for (const VoterSet& voter_set : ledger_.voter_sets()) {
+  for (const protocol::VoterSet& voter_set : ledger_.voter_sets()) {
     if (voter_set.from > std::max(published, ledger_.published().index())) break;
     std::set<RankName> empty;
     for (const RankName& voter : voter_set.voters) {

@@ -16,7 +16,7 @@ class Autopsy {
   explicit Autopsy(const Cluster& cluster, Scope scope = Scope::kDurable);
 
   // The newest in the scope.
-  const Ledger& ledger() const { return ledger_; }
+  const protocol::Ledger& ledger() const { return ledger_; }
   // Whether the rank's files rebuild the shard at this epoch of that ledger, or at a later one.
   bool holds(const RankName& rank, ShardId shard, Epoch epoch) const;
   // Whether every shard has `replicas` holders, each of which has the last epoch.
@@ -32,8 +32,8 @@ class Autopsy {
 
  private:
   uint32_t replicas_;
-  Ledger ledger_;
-  std::map<RankName, Head> heads_;
+  protocol::Ledger ledger_;
+  std::map<RankName, protocol::Head> heads_;
   std::map<RankName, std::set<RankName>> voters_known_to_;
   std::map<std::pair<RankName, ShardId>, Epoch> stored_;
 };

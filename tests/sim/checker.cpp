@@ -16,10 +16,10 @@ void require(bool holds, const char* promise, fmt::format_string<Args...> eviden
 }
 
 template <class Real>
-Bytes reference_answer(const Layout& layout, std::span<const Token> tokens, SlabIndex slab,
-                       const MapQuestion& question) {
-  const Reference<Real> reference(layout.estimator);
-  std::vector<std::vector<Reading<Real>>> cells;
+Bytes reference_answer(const study::Layout& layout, std::span<const Token> tokens, SlabIndex slab,
+                       const estimator::MapQuestion& question) {
+  const estimator::Reference<Real> reference(layout.estimator);
+  std::vector<std::vector<estimator::Reading<Real>>> cells;
   for (uint64_t cell = question.first_cell; cell < question.end_cell; cell += question.stride) {
     std::vector<Real> values;
     for (Token token : tokens) values.push_back(static_cast<Real>(value_of(token, slab, cell)));
@@ -27,7 +27,7 @@ Bytes reference_answer(const Layout& layout, std::span<const Token> tokens, Slab
   }
   Bytes answer;
   for (size_t statistic = 0; statistic < question.statistics.size(); ++statistic) {
-    for (Plane plane : question.planes) {
+    for (estimator::Plane plane : question.planes) {
       for (const auto& cell : cells) Encoder(answer).put(cell[statistic][size_t(plane)]);
     }
   }
@@ -115,25 +115,25 @@ void Checker::told(Token token, const wire::Outcome& outcome) {
           "run {} was refused: {}", attempt.run, outcome.reason);
 }
 
-void Checker::shown(const LedgerState& ledger, const Floor& floor) {
+void Checker::shown(const protocol::LedgerState& ledger, const Floor& floor) {
   require(ledger.index() >= floor.index && ledger.epoch() >= floor.epoch, "never stale",
           "entry {} (epoch {}) was shown after entry {} (epoch {})", ledger.index(), ledger.epoch(),
           floor.index, floor.epoch);
   index_ = std::max(index_, ledger.index());
   check_manifest(ledger);
   for (Token token : std::span(told_).first(floor.outcomes)) {
-    const Attempt* attempt = ledger.find(token);
+    const protocol::Attempt* attempt = ledger.find(token);
     require(attempt && !attempt->open(), "stable outcomes", "run {} has lost its outcome",
             attempts_.at(token).run);
   }
   for (const auto& [token, record] : attempts_) {
-    const Attempt* attempt = ledger.find(token);
+    const protocol::Attempt* attempt = ledger.find(token);
     if (attempt && !attempt->open()) settle(token, attempt->epoch);
   }
   check_durable(ledger.epoch());
 }
 
-void Checker::check_manifest(const LedgerState& ledger) {
+void Checker::check_manifest(const protocol::LedgerState& ledger) {
   for (Epoch epoch = 1; epoch <= ledger.epoch(); ++epoch) {
     if (epoch == epochs_.size()) epochs_.push_back(ledger.at(epoch));
     require(ledger.appended(epoch, epochs_[epoch].proposal), "one manifest", "epoch {} has changed",
@@ -156,13 +156,14 @@ std::vector<RunId> Checker::manifest() const {
   return runs;
 }
 
-MapQuestion Checker::question(ShardId shard) const {
-  MapQuestion question{.planes = {Plane::kEstimate, Plane::kLower, Plane::kUpper},
-                       .first_cell = cluster_.layout.first_cell(shard),
-                       .end_cell = cluster_.layout.first_cell(shard + 1),
-                       .stride = 3};
+estimator::MapQuestion Checker::question(ShardId shard) const {
+  estimator::MapQuestion question{
+      .planes = {estimator::Plane::kEstimate, estimator::Plane::kLower, estimator::Plane::kUpper},
+      .first_cell = cluster_.layout.first_cell(shard),
+      .end_cell = cluster_.layout.first_cell(shard + 1),
+      .stride = 3};
   for (double percentile : cluster_.layout.estimator.percentiles) {
-    question.statistics.push_back({Statistic::Kind::kPercentile, percentile});
+    question.statistics.push_back({estimator::Statistic::Kind::kPercentile, percentile});
   }
   return question;
 }
@@ -170,7 +171,7 @@ MapQuestion Checker::question(ShardId shard) const {
 const Bytes& Checker::expected(Epoch epoch, ShardId shard, SlabIndex slab) {
   Bytes& answer = expected_[{epoch, shard, slab}];
   if (answer.empty()) {
-    const Layout& layout = cluster_.layout;
+    const study::Layout& layout = cluster_.layout;
     const auto tokens = std::span(manifest_).first(epochs_.at(epoch).runs);
     answer = layout.value_bytes_of(slab) == sizeof(float)
                  ? reference_answer<float>(layout, tokens, slab, question(shard))
@@ -217,13 +218,14 @@ std::string Checker::untidiness() const {
   const Autopsy disks(cluster_);
   if (!disks.fully_replicated()) return "a copy is missing";
   if (disks.ledger().head().index < index_) return "no disk has all of the ledger";
-  const Layout& layout = cluster_.layout;
-  const LedgerState& ledger = disks.ledger().appended();
+  const study::Layout& layout = cluster_.layout;
+  const protocol::LedgerState& ledger = disks.ledger().appended();
   const auto runs = static_cast<uint32_t>(manifest_.size());
   uint64_t state = 0;
   for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
-    const Precision precision = layout.fields[layout.field_of(slab)].precision;
-    state += make_estimator(layout.estimator, precision)->state_bytes(layout.slab(0, slab), runs);
+    const estimator::Precision precision = layout.fields[layout.field_of(slab)].precision;
+    state += estimator::make_estimator(layout.estimator, precision)
+                 ->state_bytes(layout.slab(0, slab), runs);
   }
   // A checkpoint, the log that makes the next one due, and one file that straddles the two.
   const double allowance = (cluster_.shape.checkpoint_log_ratio + 3) * double(state + 1024);
@@ -231,7 +233,7 @@ std::string Checker::untidiness() const {
     if (!rank.node().running()) continue;
     if (!disks.ledger_file_sound(rank.name())) return rank.name() + " lacks part of the ledger";
     auto files = rank.disk().image();
-    files.erase(LedgerFile::kName);
+    files.erase(rank::LedgerFile::kName);
     uint64_t bytes = 0;
     for (const auto& [name, contents] : files) bytes += contents.size();
     const uint32_t held = ledger.loads().contains(rank.name()) ? ledger.loads().at(rank.name()) : 0;

@@ -40,9 +40,9 @@ class Checker {
   Floor floor() const { return {index_, acknowledged_, told_.size()}; }
   // The last entry that a leader has shown to anyone, or has told a rank that it published.
   uint64_t published() const { return std::max(index_, published_); }
-  void shown(const LedgerState& ledger, const Floor& floor);
+  void shown(const protocol::LedgerState& ledger, const Floor& floor);
   // The one question that readers ask of a shard.
-  MapQuestion question(ShardId shard) const;
+  estimator::MapQuestion question(ShardId shard) const;
   void answered(const wire::Read& read, ByteView answer);
 
   // The rank's disk has lost something. It stands in for a copy until forgive_repaired_disks()
@@ -69,7 +69,7 @@ class Checker {
   void overhear(const Node& from, ByteView head);
   void check_report(const Node& from, const wire::Report& report);
   void check_durable(Epoch epoch);
-  void check_manifest(const LedgerState& ledger);
+  void check_manifest(const protocol::LedgerState& ledger);
   void settle(Token token, Epoch fate);
   const Bytes& expected(Epoch epoch, ShardId shard, SlabIndex slab);
 
@@ -77,7 +77,7 @@ class Checker {
   std::map<Token, AttemptRecord> attempts_;
   std::vector<Token> told_;  // those with a fate, in the order in which it was first seen
   std::vector<Token> manifest_;
-  std::vector<EpochRecord> epochs_{1};
+  std::vector<protocol::EpochRecord> epochs_{1};
   uint64_t index_ = 0;
   uint64_t published_ = 0;
   Epoch acknowledged_ = 0;

@@ -19,15 +19,15 @@ void RankMachine::start() {
     disk_.reopen();
     if (before_recovery) std::exchange(before_recovery, nullptr)();
     try {
-      return start_rank(*node_, *node_, disk_, cluster_.contacts,
-                        {.card = {name_, node_->address(), host_, dir()},
-                         .study_id = kStudyId,
-                         .layout = cluster_.layout,
-                         .staging_bytes = cluster_.shape.staging_bytes(),
-                         .record_bytes = cluster_.shape.record_bytes,
-                         .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
-                         .descriptor_limit = cluster_.shape.rank_descriptors,
-                         .on_exit = [this](const std::string& failure) { stop(failure); }});
+      return rank::start_rank(*node_, *node_, disk_, cluster_.contacts,
+                              {.card = {name_, node_->address(), host_, dir()},
+                               .study_id = kStudyId,
+                               .layout = cluster_.layout,
+                               .staging_bytes = cluster_.shape.staging_bytes(),
+                               .record_bytes = cluster_.shape.record_bytes,
+                               .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
+                               .descriptor_limit = cluster_.shape.rank_descriptors,
+                               .on_exit = [this](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {
       stop(error.what());
       return nullptr;
@@ -77,7 +77,7 @@ CoordinatorMachine::CoordinatorMachine(Cluster& cluster, std::string name)
 void CoordinatorMachine::start() {
   const Shape& shape = cluster_.shape;
   node_.start([&] {
-    auto coordinator = start_coordinator(
+    auto coordinator = coordinator::start_coordinator(
         node_, node_, *store_, cluster_.high_water_mark,
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
          .layout = cluster_.layout,
@@ -92,7 +92,7 @@ void CoordinatorMachine::start() {
   });
 }
 
-void CoordinatorMachine::call(std::function<void(Coordinator&)> task) {
+void CoordinatorMachine::call(std::function<void(coordinator::Coordinator&)> task) {
   node_.after({}, [this, task = std::move(task)] { task(*coordinator_); });
 }
 

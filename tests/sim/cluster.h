@@ -64,16 +64,18 @@ class CoordinatorMachine {
   void start();
   Node& node() const { return node_; }
   // Runs `task` on the coordinator's loop: late if it is paused, and never if it is dead.
-  void call(std::function<void(Coordinator&)> task);
+  void call(std::function<void(coordinator::Coordinator&)> task);
   // Nothing much, unless it is running.
-  Health health() const { return node_.running() ? coordinator_->health() : Health{}; }
+  coordinator::Health health() const {
+    return node_.running() ? coordinator_->health() : coordinator::Health{};
+  }
 
  private:
   Cluster& cluster_;
   std::string name_;
   Node& node_;
   std::unique_ptr<MetaStore> store_;
-  Coordinator* coordinator_ = nullptr;
+  coordinator::Coordinator* coordinator_ = nullptr;
 };
 
 class Cluster {
@@ -88,7 +90,7 @@ class Cluster {
   CoordinatorMachine* leader();
 
   const Shape shape;
-  const Layout layout;
+  const study::Layout layout;
   World world;
   Fabric fabric{world};
   Etcd etcd{world};

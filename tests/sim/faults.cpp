@@ -249,7 +249,7 @@ void Nemesis::join_rank() {
 void Nemesis::drain_rank() {
   const RankName name = any_rank().name();
   drained_.insert(name);
-  study_.viewer.submit({Drain{name}}, [](const auto&, auto&) {});
+  study_.viewer.submit({protocol::Drain{name}}, [](const auto&, auto&) {});
   if (world_.chance(0.5)) for_a_while([this] { join_rank(); });
 }
 

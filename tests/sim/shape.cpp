@@ -2,13 +2,14 @@
 
 namespace quorra::simulated {
 
-Layout Shape::layout() const {
-  Layout layout{.cells = shards * kTileCells - 3,
-                .steps = steps,
-                .fields = {{"depth", Precision::kFloat32}, {"speed", Precision::kFloat64}},
-                .estimator = {estimator, {5, 50, 95}, runs, seed},
-                .shard_cells = kTileCells,
-                .home_ranks = ranks};
+study::Layout Shape::layout() const {
+  study::Layout layout{.cells = shards * estimator::kTileCells - 3,
+                       .steps = steps,
+                       .fields = {{"depth", estimator::Precision::kFloat32},
+                                  {"speed", estimator::Precision::kFloat64}},
+                       .estimator = {estimator, {5, 50, 95}, runs, seed},
+                       .shard_cells = estimator::kTileCells,
+                       .home_ranks = ranks};
   layout.fields.resize(fields);
   return layout;
 }

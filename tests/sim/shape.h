@@ -18,7 +18,7 @@ struct Shape {
   uint32_t shards = 6;
   uint32_t steps = 3;
   uint32_t fields = 1;  // the second is in float64
-  EstimatorKind estimator = EstimatorKind::kBracketed;
+  estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
   uint32_t staged_runs = 8;         // each rank's budget, in runs of its share at the start
   uint64_t record_bytes = 1 << 30;  // each rank's budget
   double checkpoint_log_ratio = 0.5;
@@ -29,7 +29,7 @@ struct Shape {
   size_t rank_descriptors = SIZE_MAX;
   size_t coordinator_descriptors = SIZE_MAX;
 
-  Layout layout() const;
+  study::Layout layout() const;
   uint64_t staging_bytes() const;
 };
 

@@ -72,21 +72,22 @@ Snapshot SimulatedStudy::query() {
   throw Violation("progress", "no maps: " + complaint());
 }
 
-void SimulatedStudy::submit(const std::vector<Operation>& operations,
-                            const std::function<void(const LedgerState&)>& reader) {
+void SimulatedStudy::submit(const std::vector<protocol::Operation>& operations,
+                            const std::function<void(const protocol::LedgerState&)>& reader) {
   const auto done = std::make_shared<bool>();
   for (const Time deadline = world.now() + 60s; world.now() < deadline;) {
-    viewer.submit(operations, [done, reader](const LedgerState& ledger, Coordinator&) {
-      if (!std::exchange(*done, true) && reader) reader(ledger);
-    });
+    viewer.submit(operations,
+                  [done, reader](const protocol::LedgerState& ledger, coordinator::Coordinator&) {
+                    if (!std::exchange(*done, true) && reader) reader(ledger);
+                  });
     if (world.run_until([&] { return *done; }, 500ms)) return;
   }
   throw Violation("progress", "no leader: " + complaint());
 }
 
-RunState SimulatedStudy::state_of(RunId run) {
-  RunState state{};
-  submit({}, [&](const LedgerState& ledger) { state = ledger.state_of(run); });
+protocol::RunState SimulatedStudy::state_of(RunId run) {
+  protocol::RunState state{};
+  submit({}, [&](const protocol::LedgerState& ledger) { state = ledger.state_of(run); });
   return state;
 }
 

@@ -31,9 +31,9 @@ class SimulatedStudy : public Cluster {
   // The newest maps. It tries again until it has them.
   Snapshot query();
   // Repeats the operations until a leader has published them, and passes on what it then shows.
-  void submit(const std::vector<Operation>& operations,
-              const std::function<void(const LedgerState&)>& reader = nullptr);
-  RunState state_of(RunId run);
+  void submit(const std::vector<protocol::Operation>& operations,
+              const std::function<void(const protocol::LedgerState&)>& reader = nullptr);
+  protocol::RunState state_of(RunId run);
 
   void await(const std::string& what, const std::function<bool()>& condition,
              Duration timeout = 60s);

@@ -23,7 +23,7 @@ Shape random_shape(uint64_t seed) {
   shape.shards = dice.between(1, shape.ranks + 3);
   shape.steps = dice.between(1, 3);
   shape.fields = dice.between(1, 2);
-  shape.estimator = static_cast<EstimatorKind>(dice.below(3));
+  shape.estimator = static_cast<estimator::EstimatorKind>(dice.below(3));
   shape.staged_runs = dice.pick(staged_runs);
   shape.checkpoint_log_ratio = dice.pick(ratios);
   shape.witnessed = dice.chance(0.5);
@@ -60,11 +60,12 @@ Nemesis::Temper random_temper(SimulatedStudy& study) {
 void fail_one_node_for_good(SimulatedStudy& study) {
   const RunId run = study.shape.runs;
   size_t staying = 0;
-  study.submit({Settings{run + 1, run + 1, 1000}}, [&](const LedgerState& ledger) {
-    staying = std::ranges::count_if(study.ranks, [&](const RankMachine& rank) {
-      return rank.node().running() && !ledger.members().at(rank.name()).draining;
-    });
-  });
+  study.submit({protocol::Settings{run + 1, run + 1, 1000}},
+               [&](const protocol::LedgerState& ledger) {
+                 staying = std::ranges::count_if(study.ranks, [&](const RankMachine& rank) {
+                   return rank.node().running() && !ledger.members().at(rank.name()).draining;
+                 });
+               });
   CoordinatorMachine* leader = study.leader();
   const bool spare_leader = leader && study.shape.coordinators > 1;
   const bool spare_rank = study.shape.replicas > 1 && staying > study.shape.replicas;

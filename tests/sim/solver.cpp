@@ -5,7 +5,8 @@
 namespace quorra::simulated {
 namespace {
 
-Buffer values_of(const Layout& layout, Token token, SlabIndex slab, ShardRange block) {
+Buffer values_of(const study::Layout& layout, Token token, SlabIndex slab,
+                 study::ShardRange block) {
   Bytes bytes;
   Encoder encoder(bytes);
   for (uint64_t cell = layout.first_cell(block.first); cell < layout.first_cell(block.end);
@@ -29,19 +30,19 @@ Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
   options_.senders = std::min(options.senders, cluster.layout.shards());
   checker.started(token_, run);
   if (options.unbuffered) checker.excuse(token_);
-  link_.emplace(
-      node_, node_, cluster.contacts,
-      wire::Attach{{run, token_, options.claim, options.unbuffered}, options_.senders},
-      AttemptLink::Handlers{[this](const wire::Admitted& admitted) { begin(admitted.routes); },
-                            [this](const wire::Routes& routes) { senders_.front().follow(routes); },
-                            [this](const wire::Outcome& outcome) { end(outcome); }});
+  link_.emplace(node_, node_, cluster.contacts,
+                wire::Attach{{run, token_, options.claim, options.unbuffered}, options_.senders},
+                client::AttemptLink::Handlers{
+                    [this](const wire::Admitted& admitted) { begin(admitted.routes); },
+                    [this](const wire::Routes& routes) { senders_.front().follow(routes); },
+                    [this](const wire::Outcome& outcome) { end(outcome); }});
 }
 
 void Solver::begin(const wire::Routes& routes) {
   checker_.admitted(token_);
-  const Layout& layout = cluster_.layout;
+  const study::Layout& layout = cluster_.layout;
   for (uint32_t part = 0; part < options_.senders; ++part) {
-    Sender::Options options{token_, layout.block(part, options_.senders)};
+    client::Sender::Options options{token_, layout.block(part, options_.senders)};
     if (options_.unbuffered) options.keep_bytes = layout.run_bytes(options.block) / layout.slabs();
     senders_.emplace_back(node_, node_, cluster_.contacts, layout, routes, options);
   }
@@ -61,7 +62,7 @@ void Solver::schedule_step() {
 
 void Solver::send_step() {
   computing_ = false;
-  const Layout& layout = cluster_.layout;
+  const study::Layout& layout = cluster_.layout;
   for (uint32_t field = 0; field < layout.fields.size(); ++field) {
     const SlabIndex slab = layout.slab_index(field, steps_sent_);
     for (uint32_t part = 0; part < options_.senders; ++part) {

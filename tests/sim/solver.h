@@ -45,8 +45,8 @@ class Solver {
   Options options_;
   Node& node_;
   const Token token_;
-  std::optional<AttemptLink> link_;
-  std::deque<Sender> senders_;
+  std::optional<client::AttemptLink> link_;
+  std::deque<client::Sender> senders_;
   uint32_t steps_sent_ = 0;
   bool computing_ = false;
   std::optional<wire::Outcome> outcome_;

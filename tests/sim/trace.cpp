@@ -26,7 +26,7 @@ struct Printer {
   }
   void print(const std::string& value) { text += "'" + value + "' "; }
   void print(const wire::RankStats&) {}
-  void print(const NodeCard& card) { print(card.address); }
+  void print(const protocol::NodeCard& card) { print(card.address); }
   void print(const Tied auto& value) {
     enclose("()", [&] { std::apply([&](auto&... each) { (print(each), ...); }, value.tied()); });
   }

@@ -4,11 +4,11 @@
 
 namespace quorra::simulated {
 
-void Viewer::submit(const std::vector<Operation>& operations, LedgerReader reader) {
+void Viewer::submit(const std::vector<protocol::Operation>& operations, LedgerReader reader) {
   for (CoordinatorMachine& machine : cluster_.coordinators) {
-    machine.call([this, operations, reader](Coordinator& coordinator) {
+    machine.call([this, operations, reader](coordinator::Coordinator& coordinator) {
       const auto show = [this, reader, &coordinator,
-                         floor = checker_.floor()](const LedgerState* ledger) {
+                         floor = checker_.floor()](const protocol::LedgerState* ledger) {
         if (!ledger) return;
         checker_.shown(*ledger, floor);
         reader(*ledger, coordinator);
@@ -19,19 +19,20 @@ void Viewer::submit(const std::vector<Operation>& operations, LedgerReader reade
 }
 
 void Viewer::view(Duration pin, std::function<void(const View&)> done) {
-  submit({}, [pin, done](const LedgerState& ledger, Coordinator& coordinator) {
-    const auto manifest = ledger.manifest(ledger.epoch());
-    View view{
-        ledger.epoch(), ledger.at(ledger.epoch()).proposal, {manifest.begin(), manifest.end()}};
-    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
-      auto& addresses = view.holders.emplace_back();
-      for (const RankName& rank : ledger.holders(shard)) {
-        addresses.push_back(ledger.members().at(rank).card.address);
-      }
-    }
-    if (pin > 0s) coordinator.pin(view.epoch, pin);
-    done(view);
-  });
+  submit(
+      {}, [pin, done](const protocol::LedgerState& ledger, coordinator::Coordinator& coordinator) {
+        const auto manifest = ledger.manifest(ledger.epoch());
+        View view{
+            ledger.epoch(), ledger.at(ledger.epoch()).proposal, {manifest.begin(), manifest.end()}};
+        for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+          auto& addresses = view.holders.emplace_back();
+          for (const RankName& rank : ledger.holders(shard)) {
+            addresses.push_back(ledger.members().at(rank).card.address);
+          }
+        }
+        if (pin > 0s) coordinator.pin(view.epoch, pin);
+        done(view);
+      });
 }
 
 void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address& holder,
@@ -48,7 +49,7 @@ void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address
     channels_.erase(read.id);
   };
   const auto close = [this, id = read.id](const std::string&) { channels_.erase(id); };
-  channels_.try_emplace(read.id, node_.connect(holder), Channel::Handlers{receive, close})
+  channels_.try_emplace(read.id, node_.connect(holder), protocol::Channel::Handlers{receive, close})
       .first->second.send(read);
 }
 

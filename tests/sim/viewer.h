@@ -16,14 +16,14 @@ struct View {
 // Reads the ledger and the maps as the query service does, and shows the checker all that it gets.
 class Viewer {
  public:
-  using LedgerReader = std::function<void(const LedgerState&, Coordinator&)>;
+  using LedgerReader = std::function<void(const protocol::LedgerState&, coordinator::Coordinator&)>;
 
   Viewer(Cluster& cluster, Checker& checker)
       : cluster_(cluster), checker_(checker), node_(cluster.add_node("viewer")) {}
 
   // Asks every coordinator, even one that is paused or deposed. `reader` is called for each that
   // answers, which may be none.
-  void submit(const std::vector<Operation>& operations, LedgerReader reader);
+  void submit(const std::vector<protocol::Operation>& operations, LedgerReader reader);
   void view(Duration pin, std::function<void(const View&)> done);
   // All steps of one field. If the holder stays silent, `done` is never called.
   void read(const View& view, ShardId shard, uint32_t field, const Address& holder,
@@ -34,7 +34,7 @@ class Viewer {
   Checker& checker_;
   Node& node_;
   uint64_t reads_ = 0;
-  std::map<uint64_t, Channel> channels_;
+  std::map<uint64_t, protocol::Channel> channels_;
 };
 
 }  // namespace quorra::simulated

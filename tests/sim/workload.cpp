@@ -5,8 +5,8 @@ namespace quorra::simulated {
 Workload::Workload(SimulatedStudy& study, Options options)
     : study_(study), options_(options), ticker_(study.add_node("launcher"), 400ms, [this] {
         if (complete_) return;
-        study_.viewer.submit({},
-                             [this](const LedgerState& ledger, Coordinator&) { follow(ledger); });
+        study_.viewer.submit({}, [this](const protocol::LedgerState& ledger,
+                                        coordinator::Coordinator&) { follow(ledger); });
         if (!study_.world.chance(0.4)) return;
         study_.viewer.view(study_.world.around(2s), [this](const View& view) { browse(view); });
       }) {}
@@ -19,24 +19,25 @@ std::vector<Solver*> Workload::running_solvers() {
   return running;
 }
 
-void Workload::follow(const LedgerState& ledger) {
+void Workload::follow(const protocol::LedgerState& ledger) {
   complete_ = complete_ || ledger.manifest(ledger.epoch()).size() == study_.shape.runs;
   size_t active = running_solvers().size();
-  std::vector<Operation> operations;
+  std::vector<protocol::Operation> operations;
   for (RunId run = 0; run < study_.shape.runs; ++run) {
     const Solver* solver = latest_.contains(run) ? latest_.at(run) : nullptr;
     if (solver && solver->node().running()) continue;
     const auto attempt = static_cast<uint32_t>(ledger.attempts_at(run).size());
-    const RunState state = ledger.state_of(run);
-    if (state == RunState::kRunning && options_.claims) {
+    const protocol::RunState state = ledger.state_of(run);
+    if (state == protocol::RunState::kRunning && options_.claims) {
       if (solver && solver->claim() >= attempt) {
-        operations.push_back(Fence{run, attempt, "its process ended"});
+        operations.push_back(protocol::Fence{run, attempt, "its process ended"});
       } else {
         launch(run, attempt);
         ++active;
       }
-    } else if (state == RunState::kWaiting && active++ < options_.concurrency) {
-      options_.claims ? operations.push_back(Claim{run, attempt + 1, "sim"}) : launch(run, 0);
+    } else if (state == protocol::RunState::kWaiting && active++ < options_.concurrency) {
+      options_.claims ? operations.push_back(protocol::Claim{run, attempt + 1, "sim"})
+                      : launch(run, 0);
     }
   }
   if (!operations.empty()) study_.viewer.submit(operations, [](const auto&, auto&) {});

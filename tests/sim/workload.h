@@ -21,7 +21,7 @@ class Workload {
   std::vector<Solver*> running_solvers();
 
  private:
-  void follow(const LedgerState& ledger);
+  void follow(const protocol::LedgerState& ledger);
   void launch(RunId run, uint32_t claim);
   void browse(const View& view);
 

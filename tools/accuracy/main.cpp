@@ -20,14 +20,16 @@ constexpr uint32_t kChunkCells = 32;
 // The estimators that are not the default see one chunk in so many.
 constexpr uint32_t kOthersStride = 8;
 
-using Answers = std::array<Reading<float>, kPercentiles.size()>;
-using Summaries = std::map<std::pair<Order, std::string>, AccuracySummary>;
+using Answers = std::array<estimator::Reading<float>, kPercentiles.size()>;
+using Summaries = std::map<std::pair<Order, std::string>, estimator::AccuracySummary>;
 
 // The distance from the level to [share below, share at or below], allowing the estimate one step
 // of float32 either way.
 double tie_aware_error(std::span<const float> sorted, double percentile, float estimate) {
-  const auto first = std::ranges::lower_bound(sorted, to_value<float>(to_key(estimate) - 1));
-  const auto end = std::ranges::upper_bound(sorted, to_value<float>(to_key(estimate) + 1));
+  const auto first =
+      std::ranges::lower_bound(sorted, estimator::to_value<float>(estimator::to_key(estimate) - 1));
+  const auto end =
+      std::ranges::upper_bound(sorted, estimator::to_value<float>(estimator::to_key(estimate) + 1));
   const double runs = sorted.size(), level = percentile / 100;
   return std::max(
       {0.0, (first - sorted.begin()) / runs - level, level - (end - sorted.begin()) / runs});
@@ -42,18 +44,18 @@ struct Truth {
     std::iota(ascending.begin(), ascending.end(), 0);
     std::ranges::stable_sort(ascending, {}, [&](uint32_t run) { return drawn[run]; });
     for (const uint32_t run : ascending)
-      sent.push_back(drawn[run]), narrowed.push_back(narrow(drawn[run]));
+      sent.push_back(drawn[run]), narrowed.push_back(estimator::narrow(drawn[run]));
   }
 
-  AccuracySummary judge(const Answers& answers) const {
-    AccuracySummary summary{.series = 1};
+  estimator::AccuracySummary judge(const Answers& answers) const {
+    estimator::AccuracySummary summary{.series = 1};
     for (size_t i = 0; i < answers.size(); ++i) {
       const auto [estimate, lower, upper, bound] = answers[i];
-      PercentileAccuracy& one =
-          summary.percentiles.emplace_back(PercentileAccuracy{kPercentiles[i]});
+      estimator::PercentileAccuracy& one =
+          summary.percentiles.emplace_back(estimator::PercentileAccuracy{kPercentiles[i]});
       one.bound.add(bound);
       one.measured.add(tie_aware_error(narrowed, one.percentile, estimate));
-      const double exact = exact_quantile(sent, one.percentile);
+      const double exact = estimator::exact_quantile(sent, one.percentile);
       summary.broken_intervals +=
           exact < lower || exact > upper || one.measured.worst > bound + 1e-12;
     }
@@ -64,15 +66,15 @@ struct Truth {
 Answers without_guarantee(const Estimates& estimates) {
   Answers answers;
   std::ranges::transform(estimates, answers.begin(), [](double estimate) {
-    return Reading<float>{float(estimate), -INFINITY, INFINITY, 1};
+    return estimator::Reading<float>{float(estimate), -INFINITY, INFINITY, 1};
   });
   return answers;
 }
 
 // Through the same calls as a rank. `series` is [cell][run].
-std::vector<Answers> ask(const Estimator& estimator, uint32_t first_cell,
+std::vector<Answers> ask(const estimator::Estimator& estimator, uint32_t first_cell,
                          const std::vector<std::vector<float>>& series) {
-  const Slab slab{first_cell, uint32_t(series.size()), 0};
+  const estimator::Slab slab{first_cell, uint32_t(series.size()), 0};
   const uint32_t runs = series[0].size();
   std::vector<float> table(runs * series.size());
   std::vector<const std::byte*> rows(runs);
@@ -85,17 +87,17 @@ std::vector<Answers> ask(const Estimator& estimator, uint32_t first_cell,
   Bytes codes, maps;
   estimator.fold(slab, 0, {}, rows, state.writable(), codes);
 
-  using enum Plane;
-  MapQuestion question{.planes = {kEstimate, kLower, kUpper, kRankErrorBound},
-                       .end_cell = UINT64_MAX};
+  using enum estimator::Plane;
+  estimator::MapQuestion question{.planes = {kEstimate, kLower, kUpper, kRankErrorBound},
+                                  .end_cell = UINT64_MAX};
   for (const double p : kPercentiles)
-    question.statistics.push_back({Statistic::Kind::kPercentile, p});
+    question.statistics.push_back({estimator::Statistic::Kind::kPercentile, p});
   estimator.answer(slab, runs, state.view(), question, maps);
   std::vector<Answers> answers(slab.cells);
   for (size_t i = 0; i < maps.size() / sizeof(float); ++i) {
     const size_t map = i / slab.cells;
-    std::memcpy(&answers[i % slab.cells][map / kPlanes][map % kPlanes], &maps[i * sizeof(float)],
-                sizeof(float));
+    std::memcpy(&answers[i % slab.cells][map / estimator::kPlanes][map % estimator::kPlanes],
+                &maps[i * sizeof(float)], sizeof(float));
   }
   return answers;
 }
@@ -103,9 +105,10 @@ std::vector<Answers> ask(const Estimator& estimator, uint32_t first_cell,
 class Trial {
  public:
   Trial(uint32_t runs, uint64_t seed) : seed_(seed), classic_(runs) {
-    using enum EstimatorKind;
-    for (const EstimatorKind kind : {kBracketed, kBracketedWide, kCompact}) {
-      estimators_[kind] = make_estimator({.kind = kind, .planned_runs = runs}, Precision::kFloat32);
+    using enum estimator::EstimatorKind;
+    for (const estimator::EstimatorKind kind : {kBracketed, kBracketedWide, kCompact}) {
+      estimators_[kind] = estimator::make_estimator({.kind = kind, .planned_runs = runs},
+                                                    estimator::Precision::kFloat32);
     }
   }
 
@@ -137,16 +140,16 @@ class Trial {
       std::vector<std::vector<float>> series(drawn.size());
       for (size_t cell = 0; cell < drawn.size(); ++cell) {
         const Series sent = reorder(drawn[cell], truths[cell].ascending, order, cell % 2, random);
-        std::ranges::transform(sent, std::back_inserter(series[cell]), narrow);
+        std::ranges::transform(sent, std::back_inserter(series[cell]), estimator::narrow);
         out[{order, "melissa"}].merge(
             truths[cell].judge(without_guarantee(classic_.melissa(series[cell]))));
         out[{order, "tuned-classic"}].merge(
             truths[cell].judge(without_guarantee(classic_.tuned(series[cell]))));
       }
       for (const auto& [kind, estimator] : estimators_) {
-        if (kind != EstimatorKind::kBracketed && !with_others) continue;
+        if (kind != estimator::EstimatorKind::kBracketed && !with_others) continue;
         for (size_t cell = 0; const Answers& answers : ask(*estimator, first_cell, series)) {
-          out[{order, name_of(kind)}].merge(truths[cell++].judge(answers));
+          out[{order, estimator::name_of(kind)}].merge(truths[cell++].judge(answers));
         }
       }
     }
@@ -154,7 +157,7 @@ class Trial {
 
   uint64_t seed_;
   Classic classic_;
-  std::map<EstimatorKind, std::unique_ptr<const Estimator>> estimators_;
+  std::map<estimator::EstimatorKind, std::unique_ptr<const estimator::Estimator>> estimators_;
 };
 
 void print(const Source& source, const Summaries& summaries) {
@@ -164,7 +167,7 @@ void print(const Source& source, const Summaries& summaries) {
                           {"estimator", key.second},
                           {"cells", summary.series},
                           {"broken", summary.broken_intervals}};
-    for (const PercentileAccuracy& one : summary.percentiles) {
+    for (const estimator::PercentileAccuracy& one : summary.percentiles) {
       row["mean_error"].push_back(one.measured.mean());
       row["max_error"].push_back(one.measured.worst);
       row["mean_bound"].push_back(one.bound.mean());

@@ -38,9 +38,11 @@ class Trial {
  public:
   explicit Trial(const Options& options)
       : options_(options),
-        precision_(options.float64 ? Precision::kFloat64 : Precision::kFloat32),
-        estimator_(make_estimator(
-            {.kind = EstimatorKind(options.kind), .planned_runs = options.runs}, precision_)),
+        precision_(options.float64 ? estimator::Precision::kFloat64
+                                   : estimator::Precision::kFloat32),
+        estimator_(estimator::make_estimator(
+            {.kind = estimator::EstimatorKind(options.kind), .planned_runs = options.runs},
+            precision_)),
         ensemble_{
             .family = synthetic::Family(std::ranges::find(synthetic::kFamilyNames, options.family) -
                                         synthetic::kFamilyNames.begin()),
@@ -50,13 +52,15 @@ class Trial {
     for (uint32_t i = 0; i < options.slabs; ++i) {
       const uint64_t first = (options.mesh_cells - options.slab_cells) * i / options.slabs;
       Part& part = parts_.emplace_back();
-      part.slab = {first / kTileCells * kTileCells, options.slab_cells, i * 7 % options.steps};
+      part.slab = {first / estimator::kTileCells * estimator::kTileCells, options.slab_cells,
+                   i * 7 % options.steps};
       for (Buffer& state : part.states) {
         state = Buffer::allocate(estimator_->state_bytes(part.slab, options.runs));
         std::ranges::fill(state.writable(), std::byte{0});
       }
       for (uint32_t run = 0; run < options.batch; ++run) {
-        part.values.push_back(Buffer::allocate(options.slab_cells * value_bytes(precision_)));
+        part.values.push_back(
+            Buffer::allocate(options.slab_cells * estimator::value_bytes(precision_)));
       }
     }
   }
@@ -92,7 +96,7 @@ class Trial {
 
  private:
   struct Part {
-    Slab slab;
+    estimator::Slab slab;
     std::array<Buffer, 3> states;  // current, folded and replayed
     std::vector<Buffer> values;
     Bytes codes;
@@ -109,8 +113,9 @@ class Trial {
     for (uint32_t run = 0; run < runs; ++run) {
       ensemble_.generate(done_ + run, 0, part.slab.step, ids, sent.data());
       std::byte* out = part.values[run].data();
-      options_.float64 ? void(std::ranges::copy(sent, reinterpret_cast<double*>(out)))
-                       : void(std::ranges::transform(sent, reinterpret_cast<float*>(out), narrow));
+      options_.float64
+          ? void(std::ranges::copy(sent, reinterpret_cast<double*>(out)))
+          : void(std::ranges::transform(sent, reinterpret_cast<float*>(out), estimator::narrow));
     }
   }
 
@@ -123,9 +128,10 @@ class Trial {
   }
 
   void read_maps() const {
-    MapQuestion question{.planes = {Plane::kEstimate}, .end_cell = options_.mesh_cells};
-    for (const double percentile : EstimatorSpec().percentiles) {
-      question.statistics.push_back({Statistic::Kind::kPercentile, percentile});
+    estimator::MapQuestion question{.planes = {estimator::Plane::kEstimate},
+                                    .end_cell = options_.mesh_cells};
+    for (const double percentile : estimator::EstimatorSpec().percentiles) {
+      question.statistics.push_back({estimator::Statistic::Kind::kPercentile, percentile});
     }
     Bytes maps;
     for (const Part& part : parts_) {
@@ -135,8 +141,8 @@ class Trial {
   }
 
   Options options_;
-  Precision precision_;
-  std::unique_ptr<const Estimator> estimator_;
+  estimator::Precision precision_;
+  std::unique_ptr<const estimator::Estimator> estimator_;
   synthetic::Ensemble ensemble_;
   std::vector<Part> parts_;
   uint32_t done_ = 0;

@@ -6,9 +6,9 @@
 #include "platform/os/files.h"
 #include "study/directory/contacts.h"
 
-namespace quorra {
+namespace quorra::api {
 
-ApiAccess api_access(const StudyDirectory& directory) {
+ApiAccess api_access(const study::StudyDirectory& directory) {
   const std::string authority =
       issue_certificate(directory.credentials(), http::kTlsPurpose, {}).authority;
   const std::filesystem::path file = directory.path() / "authority.pem";
@@ -19,8 +19,8 @@ ApiAccess api_access(const StudyDirectory& directory) {
   } catch (const UserError&) {
     // The disk is full or read-only. That must not stop us, who do not need the file.
   }
-  return {[path = directory.path()] { return FileContacts(path).urls(); }, directory.secret(),
-          authority};
+  return {[path = directory.path()] { return study::FileContacts(path).urls(); },
+          directory.secret(), authority};
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -10,7 +10,7 @@
 #include "platform/http/message.h"
 #include "platform/http/text.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 using namespace std::chrono_literals;
@@ -148,4 +148,4 @@ void ApiClient::find_leader() {
   if (!answered) throw ApiError(0, trouble);
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -10,7 +10,7 @@
 
 #include "platform/curl/transfer.h"
 
-namespace quorra {
+namespace quorra::api {
 
 // How to reach one study's coordinators.
 struct ApiAccess {
@@ -75,4 +75,4 @@ class ApiClient {
   bool leads_ = false;
 };
 
-}  // namespace quorra
+}  // namespace quorra::api

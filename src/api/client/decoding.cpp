@@ -10,7 +10,7 @@
 #include "platform/base/errors.h"
 #include "platform/http/text.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 using nlohmann::json;
@@ -238,4 +238,4 @@ std::string read_error(std::string_view body) try {
   return "";
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -9,7 +9,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra {
+namespace quorra::api {
 
 // The body of a 200 to `target`, such as "/v1/runs?state=failed". Throws CorruptData.
 nlohmann::json read_answer(std::string_view target, std::string_view body);
@@ -21,4 +21,4 @@ ByteView read_map(ByteView body, const nlohmann::json& expected);
 // The message in the body of an error; empty if it has none.
 std::string read_error(std::string_view body);
 
-}  // namespace quorra
+}  // namespace quorra::api

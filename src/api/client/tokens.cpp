@@ -6,7 +6,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 std::string derive(std::string_view secret, const std::string& purpose) {
@@ -35,4 +35,4 @@ bool same_token(std::string_view given, std::string_view expected) {
          CRYPTO_memcmp(given.data(), expected.data(), given.size()) == 0;
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

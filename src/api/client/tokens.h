@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-namespace quorra {
+namespace quorra::api {
 
 // May only read.
 std::string viewer_token(std::string_view secret);
@@ -18,4 +18,4 @@ std::string page_link(std::string_view url, std::string_view secret);
 // Takes the same time wherever the two differ.
 bool same_token(std::string_view given, std::string_view expected);
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -16,7 +16,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 namespace fs = std::filesystem;
@@ -66,14 +66,15 @@ class Draft {
   const Descriptor file_;
 };
 
-std::vector<FieldSpec> choose_fields(const Study& study, const std::vector<std::string>& names) {
+std::vector<study::FieldSpec> choose_fields(const study::Study& study,
+                                            const std::vector<std::string>& names) {
   for (const std::string& name : names) {
-    if (std::ranges::count(study.fields, name, &FieldSpec::name) == 0) {
+    if (std::ranges::count(study.fields, name, &study::FieldSpec::name) == 0) {
       throw UserError(fmt::format("the study has no field '{}', so nothing was exported.", name));
     }
   }
-  std::vector<FieldSpec> fields = study.fields;
-  std::erase_if(fields, [&](const FieldSpec& field) {
+  std::vector<study::FieldSpec> fields = study.fields;
+  std::erase_if(fields, [&](const study::FieldSpec& field) {
     return !names.empty() && std::ranges::count(names, field.name) == 0;
   });
   return fields;
@@ -96,16 +97,16 @@ std::vector<std::string> statistics_of(const Contents& contents) {
 }
 
 // Where the statistics of this kind begin, in that list.
-size_t first_of(Statistic::Kind kind, const Contents& contents) {
-  return kind == Statistic::Kind::kPercentile
+size_t first_of(estimator::Statistic::Kind kind, const Contents& contents) {
+  return kind == estimator::Statistic::Kind::kPercentile
              ? 0
              : contents.percentiles.size() + static_cast<size_t>(kind) - 1;
 }
 
-std::optional<Mesh> load_mesh(const StudyDirectory& directory, const Study& study,
-                              bool needed) try {
+std::optional<study::Mesh> load_mesh(const study::StudyDirectory& directory,
+                                     const study::Study& study, bool needed) try {
   if (!study.mesh || study.mesh->is_grid()) return std::nullopt;
-  return read_mesh(directory.mesh_file(*study.mesh), study.cells);
+  return study::read_mesh(directory.mesh_file(*study.mesh), study.cells);
 } catch (const UserError& error) {
   if (needed) throw;
   fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
@@ -113,20 +114,20 @@ std::optional<Mesh> load_mesh(const StudyDirectory& directory, const Study& stud
   return std::nullopt;
 }
 
-ParameterTable parameters_of(const std::vector<RunId>& runs, const Study& study,
-                             uint32_t planned_runs) {
+study::ParameterTable parameters_of(const std::vector<RunId>& runs, const study::Study& study,
+                                    uint32_t planned_runs) {
   const uint32_t count = runs.empty() ? 0 : std::ranges::max(runs) + 1;
-  const ParameterTable all = draw_parameters(study.design, planned_runs, count);
-  ParameterTable table = {all.names};
+  const study::ParameterTable all = study::draw_parameters(study.design, planned_runs, count);
+  study::ParameterTable table = {all.names};
   for (const RunId run : runs) table.rows.push_back(all.rows[run]);
   return table;
 }
 
 uint64_t map_bytes(const Contents& contents) {
   uint64_t bytes = 0;
-  for (const FieldSpec& field : contents.fields) {
+  for (const study::FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      bytes += value_bytes(field.precision) * contents.count(variable.kind);
+      bytes += estimator::value_bytes(field.precision) * contents.count(variable.kind);
     }
   }
   return bytes * contents.study.cells * contents.study.steps;
@@ -141,11 +142,11 @@ void check_room(const fs::path& file, uint64_t bytes) {
 
 // Blocks follow shards, because a rank rebuilds an epoch that has passed one shard at a time.
 std::vector<Block> plan_blocks(const Contents& contents, size_t shard_cells) {
-  const Study& study = contents.study;
+  const study::Study& study = contents.study;
   std::vector<Block> blocks;
-  for (const FieldSpec& field : contents.fields) {
+  for (const study::FieldSpec& field : contents.fields) {
     const size_t layers = statistics_of(contents).size() * kPlanes;
-    const size_t series = kBlockBytes / (layers * value_bytes(field.precision));
+    const size_t series = kBlockBytes / (layers * estimator::value_bytes(field.precision));
     const size_t shards = std::max<size_t>(1, series / (shard_cells * study.steps));
     const size_t cells = std::min(series, shards * shard_cells);
     const size_t steps = series / cells;
@@ -221,14 +222,15 @@ class Transfer {
                      {"epoch", contents_.epoch},
                      {"runs", contents_.manifest.size()},
                      {"statistics", statistics},
-                     {"dtype", name_of(block.field.precision)},
+                     {"dtype", estimator::name_of(block.field.precision)},
                      {"shape", {statistics.size(), kPlanes, block.steps, block.cells}}});
   } catch (const CorruptData& fault) {
     throw ApiError::bad_answer("/v1/maps", fault.what());
   }
 
   void store(const Block& block, ByteView values) {
-    const size_t layer_bytes = block.steps * block.cells * value_bytes(block.field.precision);
+    const size_t layer_bytes =
+        block.steps * block.cells * estimator::value_bytes(block.field.precision);
     for (const Variable& variable : kVariables) {
       for (size_t i = 0; i < contents_.count(variable.kind); ++i) {
         const size_t statistic = first_of(variable.kind, contents_) + i;
@@ -248,7 +250,7 @@ class Transfer {
 };
 
 // Of all that decides what a full export holds, apart from the epoch.
-std::string digest_of_sources(const StudyDirectory& directory, const Study& study,
+std::string digest_of_sources(const study::StudyDirectory& directory, const study::Study& study,
                               const Standing& standing) {
   const bool has_file = study.mesh && !study.mesh->is_grid();
   const std::string mesh = has_file ? read_file(directory.mesh_file(*study.mesh)).value_or("") : "";
@@ -260,7 +262,7 @@ std::string digest_of_sources(const StudyDirectory& directory, const Study& stud
   return fmt::format("{:016x}", checksum(sources));
 }
 
-Exported write_files(const StudyDirectory& directory, const Study& study,
+Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options, bool as_xdmf) {
   Contents contents = {.study = study,
                        .fields = choose_fields(study, options.fields),
@@ -270,7 +272,7 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
                        .mesh = load_mesh(directory, study, as_xdmf)};
   check_room(options.file, map_bytes(contents));
   const ApiAccess access = api_access(directory);
-  const Layout& layout = directory.layout();
+  const study::Layout& layout = directory.layout();
   const nlohmann::json snapshot = ApiClient(access, kTimeout).get("/v1/snapshot");
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
@@ -302,7 +304,7 @@ Exported write_files(const StudyDirectory& directory, const Study& study,
 
 }  // namespace
 
-Exported export_maps(const StudyDirectory& directory, const Study& study,
+Exported export_maps(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options) try {
   const fs::path type = options.file.extension();
   if (type != ".nc" && type != ".xmf" && type != ".xdmf") {
@@ -321,11 +323,11 @@ Exported export_maps(const StudyDirectory& directory, const Study& study,
                   options.file.string(), error.what()));
 }
 
-std::string bookmark_in_maps_file(const StudyDirectory& directory, const Study& study,
+std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
                                   const Standing& standing) {
   disable_hdf5_locks();
   calm_hdf5();
   return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, standing));
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -6,7 +6,7 @@
 
 #include "study/directory/directory.h"
 
-namespace quorra {
+namespace quorra::api {
 
 struct ExportOptions {
   // NetCDF-4 if it ends in .nc. XDMF, with an .h5 file beside it, if it ends in .xmf or .xdmf.
@@ -27,11 +27,11 @@ struct Exported {
 
 // Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file
 // behind, and any old one as it was.
-Exported export_maps(const StudyDirectory& directory, const Study& study,
+Exported export_maps(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options);
 
 // Where `quorra run` leaves the maps.
-inline std::filesystem::path maps_file(const StudyDirectory& directory) {
+inline std::filesystem::path maps_file(const study::StudyDirectory& directory) {
   return directory.path() / "maps.nc";
 }
 
@@ -43,7 +43,7 @@ struct Standing {
 };
 // The point of the ledger at which maps_file() was exported. Empty unless it has every field and
 // percentile, and was made from this very standing, study file, table and mesh.
-std::string bookmark_in_maps_file(const StudyDirectory& directory, const Study& study,
+std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
                                   const Standing& standing);
 
-}  // namespace quorra
+}  // namespace quorra::api

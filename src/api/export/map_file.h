@@ -12,68 +12,73 @@
 #include "study/sampling/table.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::api {
 
 // One kind of map that a file holds for each field: one map, or one for each value on an axis.
 struct Variable {
   const char* suffix;
-  Statistic::Kind kind;
-  Plane plane;
+  estimator::Statistic::Kind kind;
+  estimator::Plane plane;
   const char* meaning;  // with {} for the field's name
 
   // The name of that axis, or null.
   const char* axis() const {
-    return kind == Statistic::Kind::kPercentile   ? "percentile"
-           : kind == Statistic::Kind::kExceedance ? "threshold"
-                                                  : nullptr;
+    return kind == estimator::Statistic::Kind::kPercentile   ? "percentile"
+           : kind == estimator::Statistic::Kind::kExceedance ? "threshold"
+                                                             : nullptr;
   }
-  std::string units(const FieldSpec& field) const {
-    return plane == Plane::kRankErrorBound || kind == Statistic::Kind::kExceedance ? "1"
-                                                                                   : field.units;
+  std::string units(const study::FieldSpec& field) const {
+    return plane == estimator::Plane::kRankErrorBound ||
+                   kind == estimator::Statistic::Kind::kExceedance
+               ? "1"
+               : field.units;
   }
 };
 
 constexpr Variable kVariables[] = {
-    {"", Statistic::Kind::kPercentile, Plane::kEstimate, "percentile of {} over the runs"},
-    {"_lower", Statistic::Kind::kPercentile, Plane::kLower,
+    {"", estimator::Statistic::Kind::kPercentile, estimator::Plane::kEstimate,
+     "percentile of {} over the runs"},
+    {"_lower", estimator::Statistic::Kind::kPercentile, estimator::Plane::kLower,
      "lower bound on the exact percentile of {}"},
-    {"_upper", Statistic::Kind::kPercentile, Plane::kUpper,
+    {"_upper", estimator::Statistic::Kind::kPercentile, estimator::Plane::kUpper,
      "upper bound on the exact percentile of {}"},
-    {"_rank_error", Statistic::Kind::kPercentile, Plane::kRankErrorBound,
+    {"_rank_error", estimator::Statistic::Kind::kPercentile, estimator::Plane::kRankErrorBound,
      "bound on the rank error of the percentile of {}, as a fraction of the runs"},
-    {"_min", Statistic::Kind::kMinimum, Plane::kEstimate, "minimum of {} over the runs"},
-    {"_max", Statistic::Kind::kMaximum, Plane::kEstimate, "maximum of {} over the runs"},
-    {"_exceedance", Statistic::Kind::kExceedance, Plane::kEstimate,
+    {"_min", estimator::Statistic::Kind::kMinimum, estimator::Plane::kEstimate,
+     "minimum of {} over the runs"},
+    {"_max", estimator::Statistic::Kind::kMaximum, estimator::Plane::kEstimate,
+     "maximum of {} over the runs"},
+    {"_exceedance", estimator::Statistic::Kind::kExceedance, estimator::Plane::kEstimate,
      "share of the runs in which {} is above the threshold"},
-    {"_exceedance_lower", Statistic::Kind::kExceedance, Plane::kLower,
+    {"_exceedance_lower", estimator::Statistic::Kind::kExceedance, estimator::Plane::kLower,
      "lower bound on the exceedance of {}"},
-    {"_exceedance_upper", Statistic::Kind::kExceedance, Plane::kUpper,
+    {"_exceedance_upper", estimator::Statistic::Kind::kExceedance, estimator::Plane::kUpper,
      "upper bound on the exceedance of {}"},
 };
 
 // All that goes into a file, apart from the maps.
 struct Contents {
-  const Study& study;
-  std::vector<FieldSpec> fields;
+  const study::Study& study;
+  std::vector<study::FieldSpec> fields;
   std::vector<double> percentiles;
   std::vector<double> thresholds;
   Epoch epoch = 0;
   std::vector<RunId> manifest;
-  ParameterTable parameters;  // with a row for each run in the manifest, in its order
+  study::ParameterTable parameters;  // with a row for each run in the manifest, in its order
   uint32_t planned_runs = 0;
   std::vector<RunId> failed;
-  ParameterTable failed_parameters;  // likewise
-  std::optional<Mesh> mesh;
+  study::ParameterTable failed_parameters;  // likewise
+  std::optional<study::Mesh> mesh;
   // These are empty unless the file has all of the study's fields and percentiles.
   std::string study_id;
   std::string made_from;  // a digest of all but the epoch
   std::string bookmark;
 
   // How many maps of this kind a field has at each step.
-  size_t count(Statistic::Kind kind) const {
-    return kind == Statistic::Kind::kPercentile   ? percentiles.size()
-           : kind == Statistic::Kind::kExceedance ? thresholds.size()
-                                                  : 1;
+  size_t count(estimator::Statistic::Kind kind) const {
+    return kind == estimator::Statistic::Kind::kPercentile   ? percentiles.size()
+           : kind == estimator::Statistic::Kind::kExceedance ? thresholds.size()
+                                                             : 1;
   }
 };
 
@@ -88,7 +93,7 @@ inline std::string failure_warning(const Contents& contents) {
 
 // Some steps of some cells of one field.
 struct Block {
-  FieldSpec field;
+  study::FieldSpec field;
   size_t first_step = 0;
   size_t steps = 0;
   size_t first_cell = 0;
@@ -114,4 +119,4 @@ std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);
 std::string xdmf_text(const Contents& contents, const std::string& arrays_file);
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -6,7 +6,7 @@
 
 #include "api/export/map_file.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 constexpr size_t kCoordinatesAtOnce = 1 << 20;
@@ -34,7 +34,7 @@ class NetcdfFile final : public MapFile {
     put_runs("", "run id, in commit order", "run", contents.manifest, contents.parameters);
     put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
              contents.failed, contents.failed_parameters);
-    for (const FieldSpec& field : contents.fields) define_maps(field, contents);
+    for (const study::FieldSpec& field : contents.fields) define_maps(field, contents);
   }
 
   void write(const Block& block, const Variable& variable, size_t index,
@@ -82,7 +82,7 @@ class NetcdfFile final : public MapFile {
   }
 
   void put_identity(const Contents& contents) {
-    const Study& study = contents.study;
+    const study::Study& study = contents.study;
     const long long epoch = contents.epoch, planned_runs = contents.planned_runs;
     put_text(NC_GLOBAL, "Conventions", "CF-1.9");
     put_text(NC_GLOBAL, "title", study.name);
@@ -90,9 +90,9 @@ class NetcdfFile final : public MapFile {
     put_text(NC_GLOBAL, "study_id", contents.study_id);
     put_text(NC_GLOBAL, "made_from", contents.made_from);
     put_text(NC_GLOBAL, "bookmark", contents.bookmark);
-    put_text(NC_GLOBAL, "estimator", name_of(study.estimator.kind));
+    put_text(NC_GLOBAL, "estimator", estimator::name_of(study.estimator.kind));
     put_text(NC_GLOBAL, "comment",
-             study.estimator.kind == EstimatorKind::kCompact
+             study.estimator.kind == estimator::EstimatorKind::kCompact
                  ? "The compact estimator has no guarantee: its bounds are only the extremes."
                  : "The exact percentile p of n runs, their ceil(p n / 100)-th smallest value, is "
                    "guaranteed to lie between the lower and upper bounds.");
@@ -107,7 +107,7 @@ class NetcdfFile final : public MapFile {
   }
 
   void put_axes(const Contents& contents) {
-    const Study& study = contents.study;
+    const study::Study& study = contents.study;
     const auto index = [](size_t i) { return i; };
     const size_t percentiles = contents.percentiles.size();
     fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
@@ -126,7 +126,7 @@ class NetcdfFile final : public MapFile {
   }
 
   void put_positions(const Contents& contents) {
-    const std::optional<MeshSpec>& spec = contents.study.mesh;
+    const std::optional<study::MeshSpec>& spec = contents.study.mesh;
     const size_t axes = contents.mesh ? 3 : spec ? spec->shape.size() : 0;
     for (size_t axis = 0; axis < axes; ++axis) {
       const std::string name = fmt::format("cell_{}", "xyz"[axis]);
@@ -140,7 +140,7 @@ class NetcdfFile final : public MapFile {
   }
 
   void put_runs(const std::string& prefix, const char* meaning, const char* noun,
-                const std::vector<RunId>& ids, const ParameterTable& table) {
+                const std::vector<RunId>& ids, const study::ParameterTable& table) {
     const size_t runs = ids.size();
     fill(define_axis(prefix + "run", runs, NC_INT64, meaning), runs,
          [&](size_t i) { return ids[i]; });
@@ -159,8 +159,8 @@ class NetcdfFile final : public MapFile {
     }
   }
 
-  void define_maps(const FieldSpec& field, const Contents& contents) {
-    const nc_type type = field.precision == Precision::kFloat64 ? NC_DOUBLE : NC_FLOAT;
+  void define_maps(const study::FieldSpec& field, const Contents& contents) {
+    const nc_type type = field.precision == estimator::Precision::kFloat64 ? NC_DOUBLE : NC_FLOAT;
     for (const Variable& variable : kVariables) {
       if (contents.count(variable.kind) == 0) continue;
       std::vector<std::string> dimensions = {"step", "cell"};
@@ -204,4 +204,4 @@ std::string netcdf_bookmark(const std::filesystem::path& path, const std::string
   return bookmark;
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -9,7 +9,7 @@
 
 #include "api/export/map_file.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 // An HDF5 object, open for as long as this lives.
@@ -33,19 +33,19 @@ class Handle {
 };
 
 // Such as depth_p95_lower, or depth_2.5_exceedance.
-std::string map_name(const Contents& contents, const FieldSpec& field, const Variable& variable,
-                     size_t index) {
+std::string map_name(const Contents& contents, const study::FieldSpec& field,
+                     const Variable& variable, size_t index) {
   if (!variable.axis()) return field.name + variable.suffix;
-  if (variable.kind == Statistic::Kind::kExceedance) {
+  if (variable.kind == estimator::Statistic::Kind::kExceedance) {
     return fmt::format("{}_{}{}", field.name, contents.thresholds[index], variable.suffix);
   }
   return fmt::format("{}_p{}{}", field.name, contents.percentiles[index], variable.suffix);
 }
 
-void for_each_map(
-    const Contents& contents,
-    const std::function<void(const std::string&, const FieldSpec&, const Variable&)>& visit) {
-  for (const FieldSpec& field : contents.fields) {
+void for_each_map(const Contents& contents,
+                  const std::function<void(const std::string&, const study::FieldSpec&,
+                                           const Variable&)>& visit) {
+  for (const study::FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
       for (size_t i = 0; i < contents.count(variable.kind); ++i) {
         visit(map_name(contents, field, variable, i), field, variable);
@@ -56,7 +56,7 @@ void for_each_map(
 
 // Always three axes, z first. A flat grid is one cell thick, and a study with no mesh is a row.
 struct Grid {
-  explicit Grid(const Study& study) {
+  explicit Grid(const study::Study& study) {
     cells[2] = study.cells;
     if (!study.mesh || !study.mesh->is_grid()) return;
     spacing.fill(std::ranges::min(study.mesh->spacing));
@@ -79,23 +79,25 @@ std::vector<hsize_t> map_shape(const Contents& contents) {
 }
 
 // XDMF's "Mixed" topology.
-std::vector<int64_t> topology_of(const Mesh& mesh) {
-  static const std::map<CellType, int> kXdmfTypes = {
-      {kVertex, 1},      {kLine, 2},    {kPolygon, 3}, {kTriangle, 4},   {kQuad, 5},
-      {kTetrahedron, 6}, {kPyramid, 7}, {kWedge, 8},   {kHexahedron, 9}, {kPolyhedron, 16}};
+std::vector<int64_t> topology_of(const study::Mesh& mesh) {
+  static const std::map<study::CellType, int> kXdmfTypes = {
+      {study::kVertex, 1},     {study::kLine, 2},  {study::kPolygon, 3},
+      {study::kTriangle, 4},   {study::kQuad, 5},  {study::kTetrahedron, 6},
+      {study::kPyramid, 7},    {study::kWedge, 8}, {study::kHexahedron, 9},
+      {study::kPolyhedron, 16}};
   std::vector<int64_t> topology;
   for (size_t id = 0; id < mesh.types.size(); ++id) {
-    const CellType type = mesh.types[id];
+    const study::CellType type = mesh.types[id];
     topology.push_back(kXdmfTypes.at(type));
-    if (type == kVertex || type == kLine || type == kPolygon)
+    if (type == study::kVertex || type == study::kLine || type == study::kPolygon)
       topology.push_back(mesh.cell(id).size());
     topology.insert(topology.end(), mesh.cell(id).begin(), mesh.cell(id).end());
   }
   return topology;
 }
 
-hid_t type_of(const FieldSpec& field) {
-  return field.precision == Precision::kFloat64 ? H5T_NATIVE_DOUBLE : H5T_NATIVE_FLOAT;
+hid_t type_of(const study::FieldSpec& field) {
+  return field.precision == estimator::Precision::kFloat64 ? H5T_NATIVE_DOUBLE : H5T_NATIVE_FLOAT;
 }
 
 // Adds consecutive cells to the selection in a space of any shape, as a few boxes.
@@ -133,11 +135,12 @@ class XdmfArrays final : public MapFile {
       put("mesh/topology", H5T_NATIVE_INT64, {topology.size()}, topology.data());
       put("mesh/points", H5T_NATIVE_DOUBLE, {mesh->points.size() / 3, 3}, mesh->points.data());
     }
-    for_each_map(contents, [&](const std::string& name, const FieldSpec& field, const Variable&) {
-      for (uint32_t step = 0; step < contents.study.steps; ++step) {
-        put(fmt::format("maps/{}/{}", name, step), type_of(field), shape_, nullptr);
-      }
-    });
+    for_each_map(contents,
+                 [&](const std::string& name, const study::FieldSpec& field, const Variable&) {
+                   for (uint32_t step = 0; step < contents.study.steps; ++step) {
+                     put(fmt::format("maps/{}/{}", name, step), type_of(field), shape_, nullptr);
+                   }
+                 });
   }
 
   void write(const Block& block, const Variable& variable, size_t index,
@@ -151,7 +154,7 @@ class XdmfArrays final : public MapFile {
       const std::string path = fmt::format("maps/{}/{}", name, block.first_step + i);
       Handle dataset = H5Dopen2(file_, path.c_str(), H5P_DEFAULT);
       Handle::check(H5Dwrite(dataset, type_of(block.field), in_memory, in_file, H5P_DEFAULT,
-                             values + i * cells * value_bytes(block.field.precision)));
+                             values + i * cells * estimator::value_bytes(block.field.precision)));
       Handle::check(H5Dclose(dataset.release()));
     }
   }
@@ -169,7 +172,7 @@ class XdmfArrays final : public MapFile {
   }
 
   void put_runs(const std::string& prefix, const std::vector<RunId>& ids,
-                const ParameterTable& table) {
+                const study::ParameterTable& table) {
     put(prefix + "run", H5T_NATIVE_UINT32, {ids.size()}, ids.data());
     const Handle text_type = H5Tcopy(H5T_C_S1);
     Handle::check(H5Tset_size(text_type, H5T_VARIABLE));
@@ -212,7 +215,7 @@ void add_array(pugi::xml_node parent, const std::string& source, const std::vect
       source);
 }
 
-void add_mesh(pugi::xml_node grid, const Mesh& mesh, const std::string& file) {
+void add_mesh(pugi::xml_node grid, const study::Mesh& mesh, const std::string& file) {
   add_array(
       add(grid, "Topology",
           {{"TopologyType", "Mixed"}, {"NumberOfElements", std::to_string(mesh.types.size())}}),
@@ -242,7 +245,7 @@ std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
 }
 
 std::string xdmf_text(const Contents& contents, const std::string& arrays_file) {
-  const Study& study = contents.study;
+  const study::Study& study = contents.study;
   pugi::xml_document document;
   const pugi::xml_node domain = add(add(document, "Xdmf", {{"Version", "3.0"}}), "Domain", {});
   const auto inform = [&](const char* name, const auto& value) {
@@ -261,18 +264,18 @@ std::string xdmf_text(const Contents& contents, const std::string& arrays_file) 
   contents.mesh ? add_mesh(bare, *contents.mesh, arrays_file) : add_grid(bare, Grid(study));
   for (uint32_t step = 0; step < study.steps; ++step) {
     const pugi::xml_node grid = series.append_copy(bare);
-    add(grid, "Time", {{"Value", fmt::to_string(study.time.value_or(TimeSpec()).at(step))}});
-    for_each_map(
-        contents, [&](const std::string& name, const FieldSpec& field, const Variable& variable) {
-          const pugi::xml_node map = add(grid, "Attribute", {{"Name", name}, {"Center", "Cell"}});
-          add_array(map, fmt::format("{}:/maps/{}/{}", arrays_file, name, step),
-                    map_shape(contents), "Float", value_bytes(field.precision));
-          add(map, "Information", {{"Name", "units"}, {"Value", variable.units(field)}});
-        });
+    add(grid, "Time", {{"Value", fmt::to_string(study.time.value_or(study::TimeSpec()).at(step))}});
+    for_each_map(contents, [&](const std::string& name, const study::FieldSpec& field,
+                               const Variable& variable) {
+      const pugi::xml_node map = add(grid, "Attribute", {{"Name", name}, {"Center", "Cell"}});
+      add_array(map, fmt::format("{}:/maps/{}/{}", arrays_file, name, step), map_shape(contents),
+                "Float", estimator::value_bytes(field.precision));
+      add(map, "Information", {{"Name", "units"}, {"Value", variable.units(field)}});
+    });
   }
   std::ostringstream text;
   document.save(text, " ");
   return text.str();
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

@@ -3,12 +3,12 @@
 #include "api/service/routes.h"
 #include "estimator/accuracy.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr uint64_t kSeriesInPart = 1 << 18;
 
-Json summary_json(const AccuracySummary& summary) {
+Json summary_json(const estimator::AccuracySummary& summary) {
   Json percentiles = Json::array();
   for (const auto& [percentile, bound, measured, at_resolution] : summary.percentiles) {
     // Where every series is counted apart, 0 would read as a perfect bound.
@@ -29,14 +29,16 @@ Json summary_json(const AccuracySummary& summary) {
           {"percentiles", percentiles}};
 }
 
-void add_warnings(const std::string& field, const AccuracySummary& summary, Json& warnings) {
+void add_warnings(const std::string& field, const estimator::AccuracySummary& summary,
+                  Json& warnings) {
   if (!summary.guaranteed) {
     warnings.push_back(fmt::format(
         "{} uses the compact estimator, which has no guarantee: its bounds are only the extremes.",
         field));
   }
   uint64_t at_resolution = 0;
-  for (const PercentileAccuracy& one : summary.percentiles) at_resolution += one.at_resolution;
+  for (const estimator::PercentileAccuracy& one : summary.percentiles)
+    at_resolution += one.at_resolution;
   if (at_resolution > 0) {
     warnings.push_back(fmt::format(
         "{} of the {} percentiles of {} examined are at float32's resolution. Each is known to "
@@ -75,14 +77,14 @@ class AccuracyQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     report_ = snapshot.describe(false);
     std::vector<wire::Read> parts;
-    const uint64_t series = layout_.shard_cells / stride_ + kTileCells;
+    const uint64_t series = layout_.shard_cells / stride_ + estimator::kTileCells;
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
       for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
         const uint32_t step = slab % layout_.steps;
         if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {
           fields_.push_back(layout_.field_of(slab));
-          const AccuracyQuestion question = {stride_,
-                                             snapshot.rounded_fields.contains(fields_.back())};
+          const estimator::AccuracyQuestion question = {
+              stride_, snapshot.rounded_fields.contains(fields_.back())};
           parts.push_back({.shard = shard, .field = fields_.back(), .question = question});
         }
         parts.back().steps.push_back(step);
@@ -92,7 +94,7 @@ class AccuracyQuery final : public Query {
   }
 
   void take(size_t part, size_t, ByteView answer) override {
-    summaries_[fields_[part]].merge(decode<AccuracySummary>(answer));
+    summaries_[fields_[part]].merge(decode<estimator::AccuracySummary>(answer));
   }
 
   Buffer finish() override {
@@ -106,9 +108,9 @@ class AccuracyQuery final : public Query {
   }
 
  private:
-  const Layout& layout_;
+  const study::Layout& layout_;
   const uint32_t stride_;
-  std::vector<AccuracySummary> summaries_;
+  std::vector<estimator::AccuracySummary> summaries_;
   std::vector<uint32_t> fields_;  // of each part
   Json report_;
 };
@@ -119,4 +121,4 @@ std::unique_ptr<Query> accuracy_query(const Catalogue& catalogue, const Call& ca
   return std::make_unique<AccuracyQuery>(catalogue, call);
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

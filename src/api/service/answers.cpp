@@ -2,7 +2,7 @@
 
 #include <set>
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr size_t kMostGathering = 64;  // which bounds the Reads that one rank has to hold
@@ -120,4 +120,4 @@ void Answers::tick() {
   for (const Waiting& waiting : std::exchange(waiting_, {})) waiting.ask_again();
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

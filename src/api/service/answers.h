@@ -4,7 +4,7 @@
 
 #include "api/service/query.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 // Gathers each answer once, however many ask for it, and keeps it for those who ask soon after.
 // Answers that are being gathered, kept or sent share one budget of memory.
@@ -75,4 +75,4 @@ class Answers {
   Ticker ticker_;
 };
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr size_t kDigits = 16;
@@ -21,14 +21,14 @@ uint64_t index_in(const std::string& bookmark) {
 
 }  // namespace
 
-std::string bookmark_of(const Head& head) {
+std::string bookmark_of(const protocol::Head& head) {
   return fmt::format("{:016x}{:016x}", head.index, head.hash);
 }
 
-void check_not_behind(const Call& call, const Coordinator& leader) {
+void check_not_behind(const Call& call, const coordinator::Coordinator& leader) {
   bool behind = !leader.published_head(call.number(kStandbysParameter, UINT64_MAX).value_or(0));
   if (const std::optional<std::string> bookmark = call.text(kBookmarkParameter)) {
-    const std::optional<Head> head = leader.published_head(index_in(*bookmark));
+    const std::optional<protocol::Head> head = leader.published_head(index_in(*bookmark));
     behind |= !head || bookmark_of(*head) != *bookmark;
   }
   if (!behind) return;
@@ -38,4 +38,4 @@ void check_not_behind(const Call& call, const Coordinator& leader) {
                     "or stop the study, and accept the older with `quorra restore`.");
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

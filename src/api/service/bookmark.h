@@ -6,16 +6,16 @@
 
 #include "api/service/call.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 // The client's, and that of a standby which passes its request on.
 constexpr char kBookmarkParameter[] = "bookmark";
 constexpr char kStandbysParameter[] = "standby_index";
 
 // The index and the hash, in 16 hexadecimal digits each, so that a later one sorts later.
-std::string bookmark_of(const Head& head);
+std::string bookmark_of(const protocol::Head& head);
 
 // Throws a 503 if the leader's published ledger lacks an entry that the call has seen.
-void check_not_behind(const Call& call, const Coordinator& leader);
+void check_not_behind(const Call& call, const coordinator::Coordinator& leader);
 
-}  // namespace quorra::query
+}  // namespace quorra::api

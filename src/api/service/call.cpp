@@ -6,7 +6,7 @@
 #include <charconv>
 #include <cmath>
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 template <class Number>
@@ -87,4 +87,4 @@ uint32_t whole_member(const Json& object, const std::string& name, uint32_t leas
                                      value.is_null() ? "missing" : value.dump(), least));
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -7,7 +7,7 @@
 #include "platform/base/errors.h"
 #include "platform/http/message.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 using Json = nlohmann::json;
 
@@ -34,8 +34,8 @@ class Call {
 
   const http::Request request;
   const Time arrived = std::chrono::steady_clock::now();
-  std::string argument;  // the last part of a path like /v1/maps/FIELD
-  Health health;         // when the request arrived
+  std::string argument;        // the last part of a path like /v1/maps/FIELD
+  coordinator::Health health;  // when the request arrived
 
  private:
   http::Reply reply_;
@@ -50,4 +50,4 @@ size_t parse_choice(std::string_view text, std::string_view what,
 void check_members(const Json& object, const std::vector<std::string>& members);
 uint32_t whole_member(const Json& object, const std::string& name, uint32_t least = 0);
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -6,10 +6,10 @@
 #include "study/mesh/mesh.h"
 #include "study/sampling/design.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
-Json grid_json(const MeshSpec& grid) {
+Json grid_json(const study::MeshSpec& grid) {
   return {{"kind", "grid"},
           {"shape", grid.shape},
           {"origin", grid.origin},
@@ -17,7 +17,7 @@ Json grid_json(const MeshSpec& grid) {
           {"units", grid.units}};
 }
 
-Bytes frame_mesh(const Mesh& mesh, const std::string& units) {
+Bytes frame_mesh(const study::Mesh& mesh, const std::string& units) {
   Json header = {{"kind", "unstructured"}, {"units", units}, {"bounds", mesh.bounds()}};
   Bytes arrays;
   const auto add = [&](const char* name, const char* dtype, const auto& values) {
@@ -45,7 +45,7 @@ Bytes frame_mesh(const Mesh& mesh, const std::string& units) {
 
 uint32_t Catalogue::field_named(const std::string& name) const {
   std::vector<std::string> names;
-  for (const Field& field : layout.fields) names.push_back(field.name);
+  for (const study::Field& field : layout.fields) names.push_back(field.name);
   const auto found = std::ranges::find(names, name);
   if (found != names.end()) return found - names.begin();
   throw http::Error(404, fmt::format("the study has no field '{}'. Use one of: {}.", name,
@@ -58,30 +58,31 @@ Json Catalogue::describe() const {
                       {"cells", layout.cells},
                       {"steps", layout.steps},
                       {"percentiles", layout.estimator.percentiles},
-                      {"estimator", name_of(layout.estimator.kind)},
-                      {"guaranteed", layout.estimator.kind != EstimatorKind::kCompact},
+                      {"estimator", estimator::name_of(layout.estimator.kind)},
+                      {"guaranteed", layout.estimator.kind != estimator::EstimatorKind::kCompact},
                       {"gauges", layout.estimator.gauges},
                       {"parameters", parameters(0)->names},
                       {"time", nullptr},
                       {"mesh", nullptr}};
-  for (const FieldSpec& field : study.fields) {
-    description["fields"].push_back(
-        {{"name", field.name}, {"units", field.units}, {"precision", name_of(field.precision)}});
+  for (const study::FieldSpec& field : study.fields) {
+    description["fields"].push_back({{"name", field.name},
+                                     {"units", field.units},
+                                     {"precision", estimator::name_of(field.precision)}});
   }
   if (const auto& time = study.time) {
     description["time"] = {{"start", time->start}, {"step", time->step}, {"units", time->units}};
   }
-  const MeshSpec mesh = study.mesh.value_or(MeshSpec());
+  const study::MeshSpec mesh = study.mesh.value_or(study::MeshSpec());
   if (study.mesh) description["mesh"] = mesh.is_grid() ? "grid" : "unstructured";
   description.update({{"grid_shape", mesh.shape}, {"mesh_units", mesh.units}});
   return description;
 }
 
-std::shared_ptr<const ParameterTable> Catalogue::parameters(uint32_t runs) const {
+std::shared_ptr<const study::ParameterTable> Catalogue::parameters(uint32_t runs) const {
   const std::lock_guard lock(parameters_mutex_);
   if (!parameters_ || parameters_->rows.size() < runs) {
-    parameters_ = std::make_shared<ParameterTable>(
-        draw_parameters(study.design, layout.estimator.planned_runs, runs));
+    parameters_ = std::make_shared<study::ParameterTable>(
+        study::draw_parameters(study.design, layout.estimator.planned_runs, runs));
   }
   return parameters_;
 }
@@ -89,7 +90,7 @@ std::shared_ptr<const ParameterTable> Catalogue::parameters(uint32_t runs) const
 std::shared_ptr<const std::vector<RunId>> Catalogue::order(uint32_t runs) const {
   const std::lock_guard lock(order_mutex_);
   if (!order_ || order_->size() != runs) {
-    order_ = std::make_shared<std::vector<RunId>>(launch_order(layout.estimator.seed, runs));
+    order_ = std::make_shared<std::vector<RunId>>(study::launch_order(layout.estimator.seed, runs));
   }
   return order_;
 }
@@ -102,19 +103,19 @@ std::shared_ptr<const Buffer> Catalogue::mesh() const {
     mesh_ = std::make_shared<Buffer>(Buffer::copy_of(
         study.mesh->is_grid()
             ? http::frame_header(grid_json(*study.mesh))
-            : frame_mesh(read_mesh(study.mesh->file, layout.cells), study.mesh->units)));
+            : frame_mesh(study::read_mesh(study.mesh->file, layout.cells), study.mesh->units)));
   }
   return mesh_;
 }
 
-Json parameters_json(const ParameterTable& table, RunId run) {
+Json parameters_json(const study::ParameterTable& table, RunId run) {
   Json row = Json::object();
   for (size_t column = 0; column < table.names.size(); ++column) {
     const std::string& text = table.rows.at(run)[column];
-    const std::optional<double> number = parse_number(text);
+    const std::optional<double> number = study::parse_number(text);
     row[table.names[column]] = number ? Json(*number) : Json(text);
   }
   return row;
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -6,12 +6,12 @@
 #include "study/sampling/table.h"
 #include "study/study.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 // What the study's file says, in the forms that answers need. Thread-safe.
 class Catalogue {
  public:
-  Catalogue(Study study, Layout layout, std::string study_id = {})
+  Catalogue(study::Study study, study::Layout layout, std::string study_id = {})
       : study(std::move(study)), layout(std::move(layout)), study_id(std::move(study_id)) {}
 
   // Throws a 404 that lists the fields.
@@ -23,17 +23,17 @@ class Catalogue {
   // These may take a second when first called, so keep them off the loops.
   Json describe() const;
   // Has at least `runs` rows.
-  std::shared_ptr<const ParameterTable> parameters(uint32_t runs) const;
+  std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs) const;
   // The body of /v1/mesh.
   std::shared_ptr<const Buffer> mesh() const;
 
-  const Study study;
-  const Layout layout;
+  const study::Study study;
+  const study::Layout layout;
   const std::string study_id;
 
  private:
   mutable std::mutex parameters_mutex_;
-  mutable std::shared_ptr<const ParameterTable> parameters_;
+  mutable std::shared_ptr<const study::ParameterTable> parameters_;
   mutable std::mutex order_mutex_;
   mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;
@@ -41,6 +41,6 @@ class Catalogue {
 };
 
 // One run's row, as an object whose values are numbers wherever they can be.
-Json parameters_json(const ParameterTable& table, RunId run);
+Json parameters_json(const study::ParameterTable& table, RunId run);
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -3,7 +3,7 @@
 #include "api/service/routes.h"
 #include "estimator/accuracy.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 // Means over a few hundred series are steady enough to plot, and cheap enough to poll.
@@ -55,7 +55,7 @@ class ConvergenceQuery final : public Query {
       : layout_(catalogue.layout),
         field_(catalogue.field_named(call.argument)),
         period_(std::max(1u, layout_.estimator.planned_runs) *
-                value_bytes(layout_.fields[field_].precision)),
+                estimator::value_bytes(layout_.fields[field_].precision)),
         wanted_(std::clamp(kWantedValues * sizeof(float) / period_, kFewestSeries, kMostSeries)) {}
 
   size_t memory(const Snapshot& snapshot) const override {
@@ -82,15 +82,15 @@ class ConvergenceQuery final : public Query {
       parts.push_back({.shard = shard,
                        .field = field_,
                        .steps = {step},
-                       .question = KeptQuestion{first, first + width}});
+                       .question = estimator::KeptQuestion{first, first + width}});
     }
     kept_.resize(parts.size());
     return parts;
   }
 
   void take(size_t part, size_t, ByteView answer) override {
-    kept_[part] = decode<std::vector<KeptSeries>>(answer);
-    for (const KeptSeries& series : kept_[part]) {
+    kept_[part] = decode<std::vector<estimator::KeptSeries>>(answer);
+    for (const estimator::KeptSeries& series : kept_[part]) {
       if (series.values.size() != runs_) throw CorruptData("a kept series lacks runs");
     }
   }
@@ -103,7 +103,7 @@ class ConvergenceQuery final : public Query {
     change_.assign(percentiles.size(), std::vector<double>(lengths_.size()));
     uncertainty_ = change_;
     for (const auto& some : kept_) {
-      for (const KeptSeries& one : some) {
+      for (const estimator::KeptSeries& one : some) {
         if (runs_ > 0) add(one.values, 1.0 / series);
       }
     }
@@ -125,20 +125,21 @@ class ConvergenceQuery final : public Query {
       const std::span<const double> then = half.first(lengths_[point] / 2);
       for (size_t i = 0; i < change_.size(); ++i) {
         const double p = layout_.estimator.percentiles[i];
-        change_[i][point] += weight * std::abs(exact_quantile(now, p) - exact_quantile(then, p));
+        change_[i][point] += weight * std::abs(estimator::exact_quantile(now, p) -
+                                               estimator::exact_quantile(then, p));
         uncertainty_[i][point] += weight * uncertainty(now, p);
       }
     }
     const std::span<const double> all = whole.first(values.size());
-    spread_ += weight * (exact_quantile(all, 95) - exact_quantile(all, 5));
+    spread_ += weight * (estimator::exact_quantile(all, 95) - estimator::exact_quantile(all, 5));
   }
 
-  const Layout& layout_;
+  const study::Layout& layout_;
   const uint32_t field_;
   const uint64_t period_;  // about one cell in so many keeps its values
   const uint64_t wanted_;
   size_t runs_ = 0;
-  std::vector<std::vector<KeptSeries>> kept_;  // by part, so that sums have one order
+  std::vector<std::vector<estimator::KeptSeries>> kept_;  // by part, so that sums have one order
   std::vector<uint32_t> lengths_;
   std::vector<std::vector<double>> change_;  // [percentile][length]
   std::vector<std::vector<double>> uncertainty_;
@@ -152,4 +153,4 @@ std::unique_ptr<Query> convergence_query(const Catalogue& catalogue, const Call&
   return std::make_unique<ConvergenceQuery>(catalogue, call);
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

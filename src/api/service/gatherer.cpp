@@ -5,7 +5,7 @@
 #include <numeric>
 #include <set>
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 using Status = wire::Answer::Status;
@@ -107,7 +107,8 @@ Gatherer::Peer& Gatherer::peer_at(const Address& address) {
       receive(address, *answer, payload);
   };
   const auto on_closed = [this, address](const std::string& reason) { lose(address, reason); };
-  peer.channel.emplace(network_.connect(address), Channel::Handlers{on_message, on_closed});
+  peer.channel.emplace(network_.connect(address),
+                       protocol::Channel::Handlers{on_message, on_closed});
   peer.channel->send(wire::Alive{});  // asks for heartbeats
   return peer;
 }
@@ -210,4 +211,4 @@ void Gatherer::tick() {
   if (std::exchange(troubled_, false)) refresh_();
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

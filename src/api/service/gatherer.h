@@ -8,7 +8,7 @@
 #include "platform/http/message.h"
 #include "protocol/wire/channel.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 struct Placement {
   uint64_t version = 0;
@@ -67,7 +67,7 @@ class Gatherer {
     size_t part = 0;
   };
   struct Peer {
-    std::optional<Channel> channel;
+    std::optional<protocol::Channel> channel;
     std::map<uint64_t, Sent> sent;  // by Read id
     Time busy_since;                // or its last answer, if that is later
   };
@@ -96,4 +96,4 @@ class Gatherer {
   Ticker ticker_;
 };
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -5,7 +5,7 @@
 #include "estimator/accuracy.h"
 #include "platform/http/text.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr size_t kValuesInPart = 1 << 19;
@@ -51,7 +51,7 @@ class GaugeQuery final : public Query {
           targets_.emplace_back(gauge, step);
           parts.push_back({.shard = layout_.shard_of(cell),
                            .field = field_,
-                           .question = KeptQuestion{cell, cell + 1}});
+                           .question = estimator::KeptQuestion{cell, cell + 1}});
         }
         parts.back().steps.push_back(step);
       }
@@ -60,7 +60,7 @@ class GaugeQuery final : public Query {
   }
 
   void take(size_t part, size_t step_index, ByteView answer) override {
-    auto kept = decode<std::vector<KeptSeries>>(answer);
+    auto kept = decode<std::vector<estimator::KeptSeries>>(answer);
     if (kept.size() != 1 || kept[0].values.size() != runs_) throw CorruptData("a gauge lacks runs");
     const auto [gauge, first_step] = targets_[part];
     values_[gauge][first_step + step_index] = std::move(kept[0].values);
@@ -74,7 +74,8 @@ class GaugeQuery final : public Query {
       for (std::vector<double>& values : values_[gauge]) {
         std::ranges::sort(values);
         for (size_t i = 0; i < percentiles_.size(); ++i) {
-          one["quantiles"][i].push_back(runs_ > 0 ? exact_quantile(values, percentiles_[i]) : NAN);
+          one["quantiles"][i].push_back(
+              runs_ > 0 ? estimator::exact_quantile(values, percentiles_[i]) : NAN);
         }
       }
       answer_["gauges"].push_back(std::move(one));
@@ -85,7 +86,7 @@ class GaugeQuery final : public Query {
  private:
   using Series = std::vector<std::vector<double>>;  // [step][run]
 
-  const Layout& layout_;
+  const study::Layout& layout_;
   const uint32_t field_;
   std::vector<uint64_t> cells_;
   std::vector<double> percentiles_;
@@ -102,4 +103,4 @@ std::unique_ptr<Query> gauge_query(const Catalogue& catalogue, const Call& call)
   return std::make_unique<GaugeQuery>(catalogue, call);
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

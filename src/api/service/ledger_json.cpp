@@ -1,36 +1,37 @@
 #include "api/service/ledger_json.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
-Json settings_json(const Settings& settings) {
+Json settings_json(const protocol::Settings& settings) {
   return {{"run_count", settings.run_count},
           {"concurrency", settings.concurrency},
           {"max_attempts", settings.max_attempts},
           {"paused", settings.paused}};
 }
 
-Json attempt_json(const Attempt& attempt, const Health& health, uint32_t slabs) {
+Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& health,
+                  uint32_t slabs) {
   constexpr const char* kStates[] = {"claimed", "live", "committed", "fenced"};
   Json json = {{"run", attempt.run},
                {"attempt", attempt.number},
                {"state", kStates[static_cast<size_t>(attempt.state)]},
                {"owner", attempt.owner}};
-  if (attempt.state == Attempt::State::kLive) {
+  if (attempt.state == protocol::Attempt::State::kLive) {
     const auto sent = health.slabs_sent.find(attempt.run);
     json["progress"] = sent == health.slabs_sent.end() ? 0.0 : 1.0 * sent->second / slabs;
-  } else if (attempt.state == Attempt::State::kCommitted) {
+  } else if (attempt.state == protocol::Attempt::State::kCommitted) {
     json["epoch"] = attempt.epoch;
-  } else if (attempt.state == Attempt::State::kFenced) {
+  } else if (attempt.state == protocol::Attempt::State::kFenced) {
     json["reason"] = attempt.reason;
     json["counts"] = attempt.counts;
   }
   return json;
 }
 
-void RunTally::follow(const LedgerState& ledger) {
+void RunTally::follow(const protocol::LedgerState& ledger) {
   for (; cursor_ < ledger.ended().size(); ++cursor_) {
     const auto [run, number] = ledger.ended()[cursor_];
-    if (ledger.attempts_at(run)[number - 1].state == Attempt::State::kFenced) {
+    if (ledger.attempts_at(run)[number - 1].state == protocol::Attempt::State::kFenced) {
       troubled_.insert(run);
     } else {
       troubled_.erase(run);
@@ -39,20 +40,21 @@ void RunTally::follow(const LedgerState& ledger) {
   }
 }
 
-std::vector<RunId> RunTally::failed(const LedgerState& ledger) {
+std::vector<RunId> RunTally::failed(const protocol::LedgerState& ledger) {
   follow(ledger);
   std::vector<RunId> runs;
-  std::ranges::copy_if(troubled_, std::back_inserter(runs),
-                       [&](RunId run) { return ledger.state_of(run) == RunState::kFailed; });
+  std::ranges::copy_if(troubled_, std::back_inserter(runs), [&](RunId run) {
+    return ledger.state_of(run) == protocol::RunState::kFailed;
+  });
   return runs;
 }
 
-Json RunTally::count(const LedgerState& ledger, const Health& health) {
+Json RunTally::count(const protocol::LedgerState& ledger, const coordinator::Health& health) {
   follow(ledger);
   uint64_t failed = 0;
   uint64_t resubmitted = retries_of_committed_;
   for (const RunId run : troubled_) {
-    failed += ledger.state_of(run) == RunState::kFailed;
+    failed += ledger.state_of(run) == protocol::RunState::kFailed;
     resubmitted += ledger.attempts_at(run).size() - 1;
   }
   const uint64_t total = ledger.settings().run_count;
@@ -66,4 +68,4 @@ Json RunTally::count(const LedgerState& ledger, const Health& health) {
           {"sealed", health.sealed}};
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -3,28 +3,29 @@
 
 #include "api/service/call.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 inline const std::vector<std::string> kRunStates = {"waiting", "running", "committed", "failed"};
 
-Json settings_json(const Settings& settings);
+Json settings_json(const protocol::Settings& settings);
 // `health` and `slabs` give a live attempt's progress.
-Json attempt_json(const Attempt& attempt, const Health& health, uint32_t slabs);
+Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& health,
+                  uint32_t slabs);
 
 // Counts runs by state, in time that does not grow with those that succeed at once.
 class RunTally {
  public:
   // Each ledger must extend the last.
-  Json count(const LedgerState& ledger, const Health& health);
+  Json count(const protocol::LedgerState& ledger, const coordinator::Health& health);
   // Ascending.
-  std::vector<RunId> failed(const LedgerState& ledger);
+  std::vector<RunId> failed(const protocol::LedgerState& ledger);
 
  private:
-  void follow(const LedgerState& ledger);
+  void follow(const protocol::LedgerState& ledger);
 
   size_t cursor_ = 0;
   std::set<RunId> troubled_;  // not committed, and has lost an attempt
   uint64_t retries_of_committed_ = 0;
 };
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -2,7 +2,7 @@
 
 #include "api/service/route_context.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr size_t kMostUnsentBytes = 256 << 20;  // beyond which no further list is begun
@@ -62,8 +62,9 @@ void LongLists::answer_first() {
       });
   for_all->health = context_.health();
   writing_ = for_all;
-  context_.read(for_all,
-                [for_all, step = first.step](const LedgerState& ledger) { step(for_all, ledger); });
+  context_.read(for_all, [for_all, step = first.step](const protocol::LedgerState& ledger) {
+    step(for_all, ledger);
+  });
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

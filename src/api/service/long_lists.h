@@ -5,7 +5,7 @@
 
 #include "api/service/call.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 class RouteContext;
 
@@ -15,7 +15,7 @@ class RouteContext;
 class LongLists {
  public:
   // Must answer the call, with a `text`. The ledger is read after every such call has arrived.
-  using Step = std::function<void(const CallPtr&, const LedgerState&)>;
+  using Step = std::function<void(const CallPtr&, const protocol::LedgerState&)>;
 
   // `reclaim` is as for Answers.
   LongLists(RouteContext& context, Loop& loop, Task reclaim);
@@ -41,4 +41,4 @@ class LongLists {
   Deferred recheck_;
 };
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -4,7 +4,7 @@
 #include "api/service/selection.h"
 #include "platform/http/framing.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 // Small enough to spread a map over a rank's threads, and to let other viewers in between.
@@ -39,7 +39,7 @@ class MapQuery final : public Query {
   MapQuery(const Catalogue& catalogue, const Call& call)
       : layout_(catalogue.layout),
         field_(catalogue.field_named(call.argument)),
-        width_(value_bytes(layout_.fields[field_].precision)),
+        width_(estimator::value_bytes(layout_.fields[field_].precision)),
         selection_(parse_selection(catalogue, call)),
         with_manifest_(call.flag("manifest", true)),
         as_json_(
@@ -70,7 +70,7 @@ class MapQuery final : public Query {
     header_ = snapshot.describe(with_manifest_);
     header_.update(
         {{"field", layout_.fields[field_].name},
-         {"dtype", name_of(layout_.fields[field_].precision)},
+         {"dtype", estimator::name_of(layout_.fields[field_].precision)},
          {"statistics", selection_.statistic_names},
          {"planes", selection_.plane_names},
          {"steps", selection_.steps},
@@ -134,12 +134,12 @@ class MapQuery final : public Query {
 
   void plan_patch(const Patch& patch, bool rounded, std::vector<wire::Read>& parts) {
     const Range& row = patch.row;
-    const MapQuestion question = {selection_.statistics,
-                                  selection_.planes,
-                                  row.first,
-                                  row.at(row.count - 1) + 1,
-                                  static_cast<uint32_t>(row.stride),
-                                  rounded};
+    const estimator::MapQuestion question = {selection_.statistics,
+                                             selection_.planes,
+                                             row.first,
+                                             row.at(row.count - 1) + 1,
+                                             static_cast<uint32_t>(row.stride),
+                                             rounded};
     const size_t bytes = patch.cells() * cell_bytes();
     const size_t at_once = std::clamp<size_t>(kPartBytes / bytes, 1, kMostStepsInPart);
     for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
@@ -165,7 +165,7 @@ class MapQuery final : public Query {
     return list;
   }
 
-  const Layout& layout_;
+  const study::Layout& layout_;
   const uint32_t field_;
   const size_t width_;
   const Selection selection_;
@@ -183,4 +183,4 @@ std::unique_ptr<Query> map_query(const Catalogue& catalogue, const Call& call) {
   return std::make_unique<MapQuery>(catalogue, call);
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
-namespace quorra::query {
+namespace quorra::api {
 
 // By path, such as "/index.html".
 const std::map<std::string, std::string_view>& page_files();
 
-}  // namespace quorra::query
+}  // namespace quorra::api

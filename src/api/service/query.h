@@ -5,7 +5,7 @@
 #include "api/service/call.h"
 #include "api/service/gatherer.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 // One published epoch.
 struct Snapshot {
@@ -45,4 +45,4 @@ inline Buffer json_body(const Json& value) {
   return Buffer::copy_of(bytes_of(http::json_response(value).text));
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

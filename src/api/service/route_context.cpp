@@ -4,7 +4,7 @@
 
 #include "api/service/bookmark.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr size_t kAnswerBudget = 3 * kMostAnswerBytes;
@@ -20,16 +20,17 @@ std::string question_of(const http::Request& request) {
 
 }  // namespace
 
-std::string waiting_for(const Health& health) {
+std::string waiting_for(const coordinator::Health& health) {
   return health.waiting_for.empty() ? "a leader to confirm that it leads" : health.waiting_for;
 }
 
-http::Error unavailable(const Health& health) {
+http::Error unavailable(const coordinator::Health& health) {
   return {503, fmt::format("the study is waiting for {}.", waiting_for(health))};
 }
 
 RouteContext::RouteContext(const Catalogue& catalogue, const Credentials& credentials,
-                           Loop& coordinator_loop, Coordinator& coordinator, Task reclaim)
+                           Loop& coordinator_loop, coordinator::Coordinator& coordinator,
+                           Task reclaim)
     : catalogue(catalogue),
       timeline(credentials.study_id),
       long_lists(*this, coordinator_loop, reclaim),
@@ -46,8 +47,9 @@ RouteContext::~RouteContext() {
   loop_.finish_work();
 }
 
-Coordinator::Reader RouteContext::reader(const CallPtr& call, LedgerStep step, Task otherwise) {
-  return lifetime_.guard([=, this](const LedgerState* ledger) {
+coordinator::Coordinator::Reader RouteContext::reader(const CallPtr& call, LedgerStep step,
+                                                      Task otherwise) {
+  return lifetime_.guard([=, this](const protocol::LedgerState* ledger) {
     call->attempt([&] {
       if (ledger) check_not_behind(*call, coordinator_);
       if (ledger) return step(*ledger);
@@ -61,17 +63,18 @@ void RouteContext::read(const CallPtr& call, LedgerStep step, Task otherwise) {
   coordinator_.read(reader(call, std::move(step), std::move(otherwise)));
 }
 
-void RouteContext::submit(const CallPtr& call, std::vector<Operation> operations, LedgerStep step) {
+void RouteContext::submit(const CallPtr& call, std::vector<protocol::Operation> operations,
+                          LedgerStep step) {
   if (operations.empty()) return read(call, std::move(step));
   if (health().serving) check_not_behind(*call, coordinator_);  // otherwise nothing is appended
   coordinator_.submit(std::move(operations), reader(call, std::move(step), {}));
 }
 
-std::string RouteContext::bookmark(const LedgerState& ledger) const {
+std::string RouteContext::bookmark(const protocol::LedgerState& ledger) const {
   return bookmark_of(coordinator_.published_head(ledger.index()).value());
 }
 
-Snapshot RouteContext::snapshot(const Call& call, const LedgerState& ledger,
+Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& ledger,
                                 Duration pin_lifetime) {
   const Epoch epoch = call.number("epoch", UINT32_MAX).value_or(ledger.epoch());
   if (epoch > ledger.epoch()) {
@@ -88,7 +91,7 @@ Snapshot RouteContext::snapshot(const Call& call, const LedgerState& ledger,
 }
 
 void RouteContext::answer_query(const CallPtr& call, MakeQuery make) {
-  read(call, [=, this](const LedgerState& ledger) {
+  read(call, [=, this](const protocol::LedgerState& ledger) {
     const Snapshot taken = snapshot(*call, ledger, kBriefPin);
     share_placement(ledger);
     loop_.after({}, [=, this] { call->attempt([&] { gather(call, make, taken); }); });
@@ -120,7 +123,7 @@ void RouteContext::after(Duration delay, const CallPtr& call, Task step) {
   coordinator_loop_.after(delay, lifetime_.guard([call, step] { call->attempt(step); }));
 }
 
-void RouteContext::share_placement(const LedgerState& ledger) {
+void RouteContext::share_placement(const protocol::LedgerState& ledger) {
   if (shared_placement_ == ledger.placement_version()) return;
   auto placement = std::make_shared<Placement>(Placement{ledger.placement_version()});
   for (ShardId shard = 0; shard < catalogue.layout.shards(); ++shard) {
@@ -136,10 +139,10 @@ void RouteContext::share_placement(const LedgerState& ledger) {
 
 void RouteContext::refresh_placement() {
   coordinator_loop_.after({}, lifetime_.guard([this] {
-    coordinator_.read(lifetime_.guard([this](const LedgerState* ledger) {
+    coordinator_.read(lifetime_.guard([this](const protocol::LedgerState* ledger) {
       if (ledger) share_placement(*ledger);
     }));
   }));
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

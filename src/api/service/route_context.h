@@ -8,7 +8,7 @@
 #include "api/service/long_lists.h"
 #include "platform/os/os_network.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 // Long enough to gather one answer, or to fill a page.
 constexpr Duration kBriefPin = 30s;
@@ -17,21 +17,21 @@ constexpr Duration kBriefPin = 30s;
 // Whatever a callback throws becomes the call's answer, and so does a ledger that cannot be had.
 class RouteContext {
  public:
-  using LedgerStep = std::function<void(const LedgerState&)>;
+  using LedgerStep = std::function<void(const protocol::LedgerState&)>;
   using MakeQuery = std::unique_ptr<Query> (*)(const Catalogue&, const Call&);
 
   // `reclaim` is as for Answers.
   RouteContext(const Catalogue& catalogue, const Credentials& credentials, Loop& coordinator_loop,
-               Coordinator& coordinator, Task reclaim);
+               coordinator::Coordinator& coordinator, Task reclaim);
   ~RouteContext();
 
   // `otherwise`, if given, runs in place of the 503.
   void read(const CallPtr& call, LedgerStep step, Task otherwise = {});
-  void submit(const CallPtr& call, std::vector<Operation> operations, LedgerStep step);
+  void submit(const CallPtr& call, std::vector<protocol::Operation> operations, LedgerStep step);
   // For an answer that is made from this ledger.
-  std::string bookmark(const LedgerState& ledger) const;
+  std::string bookmark(const protocol::LedgerState& ledger) const;
   // Of the epoch that the call names, or else the newest. Pins it.
-  Snapshot snapshot(const Call& call, const LedgerState& ledger, Duration pin_lifetime);
+  Snapshot snapshot(const Call& call, const protocol::LedgerState& ledger, Duration pin_lifetime);
   // Answers the call by gathering from the ranks.
   void answer_query(const CallPtr& call, MakeQuery make);
 
@@ -40,9 +40,11 @@ class RouteContext {
   // Runs `step` on the coordinator's loop. Any thread may call it.
   void after(Duration delay, const CallPtr& call, Task step);
 
-  Health health() const { return coordinator_.health(); }
-  Json count_runs(const LedgerState& ledger) { return tally_.count(ledger, health()); }
-  std::vector<RunId> failed_runs(const LedgerState& ledger) { return tally_.failed(ledger); }
+  coordinator::Health health() const { return coordinator_.health(); }
+  Json count_runs(const protocol::LedgerState& ledger) { return tally_.count(ledger, health()); }
+  std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
+    return tally_.failed(ledger);
+  }
   const Answers::Counts& answer_counts() const { return answers_.counts(); }
 
   const Catalogue& catalogue;
@@ -51,12 +53,12 @@ class RouteContext {
 
  private:
   void gather(const CallPtr& call, MakeQuery make, Snapshot snapshot);
-  Coordinator::Reader reader(const CallPtr& call, LedgerStep step, Task otherwise);
-  void share_placement(const LedgerState& ledger);
+  coordinator::Coordinator::Reader reader(const CallPtr& call, LedgerStep step, Task otherwise);
+  void share_placement(const protocol::LedgerState& ledger);
   void refresh_placement();
 
   Loop& coordinator_loop_;
-  Coordinator& coordinator_;
+  coordinator::Coordinator& coordinator_;
   RunTally tally_;
   std::optional<uint64_t> shared_placement_;  // its version
   Lifetime lifetime_;
@@ -69,7 +71,7 @@ class RouteContext {
 };
 
 // For a coordinator that cannot show the ledger: words to follow "waiting for".
-std::string waiting_for(const Health& health);
-http::Error unavailable(const Health& health);
+std::string waiting_for(const coordinator::Health& health);
+http::Error unavailable(const coordinator::Health& health);
 
-}  // namespace quorra::query
+}  // namespace quorra::api

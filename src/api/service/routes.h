@@ -3,13 +3,13 @@
 
 #include "api/service/route_context.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 // status_routes.cpp
 void get_status(RouteContext& context, const CallPtr& call);
 void get_metrics(RouteContext& context, const CallPtr& call);
 // The status, as far as a coordinator can tell without the ledger.
-Json status_without_ledger(const Catalogue& catalogue, const Health& health);
+Json status_without_ledger(const Catalogue& catalogue, const coordinator::Health& health);
 
 // run_routes.cpp
 void get_snapshot(RouteContext& context, const CallPtr& call);
@@ -30,4 +30,4 @@ std::unique_ptr<Query> accuracy_query(const Catalogue& catalogue, const Call& ca
 std::unique_ptr<Query> gauge_query(const Catalogue& catalogue, const Call& call);
 std::unique_ptr<Query> convergence_query(const Catalogue& catalogue, const Call& call);
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -3,7 +3,7 @@
 #include "api/service/routes.h"
 #include "platform/http/text.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr uint64_t kLongestWaitSeconds = 10;
@@ -15,19 +15,19 @@ constexpr size_t kShortSearch = 10'000;
 
 struct RunRecord {
   RunId run;
-  RunState state;
-  std::vector<Attempt> attempts;
+  protocol::RunState state;
+  std::vector<protocol::Attempt> attempts;
 };
 
-RunRecord record_of(RunId run, const LedgerState& ledger) {
-  const std::span<const Attempt> attempts = ledger.attempts_at(run);
+RunRecord record_of(RunId run, const protocol::LedgerState& ledger) {
+  const std::span<const protocol::Attempt> attempts = ledger.attempts_at(run);
   return {run, ledger.state_of(run), {attempts.begin(), attempts.end()}};
 }
 
 Json run_json(const RunRecord& record, const Catalogue& catalogue, const Call& call,
-              const ParameterTable& parameters) {
+              const study::ParameterTable& parameters) {
   Json attempts = Json::array();
-  for (const Attempt& attempt : record.attempts) {
+  for (const protocol::Attempt& attempt : record.attempts) {
     attempts.push_back(attempt_json(attempt, call.health, catalogue.layout.slabs()));
   }
   return {{"run", record.run},
@@ -48,9 +48,10 @@ class RunFilter {
     }
   }
 
-  bool passes(RunId run, const LedgerState& ledger) const {
-    const std::span<const Attempt> attempts = ledger.attempts_at(run);
-    const bool lost_one = !attempts.empty() && attempts[0].state == Attempt::State::kFenced;
+  bool passes(RunId run, const protocol::LedgerState& ledger) const {
+    const std::span<const protocol::Attempt> attempts = ledger.attempts_at(run);
+    const bool lost_one =
+        !attempts.empty() && attempts[0].state == protocol::Attempt::State::kFenced;
     return wanted_[static_cast<size_t>(ledger.state_of(run))] || (wanted_.back() && lost_one);
   }
 
@@ -58,7 +59,7 @@ class RunFilter {
   std::vector<bool> wanted_;
 };
 
-void show_run(RouteContext& context, const CallPtr& call, const LedgerState& ledger) {
+void show_run(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger) {
   const uint32_t count = ledger.settings().run_count;
   const RunId run = parse_whole(call->argument, "the run id", UINT32_MAX);
   if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
@@ -89,7 +90,7 @@ struct ChosenRuns {
 };
 
 // With `only_if_short`, it gives up once the list proves long.
-ChosenRuns choose_runs(const Call& call, const LedgerState& ledger, bool only_if_short) {
+ChosenRuns choose_runs(const Call& call, const protocol::LedgerState& ledger, bool only_if_short) {
   const RunFilter filter(call.text("state"));
   const uint64_t limit = call.number("limit", UINT32_MAX).value_or(UINT32_MAX);
   const RunId first = call.number("first", UINT32_MAX).value_or(0);
@@ -102,7 +103,7 @@ ChosenRuns choose_runs(const Call& call, const LedgerState& ledger, bool only_if
   return chosen;
 }
 
-void show_runs(RouteContext& context, const CallPtr& call, const LedgerState& ledger,
+void show_runs(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger,
                const ChosenRuns& chosen) {
   const uint32_t count = ledger.settings().run_count;
   const auto records = std::make_shared<std::vector<RunRecord>>();
@@ -119,22 +120,23 @@ void show_runs(RouteContext& context, const CallPtr& call, const LedgerState& le
   });
 }
 
-void list_runs(RouteContext& context, const CallPtr& call, const LedgerState& ledger) {
+void list_runs(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger) {
   const ChosenRuns some = choose_runs(*call, ledger, /*only_if_short=*/true);
   if (some.is_short) return show_runs(context, call, ledger, some);
-  context.long_lists.await_turn(call, [&context](const CallPtr& turn, const LedgerState& later) {
-    show_runs(context, turn, later, choose_runs(*turn, later, /*only_if_short=*/false));
-  });
+  context.long_lists.await_turn(
+      call, [&context](const CallPtr& turn, const protocol::LedgerState& later) {
+        show_runs(context, turn, later, choose_runs(*turn, later, /*only_if_short=*/false));
+      });
 }
 
-void show_attempts(RouteContext& context, const CallPtr& call, const LedgerState& ledger,
+void show_attempts(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger,
                    size_t cursor) {
-  using Ended = std::pair<Attempt, RunState>;
+  using Ended = std::pair<protocol::Attempt, protocol::RunState>;
   const auto ended = std::make_shared<std::vector<Ended>>();
   for (const auto& [run, number] : std::span(ledger.ended()).subspan(cursor)) {
     ended->emplace_back(ledger.attempts_at(run)[number - 1], ledger.state_of(run));
   }
-  std::vector<Attempt> open;
+  std::vector<protocol::Attempt> open;
   for (const RunId run : ledger.running()) open.push_back(ledger.attempts_at(run).back());
   Json page = {{"cursor", ledger.ended().size()},
                {"bookmark", context.bookmark(ledger)},
@@ -145,7 +147,8 @@ void show_attempts(RouteContext& context, const CallPtr& call, const LedgerState
                {"open", Json::array()}};
   const uint32_t slabs = context.catalogue.layout.slabs();
   context.offload(call, [call, slabs, page, ended, open]() mutable {
-    for (const Attempt& one : open) page["open"].push_back(attempt_json(one, call->health, slabs));
+    for (const protocol::Attempt& one : open)
+      page["open"].push_back(attempt_json(one, call->health, slabs));
     call->reply(with_list(page, "ended", *ended, [&](const Ended& one) {
       Json attempt = attempt_json(one.first, call->health, slabs);
       attempt["run_state"] = kRunStates[static_cast<size_t>(one.second)];
@@ -159,7 +162,7 @@ void show_attempts(RouteContext& context, const CallPtr& call, const LedgerState
 void when_ledger_grows(RouteContext& context, const CallPtr& call, uint64_t index, Time deadline,
                        Task then) {
   context.after(kWatchPeriod, call, [=, &context] {
-    const Health health = context.health();
+    const coordinator::Health health = context.health();
     const bool late = std::chrono::steady_clock::now() >= deadline;
     if (late || !health.serving || health.published != index) return then();
     when_ledger_grows(context, call, index, deadline, then);
@@ -167,11 +170,11 @@ void when_ledger_grows(RouteContext& context, const CallPtr& call, uint64_t inde
 }
 
 void follow_attempts(RouteContext& context, const CallPtr& call, Time deadline) {
-  context.read(call, [=, &context](const LedgerState& ledger) {
+  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     const size_t cursor = call->number("cursor", ledger.ended().size()).value_or(0);
     if (ledger.ended().size() - cursor > kShortList) {
       return context.long_lists.await_turn(
-          call, [&context, cursor](const CallPtr& turn, const LedgerState& later) {
+          call, [&context, cursor](const CallPtr& turn, const protocol::LedgerState& later) {
             show_attempts(context, turn, later, cursor);
           });
     }
@@ -186,7 +189,7 @@ void follow_attempts(RouteContext& context, const CallPtr& call, Time deadline) 
 }  // namespace
 
 void get_snapshot(RouteContext& context, const CallPtr& call) {
-  context.read(call, [&context, call](const LedgerState& ledger) {
+  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
     const Duration lifetime =
         call->flag("brief", false) ? kBriefPin : context.catalogue.study.server.pin_lifetime;
     context.offload(call,
@@ -204,7 +207,7 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
 }
 
 void get_epochs(RouteContext& context, const CallPtr& call) {
-  context.read(call, [&context, call](const LedgerState& ledger) {
+  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
     std::vector<uint32_t> runs;
     for (Epoch epoch = 0; epoch <= ledger.epoch(); ++epoch) runs.push_back(ledger.at(epoch).runs);
     context.offload(call, [call, runs = std::move(runs)] { call->reply(Json{{"runs", runs}}); });
@@ -212,7 +215,7 @@ void get_epochs(RouteContext& context, const CallPtr& call) {
 }
 
 void get_runs(RouteContext& context, const CallPtr& call) {
-  context.read(call, [&context, call](const LedgerState& ledger) {
+  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
     call->argument.empty() ? list_runs(context, call, ledger) : show_run(context, call, ledger);
   });
 }
@@ -223,4 +226,4 @@ void get_attempts(RouteContext& context, const CallPtr& call) {
   follow_attempts(context, call, call->arrived + std::chrono::duration_cast<Duration>(held));
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

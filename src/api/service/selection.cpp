@@ -4,7 +4,7 @@
 
 #include "platform/http/text.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 constexpr uint64_t kMostRows = 1 << 18;
@@ -25,8 +25,8 @@ Range parse_range(std::string_view text, std::string_view what, uint64_t size) {
   return {first, (end - first + stride - 1) / stride, stride};
 }
 
-Statistic parse_statistic(std::string_view name) {
-  using Kind = Statistic::Kind;
+estimator::Statistic parse_statistic(std::string_view name) {
+  using Kind = estimator::Statistic::Kind;
   if (name == "min") return {Kind::kMinimum};
   if (name == "max") return {Kind::kMaximum};
   if (name.starts_with("exceed:")) {
@@ -47,7 +47,7 @@ std::vector<uint32_t> parse_steps(std::string_view text, uint32_t size) {
   return steps;
 }
 
-std::vector<Range> parse_box(std::string_view text, const std::optional<MeshSpec>& mesh) {
+std::vector<Range> parse_box(std::string_view text, const std::optional<study::MeshSpec>& mesh) {
   const std::vector<std::string_view> words = http::split(text, ',');
   if (!mesh || words.size() != mesh->shape.size()) {
     throw http::Error(400, "box needs a study on a grid, and a range for each of its axes.");
@@ -98,7 +98,7 @@ double parse_percentile(std::string_view text) {
 }
 
 Selection parse_selection(const Catalogue& catalogue, const Call& call) {
-  const Layout& layout = catalogue.layout;
+  const study::Layout& layout = catalogue.layout;
   Selection selection;
   const std::string statistics =
       call.text("statistics")
@@ -111,7 +111,8 @@ Selection parse_selection(const Catalogue& catalogue, const Call& call) {
   const std::vector<std::string> known_planes = {"estimate", "lower", "upper", "rank_error"};
   for (const std::string_view name : http::split(planes, ',')) {
     selection.plane_names.emplace_back(name);
-    selection.planes.push_back(static_cast<Plane>(parse_choice(name, "plane", known_planes)));
+    selection.planes.push_back(
+        static_cast<estimator::Plane>(parse_choice(name, "plane", known_planes)));
   }
   const size_t most = kMostStatistics + layout.estimator.percentiles.size();
   if (selection.statistics.size() > most || selection.planes.size() > known_planes.size()) {
@@ -124,4 +125,4 @@ Selection parse_selection(const Catalogue& catalogue, const Call& call) {
   return selection;
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -3,7 +3,7 @@
 
 #include "api/service/catalogue.h"
 
-namespace quorra::query {
+namespace quorra::api {
 
 // `count` numbers, `stride` apart.
 struct Range {
@@ -16,9 +16,9 @@ struct Range {
 
 struct Selection {
   std::vector<std::string> statistic_names;
-  std::vector<Statistic> statistics;
+  std::vector<estimator::Statistic> statistics;
   std::vector<std::string> plane_names;
-  std::vector<Plane> planes;
+  std::vector<estimator::Plane> planes;
   std::vector<uint32_t> steps;
   std::vector<Range> rows;  // the cells, in order; all of one length
 
@@ -29,4 +29,4 @@ struct Selection {
 Selection parse_selection(const Catalogue& catalogue, const Call& call);
 double parse_percentile(std::string_view text);
 
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -13,10 +13,8 @@
 #include "platform/os/descriptor_limit.h"
 #include "study/descriptors.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
-
-using namespace query;
 
 constexpr std::string_view kViewPrefix = "/view/";
 // How long a standby waits for the leader to begin its answer.
@@ -37,7 +35,7 @@ void answer_query(RouteContext& context, const CallPtr& call) {
 }
 
 void get_leader(RouteContext&, const CallPtr& call) {
-  const Health& health = call->health;
+  const coordinator::Health& health = call->health;
   call->reply(Json{{"leading", health.leading},
                    {"leader", health.leader ? Json(health.leader->url) : Json()},
                    {"waiting_for", health.waiting_for}});
@@ -110,7 +108,7 @@ std::optional<http::Response> page_file(const http::Request& request) {
                         .text = std::string(file->second)};
 }
 
-http::ServerConfig server_config(const StudyDirectory& directory, const std::string& address,
+http::ServerConfig server_config(const study::StudyDirectory& directory, const std::string& address,
                                  const std::string& host) {
   // No cookies are used, so letting a page read from any coordinator gives nothing away.
   return {.bind_address = address,
@@ -120,7 +118,7 @@ http::ServerConfig server_config(const StudyDirectory& directory, const std::str
                       {"Cache-Control", "no-store"},
                       {"Referrer-Policy", "no-referrer"},
                       {"X-Content-Type-Options", "nosniff"}},
-          .most_connections = most_http_connections(descriptor_limit())};
+          .most_connections = study::most_http_connections(descriptor_limit())};
 }
 
 // A client that has only a token learns from this which authority to trust, before it sends that.
@@ -139,8 +137,8 @@ http::Error unauthorized(const ApiAccess& access) {
 
 class QueryService::Router {
  public:
-  Router(const StudyDirectory& directory, const Study& study, const std::string& bind_address,
-         const std::string& host)
+  Router(const study::StudyDirectory& directory, const study::Study& study,
+         const std::string& bind_address, const std::string& host)
       : credentials_(directory.credentials()),
         catalogue_(study, directory.layout(), directory.id()),
         server_(server_config(directory, bind_address, host)),
@@ -152,7 +150,7 @@ class QueryService::Router {
 
   const std::string& url() const { return server_.url(); }
 
-  void serve(Loop& loop, Coordinator& coordinator) {
+  void serve(Loop& loop, coordinator::Coordinator& coordinator) {
     context_.emplace(catalogue_, credentials_, loop, coordinator,
                      [this] { server_.reclaim_payload(); });
     server_.start({[this](http::Request& request) { admit(request); },
@@ -181,7 +179,7 @@ class QueryService::Router {
     const Route& route = route_of(call->request);
     call->argument = call->request.path.substr(route.path.size());
     context_->after({}, call, [this, call, &route] {
-      const Health& health = call->health = context_->health();
+      const coordinator::Health& health = call->health = context_->health();
       const bool another_leads = !health.leading && health.leader && health.leader->url != url();
       if (route.needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
       route.answer(*context_, call);
@@ -189,7 +187,7 @@ class QueryService::Router {
   }
 
   void relay(const Route& route, const Call& call) const {
-    Health health = call.health;
+    coordinator::Health health = call.health;
     health.waiting_for =
         fmt::format("the leader, {}, to answer or be replaced", health.leader->name);
     const bool is_status = route.answer == get_status;
@@ -213,7 +211,7 @@ class QueryService::Router {
   std::optional<RouteContext> context_;
 };
 
-QueryService::QueryService(const StudyDirectory& directory, const Study& study,
+QueryService::QueryService(const study::StudyDirectory& directory, const study::Study& study,
                            const std::string& bind_address, const std::string& host)
     : router_(std::make_unique<Router>(directory, study, bind_address, host)) {}
 
@@ -221,8 +219,8 @@ QueryService::~QueryService() = default;
 
 const std::string& QueryService::url() const { return router_->url(); }
 
-void QueryService::serve(Loop& loop, Coordinator& coordinator) {
+void QueryService::serve(Loop& loop, coordinator::Coordinator& coordinator) {
   router_->serve(loop, coordinator);
 }
 
-}  // namespace quorra
+}  // namespace quorra::api

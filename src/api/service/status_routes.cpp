@@ -2,7 +2,7 @@
 
 #include "api/service/routes.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 using wire::RankStats;
@@ -36,19 +36,19 @@ constexpr RankFigure kRankFigures[] = {
 const std::vector<std::string> kRankStates = {"up",   "catching-up", "slow",
                                               "down", "draining",    "retired"};
 
-Json node_json(const NodeCard& card, const std::string& role, const std::string& state) {
+Json node_json(const protocol::NodeCard& card, const std::string& role, const std::string& state) {
   return {{"name", card.name}, {"role", role},    {"pid", card.pid}, {"address", card.address},
           {"host", card.host}, {"dir", card.dir}, {"state", state}};
 }
 
-Json nodes_json(const Health& health) {
+Json nodes_json(const coordinator::Health& health) {
   Json nodes = Json::array();
-  for (const NodeCard& card : health.coordinators) {
+  for (const protocol::NodeCard& card : health.coordinators) {
     const bool leads = health.leader && health.leader->name == card.name;
     nodes.push_back(node_json(card, "coordinator", leads ? "leader" : "standby"));
     nodes.back()["url"] = card.url;
   }
-  for (const RankHealth& rank : health.ranks) {
+  for (const coordinator::RankHealth& rank : health.ranks) {
     Json node = node_json(rank.card, "rank", kRankStates[static_cast<size_t>(rank.state)]);
     node.update(
         {{"problem", rank.problem}, {"primaries", rank.primaries}, {"backups", rank.backups}});
@@ -86,29 +86,29 @@ class Exposition {
   std::string name_;
 };
 
-void expose_ranks(const std::vector<RankHealth>& ranks, Exposition& out) {
+void expose_ranks(const std::vector<coordinator::RankHealth>& ranks, Exposition& out) {
   out.family("rank_state", "1 for the state that each rank is in.");
-  for (const RankHealth& rank : ranks) {
+  for (const coordinator::RankHealth& rank : ranks) {
     for (size_t state = 0; state < kRankStates.size(); ++state) {
       out.sample(state == static_cast<size_t>(rank.state),
                  {{"rank", rank.card.name}, {"state", kRankStates[state]}});
     }
   }
   out.family("rank_shards", "Shards held.");
-  for (const RankHealth& rank : ranks) {
+  for (const coordinator::RankHealth& rank : ranks) {
     out.sample(rank.primaries, {{"rank", rank.card.name}, {"as", "primary"}});
     out.sample(rank.backups, {{"rank", rank.card.name}, {"as", "backup"}});
   }
   for (const RankFigure& figure : kRankFigures) {
     out.family(std::string("rank_") + figure.metric, figure.help);
-    for (const RankHealth& rank : ranks) {
+    for (const coordinator::RankHealth& rank : ranks) {
       out.sample(rank.stats.*figure.value * figure.unit, {{"rank", rank.card.name}});
     }
   }
 }
 
-http::Response metrics(RouteContext& context, const LedgerState* ledger) {
-  const Health health = context.health();
+http::Response metrics(RouteContext& context, const protocol::LedgerState* ledger) {
+  const coordinator::Health health = context.health();
   Exposition out;
   out.single("serving", "1 if a leader is answering.", ledger != nullptr);
   out.single("fully_replicated", "1 if every shard has all its copies.", health.fully_replicated);
@@ -132,15 +132,16 @@ http::Response metrics(RouteContext& context, const LedgerState* ledger) {
 
 // `show` gets no ledger if none can be had: these two routes answer whatever is wrong.
 void with_any_ledger(RouteContext& context, const CallPtr& call,
-                     std::function<void(const LedgerState*)> show) {
+                     std::function<void(const protocol::LedgerState*)> show) {
   if (!call->health.serving) return show(nullptr);
   context.read(
-      call, [show](const LedgerState& ledger) { show(&ledger); }, [show] { show(nullptr); });
+      call, [show](const protocol::LedgerState& ledger) { show(&ledger); },
+      [show] { show(nullptr); });
 }
 
 }  // namespace
 
-Json status_without_ledger(const Catalogue& catalogue, const Health& health) {
+Json status_without_ledger(const Catalogue& catalogue, const coordinator::Health& health) {
   return {{"name", catalogue.study.name},
           {"serving", false},
           {"waiting_for", waiting_for(health)},
@@ -157,8 +158,8 @@ Json status_without_ledger(const Catalogue& catalogue, const Health& health) {
 }
 
 void get_status(RouteContext& context, const CallPtr& call) {
-  with_any_ledger(context, call, [&context, call](const LedgerState* ledger) {
-    const Health health = context.health();
+  with_any_ledger(context, call, [&context, call](const protocol::LedgerState* ledger) {
+    const coordinator::Health health = context.health();
     Json status = status_without_ledger(context.catalogue, health);
     if (ledger) {
       status.update({{"serving", true},
@@ -175,9 +176,9 @@ void get_status(RouteContext& context, const CallPtr& call) {
 }
 
 void get_metrics(RouteContext& context, const CallPtr& call) {
-  with_any_ledger(context, call, [&context, call](const LedgerState* ledger) {
+  with_any_ledger(context, call, [&context, call](const protocol::LedgerState* ledger) {
     call->reply(metrics(context, ledger));
   });
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

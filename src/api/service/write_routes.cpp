@@ -3,7 +3,7 @@
 #include "api/service/routes.h"
 #include "study/sampling/design.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 // Every rank keeps the ledger for ever, and etcd limits the size of an entry.
@@ -28,87 +28,97 @@ std::string owner_in(const Json& object) {
   return owner;
 }
 
-const Attempt* find_attempt(const LedgerState& ledger, RunId run, uint32_t number) {
-  const std::span<const Attempt> attempts = ledger.attempts_at(run);
+const protocol::Attempt* find_attempt(const protocol::LedgerState& ledger, RunId run,
+                                      uint32_t number) {
+  const std::span<const protocol::Attempt> attempts = ledger.attempts_at(run);
   return number >= 1 && number <= attempts.size() ? &attempts[number - 1] : nullptr;
 }
 
-std::string why_refused(const Claim& claim, const LedgerState& ledger) {
+std::string why_refused(const protocol::Claim& claim, const protocol::LedgerState& ledger) {
   if (claim.run >= ledger.settings().run_count) return "the study has no such run";
-  if (const Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt)) {
+  if (const protocol::Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt)) {
     return attempt->open() ? "another has that attempt" : "that attempt has ended";
   }
-  if (const RunState state = ledger.state_of(claim.run); state != RunState::kWaiting) {
+  if (const protocol::RunState state = ledger.state_of(claim.run);
+      state != protocol::RunState::kWaiting) {
     return "the run is " + kRunStates[static_cast<size_t>(state)];
   }
   if (ledger.settings().paused) return "the study is paused";
   return fmt::format("the next attempt is {}", ledger.attempts_at(claim.run).size() + 1);
 }
 
-void submit_claims(RouteContext& context, const CallPtr& call, const std::vector<Claim>& claims) {
-  context.submit(call, {claims.begin(), claims.end()}, [=, &context](const LedgerState& ledger) {
-    const Catalogue& catalogue = context.catalogue;
-    Json answer = {{"timeline", context.timeline},
-                   {"bookmark", context.bookmark(ledger)},
-                   {"granted", Json::array()},
-                   {"refused", Json::array()}};
-    for (const Claim& claim : claims) {
-      const Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
-      if (attempt && attempt->open() && attempt->owner == claim.owner) {
-        answer["granted"].push_back(attempt_json(*attempt, call->health, catalogue.layout.slabs()));
-      } else {
-        answer["refused"].push_back({{"run", claim.run},
-                                     {"attempt", claim.attempt},
-                                     {"reason", why_refused(claim, ledger)}});
-      }
-    }
-    context.offload(call, [call, answer, &catalogue, runs = ledger.settings().run_count]() mutable {
-      const auto table = catalogue.parameters(runs);
-      for (Json& one : answer["granted"]) one["parameters"] = parameters_json(*table, one["run"]);
-      call->reply(answer);
-    });
-  });
+void submit_claims(RouteContext& context, const CallPtr& call,
+                   const std::vector<protocol::Claim>& claims) {
+  context.submit(
+      call, {claims.begin(), claims.end()}, [=, &context](const protocol::LedgerState& ledger) {
+        const Catalogue& catalogue = context.catalogue;
+        Json answer = {{"timeline", context.timeline},
+                       {"bookmark", context.bookmark(ledger)},
+                       {"granted", Json::array()},
+                       {"refused", Json::array()}};
+        for (const protocol::Claim& claim : claims) {
+          const protocol::Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
+          if (attempt && attempt->open() && attempt->owner == claim.owner) {
+            answer["granted"].push_back(
+                attempt_json(*attempt, call->health, catalogue.layout.slabs()));
+          } else {
+            answer["refused"].push_back({{"run", claim.run},
+                                         {"attempt", claim.attempt},
+                                         {"reason", why_refused(claim, ledger)}});
+          }
+        }
+        context.offload(call,
+                        [call, answer, &catalogue, runs = ledger.settings().run_count]() mutable {
+                          const auto table = catalogue.parameters(runs);
+                          for (Json& one : answer["granted"])
+                            one["parameters"] = parameters_json(*table, one["run"]);
+                          call->reply(answer);
+                        });
+      });
 }
 
-std::vector<Claim> choose_claims(const LedgerState& ledger, const Catalogue& catalogue,
-                                 size_t count, const std::string& owner) {
-  const Settings& settings = ledger.settings();
+std::vector<protocol::Claim> choose_claims(const protocol::LedgerState& ledger,
+                                           const Catalogue& catalogue, size_t count,
+                                           const std::string& owner) {
+  const protocol::Settings& settings = ledger.settings();
   const size_t room =
       settings.concurrency - std::min<size_t>(settings.concurrency, ledger.running().size());
   const size_t wanted = settings.paused ? 0 : std::min({count, room, kMostOperations});
-  std::vector<Claim> claims;
+  std::vector<protocol::Claim> claims;
   if (wanted == 0) return claims;
   const auto order = catalogue.order(settings.run_count);
   for (const RunId run : *order) {
-    if (ledger.state_of(run) != RunState::kWaiting) continue;
+    if (ledger.state_of(run) != protocol::RunState::kWaiting) continue;
     claims.push_back({run, static_cast<uint32_t>(ledger.attempts_at(run).size() + 1), owner});
     if (claims.size() == wanted) break;
   }
   return claims;
 }
 
-Amend amend_in(const Json& changes) {
+protocol::Amend amend_in(const Json& changes) {
   const auto whole = [&](const std::string& name, uint32_t least) {
     return changes.contains(name) ? std::optional(whole_member(changes, name, least))
                                   : std::nullopt;
   };
-  Amend amend{whole("run_count", 0), whole("concurrency", 1), whole("max_attempts", 1)};
+  protocol::Amend amend{whole("run_count", 0), whole("concurrency", 1), whole("max_attempts", 1)};
   if (changes.contains("paused")) amend.paused = changes["paused"].get<bool>();
   return amend;
 }
 
-void check_run_count(uint32_t count, const Settings& present, const Catalogue& catalogue) {
+void check_run_count(uint32_t count, const protocol::Settings& present,
+                     const Catalogue& catalogue) {
   if (count < present.run_count) {
     throw http::Error(400, fmt::format("the study has {} runs, and that number never shrinks. "
                                        "Pause it to stop early.",
                                        present.run_count));
   }
-  for (const Field& field : catalogue.layout.fields) {
-    const uint32_t most = make_estimator(catalogue.layout.estimator, field.precision)->max_runs();
+  for (const study::Field& field : catalogue.layout.fields) {
+    const uint32_t most =
+        estimator::make_estimator(catalogue.layout.estimator, field.precision)->max_runs();
     if (count > most)
       throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
   }
-  const ParameterTable& given = catalogue.study.design.given;
+  const study::ParameterTable& given = catalogue.study.design.given;
   if (!given.names.empty() && count > given.rows.size()) {
     throw http::Error(400, fmt::format("the file of parameters had only {} rows when the cluster "
                                        "started. Add rows, and restart it.",
@@ -122,13 +132,13 @@ void post_claims(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"claims", "count", "owner"});
   if (!body.contains("claims")) {
     const auto choose = [&context, call, count = whole_member(body, "count"),
-                         owner = owner_in(body)](const LedgerState& ledger) {
+                         owner = owner_in(body)](const protocol::LedgerState& ledger) {
       submit_claims(context, call, choose_claims(ledger, context.catalogue, count, owner));
     };
     return context.read(call, choose);
   }
   check_members(body, {"claims"});
-  std::vector<Claim> claims;
+  std::vector<protocol::Claim> claims;
   for (const Json& one : list_member(body, "claims")) {
     check_members(one, {"run", "attempt", "owner"});
     claims.push_back({whole_member(one, "run"), whole_member(one, "attempt", 1), owner_in(one)});
@@ -138,22 +148,22 @@ void post_claims(RouteContext& context, const CallPtr& call) {
 
 void post_fences(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"fences"});
-  std::vector<Fence> fences;
+  std::vector<protocol::Fence> fences;
   for (const Json& one : list_member(body, "fences")) {
     check_members(one, {"run", "attempt", "reason", "counts"});
     fences.push_back({whole_member(one, "run"), whole_member(one, "attempt", 1),
                       one.value("reason", "its launcher ended it").substr(0, kMostReasonBytes),
                       one.value("counts", true)});
   }
-  std::vector<Operation> operations(fences.begin(), fences.end());
-  for (const Fence& fence : fences) {
+  std::vector<protocol::Operation> operations(fences.begin(), fences.end());
+  for (const protocol::Fence& fence : fences) {
     // The leader may have ended it first, knowing less about why.
-    if (!fence.counts) operations.push_back(ResetFailures{fence.run, fence.attempt});
+    if (!fence.counts) operations.push_back(protocol::ResetFailures{fence.run, fence.attempt});
   }
-  context.submit(call, operations, [=, &context](const LedgerState& ledger) {
+  context.submit(call, operations, [=, &context](const protocol::LedgerState& ledger) {
     Json attempts = Json::array();
-    for (const Fence& fence : fences) {
-      const Attempt* attempt = find_attempt(ledger, fence.run, fence.attempt);
+    for (const protocol::Fence& fence : fences) {
+      const protocol::Attempt* attempt = find_attempt(ledger, fence.run, fence.attempt);
       if (!attempt) {
         throw http::Error(404, fmt::format("run {} has had no attempt {}. The others were ended.",
                                            fence.run, fence.attempt));
@@ -167,16 +177,16 @@ void post_fences(RouteContext& context, const CallPtr& call) {
 
 void post_retries(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"runs"});
-  std::vector<ResetFailures> resets;
+  std::vector<protocol::ResetFailures> resets;
   for (const Json& run : list_member(body, "runs"))
     resets.push_back({whole_member({{"run", run}}, "run")});
   context.submit(call, {resets.begin(), resets.end()},
-                 [=](const LedgerState&) { call->reply(body); });
+                 [=](const protocol::LedgerState&) { call->reply(body); });
 }
 
 void post_settings(RouteContext& context, const CallPtr& call) {
   const Json changes = call->body({"run_count", "concurrency", "max_attempts", "paused"});
-  const auto confirm = [call, changes](const LedgerState& ledger) {
+  const auto confirm = [call, changes](const protocol::LedgerState& ledger) {
     const Json settings = settings_json(ledger.settings());
     for (const auto& [name, value] : changes.items()) {
       if (settings[name] != value)
@@ -184,8 +194,8 @@ void post_settings(RouteContext& context, const CallPtr& call) {
     }
     call->reply(settings);
   };
-  const Amend amend = amend_in(changes);
-  context.read(call, [=, &context](const LedgerState& ledger) {
+  const protocol::Amend amend = amend_in(changes);
+  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), context.catalogue);
     context.submit(call, {amend}, confirm);
   });
@@ -193,14 +203,14 @@ void post_settings(RouteContext& context, const CallPtr& call) {
 
 void post_drain(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"rank", "draining"});
-  const Drain drain = {body.at("rank"), body.value("draining", true)};
-  const auto confirm = [call, rank = drain.rank](const LedgerState& ledger) {
+  const protocol::Drain drain = {body.at("rank"), body.value("draining", true)};
+  const auto confirm = [call, rank = drain.rank](const protocol::LedgerState& ledger) {
     call->reply(Json{{"rank", rank},
                      {"draining", ledger.members().at(rank).draining},
                      {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
                      {"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});
   };
-  context.read(call, [=, &context](const LedgerState& ledger) {
+  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     if (!ledger.members().contains(drain.rank)) {
       throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
     }
@@ -217,4 +227,4 @@ void post_drain(RouteContext& context, const CallPtr& call) {
   });
 }
 
-}  // namespace quorra::query
+}  // namespace quorra::api

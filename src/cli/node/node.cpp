@@ -10,30 +10,30 @@
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 constexpr auto kRound = 100ms;
 constexpr int kRoundsBetweenChecks = 10;
 
-NodeSpec spec_of(const Roster& roster, const std::string& name) {
+cluster::NodeSpec spec_of(const cluster::Roster& roster, const std::string& name) {
   if (auto spec = roster.spec(name)) return *spec;
   throw UserError(fmt::format("the study has no node called {}.", name));
 }
 
 }  // namespace
 
-Node::Node(const StudyDirectory& directory, const std::string& name)
+Node::Node(const study::StudyDirectory& directory, const std::string& name)
     : directory_(directory),
-      study_(read_study(directory_)),
+      study_(study::read_study(directory_)),
       roster_(directory_),
       spec_(spec_of(roster_, name)),
       data_dir_(roster_.data_dir(spec_)),
       last_node_status_(roster_.node_status(name)),
-      stop_requested_(catch_stop_signals()) {
+      stop_requested_(cluster::catch_stop_signals()) {
   // If it cannot be created, a role that needs the directory says so.
-  if (const Trust trust(directory_.path());
-      spec_.role != Role::kLauncher && trust.make_checked(data_dir_)) {
+  if (const study::Trust trust(directory_.path());
+      spec_.role != cluster::Role::kLauncher && trust.make_checked(data_dir_)) {
     trust.check_entries(data_dir_);
   }
   take_data_dir();
@@ -43,7 +43,7 @@ Node::Node(const StudyDirectory& directory, const std::string& name)
 
 // Data outside the study's directory is named by every copy of that, so it says whose it is.
 void Node::take_data_dir() {
-  if (spec_.role != Role::kRank && spec_.role != Role::kEtcd) return;
+  if (spec_.role != cluster::Role::kRank && spec_.role != cluster::Role::kEtcd) return;
   const std::optional<std::filesystem::path> linked = directory_.place_outside(data_dir_);
   if (spec_.host_config.data_dir.empty() && !linked) return;
   const std::string place = linked.value_or(data_dir_);
@@ -77,7 +77,7 @@ std::unique_ptr<OsNetwork> Node::open_network(OsLoop& loop) const {
   });
 }
 
-NodeCard Node::card(const OsNetwork& network) const {
+protocol::NodeCard Node::card(const OsNetwork& network) const {
   return {.name = spec_.name,
           .address = fmt::format("{}:{}", spec_.host_config.host, port_of(network.address())),
           .host = spec_.host_config.host,
@@ -85,12 +85,12 @@ NodeCard Node::card(const OsNetwork& network) const {
           .pid = static_cast<uint32_t>(::getpid())};
 }
 
-void Node::announce(const NodeCard& card) {
+void Node::announce(const protocol::NodeCard& card) {
   const std::lock_guard lock(mutex_);
   node_status_ = {card.address, card.url, card.dir, static_cast<int>(card.pid)};
 }
 
-std::map<std::string, NodeStatus> Node::etcd_members() const {
+std::map<std::string, cluster::NodeStatus> Node::etcd_members() const {
   const std::lock_guard lock(mutex_);
   return etcd_members_;
 }
@@ -110,9 +110,9 @@ void Node::run(OsLoop& loop, Task take_leave) {
 }
 
 void Node::keep_house(const std::stop_token& stop) {
-  Restarter restarter(directory_, roster_);
-  const std::string supervisor = supervisor_name(spec_.host_config.host);
-  LockKeeper own_lock(directory_, roster_.lock_file(spec_.name));
+  cluster::Restarter restarter(directory_, roster_);
+  const std::string supervisor = cluster::supervisor_name(spec_.host_config.host);
+  cluster::LockKeeper own_lock(directory_, roster_.lock_file(spec_.name));
   bool supervisor_missed = false;
   std::mutex unused;
   std::condition_variable_any sleep;
@@ -131,7 +131,7 @@ void Node::keep_house(const std::stop_token& stop) {
         ::kill(::getpid(), SIGTERM);
         continue;
       }
-      if (spec_.role == Role::kSupervisor) continue;
+      if (spec_.role == cluster::Role::kSupervisor) continue;
       // It must be missed twice, so that whoever is killing everything gets to this node first.
       restarter.reap();
       const bool missing = !FileLock::holder(roster_.lock_file(supervisor));
@@ -147,15 +147,17 @@ void Node::keep_house(const std::stop_token& stop) {
 
 void Node::exchange_with_roster() {
   const std::lock_guard roster_lock(roster_mutex_);
-  if (spec_.role == Role::kCoordinator || spec_.role == Role::kEtcd) roster_.refresh();
+  if (spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd)
+    roster_.refresh();
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
     etcd_members_.clear();
-    for (const NodeSpec& spec : roster_.wanted_nodes(study_.server)) {
-      if (spec.role == Role::kEtcd) etcd_members_[spec.name] = roster_.node_status(spec.name);
+    for (const cluster::NodeSpec& spec : roster_.wanted_nodes(study_.server)) {
+      if (spec.role == cluster::Role::kEtcd)
+        etcd_members_[spec.name] = roster_.node_status(spec.name);
     }
   }
-  const std::optional<NodeStatus> node_status = node_status_;
+  const std::optional<cluster::NodeStatus> node_status = node_status_;
   lock.unlock();
   if (node_status && *node_status != roster_.node_status(spec_.name) && !directory_.is_replaced()) {
     roster_.set(spec_.name, *node_status);
@@ -165,7 +167,8 @@ void Node::exchange_with_roster() {
 // The study's directory has been replaced, or the `quorra run` that wanted a launcher has died.
 bool Node::abandoned() const {
   if (directory_.is_replaced()) return true;
-  return spec_.role == Role::kLauncher && !FileLock::holder(roster_.lock_file(Roster::kRunLock));
+  return spec_.role == cluster::Role::kLauncher &&
+         !FileLock::holder(roster_.lock_file(cluster::Roster::kRunLock));
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -8,7 +8,7 @@
 #include "platform/os/files.h"
 #include "platform/os/os_network.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 // What the processes of all roles have in common: their place in the roster, and knowing when to
 // stop. A thread of its own does the file work, so that a slow shared disk holds up no loop. It
@@ -16,11 +16,11 @@ namespace quorra {
 class Node {
  public:
   // Throws UserError if the roster has no such node.
-  Node(const StudyDirectory& directory, const std::string& name);
+  Node(const study::StudyDirectory& directory, const std::string& name);
 
-  const StudyDirectory& directory() const { return directory_; }
-  const Study& study() const { return study_; }
-  const NodeSpec& spec() const { return spec_; }
+  const study::StudyDirectory& directory() const { return directory_; }
+  const study::Study& study() const { return study_; }
+  const cluster::NodeSpec& spec() const { return spec_; }
   const std::filesystem::path& data_dir() const { return data_dir_; }
   // The address to bind.
   const std::string& listen_host() const;
@@ -36,13 +36,13 @@ class Node {
       return bind(0);
     }
   }
-  const NodeStatus& last_node_status() const { return last_node_status_; }
+  const cluster::NodeStatus& last_node_status() const { return last_node_status_; }
   std::unique_ptr<OsNetwork> open_network(OsLoop& loop) const;
-  NodeCard card(const OsNetwork& network) const;
+  protocol::NodeCard card(const OsNetwork& network) const;
 
   // These may be called from any thread, and do not block.
-  void announce(const NodeCard& card);
-  std::map<std::string, NodeStatus> etcd_members() const;
+  void announce(const protocol::NodeCard& card);
+  std::map<std::string, cluster::NodeStatus> etcd_members() const;
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
   // calls `take_leave`, if there is one, and runs for a moment longer.
@@ -55,19 +55,19 @@ class Node {
   void take_data_dir();
   bool abandoned() const;
 
-  StudyDirectory directory_;
-  Study study_;
+  study::StudyDirectory directory_;
+  study::Study study_;
   std::mutex roster_mutex_;  // for the items in roster_, and changes_seen_
-  Roster roster_;
-  NodeSpec spec_;
+  cluster::Roster roster_;
+  cluster::NodeSpec spec_;
   std::filesystem::path data_dir_;
-  NodeStatus last_node_status_;
+  cluster::NodeStatus last_node_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
 
   mutable std::mutex mutex_;
-  std::optional<NodeStatus> node_status_;
-  std::map<std::string, NodeStatus> etcd_members_;
+  std::optional<cluster::NodeStatus> node_status_;
+  std::map<std::string, cluster::NodeStatus> etcd_members_;
 
   std::jthread housekeeper_;
 };
@@ -75,4 +75,4 @@ class Node {
 // Becomes the named node until it is asked to stop. Throws what makes it fail.
 void run_node(const std::filesystem::path& study_path, const std::string& name);
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -16,53 +16,54 @@
 #include "study/directory/high_water_mark.h"
 #include "study/sizing/plan.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 void be_rank(Node& node) {
-  const Study& study = node.study();
-  Roster roster(node.directory());
-  const uint32_t known = active(roster, Role::kRank).size();
-  const Share share{
-      static_cast<uint32_t>(active(roster, Role::kRank, node.spec().host_config.host).size()),
+  const study::Study& study = node.study();
+  cluster::Roster roster(node.directory());
+  const uint32_t known = cluster::active(roster, cluster::Role::kRank).size();
+  const study::Share share{
+      static_cast<uint32_t>(
+          cluster::active(roster, cluster::Role::kRank, node.spec().host_config.host).size()),
       std::max(known, study.server.ranks)};
-  const Machine machine = this_machine(node.data_dir());
-  const Needs needs = needs_of(study, node.directory().layout());
-  const unsigned threads = threads_of_rank(study, machine, share);
-  const uint64_t staging = staging_of_rank(study, needs, machine, share);
-  const RankMemory memory = memory_of_rank(study, needs, share.all, staging, threads);
+  const study::Machine machine = study::this_machine(node.data_dir());
+  const study::Needs needs = study::needs_of(study, node.directory().layout());
+  const unsigned threads = study::threads_of_rank(study, machine, share);
+  const uint64_t staging = study::staging_of_rank(study, needs, machine, share);
+  const study::RankMemory memory = study::memory_of_rank(study, needs, share.all, staging, threads);
   set_buffer_ceiling(memory.buffers);
 
   const auto disk = open_disk(node.data_dir());
   OsLoop loop({.compute = threads});
   const auto network = node.open_network(loop);
-  FileContacts contacts(node.directory().path());
+  study::FileContacts contacts(node.directory().path());
   std::optional<std::string> ending;
-  const auto rank = start_rank(loop, *network, *disk, contacts,
-                               {.card = node.card(*network),
-                                .study_id = node.directory().identity().study_id,
-                                .layout = node.directory().layout(),
-                                .staging_bytes = staging,
-                                .record_bytes = memory.records,
-                                .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
-                                .descriptor_limit = descriptor_limit(),
-                                .on_exit = [&](const std::string& failure) {
-                                  ending = failure;
-                                  loop.stop();
-                                }});
+  const auto rank = rank::start_rank(loop, *network, *disk, contacts,
+                                     {.card = node.card(*network),
+                                      .study_id = node.directory().identity().study_id,
+                                      .layout = node.directory().layout(),
+                                      .staging_bytes = staging,
+                                      .record_bytes = memory.records,
+                                      .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
+                                      .descriptor_limit = descriptor_limit(),
+                                      .on_exit = [&](const std::string& failure) {
+                                        ending = failure;
+                                        loop.stop();
+                                      }});
   node.announce(node.card(*network));
   node.run(loop);
 
   if (!ending) return;
   if (!ending->empty()) throw UserError(*ending);
   spdlog::info("drained, and retiring");
-  NodeSpec spec = node.spec();
-  spec.state = NodeSpec::State::kRetired;
+  cluster::NodeSpec spec = node.spec();
+  spec.state = cluster::NodeSpec::State::kRetired;
   roster.set(spec);
 }
 
 EtcdOptions etcd_options(const Node& node) {
-  const ServerSpec& server = node.study().server;
+  const study::ServerSpec& server = node.study().server;
   EtcdOptions options{.credentials = node.directory().credentials()};
   if (!server.etcd.empty()) options.external = ExternalEtcd::from_environment();
   options.endpoints = [&node, &server] {
@@ -76,18 +77,18 @@ EtcdOptions etcd_options(const Node& node) {
 }
 
 void be_coordinator(Node& node) {
-  const Study& study = node.study();
+  const study::Study& study = node.study();
   OsLoop loop;
   const auto network = node.open_network(loop);
   const auto store = make_etcd_store(loop, etcd_options(node));
-  FileHighWaterMark high_water_mark(node.directory(), node.spec().name);
-  NodeCard card = node.card(*network);
+  study::FileHighWaterMark high_water_mark(node.directory(), node.spec().name);
+  protocol::NodeCard card = node.card(*network);
   auto service = node.bind_port(1, node.last_node_status().url, [&](uint16_t port) {
-    return std::make_unique<QueryService>(
+    return std::make_unique<api::QueryService>(
         node.directory(), study, fmt::format("{}:{}", node.listen_host(), port), card.host);
   });
   card.url = service->url();
-  const auto coordinator = start_coordinator(
+  const auto coordinator = coordinator::start_coordinator(
       loop, *network, *store, high_water_mark,
       {.card = card,
        .layout = node.directory().layout(),
@@ -108,20 +109,21 @@ void be_etcd_member(Node& node) {
   OsLoop loop;
   const auto network = node.open_network(loop);
   const auto peers = [&node] {
-    EtcdPeers addresses;
+    cluster::EtcdPeers addresses;
     for (const auto& [name, member] : node.etcd_members()) addresses[name] = member.address;
     return addresses;
   };
-  const NodeSpec& spec = node.spec();
-  const MemberManager manager(loop, *network,
-                              {.name = spec.name,
-                               .directory = node.data_dir(),
-                               .host = spec.host_config.host,
-                               .credentials = node.directory().credentials(),
-                               .peers = peers,
-                               .listen = spec.host_config.listen,
-                               .first_port = static_cast<uint16_t>(spec.port ? spec.port + 1 : 0)});
-  NodeCard card = node.card(*network);
+  const cluster::NodeSpec& spec = node.spec();
+  const cluster::MemberManager manager(
+      loop, *network,
+      {.name = spec.name,
+       .directory = node.data_dir(),
+       .host = spec.host_config.host,
+       .credentials = node.directory().credentials(),
+       .peers = peers,
+       .listen = spec.host_config.listen,
+       .first_port = static_cast<uint16_t>(spec.port ? spec.port + 1 : 0)});
+  protocol::NodeCard card = node.card(*network);
   card.url = manager.client_url();
   const Ticker follow_member(loop, 50ms, [&] {
     card.pid = manager.member_pid() ? manager.member_pid() : ::getpid();
@@ -134,25 +136,26 @@ void be_supervisor(Node& node) {
   OsLoop loop;
   const auto network = node.open_network(loop);
   node.announce(node.card(*network));
-  Supervisor supervisor(loop, *network, node.directory(), node.study(),
-                        node.spec().host_config.host, [&] { loop.stop(); });
+  cluster::Supervisor supervisor(loop, *network, node.directory(), node.study(),
+                                 node.spec().host_config.host, [&] { loop.stop(); });
   node.run(loop);
   supervisor.stop_host();
 }
 
 void be_launcher(Node& node) {
   node.announce({.dir = node.directory().path() / "launcher", .pid = uint32_t(::getpid())});
-  run_launcher(node.directory(), node.study(), api_access(node.directory()), catch_stop_signals());
+  launcher::run_launcher(node.directory(), node.study(), api::api_access(node.directory()),
+                         cluster::catch_stop_signals());
 }
 
 }  // namespace
 
 void run_node(const std::filesystem::path& study_path, const std::string& name) {
-  catch_stop_signals();
+  cluster::catch_stop_signals();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
-  const StudyDirectory directory(study_path);
+  const study::StudyDirectory directory(study_path);
   directory.require_original();
-  Roster roster(directory);
+  cluster::Roster roster(directory);
   std::optional<FileLock> lock = FileLock::try_take(roster.lock_file(name));
   if (!lock) return spdlog::info("{} is running already", name);
   std::move(*lock).hold_until_exit();
@@ -161,14 +164,14 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   try {
     constexpr void (*kRoles[])(Node&) = {be_launcher, be_coordinator, be_rank, be_etcd_member,
                                          be_supervisor};
-    check_descriptor_limit(descriptor_limit());
+    study::check_descriptor_limit(descriptor_limit());
     Node node(directory, name);
     kRoles[static_cast<size_t>(node.spec().role)](node);
   } catch (const std::exception& error) {
     spdlog::error(error.what());
     if (directory.is_replaced()) throw;
     roster.refresh();
-    NodeStatus last_words = roster.node_status(name);
+    cluster::NodeStatus last_words = roster.node_status(name);
     last_words.problem = error.what();
     roster.set(name, last_words);
     throw;
@@ -176,4 +179,4 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   spdlog::info("{} stops", name);
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

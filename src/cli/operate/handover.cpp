@@ -9,7 +9,7 @@
 #include "protocol/wire/messages.h"
 #include "study/config/study_file.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -18,7 +18,7 @@ constexpr auto kPoll = 100ms;
 constexpr Duration kTimeToAnswer = 2s;
 
 // A coordinator answers WhoLeads, and a keeper tells its status to whoever calls.
-std::vector<std::string> answering(const StudyDirectory& directory,
+std::vector<std::string> answering(const study::StudyDirectory& directory,
                                    const std::map<Address, std::string>& names) {
   std::vector<std::string> alive;
   if (names.empty()) return alive;
@@ -43,23 +43,24 @@ std::vector<std::string> answering(const StudyDirectory& directory,
   return alive;
 }
 
-std::optional<std::string> hindrance(const StudyDirectory& directory, const Roster& roster,
-                                     const std::vector<NodeSpec>& wanted_nodes) {
+std::optional<std::string> hindrance(const study::StudyDirectory& directory,
+                                     const cluster::Roster& roster,
+                                     const std::vector<cluster::NodeSpec>& wanted_nodes) {
   // From the roster, since a drained host's own list of contacts is no longer kept up.
   std::vector<std::string> urls;
-  for (const NodeSpec& spec : wanted_nodes) {
+  for (const cluster::NodeSpec& spec : wanted_nodes) {
     const std::string url = roster.node_status(spec.name).url;
-    if (spec.role == Role::kCoordinator && !url.empty()) urls.push_back(url);
+    if (spec.role == cluster::Role::kCoordinator && !url.empty()) urls.push_back(url);
   }
-  ApiAccess access = api_access(directory);
+  api::ApiAccess access = api::api_access(directory);
   access.urls = [urls] { return urls; };
   try {
-    const nlohmann::json status = ApiClient(access, 0ms).get("/v1/status");
+    const nlohmann::json status = api::ApiClient(access, 0ms).get("/v1/status");
     if (status.at("serving") != true) return status.at("waiting_for").get<std::string>();
     const std::string leader = status.at("leader").is_string() ? status.at("leader") : "";
-    if (std::ranges::count(wanted_nodes, leader, &NodeSpec::name)) return std::nullopt;
+    if (std::ranges::count(wanted_nodes, leader, &cluster::NodeSpec::name)) return std::nullopt;
     return "one of the remaining coordinators to lead";
-  } catch (const ApiError& error) {
+  } catch (const api::ApiError& error) {
     if (!error.temporary()) throw;
     return std::string("a coordinator to answer (") + error.what() + ")";
   }
@@ -67,37 +68,38 @@ std::optional<std::string> hindrance(const StudyDirectory& directory, const Rost
 
 }  // namespace
 
-std::vector<std::string> await_departure(const StudyDirectory& directory, Roster& roster,
-                                         const std::vector<NodeSpec>& nodes,
+std::vector<std::string> await_departure(const study::StudyDirectory& directory,
+                                         cluster::Roster& roster,
+                                         const std::vector<cluster::NodeSpec>& nodes,
                                          std::chrono::seconds timeout) {
-  const ServerSpec server = read_study(directory).server;
+  const study::ServerSpec server = study::read_study(directory).server;
   for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
     std::map<Address, std::string> leaving;
-    for (const NodeSpec& spec : nodes) {
-      if (spec.role != Role::kCoordinator && spec.role != Role::kEtcd) continue;
+    for (const cluster::NodeSpec& spec : nodes) {
+      if (spec.role != cluster::Role::kCoordinator && spec.role != cluster::Role::kEtcd) continue;
       leaving[roster.node_status(spec.name).address] = spec.name;
     }
     leaving.erase("");
     // By address, which a node that retired long ago may have passed on.
-    for (const NodeSpec& spec : roster.wanted_nodes(server))
+    for (const cluster::NodeSpec& spec : roster.wanted_nodes(server))
       leaving.erase(roster.node_status(spec.name).address);
     const std::vector<std::string> alive = answering(directory, leaving);
     if (alive.empty() || Clock::now() > deadline) return alive;
-    gossip_once(directory, roster);
+    cluster::gossip_once(directory, roster);
     roster.refresh();
   }
 }
 
-std::optional<std::string> await_service(const StudyDirectory& directory, Roster& roster,
-                                         std::chrono::seconds timeout) {
-  const ServerSpec server = read_study(directory).server;
+std::optional<std::string> await_service(const study::StudyDirectory& directory,
+                                         cluster::Roster& roster, std::chrono::seconds timeout) {
+  const study::ServerSpec server = study::read_study(directory).server;
   for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
     const std::optional<std::string> wanted =
         hindrance(directory, roster, roster.wanted_nodes(server));
     if (!wanted || Clock::now() > deadline) return wanted;
-    gossip_once(directory, roster);
+    cluster::gossip_once(directory, roster);
     roster.refresh();
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -10,7 +10,7 @@
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 namespace fs = std::filesystem;
@@ -22,13 +22,13 @@ constexpr auto kWaitForAnAnswer = 15s;
 struct Invitation {
   std::string secret;
   std::string identity;
-  StudyTexts texts;
-  std::vector<MapItem> items;
+  cluster::StudyTexts texts;
+  std::vector<cluster::MapItem> items;
   std::vector<std::string> earlier_timelines;
   QUORRA_FIELDS(secret, identity, texts, items, earlier_timelines)
 };
 
-Invitation read_invitation(const fs::path& file, const Trust& trust) {
+Invitation read_invitation(const fs::path& file, const study::Trust& trust) {
   const std::string contents = trust.check_secret(file) ? read_file(file).value_or("") : "";
   try {
     if (contents.starts_with(kHeading)) {
@@ -44,7 +44,7 @@ Invitation read_invitation(const fs::path& file, const Trust& trust) {
 
 void found_directory(const Invitation& invitation, const fs::path& path) {
   replace_file(path / "secret", invitation.secret + "\n", 0600);
-  record_origin(path);
+  study::record_origin(path);
   replace_file(path / "identity", invitation.identity);
 }
 
@@ -60,11 +60,11 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
     }
   } const trial{path / fmt::format(".invitation.{:x}", std::random_device()())};
   found_directory(invitation, trial.path);
-  const StudyDirectory directory(trial.path);
-  Roster roster(directory);
+  const study::StudyDirectory directory(trial.path);
+  cluster::Roster roster(directory);
   roster.map().merge(invitation.items);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
-  while (gossip_once(directory, roster).empty()) {
+  while (cluster::gossip_once(directory, roster).empty()) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw UserError(fmt::format(
           "no host of the study \"{}\" answers at the addresses in the invitation {}.\n  Nothing "
@@ -78,10 +78,10 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
 
 }  // namespace
 
-void write_invitation(const StudyDirectory& directory, const fs::path& file) {
-  Trust(directory.path()).check_way_to(file);
+void write_invitation(const study::StudyDirectory& directory, const fs::path& file) {
+  study::Trust(directory.path()).check_way_to(file);
   directory.require_original();
-  Roster roster(directory);
+  cluster::Roster roster(directory);
   Invitation invitation{directory.secret(),
                         read_file(directory.path() / "identity").value_or(""),
                         {directory.study_text(), read_file(directory.table_file()).value_or("")}};
@@ -91,12 +91,12 @@ void write_invitation(const StudyDirectory& directory, const fs::path& file) {
 }
 
 void accept_invitation(const fs::path& file, const fs::path& path) {
-  const Invitation invitation = read_invitation(file, Trust(path));
-  take_directory(path);
-  if (!StudyDirectory::holds_study(path)) check_a_host_answers(invitation, file, path);
+  const Invitation invitation = read_invitation(file, study::Trust(path));
+  study::take_directory(path);
+  if (!study::StudyDirectory::holds_study(path)) check_a_host_answers(invitation, file, path);
   // Asked again, since another command may have accepted it meanwhile.
-  if (!StudyDirectory::holds_study(path)) found_directory(invitation, path);
-  const StudyDirectory directory(path);
+  if (!study::StudyDirectory::holds_study(path)) found_directory(invitation, path);
+  const study::StudyDirectory directory(path);
   if (std::ranges::count(invitation.earlier_timelines, directory.timeline_on_disk())) {
     throw UserError(
         fmt::format("the study has been restored since {} was last part of it.\n  Nothing was "
@@ -113,13 +113,13 @@ void accept_invitation(const fs::path& file, const fs::path& path) {
   if (!fs::exists(directory.study_file())) {
     directory.store_texts(invitation.texts.study, invitation.texts.table);
   }
-  Roster(directory).map().merge(invitation.items);
+  cluster::Roster(directory).map().merge(invitation.items);
 }
 
-Lineage lineage_to_join(const fs::path& file, const StudyDirectory& backup) {
-  const Invitation invitation = read_invitation(file, Trust(backup.path()));
+study::Lineage lineage_to_join(const fs::path& file, const study::StudyDirectory& backup) {
+  const Invitation invitation = read_invitation(file, study::Trust(backup.path()));
   const std::string timeline = backup.timeline_on_disk();
-  if (timeline != timeline_of(invitation.secret) &&
+  if (timeline != study::timeline_of(invitation.secret) &&
       !std::ranges::count(invitation.earlier_timelines, timeline)) {
     throw UserError(
         fmt::format("{} is not a backup of the study that {} invites to.\n  Nothing was changed. "
@@ -129,4 +129,4 @@ Lineage lineage_to_join(const fs::path& file, const StudyDirectory& backup) {
   return {invitation.secret, invitation.earlier_timelines};
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

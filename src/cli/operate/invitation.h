@@ -5,16 +5,17 @@
 
 #include "study/directory/directory.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 // The file holds the study's secret, so only its owner may read it.
-void write_invitation(const StudyDirectory& directory, const std::filesystem::path& file);
+void write_invitation(const study::StudyDirectory& directory, const std::filesystem::path& file);
 
 // Makes `path` a directory of the study, or brings the one that is there up to date. A new one
 // is refused unless some host of the study answers.
 void accept_invitation(const std::filesystem::path& file, const std::filesystem::path& path);
 
 // The timeline that the file invites to. Refuses unless that is the backup's, or descends from it.
-Lineage lineage_to_join(const std::filesystem::path& file, const StudyDirectory& backup);
+study::Lineage lineage_to_join(const std::filesystem::path& file,
+                               const study::StudyDirectory& backup);
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -8,39 +8,41 @@
 
 #include "cluster/roster/roster.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 // Where the user wants the servers.
 struct HostOptions {
-  HostConfig host_config;          // this machine's; see complete_host_config()
-  std::vector<std::string> hosts;  // if given, the servers go on these, which share the directory
-  std::string remote_shell;        // how to run a command line on {host}
-  std::optional<uint32_t> ranks;   // how many to start; `quorra server` brings the rest
-  std::string group;               // to open the directory to
+  cluster::HostConfig host_config;  // this machine's; see complete_host_config()
+  std::vector<std::string> hosts;   // if given, the servers go on these, which share the directory
+  std::string remote_shell;         // how to run a command line on {host}
+  std::optional<uint32_t> ranks;    // how many to start; `quorra server` brings the rest
+  std::string group;                // to open the directory to
 };
 
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study, and
 // separates it from its original if it is a copy. The caller keeps others out.
-StudyDirectory open_or_create(const std::filesystem::path& path, const Study& study,
-                              const HostOptions& host_options);
+study::StudyDirectory open_or_create(const std::filesystem::path& path, const study::Study& study,
+                                     const HostOptions& host_options);
 
-HostConfig host_config_here(const Roster& roster, const Study& study,
-                            const HostOptions& host_options);
+cluster::HostConfig host_config_here(const cluster::Roster& roster, const study::Study& study,
+                                     const HostOptions& host_options);
 
 // Gives the roster the nodes that the study file asks for. Only counts that the file has changed
 // are applied, so that what `quorra server` and `quorra drain` did stands. Returns the hosts whose
 // supervisors should now be started, this machine's first. Hosts that are `answering` keep their
 // nodes.
-std::vector<HostConfig> assign_nodes(StudyDirectory& directory, Roster& roster, const Study& study,
-                                     const HostOptions& host_options,
-                                     const std::set<std::string>& answering);
+std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
+                                              cluster::Roster& roster, const study::Study& study,
+                                              const HostOptions& host_options,
+                                              const std::set<std::string>& answering);
 
 // Creates and checks the folder for the data of the host, which is this machine.
-void prepare_data_dir(const StudyDirectory& directory, const HostConfig& host_config);
+void prepare_data_dir(const study::StudyDirectory& directory,
+                      const cluster::HostConfig& host_config);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.
-void check_room(const StudyDirectory& directory, const Roster& roster, const Study& study,
-                const HostConfig& host_config, uint32_t more);
+void check_room(const study::StudyDirectory& directory, const cluster::Roster& roster,
+                const study::Study& study, const cluster::HostConfig& host_config, uint32_t more);
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -10,34 +10,35 @@
 #include "platform/os/files.h"
 #include "study/directory/origin.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr auto kWaitForOldProcesses = 30s;
 
-std::vector<NodeSpec> serving(const Roster& roster) {
-  std::vector<NodeSpec> specs = roster.specs();
-  std::erase_if(specs,
-                [](const NodeSpec& spec) { return spec.state == NodeSpec::State::kRetired; });
+std::vector<cluster::NodeSpec> serving(const cluster::Roster& roster) {
+  std::vector<cluster::NodeSpec> specs = roster.specs();
+  std::erase_if(specs, [](const cluster::NodeSpec& spec) {
+    return spec.state == cluster::NodeSpec::State::kRetired;
+  });
   return specs;
 }
 
 // Those whose data is on another disk or host, and has not been put in nodes/ by hand.
-std::vector<NodeSpec> ranks_outside(const Roster& roster) {
-  std::vector<NodeSpec> ranks = serving(roster);
-  std::erase_if(ranks, [&](NodeSpec spec) {
+std::vector<cluster::NodeSpec> ranks_outside(const cluster::Roster& roster) {
+  std::vector<cluster::NodeSpec> ranks = serving(roster);
+  std::erase_if(ranks, [&](cluster::NodeSpec spec) {
     const bool kept_here = std::exchange(spec.host_config.data_dir, {}).empty() &&
-                           uses_this_directory(roster, spec.host_config.host);
-    return spec.role != Role::kRank || kept_here || fs::exists(roster.data_dir(spec));
+                           cluster::uses_this_directory(roster, spec.host_config.host);
+    return spec.role != cluster::Role::kRank || kept_here || fs::exists(roster.data_dir(spec));
   });
   return ranks;
 }
 
-std::string list_of(const Roster& roster, const std::vector<NodeSpec>& ranks) {
+std::string list_of(const cluster::Roster& roster, const std::vector<cluster::NodeSpec>& ranks) {
   std::string list;
-  for (const NodeSpec& rank : ranks) {
+  for (const cluster::NodeSpec& rank : ranks) {
     list += fmt::format("\n    {}: on {}, in {}", rank.name, rank.host_config.host,
                         rank.host_config.data_dir.empty() ? "that host's own directory"
                                                           : roster.data_dir(rank).string());
@@ -47,7 +48,7 @@ std::string list_of(const Roster& roster, const std::vector<NodeSpec>& ranks) {
 
 // The links, among the folders that servers and jobs write in, that lead out of the directory. A
 // copy has the same links as its original, so the two would write in the same place.
-std::vector<fs::path> links_out_of(const StudyDirectory& directory) {
+std::vector<fs::path> links_out_of(const study::StudyDirectory& directory) {
   std::vector<fs::path> entries;
   for (const char* folder :
        {"nodes", "roster", "locks", "witness", "coordinators", "launcher", "runs", "logs"}) {
@@ -63,7 +64,7 @@ std::vector<fs::path> links_out_of(const StudyDirectory& directory) {
   return entries;
 }
 
-void refuse_links(const StudyDirectory& copy, const std::vector<fs::path>& links) {
+void refuse_links(const study::StudyDirectory& copy, const std::vector<fs::path>& links) {
   if (links.empty()) return;
   std::string list;
   for (const fs::path& link : links) {
@@ -76,8 +77,8 @@ void refuse_links(const StudyDirectory& copy, const std::vector<fs::path>& links
       copy.path().string(), list));
 }
 
-void check_links_are_not_the_originals(const StudyDirectory& backup) {
-  const std::optional<fs::path> original = original_of(backup.path());
+void check_links_are_not_the_originals(const study::StudyDirectory& backup) {
+  const std::optional<fs::path> original = study::original_of(backup.path());
   if (!original) return;
   std::vector<fs::path> shared = links_out_of(backup);
   std::erase_if(shared, [&](const fs::path& link) {
@@ -88,18 +89,19 @@ void check_links_are_not_the_originals(const StudyDirectory& backup) {
 }
 
 // Every host now counts as one that has stopped, whose nodes the next start may take over.
-void move_all_nodes_inside(Roster& roster, bool keep_ports) {
-  for (NodeSpec spec : serving(roster)) {
+void move_all_nodes_inside(cluster::Roster& roster, bool keep_ports) {
+  for (cluster::NodeSpec spec : serving(roster)) {
     spec.host_config.data_dir.clear();
     if (!keep_ports) spec.host_config.base_port = spec.port = 0;
     roster.set(spec);
-    if (spec.role == Role::kSupervisor) FileLock::try_take(roster.lock_file(spec.name));
+    if (spec.role == cluster::Role::kSupervisor) FileLock::try_take(roster.lock_file(spec.name));
   }
 }
 
-void repoint_data(Roster& roster, const fs::path& data_dir) {
-  for (NodeSpec spec : serving(roster)) {
-    if (spec.host_config.data_dir.empty() || !uses_this_directory(roster, spec.host_config.host))
+void repoint_data(cluster::Roster& roster, const fs::path& data_dir) {
+  for (cluster::NodeSpec spec : serving(roster)) {
+    if (spec.host_config.data_dir.empty() ||
+        !cluster::uses_this_directory(roster, spec.host_config.host))
       continue;
     spec.host_config.data_dir =
         fs::absolute(data_dir) / fs::path(spec.host_config.data_dir).filename();
@@ -108,7 +110,7 @@ void repoint_data(Roster& roster, const fs::path& data_dir) {
 }
 
 // Processes of a study that the copy was written over stop by themselves.
-void await_lock(const Roster& roster, const std::string& name) {
+void await_lock(const cluster::Roster& roster, const std::string& name) {
   const fs::path lock = roster.lock_file(name);
   std::error_code missing;
   if (fs::hard_link_count(lock, missing) > 1 && !missing) replace_file(lock, "");  // the original's
@@ -126,41 +128,42 @@ void await_lock(const Roster& roster, const std::string& name) {
 
 // All that a copy says of processes is about the original's. So is etcd's data, since each timeline
 // has its own keys there, and fills them from the ranks.
-void forget_processes(const StudyDirectory& directory) {
-  const Roster roster(directory);
-  await_lock(roster, Roster::kRunLock);
-  for (const NodeSpec& spec : roster.specs()) await_lock(roster, spec.name);
-  for (NodeSpec spec : roster.specs()) {
+void forget_processes(const study::StudyDirectory& directory) {
+  const cluster::Roster roster(directory);
+  await_lock(roster, cluster::Roster::kRunLock);
+  for (const cluster::NodeSpec& spec : roster.specs()) await_lock(roster, spec.name);
+  for (cluster::NodeSpec spec : roster.specs()) {
     spec.host_config.data_dir.clear();
-    if (spec.role == Role::kEtcd) fs::remove_all(roster.data_dir(spec));
+    if (spec.role == cluster::Role::kEtcd) fs::remove_all(roster.data_dir(spec));
   }
-  Roster::forget_processes(directory);
+  cluster::Roster::forget_processes(directory);
   fs::remove_all(directory.path() / "coordinators");
 }
 
-Lineage new_lineage(const StudyDirectory& directory) {
-  Lineage lineage{StudyDirectory::new_secret(), directory.earlier_timelines()};
+study::Lineage new_lineage(const study::StudyDirectory& directory) {
+  study::Lineage lineage{study::StudyDirectory::new_secret(), directory.earlier_timelines()};
   lineage.earlier_timelines.push_back(directory.timeline_on_disk());
   return lineage;
 }
 
-void make_self_contained(const StudyDirectory& directory) {
-  const bool original_is_here = original_of(directory.path()).has_value();
+void make_self_contained(const study::StudyDirectory& directory) {
+  const bool original_is_here = study::original_of(directory.path()).has_value();
   forget_processes(directory);
-  Roster roster(directory);
+  cluster::Roster roster(directory);
   move_all_nodes_inside(roster, !original_is_here);
   directory.begin_timeline(new_lineage(directory));
 }
 
-void check_data_is_not_the_originals(const StudyDirectory& backup, const RestoreOptions& options) {
-  const std::optional<fs::path> original = original_of(backup.path());
+void check_data_is_not_the_originals(const study::StudyDirectory& backup,
+                                     const RestoreOptions& options) {
+  const std::optional<fs::path> original = study::original_of(backup.path());
   if (!original) return;
-  const Roster roster(backup);
-  std::vector<NodeSpec> shared = ranks_outside(roster);
-  std::erase_if(shared, [&](const NodeSpec& rank) {
+  const cluster::Roster roster(backup);
+  std::vector<cluster::NodeSpec> shared = ranks_outside(roster);
+  std::erase_if(shared, [&](const cluster::NodeSpec& rank) {
     std::error_code ignored;
     const fs::path was = fs::path(rank.host_config.data_dir).parent_path();
-    return was.empty() || !uses_this_directory(roster, rank.host_config.host) ||
+    return was.empty() || !cluster::uses_this_directory(roster, rank.host_config.host) ||
            (!options.data_dir.empty() && !fs::equivalent(options.data_dir, was, ignored));
   });
   if (shared.empty()) return;
@@ -172,10 +175,10 @@ void check_data_is_not_the_originals(const StudyDirectory& backup, const Restore
 
 }  // namespace
 
-void separate_copy(const StudyDirectory& copy) {
+void separate_copy(const study::StudyDirectory& copy) {
   refuse_links(copy, links_out_of(copy));
-  const Roster roster(copy);
-  if (const std::vector<NodeSpec> outside = ranks_outside(roster); !outside.empty()) {
+  const cluster::Roster roster(copy);
+  if (const std::vector<cluster::NodeSpec> outside = ranks_outside(roster); !outside.empty()) {
     throw UserError(fmt::format(
         "{0} is a copy of a study's directory, without the data of these ranks:{1}\n  Nothing was "
         "started, since the original may be using that data. Copy each of those folders into "
@@ -189,9 +192,9 @@ void separate_copy(const StudyDirectory& copy) {
              copy.path().string());
 }
 
-void restore(const StudyDirectory& backup, const RestoreOptions& options) {
-  const Roster before(backup);
-  const auto runs = [&](const NodeSpec& spec) {
+void restore(const study::StudyDirectory& backup, const RestoreOptions& options) {
+  const cluster::Roster before(backup);
+  const auto runs = [&](const cluster::NodeSpec& spec) {
     return FileLock::holder(before.lock_file(spec.name)).has_value();
   };
   if (!backup.is_copy() && std::ranges::any_of(before.specs(), runs)) {
@@ -204,19 +207,20 @@ void restore(const StudyDirectory& backup, const RestoreOptions& options) {
   if (options.invitation.empty() && ranks_outside(before).empty()) {
     return make_self_contained(backup);
   }
-  const Lineage next = options.invitation.empty() ? new_lineage(backup)
-                                                  : lineage_to_join(options.invitation, backup);
+  const study::Lineage next = options.invitation.empty()
+                                  ? new_lineage(backup)
+                                  : lineage_to_join(options.invitation, backup);
   check_data_is_not_the_originals(backup, options);
 
   forget_processes(backup);
-  Roster roster(backup);
+  cluster::Roster roster(backup);
   if (!options.data_dir.empty()) repoint_data(roster, options.data_dir);
   backup.begin_timeline(next);
   if (!options.invitation.empty()) return accept_invitation(options.invitation, backup.path());
   // Kept, since a start tells by it that a rank has had data, and must not begin empty.
-  for (const NodeSpec& spec : before.specs()) {
-    roster.set(spec.name, NodeStatus{.dir = before.node_status(spec.name).dir});
+  for (const cluster::NodeSpec& spec : before.specs()) {
+    roster.set(spec.name, cluster::NodeStatus{.dir = before.node_status(spec.name).dir});
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -8,10 +8,10 @@
 
 #include "study/directory/directory.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 // For a copy that is being started. Refuses unless it holds every rank's data.
-void separate_copy(const StudyDirectory& copy);
+void separate_copy(const study::StudyDirectory& copy);
 
 struct RestoreOptions {
   std::string data_dir;    // where the data that was under --data-dir is now, if it has moved
@@ -19,6 +19,6 @@ struct RestoreOptions {
 };
 
 // For a backup, whose nodes' data may be on other disks and hosts.
-void restore(const StudyDirectory& backup, const RestoreOptions& options);
+void restore(const study::StudyDirectory& backup, const RestoreOptions& options);
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -11,38 +11,38 @@
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-bool is_running(const StudyDirectory& directory) try {
-  ApiClient(api_access(directory), 0ms).get("/v1/leader");
+bool is_running(const study::StudyDirectory& directory) try {
+  api::ApiClient(api::api_access(directory), 0ms).get("/v1/leader");
   return true;
-} catch (const ApiError&) {
+} catch (const api::ApiError&) {
   return false;
 }
 
-std::vector<RunId> failed_runs(const LedgerState& ledger) {
+std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
   std::vector<RunId> failed;
   for (RunId run = 0; run < ledger.settings().run_count; ++run) {
-    if (ledger.state_of(run) == RunState::kFailed) failed.push_back(run);
+    if (ledger.state_of(run) == protocol::RunState::kFailed) failed.push_back(run);
   }
   return failed;
 }
 
 // An epoch's number is not enough: a study that goes back to a backup reaches it again.
-bool is_in_newest_epoch(const std::string& bookmark, const Ledger& ledger) {
-  const LedgerState& state = ledger.appended();
+bool is_in_newest_epoch(const std::string& bookmark, const protocol::Ledger& ledger) {
+  const protocol::LedgerState& state = ledger.appended();
   for (uint64_t index = state.at(state.epoch()).index; index <= ledger.head().index; ++index) {
-    if (query::bookmark_of(ledger.head_at(index)) == bookmark) return true;
+    if (api::bookmark_of(ledger.head_at(index)) == bookmark) return true;
   }
   return false;
 }
 
 }  // namespace
 
-std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
+std::unique_ptr<StartedStudy> start_if_stopped(study::StudyDirectory& directory) {
   if (!directory.is_copy() && is_running(directory)) return nullptr;
   auto started = std::make_unique<StartedStudy>(directory);
   directory = started->directory();
@@ -52,35 +52,36 @@ std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory) {
 
 // A later epoch would have been marked by a quorum of the newest ledger's voters, which
 // includes a holder.
-bool maps_file_is_current(const StudyDirectory& directory) {
-  const std::optional<uint64_t> high_water_mark = FileHighWaterMark(directory, "").read();
+bool maps_file_is_current(const study::StudyDirectory& directory) {
+  const std::optional<uint64_t> high_water_mark = study::FileHighWaterMark(directory, "").read();
   if (!high_water_mark) return false;
-  const Roster roster(directory);
-  Ledger newest(directory.layout().shards());
+  const cluster::Roster roster(directory);
+  protocol::Ledger newest(directory.layout().shards());
   std::set<RankName> seen;
   Epoch highest = 0;
-  for (const NodeSpec& spec : roster.specs()) {
-    const std::optional<std::string> marks = read_file(roster.data_dir(spec) / LedgerFile::kName);
-    if (spec.role != Role::kRank || !marks) continue;
-    Ledger ledger(directory.layout().shards());
-    LedgerFile::read(bytes_of(*marks), directory.identity().study_id, spec.name, ledger);
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    const std::optional<std::string> marks =
+        read_file(roster.data_dir(spec) / rank::LedgerFile::kName);
+    if (spec.role != cluster::Role::kRank || !marks) continue;
+    protocol::Ledger ledger(directory.layout().shards());
+    rank::LedgerFile::read(bytes_of(*marks), directory.identity().study_id, spec.name, ledger);
     highest = std::max(highest, ledger.appended().epoch());
     if (ledger.head().index > 0) seen.insert(spec.name);
     if (ledger.head().index > newest.head().index) newest = std::move(ledger);
   }
   const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
-  const LedgerState& state = newest.appended();
-  const Standing standing{state.settings().run_count, failed_runs(state)};
+  const protocol::LedgerState& state = newest.appended();
+  const api::Standing standing{state.settings().run_count, failed_runs(state)};
   return !seen.empty() && newest.head().index >= *high_water_mark && state.epoch() == highest &&
          std::ranges::all_of(state.loads(), was_seen) &&
-         is_in_newest_epoch(bookmark_in_maps_file(directory, read_study(directory), standing),
-                            newest);
+         is_in_newest_epoch(
+             api::bookmark_in_maps_file(directory, study::read_study(directory), standing), newest);
 }
 
-Exported export_with_progress(const StudyDirectory& directory, const Study& study,
-                              ExportOptions options) {
+api::Exported export_with_progress(const study::StudyDirectory& directory,
+                                   const study::Study& study, api::ExportOptions options) {
   const std::string name = options.file.filename();
-  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   const Clock::time_point began = Clock::now();
   Progress progress;
   progress.update(0, "Writing " + name);
@@ -90,7 +91,7 @@ Exported export_with_progress(const StudyDirectory& directory, const Study& stud
     progress.update(share, fmt::format("Writing {}: {:.0f}%{}", name, 100 * share,
                                        share < 1 ? ", " + readable_time(left) + " left" : ""));
   };
-  return export_maps(directory, study, options);
+  return api::export_maps(directory, study, options);
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

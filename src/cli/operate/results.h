@@ -4,18 +4,18 @@
 #include "api/export/export.h"
 #include "cli/operate/servers.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 // Null if the study is running. Otherwise its servers, which are ready, and stop with the object.
 // A copy becomes a study of its own, which `directory` then is.
-std::unique_ptr<StartedStudy> start_if_stopped(StudyDirectory& directory);
+std::unique_ptr<StartedStudy> start_if_stopped(study::StudyDirectory& directory);
 
 // Whether the ranks' own files prove that a stopped study's maps.nc has its newest epoch, and
 // an export would write the same again.
-bool maps_file_is_current(const StudyDirectory& directory);
+bool maps_file_is_current(const study::StudyDirectory& directory);
 
 // export_maps(), with a progress bar, and giving up at Ctrl-C.
-Exported export_with_progress(const StudyDirectory& directory, const Study& study,
-                              ExportOptions options);
+api::Exported export_with_progress(const study::StudyDirectory& directory,
+                                   const study::Study& study, api::ExportOptions options);
 
-}  // namespace quorra
+}  // namespace quorra::cli

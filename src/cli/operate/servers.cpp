@@ -14,7 +14,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 namespace fs = std::filesystem;
@@ -28,29 +28,32 @@ constexpr auto kTimeoutWithFailure = 10s;
 constexpr auto kWaitForOtherHosts = 15s;
 constexpr auto kWaitForOwnSupervisor = 10s;
 
-std::vector<NodeSpec> running_here(const Roster& roster, const std::string& host) {
-  std::vector<NodeSpec> specs = roster.specs();
-  std::erase_if(specs, [&](const NodeSpec& spec) {
-    return (!host.empty() && spec.host_config.host != host) || !local_pid(roster, spec.name);
+std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
+                                            const std::string& host) {
+  std::vector<cluster::NodeSpec> specs = roster.specs();
+  std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
+    return (!host.empty() && spec.host_config.host != host) ||
+           !cluster::local_pid(roster, spec.name);
   });
   return specs;
 }
 
 // On any machine.
-bool is_running(const Roster& roster, const std::set<std::string>& answering) {
-  return !answering.empty() || std::ranges::any_of(roster.specs(), [&](const NodeSpec& spec) {
-    return FileLock::holder(roster.lock_file(spec.name)).has_value();
-  });
+bool is_running(const cluster::Roster& roster, const std::set<std::string>& answering) {
+  return !answering.empty() ||
+         std::ranges::any_of(roster.specs(), [&](const cluster::NodeSpec& spec) {
+           return FileLock::holder(roster.lock_file(spec.name)).has_value();
+         });
 }
 
-void check_not_in_use(const StudyDirectory& directory, const Roster& roster, const HostConfig& here,
-                      const std::set<std::string>& answering) {
-  const ServerMode mode = roster.mode();
+void check_not_in_use(const study::StudyDirectory& directory, const cluster::Roster& roster,
+                      const cluster::HostConfig& here, const std::set<std::string>& answering) {
+  const cluster::ServerMode mode = roster.mode();
   std::string where;
-  if (const auto pid = FileLock::holder(roster.lock_file(Roster::kRunLock))) {
+  if (const auto pid = FileLock::holder(roster.lock_file(cluster::Roster::kRunLock))) {
     where = fmt::format("process {}", *pid);
-  } else if (mode.kind == ServerMode::Kind::kRun && mode.host != here.host &&
-             answering.contains(mode.host) && !uses_this_directory(roster, mode.host)) {
+  } else if (mode.kind == cluster::ServerMode::Kind::kRun && mode.host != here.host &&
+             answering.contains(mode.host) && !cluster::uses_this_directory(roster, mode.host)) {
     where = "on " + mode.host;
   } else {
     return;
@@ -71,10 +74,10 @@ std::vector<std::string> remote_command(const std::string& pattern, const std::s
   return words;
 }
 
-void stop_launching(const StudyDirectory& directory, const Roster& roster) {
-  stop_processes(roster, {kLauncherName});
+void stop_launching(const study::StudyDirectory& directory, const cluster::Roster& roster) {
+  cluster::stop_processes(roster, {cluster::kLauncherName});
   try {
-    end_orphaned_jobs(directory, read_study(directory));
+    launcher::end_orphaned_jobs(directory, study::read_study(directory));
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: solvers may be left running: {}\n", error.what());
   }
@@ -83,28 +86,30 @@ void stop_launching(const StudyDirectory& directory, const Roster& roster) {
 }  // namespace
 
 FileLock lock_for_setup(const fs::path& path) {
-  take_directory(path);
+  study::take_directory(path);
   return FileLock::take(path / "locks" / "setup");
 }
 
-void stop_here(const StudyDirectory& directory, const std::string& host) {
+void stop_here(const study::StudyDirectory& directory, const std::string& host) {
   if (directory.is_replaced()) return;  // its nodes stop by themselves, and these are another's
-  Roster roster(directory);
+  cluster::Roster roster(directory);
   // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
-  for (std::vector<NodeSpec> left; !(left = running_here(roster, host)).empty(); roster.refresh()) {
-    std::vector<NodeSpec> first = left;
-    std::erase_if(first, [](const NodeSpec& spec) {
-      return spec.role != Role::kLauncher && spec.role != Role::kSupervisor;
+  for (std::vector<cluster::NodeSpec> left; !(left = running_here(roster, host)).empty();
+       roster.refresh()) {
+    std::vector<cluster::NodeSpec> first = left;
+    std::erase_if(first, [](const cluster::NodeSpec& spec) {
+      return spec.role != cluster::Role::kLauncher && spec.role != cluster::Role::kSupervisor;
     });
-    stop_nodes(roster, first.empty() ? left : first);
+    cluster::stop_nodes(roster, first.empty() ? left : first);
   }
 }
 
-void take_charge_of(const StudyDirectory& directory, Roster& roster, const std::string& host,
-                    std::set<std::string>& answering) {
+void take_charge_of(const study::StudyDirectory& directory, cluster::Roster& roster,
+                    const std::string& host, std::set<std::string>& answering) {
   std::set<std::string> left_behind;
-  for (const NodeSpec& spec : roster.specs()) {
-    if (was_left_behind(directory, roster, spec.name)) left_behind.insert(spec.host_config.host);
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    if (cluster::was_left_behind(directory, roster, spec.name))
+      left_behind.insert(spec.host_config.host);
   }
   for (const std::string& each : left_behind) {
     stop_here(directory, each);
@@ -112,9 +117,9 @@ void take_charge_of(const StudyDirectory& directory, Roster& roster, const std::
   }
 
   // A supervisor may be just ending, or about to take again a lock whose file was deleted.
-  const std::string name = supervisor_name(host);
+  const std::string name = cluster::supervisor_name(host);
   const auto deadline = Clock::now() + kWaitForOwnSupervisor;
-  while (!local_pid(roster, name) &&
+  while (!cluster::local_pid(roster, name) &&
          (answering.contains(host) || FileLock::holder(roster.lock_file(name)))) {
     if (Clock::now() > deadline) {
       throw UserError(fmt::format(
@@ -124,37 +129,37 @@ void take_charge_of(const StudyDirectory& directory, Roster& roster, const std::
           host));
     }
     std::this_thread::sleep_for(kPoll);
-    answering = gossip_once(directory, roster);
+    answering = cluster::gossip_once(directory, roster);
   }
 }
 
-void bring_down(const StudyDirectory& directory) {
-  Roster roster(directory);
+void bring_down(const study::StudyDirectory& directory) {
+  cluster::Roster roster(directory);
   stop_launching(directory, roster);
   try {
-    roster.set(ServerMode{ServerMode::Kind::kDown});
-    gossip_once(directory, roster);
+    roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
+    cluster::gossip_once(directory, roster);
   } catch (const UserError& error) {
     fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
   }
   stop_here(directory);
   const auto deadline = Clock::now() + kWaitForOtherHosts;
-  for (const NodeSpec& spec : roster.specs()) {
-    if (spec.role != Role::kSupervisor) continue;
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    if (spec.role != cluster::Role::kSupervisor) continue;
     while (FileLock::holder(roster.lock_file(spec.name)) && Clock::now() < deadline) {
       std::this_thread::sleep_for(kPoll);
     }
   }
 }
 
-Supervisors::Supervisors(const StudyDirectory& directory, Roster& roster,
-                         std::vector<HostConfig> host_configs, std::string remote_shell)
+Supervisors::Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
+                         std::vector<cluster::HostConfig> host_configs, std::string remote_shell)
     : directory_(directory),
       roster_(roster),
       host_configs_(std::move(host_configs)),
       remote_shell_(std::move(remote_shell)),
       restarter_(directory, roster),
-      run_lock_(directory, roster.lock_file(Roster::kRunLock)) {}
+      run_lock_(directory, roster.lock_file(cluster::Roster::kRunLock)) {}
 
 void Supervisors::keep() {
   restarter_.reap();
@@ -168,21 +173,22 @@ void Supervisors::keep() {
         "Every acknowledged run is kept. Give the command again once that one has ended.");
   }
   roster_.refresh();
-  if (roster_.mode().kind == ServerMode::Kind::kDown) {
+  if (roster_.mode().kind == cluster::ServerMode::Kind::kDown) {
     throw UserError("the study was stopped by `quorra down`.\n  Start it again to resume it.");
   }
-  for (const HostConfig& host_config : host_configs_) {
-    const std::optional<NodeSpec> spec = roster_.spec(supervisor_name(host_config.host));
-    if (!spec || spec->state != NodeSpec::State::kActive) continue;
+  for (const cluster::HostConfig& host_config : host_configs_) {
+    const std::optional<cluster::NodeSpec> spec =
+        roster_.spec(cluster::supervisor_name(host_config.host));
+    if (!spec || spec->state != cluster::NodeSpec::State::kActive) continue;
     const bool local = &host_config == &host_configs_.front();
     restarter_.keep(*spec, remote_command(local ? "" : remote_shell_, host_config.host));
   }
 }
 
 void Supervisors::wait_until_listening() {
-  const std::string name = supervisor_name(host_configs_.front().host);
+  const std::string name = cluster::supervisor_name(host_configs_.front().host);
   const auto deadline = Clock::now() + kTimeoutWithFailure;
-  for (keep(); local_pid(roster_, name) != roster_.node_status(name).pid; keep()) {
+  for (keep(); cluster::local_pid(roster_, name) != roster_.node_status(name).pid; keep()) {
     if (Clock::now() > deadline) {
       throw UserError(fmt::format("{} did not start. {}\n  Its log is {}.", name,
                                   roster_.node_status(name).problem,
@@ -193,12 +199,13 @@ void Supervisors::wait_until_listening() {
 }
 
 bool Supervisors::is_mine(const json& node) const {
-  return node["role"] != name_of(Role::kLauncher) &&
-         std::ranges::count(host_configs_, node["host"].get<std::string>(), &HostConfig::host);
+  return node["role"] != cluster::name_of(cluster::Role::kLauncher) &&
+         std::ranges::count(host_configs_, node["host"].get<std::string>(),
+                            &cluster::HostConfig::host);
 }
 
 bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout) {
-  const std::atomic<bool>& stop_requested = catch_stop_signals();
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   StatusReader reader(directory_);
   const auto began = Clock::now();
   auto last_progress = began, last_not_serving = began;
@@ -241,9 +248,9 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout) 
 }
 
 StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
-                           const HostOptions& host_options, ServerMode::Kind mode)
-    : study_(read_study(study_file)), awaits_others_(host_options.ranks.has_value()) {
-  if (mode == ServerMode::Kind::kRun && study_.runs.command.empty()) {
+                           const HostOptions& host_options, cluster::ServerMode::Kind mode)
+    : study_(study::read_study(study_file)), awaits_others_(host_options.ranks.has_value()) {
+  if (mode == cluster::ServerMode::Kind::kRun && study_.runs.command.empty()) {
     throw UserError(
         fmt::format("{} has no runs.command, so there is nothing to launch.\n  Add one, or use "
                     "`quorra up` and start the runs yourself.",
@@ -252,30 +259,31 @@ StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
   start(path, host_options, mode);
 }
 
-StartedStudy::StartedStudy(const StudyDirectory& directory)
-    : study_(read_study(directory)), awaits_others_(false) {
+StartedStudy::StartedStudy(const study::StudyDirectory& directory)
+    : study_(study::read_study(directory)), awaits_others_(false) {
   // The roster remembers these, unless this is a copy that may be on another machine.
   study_.server.host.clear();
   study_.server.base_port = 0;
-  start(directory.path(), {}, ServerMode::Kind::kRun);
+  start(directory.path(), {}, cluster::ServerMode::Kind::kRun);
 }
 
 void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
-                         ServerMode::Kind mode) {
-  catch_stop_signals();
+                         cluster::ServerMode::Kind mode) {
+  cluster::catch_stop_signals();
   const FileLock setup = lock_for_setup(path);
   directory_ = open_or_create(path, study_, host_options);
-  Roster& roster = roster_.emplace(*directory_);
-  std::set<std::string> answering = gossip_once(*directory_, roster);
+  cluster::Roster& roster = roster_.emplace(*directory_);
+  std::set<std::string> answering = cluster::gossip_once(*directory_, roster);
   host_config_ = host_config_here(roster, study_, host_options);
   check_not_in_use(*directory_, roster, host_config_, answering);
   take_charge_of(*directory_, roster, host_config_.host, answering);
-  check_not_another_machine(roster, host_config_.host, {});
+  cluster::check_not_another_machine(roster, host_config_.host, {});
   prepare_data_dir(*directory_, host_config_);
-  if (!host_options.group.empty()) open_to_group(path, host_options.group);
+  if (!host_options.group.empty()) study::open_to_group(path, host_options.group);
 
   // What a killed `quorra run` left behind is on its way down, so it is of no use.
-  const bool was_up = roster.mode().kind == ServerMode::Kind::kUp && is_running(roster, answering);
+  const bool was_up =
+      roster.mode().kind == cluster::ServerMode::Kind::kUp && is_running(roster, answering);
   if (was_up && !host_options.host_config.host.empty() && !running_here(roster, {}).empty() &&
       running_here(roster, host_config_.host).empty()) {
     throw UserError(
@@ -283,18 +291,19 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
                     "down` first to move it, or `quorra server` to add a host.",
                     host_config_.host));
   }
-  stop_processes(roster, {kLauncherName});
+  cluster::stop_processes(roster, {cluster::kLauncherName});
   if (!was_up) {
-    for (const NodeSpec& spec : running_here(roster, {})) answering.erase(spec.host_config.host);
+    for (const cluster::NodeSpec& spec : running_here(roster, {}))
+      answering.erase(spec.host_config.host);
     stop_here(*directory_);
   }
-  if (mode == ServerMode::Kind::kRun) {
-    run_lock_ = FileLock::take(roster.lock_file(Roster::kRunLock));
+  if (mode == cluster::ServerMode::Kind::kRun) {
+    run_lock_ = FileLock::take(roster.lock_file(cluster::Roster::kRunLock));
   }
 
-  std::vector<HostConfig> host_configs =
+  std::vector<cluster::HostConfig> host_configs =
       assign_nodes(*directory_, roster, study_, host_options, answering);
-  if (!was_up) roster.set(ServerMode{mode, host_config_.host});
+  if (!was_up) roster.set(cluster::ServerMode{mode, host_config_.host});
   supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell);
   supervisors_->keep();
   stop_at_end_ = !was_up;
@@ -317,9 +326,9 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
 
 // Only what the file has changed, so that what was set by command stands.
 void StartedStudy::apply_changes() {
-  ApiClient api(api_access(*directory_));
-  const RunsSpec& runs = study_.runs;
-  const Settings applied = roster_->applied_settings().value_or(Settings{});
+  api::ApiClient api(api::api_access(*directory_));
+  const study::RunsSpec& runs = study_.runs;
+  const protocol::Settings applied = roster_->applied_settings().value_or(protocol::Settings{});
   json changes = json::object();
   if (runs.count != applied.run_count) {
     const json now = api.post("/v1/settings", changes);
@@ -330,10 +339,11 @@ void StartedStudy::apply_changes() {
   if (!changes.empty()) api.post("/v1/settings", changes);
   roster_->set_applied({runs.count, runs.concurrency, runs.max_attempts});
 
-  for (const NodeSpec& spec : roster_->specs()) {
-    if (spec.role != Role::kRank || spec.state != NodeSpec::State::kLeaving) continue;
+  for (const cluster::NodeSpec& spec : roster_->specs()) {
+    if (spec.role != cluster::Role::kRank || spec.state != cluster::NodeSpec::State::kLeaving)
+      continue;
     api.post("/v1/drain", {{"rank", spec.name}});
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -9,7 +9,7 @@
 #include "cluster/supervisor/processes.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 // Creates and checks the directory, and keeps other commands from changing its roster. Waits for
 // its turn.
@@ -18,20 +18,20 @@ FileLock lock_for_setup(const std::filesystem::path& path);
 // For a command that will start this host's nodes, and has the setup lock. Stops those that a move
 // of the directory left behind, and refuses if the host is running where this machine cannot see
 // its processes. `answering` is from gossip_once(), and loses the hosts that are stopped.
-void take_charge_of(const StudyDirectory& directory, Roster& roster, const std::string& host,
-                    std::set<std::string>& answering);
+void take_charge_of(const study::StudyDirectory& directory, cluster::Roster& roster,
+                    const std::string& host, std::set<std::string>& answering);
 
 // Stops the whole study: on this machine before it returns, and on others within seconds.
-void bring_down(const StudyDirectory& directory);
+void bring_down(const study::StudyDirectory& directory);
 // Stops the nodes that run on this machine; those of one host, if it is named.
-void stop_here(const StudyDirectory& directory, const std::string& host = {});
+void stop_here(const study::StudyDirectory& directory, const std::string& host = {});
 
 // A command's hold on the supervisors that it starts. They outlive it.
 class Supervisors {
  public:
   // The first host is this machine; `remote_shell` reaches the others.
-  Supervisors(const StudyDirectory& directory, Roster& roster, std::vector<HostConfig> host_configs,
-              std::string remote_shell);
+  Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
+              std::vector<cluster::HostConfig> host_configs, std::string remote_shell);
 
   // Starts any supervisor that is not running.
   void keep();
@@ -44,12 +44,12 @@ class Supervisors {
  private:
   bool is_mine(const nlohmann::json& node) const;
 
-  const StudyDirectory& directory_;
-  Roster& roster_;
-  std::vector<HostConfig> host_configs_;
+  const study::StudyDirectory& directory_;
+  cluster::Roster& roster_;
+  std::vector<cluster::HostConfig> host_configs_;
   std::string remote_shell_;
-  Restarter restarter_;
-  LockKeeper run_lock_;
+  cluster::Restarter restarter_;
+  cluster::LockKeeper run_lock_;
 };
 
 // What `quorra up` and `quorra run` share: the study, opened, with its servers starting.
@@ -57,9 +57,9 @@ class StartedStudy {
  public:
   // With kRun the servers end when this object or its process does, unless they were up already.
   StartedStudy(const std::filesystem::path& study_file, const std::filesystem::path& path,
-               const HostOptions& host_options, ServerMode::Kind mode);
+               const HostOptions& host_options, cluster::ServerMode::Kind mode);
   // Resumes the study as it was last started, with the mode of kRun.
-  explicit StartedStudy(const StudyDirectory& directory);
+  explicit StartedStudy(const study::StudyDirectory& directory);
   // Stops the servers that it started, unless they are to be left up.
   ~StartedStudy();
 
@@ -67,25 +67,25 @@ class StartedStudy {
   bool wait_until_ready(std::chrono::seconds timeout);
   void leave_up() { stop_at_end_ = false; }
 
-  const Study& study() const { return study_; }
-  const StudyDirectory& directory() const { return *directory_; }
-  Roster& roster() { return *roster_; }
+  const study::Study& study() const { return study_; }
+  const study::StudyDirectory& directory() const { return *directory_; }
+  cluster::Roster& roster() { return *roster_; }
   Supervisors& supervisors() { return *supervisors_; }
-  const HostConfig& host_config() const { return host_config_; }
+  const cluster::HostConfig& host_config() const { return host_config_; }
 
  private:
   void start(const std::filesystem::path& path, const HostOptions& host_options,
-             ServerMode::Kind mode);
+             cluster::ServerMode::Kind mode);
   void apply_changes();
 
-  Study study_;
+  study::Study study_;
   bool awaits_others_;
   std::optional<FileLock> run_lock_;
-  std::optional<StudyDirectory> directory_;
-  std::optional<Roster> roster_;
-  HostConfig host_config_;
+  std::optional<study::StudyDirectory> directory_;
+  std::optional<cluster::Roster> roster_;
+  cluster::HostConfig host_config_;
   std::optional<Supervisors> supervisors_;
   bool stop_at_end_ = false;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cli

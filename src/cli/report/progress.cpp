@@ -8,7 +8,7 @@
 #include "platform/base/readable.h"
 #include "platform/env/loop.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 constexpr auto kPassingRemark = 2s;  // a hold-up shorter than this is not worth a line
@@ -96,4 +96,4 @@ void Progress::show(bool waiting) {
   std::fflush(stdout);
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

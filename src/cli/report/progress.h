@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-namespace quorra {
+namespace quorra::cli {
 
 // Shows a study's progress on standard output: a bar that is redrawn on a terminal, and otherwise a
 // plain line now and then.
@@ -38,4 +38,4 @@ class Progress {
   bool remark_printed_ = false;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cli

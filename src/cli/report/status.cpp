@@ -16,7 +16,7 @@
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 using nlohmann::json;
@@ -35,26 +35,26 @@ std::string readable_counts(const json& status) {
 
 }  // namespace
 
-StatusReader::StatusReader(const StudyDirectory& directory)
+StatusReader::StatusReader(const study::StudyDirectory& directory)
     : directory_(directory),
-      study_(read_study(directory)),
+      study_(study::read_study(directory)),
       roster_(directory),
-      api_(api_access(directory), std::chrono::milliseconds(0)) {}
+      api_(api::api_access(directory), std::chrono::milliseconds(0)) {}
 
 void StatusReader::call_other_hosts() {
-  const auto elsewhere = [&](const NodeSpec& spec) {
-    return !uses_this_directory(roster_, spec.host_config.host);
+  const auto elsewhere = [&](const cluster::NodeSpec& spec) {
+    return !cluster::uses_this_directory(roster_, spec.host_config.host);
   };
-  if (std::ranges::any_of(active(roster_, Role::kSupervisor), elsewhere)) {
-    answering_ = gossip_once(directory_, roster_);
+  if (std::ranges::any_of(cluster::active(roster_, cluster::Role::kSupervisor), elsewhere)) {
+    answering_ = cluster::gossip_once(directory_, roster_);
   }
 }
 
 // A node whose disk is full may be unable to say so anywhere.
 std::string StatusReader::full_disk() const {
   std::set<std::filesystem::path> disks = {directory_.path()};
-  for (const NodeSpec& host : active(roster_, Role::kSupervisor)) {
-    if (local_pid(roster_, host.name)) disks.insert(roster_.data_dir(host).parent_path());
+  for (const cluster::NodeSpec& host : cluster::active(roster_, cluster::Role::kSupervisor)) {
+    if (cluster::local_pid(roster_, host.name)) disks.insert(roster_.data_dir(host).parent_path());
   }
   for (const std::filesystem::path& disk : disks) {
     std::error_code error;
@@ -72,7 +72,7 @@ json StatusReader::ask_coordinators() {
                  {"nodes", json::array()}};
   try {
     status.update(api_.get("/v1/status"));
-  } catch (const ApiError& error) {
+  } catch (const api::ApiError& error) {
     status["waiting_for"] = fmt::format("a coordinator to answer ({})", error.what());
   }
   if (status["waiting_for"] == "") return status;
@@ -87,21 +87,21 @@ std::string StatusReader::page() {
     return "the link that `quorra status` prints in a terminal (other users can read this file)";
   }
   if (api_.url().empty()) ask_coordinators();
-  return api_.url().empty() ? "" : page_link(api_.url(), directory_.secret());
+  return api_.url().empty() ? "" : api::page_link(api_.url(), directory_.secret());
 }
 
-json StatusReader::describe(const NodeSpec& spec, const json* reported) const {
-  const NodeStatus node_status = roster_.node_status(spec.name);
-  const std::optional<int> pid_here = local_pid(roster_, spec.name);
+json StatusReader::describe(const cluster::NodeSpec& spec, const json* reported) const {
+  const cluster::NodeStatus node_status = roster_.node_status(spec.name);
+  const std::optional<int> pid_here = cluster::local_pid(roster_, spec.name);
   json node = reported ? *reported : json{{"state", "down"}};
   node.emplace("problem", "");  // a leader reports those of ranks only
-  const bool running = uses_this_directory(roster_, spec.host_config.host)
+  const bool running = cluster::uses_this_directory(roster_, spec.host_config.host)
                            ? FileLock::holder(roster_.lock_file(spec.name)).has_value()
                        : reported ? node["state"] != "down"
                                   : answering_.contains(spec.host_config.host);
-  const int pid = pid_here && spec.role != Role::kEtcd ? *pid_here : node_status.pid;
+  const int pid = pid_here && spec.role != cluster::Role::kEtcd ? *pid_here : node_status.pid;
   node.update({{"name", spec.name},
-               {"role", name_of(spec.role)},
+               {"role", cluster::name_of(spec.role)},
                {"pid", pid ? json(pid) : json()},
                {"address", node_status.address},
                {"host", spec.host_config.host},
@@ -109,12 +109,12 @@ json StatusReader::describe(const NodeSpec& spec, const json* reported) const {
                {"running", running}});
   if (!running) {
     node["state"] = "down";
-  } else if (!reported && spec.role == Role::kRank) {
+  } else if (!reported && spec.role == cluster::Role::kRank) {
     const bool announced = pid == node_status.pid;
     node["state"] = announced || !node_status.problem.empty() ? "waiting" : "recovering";
   } else if (!reported) {
     const bool failing = !node_status.problem.empty();
-    node["state"] = spec.role == Role::kCoordinator || failing ? "waiting" : "up";
+    node["state"] = spec.role == cluster::Role::kCoordinator || failing ? "waiting" : "up";
   }
   if (!node_status.problem.empty()) node["problem"] = node_status.problem;
   return node;
@@ -127,14 +127,14 @@ json StatusReader::read() {
   for (const json& node : status["nodes"]) reported[node["name"]] = &node;
 
   json nodes = json::array();
-  std::vector<NodeSpec> specs = roster_.wanted_nodes(study_.server);
-  std::ranges::stable_sort(specs, {}, &NodeSpec::role);
-  const bool launching = FileLock::holder(roster_.lock_file(Roster::kRunLock)).has_value();
+  std::vector<cluster::NodeSpec> specs = roster_.wanted_nodes(study_.server);
+  std::ranges::stable_sort(specs, {}, &cluster::NodeSpec::role);
+  const bool launching = FileLock::holder(roster_.lock_file(cluster::Roster::kRunLock)).has_value();
   bool any_running = false;
-  for (const NodeSpec& spec : specs) {
+  for (const cluster::NodeSpec& spec : specs) {
     json node = describe(spec, reported[spec.name]);
     any_running |= node["running"] == true;
-    if (spec.role == Role::kLauncher && !launching && node["running"] == false) continue;
+    if (spec.role == cluster::Role::kLauncher && !launching && node["running"] == false) continue;
     nodes.push_back(std::move(node));
   }
   status["nodes"] = std::move(nodes);
@@ -181,4 +181,4 @@ std::string readable_status(const json& status, const std::string& page) {
   return text + "\n" + aligned(table);
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

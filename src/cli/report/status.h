@@ -7,14 +7,14 @@
 #include "api/client/api_client.h"
 #include "cluster/roster/roster.h"
 
-namespace quorra {
+namespace quorra::cli {
 
 // What `quorra status --json` prints (docs/guide/operations.md): the leader's /v1/status, with the
 // nodes and failures that only the roster knows of. It works, and says why, when nothing is
 // serving.
 class StatusReader {
  public:
-  explicit StatusReader(const StudyDirectory& directory);
+  explicit StatusReader(const study::StudyDirectory& directory);
 
   // Finds out which hosts that do not share the directory are alive. Takes up to a few seconds.
   void call_other_hosts();
@@ -27,12 +27,12 @@ class StatusReader {
 
  private:
   std::string full_disk() const;
-  nlohmann::json describe(const NodeSpec& spec, const nlohmann::json* reported) const;
+  nlohmann::json describe(const cluster::NodeSpec& spec, const nlohmann::json* reported) const;
 
-  const StudyDirectory& directory_;
-  Study study_;
-  Roster roster_;
-  ApiClient api_;
+  const study::StudyDirectory& directory_;
+  study::Study study_;
+  cluster::Roster roster_;
+  api::ApiClient api_;
   std::set<std::string> answering_;
 };
 
@@ -41,4 +41,4 @@ bool is_working(const nlohmann::json& node);
 
 std::string readable_status(const nlohmann::json& status, const std::string& page);
 
-}  // namespace quorra
+}  // namespace quorra::cli

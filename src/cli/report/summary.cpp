@@ -4,7 +4,7 @@
 
 #include "cli/report/table.h"
 
-namespace quorra {
+namespace quorra::cli {
 namespace {
 
 using nlohmann::json;
@@ -73,4 +73,4 @@ std::string readable_accuracy(const json& accuracy) {
       aligned(table, "  "), notes);
 }
 
-}  // namespace quorra
+}  // namespace quorra::cli

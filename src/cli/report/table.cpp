@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace quorra {
+namespace quorra::cli {
 
 std::string aligned(const Table& table, const std::string& indent) {
   std::vector<size_t> widths;
@@ -31,4 +31,4 @@ std::string percent(const nlohmann::json& share) {
 
 std::string first_line(const std::string& text) { return text.substr(0, text.find('\n')); }
 
-}  // namespace quorra
+}  // namespace quorra::cli

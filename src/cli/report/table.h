@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::cli {
 
 using Table = std::vector<std::vector<std::string>>;
 
@@ -16,4 +16,4 @@ std::string shown(const nlohmann::json& value);
 std::string percent(const nlohmann::json& share);
 std::string first_line(const std::string& text);
 
-}  // namespace quorra
+}  // namespace quorra::cli

@@ -1,6 +1,6 @@
 #include "client/transport/attempt_link.h"
 
-namespace quorra {
+namespace quorra::client {
 
 AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire::Attach attach,
                          Handlers handlers)
@@ -14,10 +14,11 @@ AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire:
 }
 
 void AttemptLink::call() {
-  leader_.emplace(loop_, network_, contacts_,
-                  LeaderLink::Handlers{[this] { introduce(); },
-                                       [this](wire::Message& message) { receive(message); }},
-                  LeaderLink::IfUnreachable::kComplain);
+  leader_.emplace(
+      loop_, network_, contacts_,
+      protocol::LeaderLink::Handlers{[this] { introduce(); },
+                                     [this](wire::Message& message) { receive(message); }},
+      protocol::LeaderLink::IfUnreachable::kComplain);
 }
 
 void AttemptLink::seal(std::vector<uint32_t> rounded_fields) {
@@ -72,4 +73,4 @@ void AttemptLink::receive(wire::Message& message) {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -4,7 +4,7 @@
 
 #include "protocol/wire/leader_link.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // The conversation about one attempt between a run's first rank and whichever coordinator leads.
 // It survives any number of changes of leader. It may be destroyed from inside its handlers.
@@ -48,9 +48,9 @@ class AttemptLink {
   wire::Progress progress_;
   std::optional<wire::Abandon> abandon_;
   uint64_t introductions_ = 0;
-  std::optional<LeaderLink> leader_;  // until the outcome, unless it was told to hang up
+  std::optional<protocol::LeaderLink> leader_;  // until the outcome, unless it was told to hang up
   Ticker heartbeat_;
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -2,7 +2,7 @@
 
 #include "protocol/wire/leader_link.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Puts one request to whichever coordinator leads, on a link of its own, until it is answered.
 // Destroy it from inside `on_answer`, or it may be answered again.
@@ -18,7 +18,7 @@ class LeaderRequest {
                  }}) {}
 
  private:
-  LeaderLink leader_;
+  protocol::LeaderLink leader_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

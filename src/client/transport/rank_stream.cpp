@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr size_t kQueueBytes = 1 << 20;
@@ -36,8 +36,8 @@ void RankStream::check_pulse() {
 void RankStream::dial() {
   channel_.emplace(
       network_.connect(primary_),
-      Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
-                        [this](const std::string&) { hang_up(); }, [this] { pump(); }});
+      protocol::Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
+                                  [this](const std::string&) { hang_up(); }, [this] { pump(); }});
   channel_->send(handlers_.make_opening());
 }
 
@@ -95,7 +95,7 @@ size_t RankStream::send_frame() {
     handlers_.on_lost();
     return 0;
   }
-  ShardRange shards{cursor->shard, cursor->shard};
+  study::ShardRange shards{cursor->shard, cursor->shard};
   do {
     ++shards.end;
     ++(cursor++)->next;
@@ -106,4 +106,4 @@ size_t RankStream::send_frame() {
   return retention_.size_of(sequence, shards);
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -5,7 +5,7 @@
 #include "client/transport/retention.h"
 #include "protocol/wire/channel.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // One sender's flow to one primary: a link that is redialled when it fails, a cursor for each
 // granted shard, and a short queue. A primary that is slow holds up no other stream.
@@ -53,10 +53,10 @@ class RankStream {
   const Retention& retention_;
   const bool unbuffered_;
   const Handlers handlers_;
-  std::optional<Channel> channel_;
+  std::optional<protocol::Channel> channel_;
   std::vector<Cursor> cursors_;  // by shard
   uint32_t failures_ = 0;        // since the primary last spoke
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 constexpr Duration kCheckEvery = 500ms;
@@ -14,7 +14,7 @@ constexpr Duration kDoubtRoutesAfter = 30s;
 
 }  // namespace
 
-Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const Layout& layout,
+Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::Layout& layout,
                const wire::Routes& routes, Options options)
     : loop_(loop),
       network_(network),
@@ -115,4 +115,4 @@ void Sender::give_up() {
                            [this](const wire::Outcome&) { abandon_request_.reset(); });
 }
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -6,7 +6,7 @@
 #include "client/transport/leader_request.h"
 #include "client/transport/rank_stream.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Gets one block of one admitted attempt to the block's primaries, whoever they are and however
 // often they fail or evict it. It knows nothing of the outcome: destroy it when that arrives.
@@ -14,7 +14,7 @@ class Sender {
  public:
   struct Options {
     Token token = 0;
-    ShardRange block;
+    study::ShardRange block;
     // Set if and only if the attempt is unbuffered. Slabs that have been sent are then dropped,
     // oldest first, while more than this is kept; if one is wanted again, the attempt is abandoned.
     std::optional<uint64_t> keep_bytes;
@@ -23,7 +23,7 @@ class Sender {
   };
 
   // `layout` must outlive the sender. `routes` are those of the admission.
-  Sender(Loop& loop, Network& network, Contacts& contacts, const Layout& layout,
+  Sender(Loop& loop, Network& network, Contacts& contacts, const study::Layout& layout,
          const wire::Routes& routes, Options options);
 
   // Every sender of a run is given the slabs in the same order. Those of one call share writes.
@@ -58,4 +58,4 @@ class Sender {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

@@ -14,7 +14,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 // etcd reserves 128 MB for its log, and has no option against it. Told that the file system cannot
@@ -82,4 +82,4 @@ bool ChildProcess::running() {
   return pid_ != 0;
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::cluster {
 
 // Looks `program` up as a shell would. Empty if there is none.
 std::filesystem::path find_program(const std::string& program);
@@ -29,4 +29,4 @@ class ChildProcess {
   pid_t pid_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cluster

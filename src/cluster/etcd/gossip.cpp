@@ -1,6 +1,6 @@
 #include "cluster/etcd/gossip.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 constexpr Duration kRepeat = 1s;
@@ -61,4 +61,4 @@ void ManagerGossip::keep_dialed(Source& source, const std::string& address) {
   source.link->start({on_frame, [&source](auto&) { source.link.reset(); }});
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -7,7 +7,7 @@
 #include "cluster/etcd/membership.h"
 #include "platform/env/network.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // Member managers' news of each other. Each dials all the others, and tells its status to all who
 // dial it.
@@ -38,4 +38,4 @@ class ManagerGossip {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -9,7 +9,7 @@
 #include "platform/os/certificates.h"
 #include "platform/os/os_disk.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 constexpr char kAloneMark[] = "alone";
@@ -135,4 +135,4 @@ std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool a
   return words;
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

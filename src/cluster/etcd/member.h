@@ -8,7 +8,7 @@
 #include "platform/env/disk.h"
 #include "platform/os/address.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // One member manager's etcd: its directory, certificates, ports and process. Throws UserError or
 // DiskError.
@@ -63,4 +63,4 @@ class MemberProcess {
   std::optional<ChildProcess> process_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cluster

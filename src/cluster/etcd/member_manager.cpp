@@ -6,7 +6,7 @@
 #include "cluster/etcd/member.h"
 #include "platform/etcd/client.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 // Waits are counted in ticks, not by the clock, so that a member manager that was paused is not
@@ -221,4 +221,4 @@ std::string MemberManager::client_url() const { return impl_->member().client_ur
 bool MemberManager::serving() const { return impl_->serving(); }
 pid_t MemberManager::member_pid() const { return impl_->member().pid(); }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

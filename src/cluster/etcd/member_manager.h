@@ -12,7 +12,7 @@
 #include "platform/os/credentials.h"
 #include "platform/os/os_loop.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 struct ManagerOptions {
   std::string name;
@@ -49,4 +49,4 @@ class MemberManager {
   std::unique_ptr<Impl> impl_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cluster

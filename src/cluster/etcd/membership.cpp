@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 // How long a member may lack a leader: when its generation is plainly short of a quorum, and when
@@ -103,4 +103,4 @@ JoinTicket joining_ticket(Generation generation, const ManagerStatus& manager,
   return {generation, false, fmt::format("{}", fmt::join(slots, ",")), {manager.incarnation}};
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -14,7 +14,7 @@
 #include "platform/env/loop.h"
 #include "platform/etcd/client_json.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // Every member manager that the study should have now, running or not: its name, and the address of
 // its Network (empty if it is not known yet).
@@ -80,4 +80,4 @@ struct ManagerView {
 JoinTicket joining_ticket(Generation generation, const ManagerStatus& manager,
                           const std::vector<EtcdMember>& members);
 
-}  // namespace quorra
+}  // namespace quorra::cluster

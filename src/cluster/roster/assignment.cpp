@@ -7,7 +7,7 @@
 
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 uint32_t ports_of(Role role) {
@@ -174,4 +174,4 @@ const HostConfig& least_busy(const Roster& roster, Role role,
       host_configs, {}, [&](const HostConfig& host_config) { return load[host_config.host]; });
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

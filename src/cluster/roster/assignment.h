@@ -7,7 +7,7 @@
 
 #include "cluster/roster/roster.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // Those that are neither leaving nor retired, on `host` if it is given.
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host = {});
@@ -37,4 +37,4 @@ void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_c
 const HostConfig& least_busy(const Roster& roster, Role role,
                              const std::vector<HostConfig>& host_configs);
 
-}  // namespace quorra
+}  // namespace quorra::cluster

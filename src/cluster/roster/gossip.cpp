@@ -4,7 +4,7 @@
 
 #include "platform/os/os_network.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 constexpr Duration kLongestExchange = 2s;
@@ -60,7 +60,7 @@ void RosterGossip::send_items(Link& link) {
   link.send(encode(items), {});
 }
 
-std::set<std::string> gossip_once(const StudyDirectory& directory, Roster& roster) {
+std::set<std::string> gossip_once(const study::StudyDirectory& directory, Roster& roster) {
   OsLoop loop;
   OsNetwork network(loop, directory.credentials());
   RosterGossip gossip(loop, network, roster);
@@ -73,4 +73,4 @@ std::set<std::string> gossip_once(const StudyDirectory& directory, Roster& roste
   return {hosts.begin(), hosts.end()};
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

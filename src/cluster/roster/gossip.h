@@ -9,7 +9,7 @@
 #include "cluster/roster/roster.h"
 #include "platform/env/network.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // Merges this host's roster with those of the other hosts' supervisors, so that hosts need no
 // shared file system. In one exchange each side sends all of its items.
@@ -46,6 +46,6 @@ class RosterGossip {
 
 // For commands: one exchange with every host. Blocks for up to a few seconds, and returns the hosts
 // that answered.
-std::set<std::string> gossip_once(const StudyDirectory& directory, Roster& roster);
+std::set<std::string> gossip_once(const study::StudyDirectory& directory, Roster& roster);
 
-}  // namespace quorra
+}  // namespace quorra::cluster

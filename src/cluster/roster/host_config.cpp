@@ -10,7 +10,7 @@
 #include "cluster/roster/assignment.h"
 #include "platform/os/os_network.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 constexpr char kLoopback[] = "127.0.0.1";
@@ -104,4 +104,4 @@ HostConfig local_host_config(const Roster& roster, HostConfig host_config) {
                   address));
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

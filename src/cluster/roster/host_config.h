@@ -4,7 +4,7 @@
 
 #include "cluster/roster/roster.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 bool is_loopback(const std::string& host);
 
@@ -16,4 +16,4 @@ HostConfig complete_host_config(const Roster& roster, HostConfig host_config);
 // The same, for a host that must be this machine.
 HostConfig local_host_config(const Roster& roster, HostConfig host_config);
 
-}  // namespace quorra
+}  // namespace quorra::cluster

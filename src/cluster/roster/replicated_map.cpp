@@ -7,7 +7,7 @@
 
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 using namespace std::chrono_literals;
@@ -79,4 +79,4 @@ void ReplicatedMap::store(const MapItem& item) {
   remember(item);
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -8,7 +8,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 struct MapItem {
   std::string key;
@@ -49,4 +49,4 @@ class ReplicatedMap {
   std::chrono::steady_clock::time_point last_disturbed_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -5,7 +5,11 @@
 
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::protocol {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)
+}
+
+namespace quorra::cluster {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kLauncher, "launcher"},
                                     {Role::kCoordinator, "coordinator"},
@@ -22,7 +26,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConfig, host, listen, base_port, data_dir
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSpec, name, role, host_config, port, queue, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerMode, kind, host)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)
 
 namespace {
 
@@ -58,10 +61,10 @@ const char* name_of(Role role) {
 
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
-Roster::Roster(const StudyDirectory& directory)
+Roster::Roster(const study::StudyDirectory& directory)
     : path_(directory.path()), timeline_(directory.timeline()), map_(path_ / "roster") {}
 
-void Roster::forget_processes(const StudyDirectory& directory) {
+void Roster::forget_processes(const study::StudyDirectory& directory) {
   const std::filesystem::path folder = directory.path() / "roster";
   for (const auto& [key, text] : read_folder(folder)) {
     if (key.ends_with(kNodeStatusSuffix) || key == "tenure") std::filesystem::remove(folder / key);
@@ -121,11 +124,15 @@ void Roster::set(const StudyTexts& texts) {
   map_.post("study", std::string(text_of(encode(texts))));
 }
 
-std::optional<Settings> Roster::applied_settings() const { return read<Settings>("settings"); }
+std::optional<protocol::Settings> Roster::applied_settings() const {
+  return read<protocol::Settings>("settings");
+}
 
-void Roster::set_applied(const Settings& settings) { map_.post("settings", to_text(settings)); }
+void Roster::set_applied(const protocol::Settings& settings) {
+  map_.post("settings", to_text(settings));
+}
 
-std::vector<NodeSpec> Roster::wanted_nodes(const ServerSpec& server) const {
+std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server) const {
   std::vector<NodeSpec> serving = specs();
   std::erase_if(serving,
                 [](const NodeSpec& spec) { return spec.state == NodeSpec::State::kRetired; });
@@ -157,4 +164,4 @@ std::filesystem::path Roster::lock_file(const std::string& name) const {
   return path_ / "locks" / name;
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

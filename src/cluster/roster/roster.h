@@ -10,7 +10,7 @@
 #include "protocol/ledger/entry.h"
 #include "study/directory/directory.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // In the order in which they are stopped.
 enum class Role : uint8_t { kLauncher, kCoordinator, kRank, kEtcd, kSupervisor };
@@ -57,7 +57,7 @@ struct ServerMode {
 struct StudyTexts {
   std::string study;
   std::string table;
-  std::optional<MeshFingerprint> mesh;
+  std::optional<study::MeshFingerprint> mesh;
   bool operator==(const StudyTexts&) const = default;
   QUORRA_FIELDS(study, table, mesh)
 };
@@ -65,11 +65,11 @@ struct StudyTexts {
 // Not thread-safe. Setters throw UserError.
 class Roster {
  public:
-  explicit Roster(const StudyDirectory& directory);
+  explicit Roster(const study::StudyDirectory& directory);
 
   // Removes what a copy of the directory says of its original's processes. No roster of the
   // directory may be in use.
-  static void forget_processes(const StudyDirectory& directory);
+  static void forget_processes(const study::StudyDirectory& directory);
 
   const std::string& timeline() const { return timeline_; }
   ReplicatedMap& map() { return map_; }
@@ -87,12 +87,12 @@ class Roster {
   std::optional<StudyTexts> study_texts() const;
   void set(const StudyTexts& texts);
   // What the study file said when its settings were last handed to the coordinator.
-  std::optional<Settings> applied_settings() const;
-  void set_applied(const Settings& settings);
+  std::optional<protocol::Settings> applied_settings() const;
+  void set_applied(const protocol::Settings& settings);
 
   // The nodes that should be running. Every host offers a coordinator and an etcd member, but only
   // a few are chosen, on as many hosts as possible; the rest are spares.
-  std::vector<NodeSpec> wanted_nodes(const ServerSpec& server) const;
+  std::vector<NodeSpec> wanted_nodes(const study::ServerSpec& server) const;
 
   // Whether the host should be running at all. Not for `quorra run` itself to ask.
   bool wants(const std::string& host) const;
@@ -114,4 +114,4 @@ class Roster {
 constexpr char kLauncherName[] = "launcher";
 std::string supervisor_name(const std::string& host);
 
-}  // namespace quorra
+}  // namespace quorra::cluster

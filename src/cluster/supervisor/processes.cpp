@@ -16,7 +16,7 @@
 #include "platform/os/files.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 using namespace std::literals;
@@ -113,7 +113,7 @@ std::optional<int> local_pid(const Roster& roster, const std::string& name) {
   return named ? std::optional(pid) : std::nullopt;
 }
 
-bool was_left_behind(const StudyDirectory& directory, const Roster& roster,
+bool was_left_behind(const study::StudyDirectory& directory, const Roster& roster,
                      const std::string& name) {
   constexpr auto kOption = "\0--dir\0"sv;
   const std::optional<int> pid = local_pid(roster, name);
@@ -159,7 +159,7 @@ void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs) {
   for (const auto& [role, of_role] : names) stop_processes(roster, of_role);
 }
 
-Restarter::Restarter(const StudyDirectory& directory, const Roster& roster)
+Restarter::Restarter(const study::StudyDirectory& directory, const Roster& roster)
     : directory_(directory), roster_(roster) {
   own_program();
 }
@@ -172,8 +172,8 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
   std::vector<std::string> words = {own_program(), "node",  name_of(spec.role), "--name",
                                     spec.name,     "--dir", directory_.path()};
   if (!remote_shell.empty()) {
-    if (const char* group = std::getenv(kGroupVariable)) {  // which ssh would not pass on
-      words.insert(words.begin(), {"env", fmt::format("{}={}", kGroupVariable, group)});
+    if (const char* group = std::getenv(study::kGroupVariable)) {  // which ssh would not pass on
+      words.insert(words.begin(), {"env", fmt::format("{}={}", study::kGroupVariable, group)});
     }
     const std::string line = shell_quoted(words);
     words = remote_shell;
@@ -212,4 +212,4 @@ std::vector<std::string> Restarter::reap() {
   return endings;
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

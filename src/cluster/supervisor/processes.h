@@ -11,7 +11,7 @@
 
 #include "cluster/roster/roster.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
 const std::atomic<bool>& catch_stop_signals();
@@ -21,13 +21,13 @@ std::optional<int> local_pid(const Roster& roster, const std::string& name);
 
 // Whether the node runs on this machine, but was started at a path from which the directory has
 // since been moved. It may still serve, but is about to stop.
-bool was_left_behind(const StudyDirectory& directory, const Roster& roster,
+bool was_left_behind(const study::StudyDirectory& directory, const Roster& roster,
                      const std::string& name);
 
 // Keeps this process's lock in locks/, though a cleaner of old files may delete it.
 class LockKeeper {
  public:
-  LockKeeper(const StudyDirectory& directory, std::filesystem::path lock_file)
+  LockKeeper(const study::StudyDirectory& directory, std::filesystem::path lock_file)
       : directory_(directory), lock_file_(std::move(lock_file)) {}
 
   // Call it a few times a second. False if another process has taken the lock meanwhile, so that
@@ -35,7 +35,7 @@ class LockKeeper {
   bool keep();
 
  private:
-  const StudyDirectory& directory_;
+  const study::StudyDirectory& directory_;
   std::filesystem::path lock_file_;
   std::optional<std::chrono::steady_clock::time_point> lost_since_;
 };
@@ -50,7 +50,7 @@ void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs);
 // session of its own and writes to its log. They outlive the Restarter.
 class Restarter {
  public:
-  Restarter(const StudyDirectory& directory, const Roster& roster);
+  Restarter(const study::StudyDirectory& directory, const Roster& roster);
   ~Restarter() { await_newborns(); }
 
   // Starts the node, unless it is running or its pause is not over. Call it a few times a second.
@@ -70,9 +70,9 @@ class Restarter {
     Clock::time_point next_start;
   };
 
-  const StudyDirectory& directory_;
+  const study::StudyDirectory& directory_;
   const Roster& roster_;
   std::map<std::string, Child> children_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cluster

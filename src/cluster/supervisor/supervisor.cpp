@@ -10,7 +10,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/origin.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 constexpr size_t kHostsCalledEachSecond = 3;
@@ -30,8 +30,8 @@ void log_failure(const Task& task) {
 
 }  // namespace
 
-Supervisor::Supervisor(Loop& loop, Network& network, StudyDirectory directory, Study study,
-                       std::string host, Task on_done)
+Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory directory,
+                       study::Study study, std::string host, Task on_done)
     : loop_(loop),
       directory_(std::move(directory)),
       study_(std::move(study)),
@@ -69,7 +69,7 @@ void Supervisor::follow_roster() {
   if (texts) directory_.store_mesh_fingerprint(texts->mesh);
   if (texts && (texts->study != study_.text || texts->table != study_.table_text)) {
     directory_.store_texts(texts->study, texts->table);
-    study_ = read_study(directory_);
+    study_ = study::read_study(directory_);
   }
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);
   to_run_.clear();
@@ -89,7 +89,7 @@ void Supervisor::follow_roster() {
 }
 
 void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
-  FileContacts contacts(directory_.path());
+  study::FileContacts contacts(directory_.path());
   for (const NodeSpec& spec : roster_.specs()) {
     if (spec.role != Role::kCoordinator) continue;
     const NodeStatus node_status = roster_.node_status(spec.name);
@@ -136,7 +136,7 @@ void Supervisor::relieve_silent_hosts() {
 // So that a backup from before this moment is known for one, even if it is written over these
 // files.
 void Supervisor::renew_origin() {
-  if (!directory_.is_replaced()) log_failure([this] { record_origin(directory_.path()); });
+  if (!directory_.is_replaced()) log_failure([this] { study::record_origin(directory_.path()); });
 }
 
 // Nodes append to their logs, so one can be emptied under its writer.
@@ -163,4 +163,4 @@ void Supervisor::stop_host() {
   renew_origin();
 }
 
-}  // namespace quorra
+}  // namespace quorra::cluster

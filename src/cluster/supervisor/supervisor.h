@@ -8,7 +8,7 @@
 #include "cluster/supervisor/processes.h"
 #include "study/directory/contacts.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // Makes one host match the roster: keeps its nodes running, stops those that are not wanted, and
 // keeps its own study directory up to date. It holds nothing that it cannot read back,
@@ -16,8 +16,8 @@ namespace quorra {
 class Supervisor {
  public:
   // Calls `on_done` when the host's nodes are no longer wanted.
-  Supervisor(Loop& loop, Network& network, StudyDirectory directory, Study study, std::string host,
-             Task on_done);
+  Supervisor(Loop& loop, Network& network, study::StudyDirectory directory, study::Study study,
+             std::string host, Task on_done);
 
   // Stops the host's nodes. Blocks.
   void stop_host();
@@ -31,8 +31,8 @@ class Supervisor {
   void trim_logs();
 
   Loop& loop_;
-  StudyDirectory directory_;
-  Study study_;
+  study::StudyDirectory directory_;
+  study::Study study_;
   std::string host_;
   Task on_done_;
   Roster roster_;
@@ -47,4 +47,4 @@ class Supervisor {
   Ticker log_ticker_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::cluster

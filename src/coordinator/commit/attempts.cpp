@@ -7,7 +7,7 @@
 #include "protocol/wire/routes.h"
 #include "study/descriptors.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr uint32_t kRetryMilliseconds = 250;
@@ -25,7 +25,7 @@ uint32_t whole_milliseconds(Duration span) { return std::min<int64_t>(span / 1ms
 
 }  // namespace
 
-void Attempts::receive(ChannelId channel_id, const wire::Attach& attach) {
+void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attach) {
   if (attach.attempt.token == 0) throw CorruptData("an attempt without a token");
   if (attach.senders == 0 || attach.senders > context_.config.layout.shards()) {
     throw CorruptData("an attempt with an impossible number of senders");
@@ -47,10 +47,10 @@ void Attempts::receive(ChannelId channel_id, const wire::Attach& attach) {
 
 // Live attempts have theirs set aside, even if they have yet to find this leader. Solvers that only
 // wait must not crowd them out, nor the ranks.
-bool Attempts::has_descriptor_for(ChannelId channel_id, Token token) const {
-  const LedgerState& ledger = context_.appended();
-  const size_t most =
-      most_attempts_of_coordinator(context_.config.descriptor_limit, sessions_.views().size());
+bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) const {
+  const protocol::LedgerState& ledger = context_.appended();
+  const size_t most = study::most_attempts_of_coordinator(context_.config.descriptor_limit,
+                                                          sessions_.views().size());
   if (callers_.size() + ledger.running().size() < most || callers_.contains(channel_id) ||
       ledger.find(token)) {
     return true;
@@ -82,14 +82,14 @@ void Attempts::warn_of_descriptors(const std::string& node) {
       node);
 }
 
-void Attempts::receive(ChannelId channel_id, const wire::Abandon& abandon) {
+void Attempts::receive(protocol::ChannelId channel_id, const wire::Abandon& abandon) {
   Caller& caller = callers_[channel_id];
   caller.token = abandon.token;
   caller.abandon = abandon;
   context_.changed();
 }
 
-void Attempts::receive(ChannelId channel_id, const wire::Progress& progress) {
+void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& progress) {
   const auto caller = callers_.find(channel_id);
   if (caller == callers_.end() || !context_.ledger.extends(caller->second.seen)) return;
   const auto found = watches_.find(caller->second.token);
@@ -120,7 +120,7 @@ bool Attempts::complaining(Token token) const {
   return found != watches_.end() && context_.now() < found->second.complaining_until;
 }
 
-void Attempts::forget(ChannelId channel_id) { callers_.erase(channel_id); }
+void Attempts::forget(protocol::ChannelId channel_id) { callers_.erase(channel_id); }
 
 bool Attempts::in_touch(Token token) const {
   const auto found = watches_.find(token);
@@ -129,12 +129,12 @@ bool Attempts::in_touch(Token token) const {
 }
 
 void Attempts::follow_ledger() {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   if (std::exchange(followed_index_, ledger.index()) == ledger.index()) return;
   const Time now = context_.now();
   for (RunId run : ledger.running()) {
     if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
-      const AttemptTimers timers = ledger.timers_of(token);
+      const protocol::AttemptTimers timers = ledger.timers_of(token);
       watches_.try_emplace(token, Watch{.silent_since = now - timers.silent_ms * 1ms,
                                         .last_progress = now - timers.idle_ms * 1ms,
                                         .slabs_sent = timers.slabs_sent});
@@ -153,17 +153,18 @@ void Attempts::step() {
   }
 }
 
-bool Attempts::serve(ChannelId channel_id, Caller& caller) {
+bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
   if (!context_.ledger.extends(caller.seen)) {
     context_.inbound.send(channel_id, wire::Behind{});
     return true;
   }
   const auto watch = watches_.find(caller.token);
   if (watch == watches_.end()) {
-    const Attempt* ended = context_.published().find(caller.token);
+    const protocol::Attempt* ended = context_.published().find(caller.token);
     if (ended && !ended->open()) {
-      context_.inbound.send(channel_id, wire::Outcome{ended->state == Attempt::State::kCommitted,
-                                                      ended->epoch, ended->reason});
+      context_.inbound.send(channel_id,
+                            wire::Outcome{ended->state == protocol::Attempt::State::kCommitted,
+                                          ended->epoch, ended->reason});
       return true;
     }
     if (caller.request && !admitting_.contains(caller.token) &&
@@ -175,9 +176,9 @@ bool Attempts::serve(ChannelId channel_id, Caller& caller) {
   if (std::exchange(caller.request, std::nullopt)) {
     watch->second.channel_id = channel_id;
     watch->second.last_heard = watch->second.silent_since = context_.now();
-    context_.inbound.send(
-        channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
-                                   routes_of(context_.appended()), context_.published_head()});
+    context_.inbound.send(channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
+                                                     protocol::routes_of(context_.appended()),
+                                                     context_.published_head()});
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
     fence(caller.token, std::move(abandon->reason), abandon->counts);
@@ -185,7 +186,7 @@ bool Attempts::serve(ChannelId channel_id, Caller& caller) {
   return false;
 }
 
-void Attempts::consider(ChannelId channel_id, Caller& caller) {
+void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
   if (std::string reason = why_wait(caller); !reason.empty()) {
     caller.request.reset();
     context_.inbound.send(channel_id, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
@@ -199,7 +200,7 @@ void Attempts::consider(ChannelId channel_id, Caller& caller) {
 std::vector<Token> Attempts::unbuffered() const {
   std::vector<Token> tokens;
   for (RunId run : context_.appended().running()) {
-    const Attempt& attempt = context_.appended().attempts_at(run).back();
+    const protocol::Attempt& attempt = context_.appended().attempts_at(run).back();
     if (attempt.unbuffered) tokens.push_back(attempt.token);
   }
   return tokens;
@@ -239,9 +240,9 @@ void Attempts::fit_unbuffered_to_staging() {
 }
 
 std::string Attempts::why_wait(const Caller& caller) {
-  const Admit& request = *caller.request;
-  const LedgerState& ledger = context_.appended();
-  const std::span<const Attempt> earlier = ledger.attempts_at(request.run);
+  const protocol::Admit& request = *caller.request;
+  const protocol::LedgerState& ledger = context_.appended();
+  const std::span<const protocol::Attempt> earlier = ledger.attempts_at(request.run);
   const auto rival = earlier.empty() ? watches_.end() : watches_.find(earlier.back().token);
   // This is a duplicate only if its rival shows a sign of life. If the rival has died, it is a
   // retry.
@@ -269,10 +270,10 @@ std::string Attempts::why_wait(const Caller& caller) {
 
 void Attempts::fence(Token token, std::string reason, bool counts) {
   if (std::exchange(watches_.at(token).fencing, true)) return;
-  const Attempt& attempt = *context_.appended().find(token);
+  const protocol::Attempt& attempt = *context_.appended().find(token);
   reason.resize(std::min(reason.size(), kLongestReason));
   spdlog::info("fencing attempt {} at run {}: {}", attempt.number, attempt.run, reason);
-  sequencer_.submit(Fence{attempt.run, attempt.number, std::move(reason), counts});
+  sequencer_.submit(protocol::Fence{attempt.run, attempt.number, std::move(reason), counts});
 }
 
 void Attempts::fence_the_dead() {
@@ -319,9 +320,9 @@ void Attempts::record_timers() {
     return error >= std::max(kTimerPeriod / 2, std::min((now - began_) / 4, timeout / 30));
   };
   for (const auto& [token, watch] : watches_) {
-    const AttemptTimers recorded = context_.appended().timers_of(token);
-    const AttemptTimers actual{token, watch.slabs_sent, reading(watch.silent_since),
-                               watch.sealed_at ? 0 : reading(watch.last_progress)};
+    const protocol::AttemptTimers recorded = context_.appended().timers_of(token);
+    const protocol::AttemptTimers actual{token, watch.slabs_sent, reading(watch.silent_since),
+                                         watch.sealed_at ? 0 : reading(watch.last_progress)};
     if (is_off(recorded.silent_ms, actual.silent_ms, context_.config.silence_timeout) ||
         is_off(recorded.idle_ms, actual.idle_ms, context_.config.step_timeout)) {
       timers_ticket_ = sequencer_.submit(actual);
@@ -365,4 +366,4 @@ std::map<RunId, uint32_t> Attempts::slabs_sent() const {
   return sent;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/commit/link_room.h"
 #include "coordinator/log/sequencer.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // The leader's side of the conversation with solvers: admits their attempts, keeps the sealed ones
 // in order, fences the dead ones, and tells each its outcome.
@@ -16,11 +16,11 @@ class Attempts {
   Attempts(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer)
       : context_(context), sessions_(sessions), sequencer_(sequencer) {}
 
-  void receive(ChannelId channel_id, const wire::Attach& attach);
-  void receive(ChannelId channel_id, const wire::Progress& progress);
-  void receive(ChannelId channel_id, const wire::Abandon& abandon);
+  void receive(protocol::ChannelId channel_id, const wire::Attach& attach);
+  void receive(protocol::ChannelId channel_id, const wire::Progress& progress);
+  void receive(protocol::ChannelId channel_id, const wire::Abandon& abandon);
   void receive(const wire::GetRoutes& request);
-  void forget(ChannelId channel_id);
+  void forget(protocol::ChannelId channel_id);
 
   // Only while serving.
   void step();
@@ -46,15 +46,15 @@ class Attempts {
   // One channel from a solver.
   struct Caller {
     Token token = 0;
-    Head seen;
-    std::optional<Admit> request;  // until it has been answered
+    protocol::Head seen;
+    std::optional<protocol::Admit> request;  // until it has been answered
     uint32_t senders = 0;
     Time first_asked;
     std::optional<wire::Abandon> abandon;  // until it has been submitted
   };
   // One live attempt.
   struct Watch {
-    ChannelId channel_id = 0;
+    protocol::ChannelId channel_id = 0;
     std::optional<Time> last_heard;  // by this leader
     Time silent_since;               // this and the next are moved on by each outage
     Time last_progress;
@@ -65,13 +65,13 @@ class Attempts {
     bool fencing = false;
   };
 
-  bool has_descriptor_for(ChannelId channel_id, Token token) const;
+  bool has_descriptor_for(protocol::ChannelId channel_id, Token token) const;
   LinkRoom& link_room();
   void warn_of_descriptors(const std::string& node);
   void follow_ledger();
   // Returns whether the caller has been told its outcome.
-  bool serve(ChannelId channel_id, Caller& caller);
-  void consider(ChannelId channel_id, Caller& caller);
+  bool serve(protocol::ChannelId channel_id, Caller& caller);
+  void consider(protocol::ChannelId channel_id, Caller& caller);
   std::string why_wait(const Caller& caller);
   // The live ones, in the order in which ranks give them slots.
   std::vector<Token> unbuffered() const;
@@ -86,9 +86,9 @@ class Attempts {
   LeaderContext& context_;
   const RankSessions& sessions_;
   Sequencer& sequencer_;
-  std::map<ChannelId, Caller> callers_;
+  std::map<protocol::ChannelId, Caller> callers_;
   std::map<Token, Watch> watches_;
-  std::map<Token, Admit> admitting_;
+  std::map<Token, protocol::Admit> admitting_;
   std::vector<Token> sealed_;
   Time last_unbuffered_at_;  // when an unbuffered attempt was last seen to be live
   const Time began_ = context_.now();
@@ -101,4 +101,4 @@ class Attempts {
   uint64_t followed_index_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

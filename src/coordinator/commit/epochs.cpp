@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 // An epoch costs a pass over the state and a round of syncs, however few runs it has. So when runs
@@ -37,8 +37,8 @@ void Epochs::give_up(const std::string& why) {
 
 void Epochs::settle() {
   if (!proposal_) return;
-  const Commit& commit = proposal_->commit;
-  const LedgerState& ledger = context_.appended();
+  const protocol::Commit& commit = proposal_->commit;
+  const protocol::LedgerState& ledger = context_.appended();
   if (commit_ticket_ != 0) {
     if (!sequencer_.is_appended(commit_ticket_)) return;
     recent_rates_.push_back(double(commit.tokens.size()) /
@@ -71,7 +71,7 @@ void Epochs::settle() {
 }
 
 bool Epochs::every_copy_is_ready() const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     const std::vector<RankName>& holders = ledger.holders(shard);
     if (holders.size() < context_.config.replicas) return false;
@@ -91,7 +91,8 @@ bool Epochs::every_holder_has_prepared() const {
   });
 }
 
-std::map<Token, size_t> Epochs::count_whole(const LedgerState::Primaries& primaries) const {
+std::map<Token, size_t> Epochs::count_whole(
+    const protocol::LedgerState::Primaries& primaries) const {
   std::map<Token, size_t> counts;
   for (const auto& [name, shards] : primaries) {
     for (Token token : sessions_.at(name).report.whole) ++counts[token];
@@ -137,12 +138,12 @@ void Epochs::propose_if_ready() {
   const Time now = context_.now();
   seal_counts_.emplace_back(now, attempts_.seals_seen());
   while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
       context_.published().epoch() != ledger.epoch() || !every_copy_is_ready()) {
     return stalled_since_.reset();
   }
-  const LedgerState::Primaries ranks = ledger.primaries();
+  const protocol::LedgerState::Primaries ranks = ledger.primaries();
   std::map<Token, size_t> whole = count_whole(ranks);
   std::vector<Token> batch;
   std::ranges::copy_if(attempts_.sealed(), std::back_inserter(batch),
@@ -189,7 +190,7 @@ std::vector<RankName> Epochs::unprepared() const {
 }
 
 std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& late) const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   if (late.size() < kFewestLateBackups || 2 * late.size() > ledger.loads().size() ||
       context_.now() - proposed_at_ < kLateRecord) {
     return std::nullopt;
@@ -210,7 +211,7 @@ std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& lat
 std::vector<RankName> Epochs::starved() const {
   std::vector<RankName> names;
   if (!stalled_since_) return names;
-  const LedgerState::Primaries ranks = context_.appended().primaries();
+  const protocol::LedgerState::Primaries ranks = context_.appended().primaries();
   std::map<Token, size_t> whole = count_whole(ranks);
   const size_t up = sessions_.count_up();
   for (const auto& [name, shards] : ranks) {
@@ -235,4 +236,4 @@ double Epochs::capacity() const {
   return recent_rates_.empty() ? 0 : std::ranges::max(recent_rates_);
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/commit/attempts.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // Turns sealed attempts into epochs, one proposal at a time.
 class Epochs {
@@ -33,7 +33,7 @@ class Epochs {
   bool every_copy_is_ready() const;
   bool every_holder_has_prepared() const;
   // For each sealed attempt, how many of the primaries hold it whole.
-  std::map<Token, size_t> count_whole(const LedgerState::Primaries& primaries) const;
+  std::map<Token, size_t> count_whole(const protocol::LedgerState::Primaries& primaries) const;
   uint64_t most_record_bytes() const;
   size_t runs_in_a_record() const;
   // The one primary, if there is one, of whose backups most are `late`, while no other rank is.
@@ -60,4 +60,4 @@ class Epochs {
   Deferred wake_{context_.loop, [this] { context_.changed(); }, 20ms};
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

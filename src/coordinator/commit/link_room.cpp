@@ -2,7 +2,7 @@
 
 #include <set>
 
-namespace quorra {
+namespace quorra::coordinator {
 
 std::optional<RankName> LinkRoom::full_rank(uint32_t senders) {
   if (taken_.empty()) return std::nullopt;
@@ -21,7 +21,7 @@ void LinkRoom::take(uint32_t senders) {
 const LinkRoom::Links& LinkRoom::links_of(uint32_t senders) {
   const auto [found, is_new] = by_senders_.try_emplace(senders);
   for (uint32_t sender = 0; is_new && sender < senders; ++sender) {
-    const ShardRange block = context_.config.layout.block(sender, senders);
+    const study::ShardRange block = context_.config.layout.block(sender, senders);
     std::set<RankName> primaries;
     for (ShardId shard = block.first; shard < block.end; ++shard) {
       primaries.insert(context_.appended().holders(shard).front());
@@ -31,4 +31,4 @@ const LinkRoom::Links& LinkRoom::links_of(uint32_t senders) {
   return found->second;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -4,7 +4,7 @@
 
 #include "coordinator/rank_sessions.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // How many more links from solvers each rank has descriptors for. An attempt needs links to every
 // primary, so it is given all of them or none. Good for one step of the leader.
@@ -28,4 +28,4 @@ class LinkRoom {
   Links taken_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

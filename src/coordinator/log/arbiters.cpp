@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kTimeToPersist = 5s;
@@ -16,7 +16,7 @@ void Arbiters::step() {
   if (chosen == context_.appended().arbiters()) return;
   std::set<RankName> voters = chosen;
   for (const auto& [name, shards] : context_.appended().loads()) voters.insert(name);
-  if (voters_.allows(voters)) sequencer_.submit(Appoint{{chosen.begin(), chosen.end()}});
+  if (voters_.allows(voters)) sequencer_.submit(protocol::Appoint{{chosen.begin(), chosen.end()}});
 }
 
 void Arbiters::find_laggards() {
@@ -31,7 +31,7 @@ void Arbiters::find_laggards() {
 // A rank that is shunned for its speed or its links to other ranks can still vote.
 bool Arbiters::may_be_arbiter(const RankName& name) const {
   const RankView& rank = sessions_.at(name);
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   if (ledger.members().at(name).draining || !rank.report.problem.empty()) return false;
   if (ledger.arbiters().contains(name)) return !rank.down() || sessions_.follows(rank);
   return sessions_.follows(rank) && rank.report.caught_up && !rank.quiet;
@@ -39,7 +39,7 @@ bool Arbiters::may_be_arbiter(const RankName& name) const {
 
 // A host that fails should take as few voters with it as may be.
 std::set<RankName> Arbiters::choose_spares(size_t wanted) const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   const auto host = [&](const RankName& name) { return ledger.members().at(name).card.host; };
   std::map<std::string, size_t> voters_on;
   std::vector<RankName> spares;
@@ -75,4 +75,4 @@ std::set<RankName> Arbiters::choose() const {
   return chosen;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -2,7 +2,7 @@
 
 #include "coordinator/log/voter_check.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // With fewer than 2 x replicas - 1 voters, the loss of replicas - 1 leaves no quorum. So that many
 // working ranks are kept as arbiters, which vote whether or not they hold shards.
@@ -29,4 +29,4 @@ class Arbiters {
   uint64_t index_when_checked_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

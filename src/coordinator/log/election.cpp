@@ -4,7 +4,7 @@
 
 #include "coordinator/log/etcd_value.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kLeaseLifetime = 3s;
@@ -21,14 +21,14 @@ constexpr Duration kLoneComplaintsToDepose = 5s;
 constexpr Duration kComplaintsForgotten = 1s;
 
 struct Bid {
-  NodeCard card;
+  protocol::NodeCard card;
   uint64_t spell = 0;
   QUORRA_FIELDS(card, spell)
 };
 
 }  // namespace
 
-Election::Election(Loop& loop, MetaStore& store, NodeCard card, Task changed)
+Election::Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task changed)
     : loop_(loop),
       store_(store),
       card_(std::move(card)),
@@ -120,7 +120,8 @@ void Election::observe(const MetaStore::Result& result) {
       if (const auto bid = from_etcd<Bid>(value)) leader_ = bid->card;
     } else if (key == keys::kPublished) {
       published_ = std::max(published_, from_etcd<uint64_t>(value).value_or(0));
-    } else if (const auto card = from_etcd<NodeCard>(value); key.starts_with(keys::kCoordinators)) {
+    } else if (const auto card = from_etcd<protocol::NodeCard>(value);
+               key.starts_with(keys::kCoordinators)) {
       if (card) coordinators_.push_back(*card);
     }
   }
@@ -148,4 +149,4 @@ void Election::set_leadership(std::optional<std::string> leadership) {
   if (std::exchange(leadership_, std::move(leadership)) != leadership_) changed_();
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/coordinator.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 namespace keys {
 // Everything under this prefix is small, and every coordinator polls it.
@@ -21,7 +21,7 @@ inline const std::string kPublished = "cluster/published";
 class Election {
  public:
   // `changed` is called whenever leadership() may have changed.
-  Election(Loop& loop, MetaStore& store, NodeCard card, Task changed);
+  Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task changed);
 
   // The leader key's value, while it is this coordinator's. Different for each term.
   const std::optional<std::string>& leadership() const { return leadership_; }
@@ -31,8 +31,8 @@ class Election {
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
   void hear_complaint(const Address& leader, uint64_t solver);
 
-  const std::optional<NodeCard>& leader() const { return leader_; }
-  const std::vector<NodeCard>& coordinators() const { return coordinators_; }
+  const std::optional<protocol::NodeCard>& leader() const { return leader_; }
+  const std::vector<protocol::NodeCard>& coordinators() const { return coordinators_; }
   bool in_touch() const;
   // False once the lease may have lapsed. An etcd that forgets could bring the leader key back.
   bool lease_is_fresh() const { return lease_ != 0 && loop_.now() < lease_fresh_until_; }
@@ -58,13 +58,13 @@ class Election {
 
   Loop& loop_;
   MetaStore& store_;
-  const NodeCard card_;
+  const protocol::NodeCard card_;
   Task changed_;
   MetaStore::Lease lease_ = 0;
   std::string bid_;  // what this coordinator writes to the leader key
   std::optional<std::string> leadership_;
-  std::optional<NodeCard> leader_;
-  std::vector<NodeCard> coordinators_;
+  std::optional<protocol::NodeCard> leader_;
+  std::vector<protocol::NodeCard> coordinators_;
   uint64_t published_ = 0;
   std::optional<Time> last_answer_;
   Time lease_fresh_until_;
@@ -78,4 +78,4 @@ class Election {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

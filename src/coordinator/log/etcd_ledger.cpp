@@ -5,7 +5,7 @@
 #include "coordinator/log/election.h"
 #include "coordinator/log/etcd_value.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 const std::string kHead = "ledger/head";
@@ -14,8 +14,10 @@ constexpr Duration kRetryPause = 50ms;
 constexpr uint64_t kPageEntries = 1000;
 
 // The key of the excerpt that follows `head`, and the prefix of the thousand keys around it.
-std::string key_after(const Head& head) { return fmt::format("{}{:020}", kEntries, head.index); }
-std::string page_after(const Head& head) {
+std::string key_after(const protocol::Head& head) {
+  return fmt::format("{}{:020}", kEntries, head.index);
+}
+std::string page_after(const protocol::Head& head) {
   return fmt::format("{}{:017}", kEntries, head.index / kPageEntries);
 }
 
@@ -27,17 +29,17 @@ std::optional<std::string> lookup(const std::map<std::string, std::string>& valu
 
 // Stops at whatever is damaged or does not attach, which rewrite() then replaces.
 // Returns whether it has got to the next page.
-bool merge_page(Ledger& ledger, const std::map<std::string, std::string>& values) {
+bool merge_page(protocol::Ledger& ledger, const std::map<std::string, std::string>& values) {
   const std::string page = page_after(ledger.head());
   for (const auto& [key, value] : values) {
     if (!key.starts_with(page)) continue;
-    const std::optional<Excerpt> excerpt = from_etcd<Excerpt>(value);
+    const std::optional<protocol::Excerpt> excerpt = from_etcd<protocol::Excerpt>(value);
     if (!excerpt || !ledger.merge(*excerpt)) break;
   }
   return page_after(ledger.head()) > page;
 }
 
-void clear(Ledger& ledger) { ledger = Ledger(ledger.appended().shards()); }
+void clear(protocol::Ledger& ledger) { ledger = protocol::Ledger(ledger.appended().shards()); }
 
 }  // namespace
 
@@ -75,7 +77,7 @@ void EtcdLedger::confirm(Task done) {
   insist({}, [done](bool, const Values&) { done(); });
 }
 
-void EtcdLedger::load(Ledger& ledger, Task done) {
+void EtcdLedger::load(protocol::Ledger& ledger, Task done) {
   read_rest(ledger, [this, &ledger, done, previewed = ledger.head().index > 0] {
     if (head_ || !previewed) return done();
     clear(ledger);
@@ -84,17 +86,19 @@ void EtcdLedger::load(Ledger& ledger, Task done) {
 }
 
 // A page at a time: etcd cannot list a long study's entries before the request times out.
-void EtcdLedger::read_rest(Ledger& ledger, Task done) {
+void EtcdLedger::read_rest(protocol::Ledger& ledger, Task done) {
   const std::string page = page_after(ledger.head());
   insist({.read_prefixes = {kHead, page}}, [=, this, &ledger](bool, const Values& values) {
     head_value_ = lookup(values, kHead);
     if (merge_page(ledger, values)) return read_rest(ledger, done);
-    if (head_value_.value_or(to_etcd(Head{})) == to_etcd(ledger.head())) head_ = ledger.head();
+    if (head_value_.value_or(to_etcd(protocol::Head{})) == to_etcd(ledger.head()))
+      head_ = ledger.head();
     done();
   });
 }
 
-void EtcdLedger::advance(MetaStore::Transaction transaction, const Head& head, Task done) {
+void EtcdLedger::advance(MetaStore::Transaction transaction, const protocol::Head& head,
+                         Task done) {
   const std::string value = to_etcd(head);
   transaction.expect.push_back({kHead, head_value_});
   transaction.puts.push_back({kHead, value});
@@ -108,23 +112,24 @@ void EtcdLedger::advance(MetaStore::Transaction transaction, const Head& head, T
   });
 }
 
-void EtcdLedger::write(const Excerpt& excerpt, Task done) {
-  Head head = excerpt.after;
-  for (const Entry& entry : excerpt.entries) head = Ledger::next_head(head, entry);
+void EtcdLedger::write(const protocol::Excerpt& excerpt, Task done) {
+  protocol::Head head = excerpt.after;
+  for (const protocol::Entry& entry : excerpt.entries)
+    head = protocol::Ledger::next_head(head, entry);
   advance({.puts = {{key_after(excerpt.after), to_etcd(excerpt)},
                     {keys::kPublished, to_etcd(excerpt.entries.back().published)}}},
           head, std::move(done));
 }
 
-void EtcdLedger::append(const Entry& entry, Task done) {
+void EtcdLedger::append(const protocol::Entry& entry, Task done) {
   write({head_.value(), {entry}}, std::move(done));
 }
 
-void EtcdLedger::rewrite(const Ledger& ledger, Task done) {
+void EtcdLedger::rewrite(const protocol::Ledger& ledger, Task done) {
   if (head_ == ledger.head()) return done();
   const Task go_on = [this, &ledger, done] { rewrite(ledger, done); };
   if (!head_ || !ledger.extends(*head_)) return advance({.erase_prefixes = {kEntries}}, {}, go_on);
-  Excerpt chunk{*head_};
+  protocol::Excerpt chunk{*head_};
   size_t bytes = 0;
   for (uint64_t index = head_->index + 1; index <= ledger.head().index; ++index) {
     bytes += encode(ledger.entry(index)).size();
@@ -134,4 +139,4 @@ void EtcdLedger::rewrite(const Ledger& ledger, Task done) {
   write(chunk, go_on);
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -6,7 +6,7 @@
 #include "platform/env/meta_store.h"
 #include "protocol/ledger/ledger.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // The ledger's copy in etcd, as one leader sees it. Every request is fenced by that leader's
 // leadership, and repeated until it is answered. If the leadership or the head turns out not to be
@@ -24,28 +24,28 @@ class EtcdLedger {
         deposed_(std::move(deposed)) {}
 
   // Makes `ledger` what etcd has. What is in it already saves reading, if etcd's head proves it.
-  void load(Ledger& ledger, Task done);
+  void load(protocol::Ledger& ledger, Task done);
   // Makes etcd's copy equal to `ledger`, which must not change meanwhile.
-  void rewrite(const Ledger& ledger, Task done);
-  void append(const Entry& entry, Task done);
+  void rewrite(const protocol::Ledger& ledger, Task done);
+  void append(const protocol::Entry& entry, Task done);
   // Checks that the leadership held at some moment after this call.
   void confirm(Task done);
 
  private:
   using Values = std::map<std::string, std::string>;
 
-  void read_rest(Ledger& ledger, Task done);
+  void read_rest(protocol::Ledger& ledger, Task done);
   void insist(MetaStore::Transaction transaction, std::function<void(bool, const Values&)> done);
   // Moves the head key from its present value to `head`, along with the rest of the transaction.
-  void advance(MetaStore::Transaction transaction, const Head& head, Task done);
-  void write(const Excerpt& excerpt, Task done);
+  void advance(MetaStore::Transaction transaction, const protocol::Head& head, Task done);
+  void write(const protocol::Excerpt& excerpt, Task done);
 
   Loop& loop_;
   MetaStore& store_;
   const std::string leadership_;
   std::function<void(const std::string&)> deposed_;
   std::optional<std::string> head_value_;
-  std::optional<Head> head_;  // nothing, if etcd's entries do not add up to its head key
+  std::optional<protocol::Head> head_;  // nothing, if etcd's entries do not add up to its head key
   Lifetime lifetime_;
 };
 
@@ -57,13 +57,13 @@ class LedgerPreview {
 
   // Call now and then. It reads each page once, when that has been published whole.
   void catch_up(uint64_t published);
-  Ledger take() && { return std::move(ledger_); }
+  protocol::Ledger take() && { return std::move(ledger_); }
 
  private:
   MetaStore& store_;
-  Ledger ledger_;
+  protocol::Ledger ledger_;
   bool reading_ = false;
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -7,7 +7,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 template <class T>
 std::string to_etcd(const T& value) {
@@ -31,4 +31,4 @@ std::optional<T> from_etcd(const std::string& value) {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kTimeout = 4s;
@@ -23,7 +23,7 @@ void Readers::add(Coordinator::Reader reader, Sequencer::Ticket ticket) {
 }
 
 bool Readers::enough_echo(uint64_t sequence) const {
-  const VoterSet& voter_set = context_.ledger.voter_sets().front();
+  const protocol::VoterSet& voter_set = context_.ledger.voter_sets().front();
   const size_t echoes = std::ranges::count_if(voter_set.voters, [&](const RankName& voter) {
     const RankView& rank = sessions_.at(voter);
     return sessions_.promised(rank) && rank.report.caught_up && rank.report.sequence >= sequence;
@@ -72,4 +72,4 @@ std::vector<Epoch> Readers::pins() {
   return epochs;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

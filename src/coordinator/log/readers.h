@@ -5,7 +5,7 @@
 
 #include "coordinator/log/sequencer.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // Shows readers the published ledger, once the leader has proved that it still led after they
 // asked. Also keeps their pins.
@@ -55,4 +55,4 @@ class Readers {
   std::map<Epoch, Pin> pins_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

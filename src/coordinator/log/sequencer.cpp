@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 // An entry costs a sync on every rank, and in etcd as much CPU as folding a million values. So what
@@ -13,10 +13,11 @@ constexpr Duration kQuiet = 250ms;
 
 }  // namespace
 
-Sequencer::Ticket Sequencer::submit(Operation operation) {
+Sequencer::Ticket Sequencer::submit(protocol::Operation operation) {
   ++submitted_;
-  if (std::holds_alternative<Commit>(operation) || std::holds_alternative<Place>(operation) ||
-      std::holds_alternative<Appoint>(operation)) {
+  if (std::holds_alternative<protocol::Commit>(operation) ||
+      std::holds_alternative<protocol::Place>(operation) ||
+      std::holds_alternative<protocol::Appoint>(operation)) {
     last_reshaping_ = submitted_;
   }
   queue_.push_back(std::move(operation));
@@ -25,7 +26,7 @@ Sequencer::Ticket Sequencer::submit(Operation operation) {
 }
 
 bool Sequencer::append_due() {
-  const Ledger& ledger = context_.ledger;
+  const protocol::Ledger& ledger = context_.ledger;
   const Duration idle = context_.now() - last_append_;
   if (ledger.head().term != context_.term || reshaping()) return true;
   if (!queue_.empty()) {
@@ -35,13 +36,13 @@ bool Sequencer::append_due() {
   }
   const uint64_t published = ledger.published().index();
   if (idle < kQuiet || published < ledger.head().index) return false;
-  const Entry& last = ledger.entry(published);
+  const protocol::Entry& last = ledger.entry(published);
   return !last.operations.empty() || last.published + 1 < published;
 }
 
 void Sequencer::append_if_due() {
   if (appending_ || !append_due()) return;
-  Entry entry{.term = context_.term, .published = context_.published().index()};
+  protocol::Entry entry{.term = context_.term, .published = context_.published().index()};
   for (size_t bytes = 0; !queue_.empty() && bytes < EtcdLedger::kMostBytesPerWrite;) {
     bytes += encode(queue_.front()).size();
     entry.operations.push_back(std::move(queue_.front()));
@@ -67,7 +68,7 @@ uint64_t Sequencer::persisted_by_all(const std::vector<RankName>& ranks) const {
 
 // A voter that is not caught up may have forgotten a promise to a later leader. Only processes that
 // began before an entry vote on it, so that the disks which they lost were all lost at one moment.
-uint64_t Sequencer::persisted_by_safe_quorum(const VoterSet& voter_set) const {
+uint64_t Sequencer::persisted_by_safe_quorum(const protocol::VoterSet& voter_set) const {
   struct Vote {
     uint64_t from, through;
     bool caught_up;
@@ -94,7 +95,7 @@ uint64_t Sequencer::persisted_by_safe_quorum(const VoterSet& voter_set) const {
 
 // Every holder had synced the epoch when it was appended, but one may have lost its disk since.
 bool Sequencer::newest_epoch_is_replicated() const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     for (const RankName& holder : ledger.holders(shard)) {
       if (!sessions_.current(sessions_.at(holder), shard)) return false;
@@ -104,19 +105,19 @@ bool Sequencer::newest_epoch_is_replicated() const {
 }
 
 void Sequencer::publish_if_persisted() {
-  Ledger& ledger = context_.ledger;
+  protocol::Ledger& ledger = context_.ledger;
   if (ledger.published().index() == ledger.head().index) return;
-  const std::span<const VoterSet> voter_sets = ledger.voter_sets();
+  const std::span<const protocol::VoterSet> voter_sets = ledger.voter_sets();
   uint64_t best = 0;
   uint64_t allowed = ledger.head().index;  // by this voter set and the earlier ones
   for (size_t i = 0; i < voter_sets.size(); ++i) {
-    const VoterSet& voter_set = voter_sets[i];
+    const protocol::VoterSet& voter_set = voter_sets[i];
     allowed = std::min(allowed, persisted_by_safe_quorum(voter_set));
     uint64_t index = std::min(allowed, persisted_by_all(voter_set.holders));
     if (i + 1 < voter_sets.size()) index = std::min(index, voter_sets[i + 1].from - 1);
     if (index >= voter_set.from) best = index;
   }
-  const LedgerState& appended = ledger.appended();
+  const protocol::LedgerState& appended = ledger.appended();
   if (appended.epoch() > ledger.published().epoch() && !newest_epoch_is_replicated()) {
     best = std::min(best, appended.at(ledger.published().epoch() + 1).index - 1);
   }
@@ -129,7 +130,7 @@ void Sequencer::publish_if_persisted() {
 
 std::vector<RankName> Sequencer::missing_voters() const {
   std::set<RankName> names;
-  for (const VoterSet& voter_set : context_.ledger.voter_sets()) {
+  for (const protocol::VoterSet& voter_set : context_.ledger.voter_sets()) {
     size_t heard = 0, not_caught_up = 0;
     std::vector<RankName> down;
     for (const RankName& voter : voter_set.voters) {
@@ -158,4 +159,4 @@ std::vector<RankName> Sequencer::unpersisted() const {
   return names;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -6,7 +6,7 @@
 #include "coordinator/log/etcd_ledger.h"
 #include "coordinator/rank_sessions.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // Takes operations through the ledger's stages: appended in etcd, marked by the ranks, published.
 class Sequencer {
@@ -17,7 +17,7 @@ class Sequencer {
   Sequencer(LeaderContext& context, const RankSessions& sessions, EtcdLedger& etcd)
       : context_(context), sessions_(sessions), etcd_(etcd) {}
 
-  Ticket submit(Operation operation);
+  Ticket submit(protocol::Operation operation);
   // Both only after the takeover.
   void append_if_due();
   void publish_if_persisted();
@@ -34,13 +34,13 @@ class Sequencer {
  private:
   bool append_due();
   uint64_t persisted_by_all(const std::vector<RankName>& ranks) const;
-  uint64_t persisted_by_safe_quorum(const VoterSet& voter_set) const;
+  uint64_t persisted_by_safe_quorum(const protocol::VoterSet& voter_set) const;
   bool newest_epoch_is_replicated() const;
 
   LeaderContext& context_;
   const RankSessions& sessions_;
   EtcdLedger& etcd_;
-  std::deque<Operation> queue_;
+  std::deque<protocol::Operation> queue_;
   Ticket appended_ = 0;
   Ticket submitted_ = 0;
   Ticket published_ = 0;
@@ -51,4 +51,4 @@ class Sequencer {
   Deferred wake_{context_.loop, [this] { context_.changed(); }, 10ms};
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/describe.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 // A restored study's terms begin above all of the timeline that it left, so that a rank which was
@@ -37,20 +37,20 @@ void Takeover::outbid(Term seen) {
 // Promises bar earlier leaders only if they all held at one moment. Otherwise a rank may have lost
 // its disk, and been caught up by an earlier leader, before the next rank promised.
 void Takeover::start_confirmation_round() {
-  std::set<ChannelId> promised;
+  std::set<protocol::ChannelId> promised;
   for (const auto& [name, rank] : sessions_.views()) {
     if (has_answered(rank)) promised.insert(rank.channel_id);
   }
   if (std::ranges::includes(called_, promised)) return;
   called_ = std::move(promised);
   ++confirmation_round_;
-  for (ChannelId rank : called_)
+  for (protocol::ChannelId rank : called_)
     context_.inbound.send(rank, wire::Lead{context_.term, confirmation_round_});
 }
 
 // A ledger that falls short of the high-water mark lacks published entries, whatever its term.
-bool Takeover::is_newer(const Head& a, const Head& b) const {
-  const auto merit = [this](const Head& head) {
+bool Takeover::is_newer(const protocol::Head& a, const protocol::Head& b) const {
+  const auto merit = [this](const protocol::Head& head) {
     return std::tuple(head.index >= high_water_mark_.value_or(0), head.term, head.index);
   };
   return merit(a) > merit(b);
@@ -88,7 +88,7 @@ void Takeover::step() {
 bool Takeover::fetch_newest() {
   const RankView* best = nullptr;
   for (const auto& [name, rank] : sessions_.views()) {
-    const Head& rival = best ? best->report.head : context_.ledger.head();
+    const protocol::Head& rival = best ? best->report.head : context_.ledger.head();
     if (has_answered(rank) && is_newer(rank.report.head, rival)) best = &rank;
   }
   if (best && !context_.inbound.present(fetching_from_)) {
@@ -99,20 +99,21 @@ bool Takeover::fetch_newest() {
   return best == nullptr;
 }
 
-void Takeover::receive(ChannelId channel_id, const wire::Entries& entries) {
+void Takeover::receive(protocol::ChannelId channel_id, const wire::Entries& entries) {
   if (stage_ != Stage::kCanvassing || channel_id != fetching_from_) return;
   fetching_from_ = 0;
-  Head head = entries.excerpt.after;
-  for (const Entry& entry : entries.excerpt.entries) head = Ledger::next_head(head, entry);
+  protocol::Head head = entries.excerpt.after;
+  for (const protocol::Entry& entry : entries.excerpt.entries)
+    head = protocol::Ledger::next_head(head, entry);
   if (is_newer(head, context_.ledger.head()) && !context_.ledger.merge(entries.excerpt)) {
     throw CorruptData("a rank's ledger contradicts what was published");
   }
 }
 
 std::string Takeover::doubt(Answers answers) const {
-  const Ledger& ledger = context_.ledger;
+  const protocol::Ledger& ledger = context_.ledger;
   if (ledger.head().index == 0) return doubt_about_founding();
-  for (const VoterSet& voter_set : ledger.voter_sets()) {
+  for (const protocol::VoterSet& voter_set : ledger.voter_sets()) {
     if (std::string missing = doubt_about(voter_set, answers); !missing.empty()) return missing;
   }
   if (ledger.head().index < high_water_mark_.value_or(0)) {
@@ -154,7 +155,7 @@ std::string Takeover::doubt_about_founding() const {
   return fmt::format("the study's first {} ranks to join; {} have", wanted, places.size());
 }
 
-std::string Takeover::doubt_about(const VoterSet& voter_set, Answers answers) const {
+std::string Takeover::doubt_about(const protocol::VoterSet& voter_set, Answers answers) const {
   std::vector<RankName> silent_or_blank;
   size_t silent = 0, empty = 0, not_caught_up = 0;
   for (const RankName& name : voter_set.voters) {
@@ -188,4 +189,4 @@ std::string Takeover::doubt_about(const VoterSet& voter_set, Answers answers) co
       shards.empty() ? "" : ", with shards " + describe_shards(shards), replicas - 1);
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -6,7 +6,7 @@
 #include "coordinator/log/etcd_ledger.h"
 #include "coordinator/rank_sessions.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // Finds the newest ledger, and proves that nothing later can have been published, although etcd
 // and some ranks may have forgotten things. docs/internals/protocol.md gives the argument.
@@ -16,7 +16,7 @@ class Takeover {
            std::optional<uint64_t> high_water_mark);
 
   void step();
-  void receive(ChannelId channel_id, const wire::Entries& entries);
+  void receive(protocol::ChannelId channel_id, const wire::Entries& entries);
 
   // The leader's ledger is the true one, and etcd has it. If it is empty, the study may be founded.
   bool complete() const { return stage_ == Stage::kComplete; }
@@ -32,24 +32,24 @@ class Takeover {
 
   void outbid(Term seen);
   void start_confirmation_round();
-  bool is_newer(const Head& a, const Head& b) const;
+  bool is_newer(const protocol::Head& a, const protocol::Head& b) const;
   bool has_answered(const RankView& rank, Answers answers = Answers::kAll) const;
   // Returns whether no rank has a newer ledger.
   bool fetch_newest();
   // Each of these returns what is missing, or nothing if all is well.
   std::string doubt(Answers answers) const;
   std::string doubt_about_founding() const;
-  std::string doubt_about(const VoterSet& voter_set, Answers answers) const;
+  std::string doubt_about(const protocol::VoterSet& voter_set, Answers answers) const;
 
   LeaderContext& context_;
   RankSessions& sessions_;
   EtcdLedger& etcd_;
   const std::optional<uint64_t> high_water_mark_;
   Stage stage_ = Stage::kLoading;
-  ChannelId fetching_from_ = 0;
+  protocol::ChannelId fetching_from_ = 0;
   uint64_t confirmation_round_ = 0;
-  std::set<ChannelId> called_;  // the ranks that had promised when it began
+  std::set<protocol::ChannelId> called_;  // the ranks that had promised when it began
   std::string waiting_for_ = "etcd to answer";
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

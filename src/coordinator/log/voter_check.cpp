@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 // Then the ranks are asked afresh. They report twice a second, however slow their links.
@@ -11,7 +11,7 @@ constexpr Duration kSignsExpire = 1s;
 }  // namespace
 
 bool VoterCheck::allows(const std::set<RankName>& voters) {
-  const std::span<const VoterSet> earlier = context_.ledger.voter_sets();
+  const std::span<const protocol::VoterSet> earlier = context_.ledger.voter_sets();
   const std::vector<RankName>& present = earlier.back().voters;
   if (std::ranges::equal(voters, present)) return true;
   // The change could not be published until they are back, and who knows who else is gone by then.
@@ -25,7 +25,9 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
   const auto may_vote = [&](const RankName& name) {
     return std::ranges::binary_search(present, name) || heard_since(name, asked);
   };
-  const auto is_safe_quorum = [&](const VoterSet& each) { return decisive_since(each, asked); };
+  const auto is_safe_quorum = [&](const protocol::VoterSet& each) {
+    return decisive_since(each, asked);
+  };
   if (!std::ranges::all_of(voters, may_vote) || !std::ranges::all_of(earlier, is_safe_quorum) ||
       !is_safe_quorum({.voters = {voters.begin(), voters.end()}})) {
     return false;
@@ -39,7 +41,7 @@ bool VoterCheck::heard_since(const RankName& name, Time asked) const {
   return rank.last_heard > asked && sessions_.follows(rank) && rank.report.problem.empty();
 }
 
-bool VoterCheck::decisive_since(const VoterSet& voter_set, Time asked) const {
+bool VoterCheck::decisive_since(const protocol::VoterSet& voter_set, Time asked) const {
   size_t heard = 0, not_caught_up = 0;
   for (const RankName& voter : voter_set.voters) {
     if (!heard_since(voter, asked)) continue;
@@ -49,4 +51,4 @@ bool VoterCheck::decisive_since(const VoterSet& voter_set, Time asked) const {
   return voter_set.is_safe_quorum(context_.config.replicas, heard, not_caught_up);
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

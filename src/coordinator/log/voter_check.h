@@ -5,7 +5,7 @@
 
 #include "coordinator/log/sequencer.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // A change of voters cannot be taken back: once it is appended, nothing later is published without
 // the new voters. And a machine that has lost its power seems to be up for seconds. So ranks are
@@ -23,7 +23,7 @@ class VoterCheck {
 
  private:
   bool heard_since(const RankName& name, Time asked) const;
-  bool decisive_since(const VoterSet& voter_set, Time asked) const;
+  bool decisive_since(const protocol::VoterSet& voter_set, Time asked) const;
 
   const LeaderContext& context_;
   const RankSessions& sessions_;
@@ -32,4 +32,4 @@ class VoterCheck {
   bool wants_reports_ = false;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kDeadline = 30s;
@@ -29,7 +29,7 @@ void CopyWatch::step(const Work& work) {
 
 CopyWatch::Worker CopyWatch::resume(const RankName& name,
                                     const std::vector<wire::Copy>& copies) const {
-  const CopyTimer& recorded = context_.appended().members().at(name).copying;
+  const protocol::CopyTimer& recorded = context_.appended().members().at(name).copying;
   Worker worker{.idle = recorded.idle_ms * 1ms};
   for (const wire::Copy& copy : copies) {
     Furthest& best = worker.copies[copy.shard] = measure(sessions_.at(name), copy);
@@ -44,7 +44,7 @@ void CopyWatch::record_timers() {
   if (!context_.serving() || !sequencer_.is_appended(timers_ticket_)) return;
   for (const auto& [name, member] : context_.appended().members()) {
     if (!sessions_.at(name).up()) continue;
-    CopyTimer timer{name};
+    protocol::CopyTimer timer{name};
     if (const auto worker = workers_.find(name); worker != workers_.end()) {
       const auto& [copies, idle] = worker->second;
       timer.idle_ms = std::min(idle, kDeadline) / kRecordingStep * (kRecordingStep / 1ms);
@@ -106,4 +106,4 @@ std::vector<RankName> CopyWatch::stuck() const {
   return names;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -5,7 +5,7 @@
 
 #include "coordinator/log/sequencer.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // Gives copying and loading a deadline that depends on progress, not on size. A rank is stuck when
 // it has unfinished work and none of it has come further than ever before, for half a minute. So
@@ -54,4 +54,4 @@ class CopyWatch {
   Time last_step_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

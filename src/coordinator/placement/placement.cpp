@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Epoch kNearlyCurrent = 2;
@@ -16,7 +16,8 @@ void Placement::found() {
   for (const auto& [name, rank] : sessions_.views()) {
     if (rank.registered) ranks[name].host = rank.hello.card.host;
   }
-  for (Place& place : TargetChooser(context_.appended(), ranks, context_.config.replicas).found()) {
+  for (protocol::Place& place :
+       TargetChooser(context_.appended(), ranks, context_.config.replicas).found()) {
     sequencer_.submit(std::move(place));
   }
 }
@@ -49,7 +50,7 @@ TargetChooser::Candidates Placement::candidates() const {
 }
 
 void Placement::choose_targets() {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   const std::string now = situation();
   if (std::exchange(chosen_for_, now) != now) {
     // Copies already made are preferred, so choosing afresh wastes little.
@@ -103,7 +104,7 @@ const RankName& Placement::other_source(ShardId shard, const RankName& source) c
 }
 
 Epoch Placement::lag(ShardId shard, const Holders& target) const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   const RankName& primary = ledger.holders(shard).front();
   // There is no pause to save by loading first, if the present primary is not working either.
   const bool must_load =
@@ -163,7 +164,7 @@ bool Placement::in_suspense(ShardId shard) const {
 }
 
 std::set<RankName> Placement::voters_after_moves() const {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   std::map<RankName, uint32_t> loads = ledger.loads();
   for (const auto& [shard, target] : targets_) {
     if (lag(shard, target) != 0 || in_suspense(shard)) continue;
@@ -178,7 +179,7 @@ std::set<RankName> Placement::voters_after_moves() const {
 }
 
 void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   const Holders& holders = ledger.holders(shard);
   const auto is_current = [&](const RankName& rank) {
     return sessions_.current(sessions_.at(rank), shard);
@@ -197,12 +198,12 @@ void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
   const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
   const RankView& primary = sessions_.at(holders.front());
   if (behind == 0 && may_move) {
-    sequencer_.submit(Place{shard, target});
+    sequencer_.submit(protocol::Place{shard, target});
   } else if ((primary.down() || (primary.up() && !is_current(holders.front()))) &&
              ledger.holds(*source, shard)) {
     Holders promoted = holders;
     std::iter_swap(promoted.begin(), std::ranges::find(promoted, *source));
-    sequencer_.submit(Place{shard, std::move(promoted)});
+    sequencer_.submit(protocol::Place{shard, std::move(promoted)});
   } else if (behind <= kNearlyCurrent) {
     nearly_ready = true;
   }
@@ -268,4 +269,4 @@ std::vector<wire::Copy> Placement::copies_for(const RankName& rank) const {
   return found == copies_.end() ? std::vector<wire::Copy>{} : found->second;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

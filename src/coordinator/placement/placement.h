@@ -8,7 +8,7 @@
 #include "coordinator/placement/copy_watch.h"
 #include "coordinator/placement/targets.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // Keeps every shard on `replicas` healthy ranks. A shard that should move gets a target; the new
 // holders copy it while commits go on; and it is placed on them between two epochs, once they are
@@ -72,4 +72,4 @@ class Placement {
   bool settled_ = false;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

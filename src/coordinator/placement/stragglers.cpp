@@ -6,7 +6,7 @@
 #include <cmath>
 #include <ranges>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kLeastTimeout = 4s;
@@ -179,7 +179,7 @@ void Stragglers::assign_blame(Duration elapsed, const std::set<RankName>& excuse
 // A choked link makes a rank drop out now and then, so absences count too. One alone never
 // suffices.
 void Stragglers::time_standstill(Duration elapsed, bool runs_wait) {
-  const LedgerState& ledger = context_.appended();
+  const protocol::LedgerState& ledger = context_.appended();
   const bool moving = std::exchange(epoch_, ledger.epoch()) != ledger.epoch() || !runs_wait;
   for (auto& [name, rank] : sessions_.views()) {
     Record& record = records_[name];
@@ -260,19 +260,19 @@ void Stragglers::suspect(const RankName& name, std::string why) {
 
 void Stragglers::speed_test() {
   speed_tested_at_ = context_.now();
-  std::vector<ChannelId> slow, healthy;
+  std::vector<protocol::ChannelId> slow, healthy;
   for (const auto& [name, rank] : sessions_.views()) {
     if (rank.up()) (rank.slow ? slow : healthy).push_back(rank.channel_id);
   }
   if (slow.empty() || healthy.empty()) return;
   slow.push_back(healthy[++speed_test_round_ % healthy.size()]);
-  const Layout& layout = context_.config.layout;
+  const study::Layout& layout = context_.config.layout;
   const wire::SpeedTest speed_test{
       speed_test_round_, Bytes(std::min(kMostTestPayload, layout.run_bytes({0, layout.shards()})))};
-  for (ChannelId channel_id : slow) context_.inbound.send_if_idle(channel_id, speed_test);
+  for (protocol::ChannelId channel_id : slow) context_.inbound.send_if_idle(channel_id, speed_test);
 }
 
-void Stragglers::receive(ChannelId channel_id, const wire::SpeedTest& speed_test) {
+void Stragglers::receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test) {
   const RankView* rank = sessions_.behind(channel_id);
   if (!rank || speed_test.id != speed_test_round_) return;
   const Duration taken = context_.now() - speed_tested_at_;
@@ -305,4 +305,4 @@ void Stragglers::judge_speed_tests() {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

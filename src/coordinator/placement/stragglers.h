@@ -7,7 +7,7 @@
 
 #include "coordinator/rank_sessions.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 // Finds ranks that answer the leader but hold up the study, by comparison with their peers.
 //
@@ -29,7 +29,7 @@ class Stragglers {
   };
 
   void step(Waits waits);
-  void receive(ChannelId channel_id, const wire::SpeedTest& speed_test);
+  void receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test);
 
  private:
   struct Record {
@@ -83,4 +83,4 @@ class Stragglers {
   std::vector<Duration> healthy_speed_test_times_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

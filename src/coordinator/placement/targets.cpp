@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 // Bounds the copying, and the extra states in memory, of one round.
@@ -23,7 +23,8 @@ Holders without(Holders holders, const RankName& rank) {
 
 }  // namespace
 
-TargetChooser::TargetChooser(const LedgerState& ledger, Candidates candidates, uint32_t replicas)
+TargetChooser::TargetChooser(const protocol::LedgerState& ledger, Candidates candidates,
+                             uint32_t replicas)
     : ledger_(ledger), candidates_(std::move(candidates)), replicas_(replicas) {
   for (const auto& [name, candidate] : candidates_) loads_[name];
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) count(ledger.holders(shard), 1);
@@ -65,12 +66,12 @@ std::optional<RankName> TargetChooser::pick_backup(ShardId shard, const Holders&
   return best;
 }
 
-std::vector<Place> TargetChooser::found() {
+std::vector<protocol::Place> TargetChooser::found() {
   std::vector<RankName> ranks;
   for (const auto& [name, candidate] : candidates_) ranks.push_back(name);
   std::ranges::stable_sort(ranks, {}, &RankName::size);  // rank-9 before rank-10
   const uint64_t shards = ledger_.shards();
-  std::vector<Place> places(shards);
+  std::vector<protocol::Place> places(shards);
   // Ranks take turns, so that each one's backups land on many others.
   for (uint64_t turn = 0; turn * ranks.size() < shards; ++turn) {
     for (uint64_t rank = 0; rank < ranks.size(); ++rank) {
@@ -138,7 +139,7 @@ bool TargetChooser::move_a_primary() {
       candidates_, {}, [this](const auto& rank) { return loads_.at(rank.first).primaries; });
   const RankName& receiver = neediest->first;
   if (loads_[receiver].arriving >= kMostArriving) return false;
-  std::optional<Place> best;
+  std::optional<protocol::Place> best;
   std::tuple<bool, int, bool, bool> highest;
   for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
     const Holders& present = ledger_.holders(shard);
@@ -154,7 +155,7 @@ bool TargetChooser::move_a_primary() {
     const std::tuple merit{ledger_.home(shard) == receiver, donor_load,
                            ledger_.home(shard) != present.front(), among(receiver, present)};
     if (!best || merit >= highest)
-      std::tie(best, highest) = std::pair(Place{shard, holders}, merit);
+      std::tie(best, highest) = std::pair(protocol::Place{shard, holders}, merit);
   }
   if (best) move(best->shard, std::move(best->holders), receiver);
   return best.has_value();
@@ -183,4 +184,4 @@ std::map<ShardId, Holders> TargetChooser::balance() {
   return moves_;
 }
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

@@ -8,7 +8,7 @@
 
 #include "protocol/ledger/state.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 
 using Holders = std::vector<RankName>;
 
@@ -22,10 +22,10 @@ class TargetChooser {
   };
   using Candidates = std::map<RankName, Candidate>;
 
-  TargetChooser(const LedgerState& ledger, Candidates candidates, uint32_t replicas);
+  TargetChooser(const protocol::LedgerState& ledger, Candidates candidates, uint32_t replicas);
 
   // Contiguous primaries, with each rank's backups spread over the others.
-  std::vector<Place> found();
+  std::vector<protocol::Place> found();
   // Moves that keep the holders that are candidates or in `keep`, and replace the rest if they can.
   // Commits wait until those in `failed` are replaced, so that work is spread as thinly as can be.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
@@ -51,7 +51,7 @@ class TargetChooser {
   void move_backups();
   void move(ShardId shard, Holders holders, const RankName& receiver);
 
-  const LedgerState& ledger_;
+  const protocol::LedgerState& ledger_;
   Candidates candidates_;
   uint32_t replicas_;
   std::map<RankName, Load> loads_;
@@ -59,4 +59,4 @@ class TargetChooser {
   std::map<ShardId, Holders> moves_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::coordinator

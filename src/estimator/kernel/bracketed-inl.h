@@ -10,7 +10,7 @@
 #include "estimator/kernel/update-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 template <class Real, int kMarkers>
 class BracketedKernel {
@@ -78,6 +78,6 @@ class BracketedKernel {
   const Words<Real> words_{WordCodec<Real>(model.layout())};
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

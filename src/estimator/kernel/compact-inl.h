@@ -11,7 +11,7 @@
 #include "estimator/kernel/observations-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 template <class Real>
 class CompactVector {
@@ -218,6 +218,6 @@ class CompactKernel {
   std::unique_ptr<const Sketch<Real>> scalar_;
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

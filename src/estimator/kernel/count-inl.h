@@ -9,7 +9,7 @@
 #include "estimator/kernel/pack-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 // The key at which a binary search of `kCount` keys arrives after taking the given turns.
 template <int kCount, class Key, class... Turns>
@@ -105,6 +105,6 @@ class Tally {
   Pack<Key> nibbles_[kWords];
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

@@ -10,7 +10,7 @@
 #include "estimator/kernel/pack-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 template <class Real>
 struct Marker {
@@ -165,6 +165,6 @@ class Curve {
   Bools on_log_;
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

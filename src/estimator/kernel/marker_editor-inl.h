@@ -9,7 +9,7 @@
 #include "estimator/kernel/prices-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 template <class Real, int kMarkers>
 class MarkerEditor {
@@ -185,6 +185,6 @@ class MarkerEditor {
   SeriesVector<Real, kMarkers>& series_;
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

@@ -10,7 +10,7 @@
 #include "estimator/sketch.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 // One tile's codes and escapes, by run.
 class TileLog {
@@ -111,6 +111,6 @@ struct FromCodes {
   }
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

@@ -16,7 +16,7 @@
 #include "estimator/keys.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -235,6 +235,6 @@ HWY_INLINE Pack<Key> load_bytes(const uint8_t* from) {
   }
 }
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

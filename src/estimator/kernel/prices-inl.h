@@ -9,7 +9,7 @@
 #include "estimator/kernel/unpacked-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 // A marker, with what the costs of the gaps beside it need.
 template <class Real>
@@ -189,6 +189,6 @@ class Prices {
   Keys key_range_, costliest_gap_;
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

@@ -10,7 +10,7 @@
 #include "estimator/sketch.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 // Writes the readings of one vector, whose first cell in its tile is `lane`.
 template <class Real, int kMarkers>
@@ -170,6 +170,6 @@ class VectorReader {
   }
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

@@ -10,7 +10,7 @@
 #include "estimator/marker_editor.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 // The same words as BracketedSeries has.
 template <class Real, int kMarkers>
@@ -70,7 +70,7 @@ struct Words {
   HWY_INLINE Reals slack(Keys word) const {
     const Keys code = word >> codec.layout.slack_shift & codec.layout.slack_mask();
     return reinterpret<Real>((code << codec.slack_dropped_bits) +
-                             quorra::to_key(codec.slack_offset)) -
+                             quorra::estimator::to_key(codec.slack_offset)) -
            codec.slack_offset;
   }
 
@@ -93,7 +93,7 @@ struct Words {
   HWY_INLINE Keys child(const Marker<Real>& a, const Marker<Real>& b, Reals rank,
                         Stage stage) const {
     const Keys rounded_up = reinterpret<Key>(b.high - a.low + codec.slack_offset) -
-                            quorra::to_key(codec.slack_offset) +
+                            quorra::estimator::to_key(codec.slack_offset) +
                             ((Key{1} << codec.slack_dropped_bits) - 1);
     const Keys slack_code = rounded_up >> codec.slack_dropped_bits;
     return with_rank(truncate(a.low) | slack_code << codec.layout.slack_shift | bits_of(stage),
@@ -103,6 +103,6 @@ struct Words {
   WordCodec<Real> codec;
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

@@ -9,7 +9,7 @@
 #include "estimator/kernel/series_vector-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 // Marker 0 is just below the minimum, and marker kTop is the maximum.
 template <class Real, int kMarkers>
@@ -119,6 +119,6 @@ struct Unpacked {
   }
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

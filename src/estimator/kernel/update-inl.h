@@ -11,7 +11,7 @@
 #include "estimator/kernel/observations-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace quorra::HWY_NAMESPACE {
+namespace quorra::estimator::HWY_NAMESPACE {
 
 // What all tiles of one batch share.
 template <class Real>
@@ -189,6 +189,6 @@ class VectorUpdate {
   SeriesVector<Real, kMarkers>& series_;
 };
 
-}  // namespace quorra::HWY_NAMESPACE
+}  // namespace quorra::estimator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

@@ -14,7 +14,7 @@
 #include "platform/base/errors.h"
 #include "platform/base/pool.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr size_t kPooledFrom = 64 << 10;
@@ -70,4 +70,4 @@ Buffer Buffer::slice(size_t offset, size_t size) const {
 
 void set_buffer_ceiling(size_t bytes) { pool().set_ceiling(bytes); }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

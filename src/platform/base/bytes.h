@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 using ByteView = std::span<const std::byte>;
 using MutableBytes = std::span<std::byte>;
@@ -55,4 +55,4 @@ constexpr size_t kLeastBufferSlack = 16 << 20;
 // Also frees the idle buffers, and forgets how much has been in use.
 void set_buffer_ceiling(size_t bytes);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

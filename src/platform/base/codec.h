@@ -19,7 +19,7 @@
   auto tied() { return std::tie(__VA_ARGS__); } \
   auto tied() const { return std::tie(__VA_ARGS__); }
 
-namespace quorra {
+namespace quorra::inline platform {
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -144,4 +144,4 @@ T decode(ByteView bytes) {
   return value;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -3,7 +3,7 @@
 #include <stdexcept>
 #include <string_view>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // A mistake that the user can mend. The message gives the fact, the consequence and the remedy.
 class UserError : public std::runtime_error {
@@ -17,7 +17,7 @@ class CorruptData : public std::runtime_error {
 
 [[noreturn]] void check_failed(std::string_view condition, std::string_view file, int line);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform
 
 // An internal invariant, enabled in every build: a node stops rather than give a wrong answer.
 // Never use it on input.

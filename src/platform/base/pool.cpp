@@ -7,7 +7,7 @@
 #include <new>
 #include <utility>
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr size_t kHugePage = 2 << 20;
@@ -104,4 +104,4 @@ MutableBytes Pool::cut_from_idle(std::byte* start, size_t size) {
   return stretch.last(size);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -6,7 +6,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // The memory behind large Buffers: a heap of pages that are kept when freed. It cuts and joins
 // them, so that what one size has freed serves any other. Thread-safe.
@@ -37,4 +37,4 @@ class Pool {
   size_t ceiling_ = SIZE_MAX;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 std::string readable_bytes(double bytes) {
   for (const char* unit : {"B", "kB", "MB", "GB", "TB"}) {
@@ -21,4 +21,4 @@ std::string readable_time(double seconds) {
   return fmt::format("{}h{:02}m", whole / 3600, whole / 60 % 60);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

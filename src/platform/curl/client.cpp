@@ -7,7 +7,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra::curl {
+namespace quorra::inline platform::curl {
 namespace {
 
 constexpr long kMostIdle = 4;
@@ -100,4 +100,4 @@ void Client::act(int socket, int event) {
   }
 }
 
-}  // namespace quorra::curl
+}  // namespace quorra::inline platform::curl

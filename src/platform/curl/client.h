@@ -5,7 +5,7 @@
 #include "platform/curl/transfer.h"
 #include "platform/os/os_loop.h"
 
-namespace quorra::curl {
+namespace quorra::inline platform::curl {
 
 // Makes any number of requests at once, on a loop, and keeps a few idle connections for the next.
 // Destroy it before the loop.
@@ -52,4 +52,4 @@ class Client {
   std::optional<Lifetime> timer_;
 };
 
-}  // namespace quorra::curl
+}  // namespace quorra::inline platform::curl

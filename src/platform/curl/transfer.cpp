@@ -6,7 +6,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra::curl {
+namespace quorra::inline platform::curl {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -123,4 +123,4 @@ int Transfer::on_sending(void* self, char*, char*, int, int) {
   return std::exchange(transfer.sent_, true) ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
 }
 
-}  // namespace quorra::curl
+}  // namespace quorra::inline platform::curl

@@ -10,7 +10,7 @@
 
 struct curl_slist;
 
-namespace quorra::curl {
+namespace quorra::inline platform::curl {
 
 // Whom a client trusts, and how it proves itself. Each is PEM text, or empty.
 struct Tls {
@@ -65,4 +65,4 @@ class Transfer {
   std::string problem_;
 };
 
-}  // namespace quorra::curl
+}  // namespace quorra::inline platform::curl

@@ -4,7 +4,7 @@
 
 #include "platform/env/network.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Where the study's coordinators were last known to be. Outlives processes, in a real cluster.
 class Contacts {
@@ -16,4 +16,4 @@ class Contacts {
   virtual void learn(const std::vector<Address>& coordinators) = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

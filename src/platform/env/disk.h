@@ -8,7 +8,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // The disk is full or failing. After one from a write or a sync, the file's contents are unknown.
 class DiskError : public std::runtime_error {
@@ -47,4 +47,4 @@ class Disk {
   virtual void sync_names() = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // A number kept in the study's directory, apart from every rank and from etcd: the ledger has been
 // published at least this far. It exposes a cluster whose every disk has been rolled back.
@@ -17,4 +17,4 @@ class HighWaterMark {
   virtual void raise(uint64_t index) = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

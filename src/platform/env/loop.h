@@ -10,7 +10,7 @@
 #include <optional>
 #include <utility>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
@@ -117,4 +117,4 @@ inline Duration rest_between_passes(size_t running) {
   return std::min<Duration>(running * 100us, 40ms);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 
 #include "platform/env/loop.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // The part of etcd that Quorra uses. Keys are private to the study, and values are any bytes.
 //
@@ -49,4 +49,4 @@ class MetaStore {
   virtual void renew_lease(Lease lease, std::function<void(std::optional<bool>)> done) = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 #include "platform/base/bytes.h"
 #include "platform/env/loop.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 using Address = std::string;  // host:port
 
@@ -53,4 +53,4 @@ class Network {
   virtual void listen(Acceptor accept) = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 
 #include "platform/os/certificates.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr Duration kTryFor = 3s;
@@ -156,4 +156,4 @@ std::string EtcdClient::choose_endpoint() {
   return endpoint_;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 #include "platform/etcd/client_json.h"
 #include "platform/etcd/etcd_store.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // What issue_certificate() is asked for, by the study's own members and their clients.
 constexpr std::string_view kEtcdPurpose = "etcd";
@@ -73,4 +73,4 @@ class EtcdClient {
   std::list<Call> calls_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -6,7 +6,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 void expect(bool shape_is_right) {
@@ -132,4 +132,4 @@ std::vector<EtcdMember> members_in(const Json& reply) {
   return members;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

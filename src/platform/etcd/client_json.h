@@ -8,7 +8,7 @@
 
 #include "platform/env/meta_store.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 using Json = nlohmann::json;
 
@@ -31,4 +31,4 @@ MetaStore::Lease lease_in(const Json& reply);
 bool was_renewed(const Json& reply);
 std::vector<EtcdMember> members_in(const Json& reply);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -2,7 +2,7 @@
 
 #include "platform/etcd/client.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 class EtcdStore final : public MetaStore {
@@ -51,4 +51,4 @@ std::unique_ptr<MetaStore> make_etcd_store(OsLoop& loop, EtcdOptions options) {
   return std::make_unique<EtcdStore>(loop, options);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -10,7 +10,7 @@
 #include "platform/os/credentials.h"
 #include "platform/os/os_loop.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // An etcd that someone else runs. Everything is optional.
 struct ExternalEtcd {
@@ -38,4 +38,4 @@ struct EtcdOptions {
 // which must be before the loop is. Throws UserError if the external etcd's files are unusable.
 std::unique_ptr<MetaStore> make_etcd_store(OsLoop& loop, EtcdOptions options);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

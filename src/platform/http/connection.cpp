@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 namespace {
 
 // For a whole request, so that trickling its bytes gains nothing.
@@ -188,4 +188,4 @@ void Connection::give_up_on_upstream() {
   send_response();
 }
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

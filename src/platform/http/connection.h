@@ -5,7 +5,7 @@
 #include "platform/http/request_parser.h"
 #include "platform/http/socket.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 // One client of a Server: reads a request, waits for respond(), writes the response, and repeats.
 class Connection {
@@ -72,4 +72,4 @@ class Connection {
   Time last_written_;
 };
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

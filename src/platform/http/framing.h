@@ -6,7 +6,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 constexpr char kFramedType[] = "application/octet-stream";
 
@@ -29,4 +29,4 @@ inline Framed unframe(ByteView body) {
   return {nlohmann::json::parse(text), decoder.rest()};
 }
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

@@ -7,7 +7,7 @@
 
 #include "platform/http/text.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 namespace {
 
 // A plus stays a plus, because it is far likelier in "1e+5" than as a space.
@@ -54,4 +54,4 @@ void parse_target(std::string_view target, Request& request) {
   }
 }
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

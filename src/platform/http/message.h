@@ -10,7 +10,7 @@
 #include "platform/base/bytes.h"
 #include "platform/env/loop.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 // In a request: the URL that the client dialled. A server that has another refuses the request. Or
 // else whoever has taken a dead server's port could pass the bytes on, as slowly as they like.
@@ -67,4 +67,4 @@ Response json_response(const nlohmann::json& value);
 // Sets the request's path, query and parameters. Throws Error.
 void parse_target(std::string_view target, Request& request);
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

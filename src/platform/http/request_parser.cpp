@@ -7,7 +7,7 @@
 
 #include "platform/http/text.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 namespace {
 
 namespace beast = boost::beast::http;
@@ -66,4 +66,4 @@ void RequestParser::take_head() {
 
 bool RequestParser::keep_alive() const { return beast_->is_done() && beast_->keep_alive(); }
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

@@ -5,7 +5,7 @@
 
 #include "platform/http/message.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 // Reads one request, as its bytes arrive.
 class RequestParser {
@@ -30,4 +30,4 @@ class RequestParser {
   Request request_;
 };
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

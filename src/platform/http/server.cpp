@@ -9,7 +9,7 @@
 #include "platform/os/certificates.h"
 #include "platform/os/os_loop.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 namespace {
 
 using asio::ip::tcp;
@@ -199,4 +199,4 @@ void Server::start(Handlers handlers) { listener_->start(std::move(handlers)); }
 void Server::stop() { listener_->stop(); }
 void Server::reclaim_payload() { listener_->reclaim_payload(); }
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

@@ -5,7 +5,7 @@
 #include "platform/http/message.h"
 #include "platform/os/credentials.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 // See issue_certificate().
 constexpr char kTlsPurpose[] = "https";
@@ -47,4 +47,4 @@ class Server {
   std::unique_ptr<Listener> listener_;
 };
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

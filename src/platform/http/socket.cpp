@@ -9,7 +9,7 @@
 
 #include "platform/os/address.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 using asio::ip::tcp;
 
@@ -118,4 +118,4 @@ void Socket::finish() {
   streams_->plain.shutdown(tcp::socket::shutdown_send, ignored);
 }
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

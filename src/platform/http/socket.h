@@ -8,7 +8,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 // A TCP connection, with or without TLS. No callback runs after it has been destroyed.
 class Socket {
@@ -43,4 +43,4 @@ class Socket {
   std::shared_ptr<Streams> streams_;
 };
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 
 // What comes before and after the first `separator`; or all of `text`, and nothing.
 inline std::pair<std::string_view, std::string_view> cut(std::string_view text, char separator) {
@@ -23,4 +23,4 @@ inline std::vector<std::string_view> split(std::string_view text, char separator
   return pieces;
 }
 
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

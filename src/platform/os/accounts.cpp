@@ -13,7 +13,7 @@
 #include <cstring>
 #include <fstream>
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr char kAccessList[] = "system.posix_acl_access";
@@ -139,4 +139,4 @@ void drop_access_lists(const std::filesystem::path& folder) {
   for (const char* list : {kDefaultList, kAccessList}) removexattr(folder.c_str(), list);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // The number, if it has no name.
 std::string user_name(uid_t user);
@@ -39,4 +39,4 @@ bool others_can_read(int descriptor);
 // Drops a folder's access control lists, so that its mode and the umask alone decide.
 void drop_access_lists(const std::filesystem::path& folder);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -12,7 +12,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 HostPort HostPort::parse(const std::string& text) {
   const size_t colon = text.rfind(':');
@@ -100,4 +100,4 @@ Descriptor bind_socket(HostPort& address) {
                   address.text(), problem));
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 
 #include "platform/os/descriptor.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // A connection could not be made, or has broken or been closed.
 class NetworkError : public std::runtime_error {
@@ -47,4 +47,4 @@ Descriptor open_socket(const Endpoint& endpoint);
 // the port: another socket with SO_REUSEADDR may listen there. Throws UserError.
 Descriptor bind_socket(HostPort& address);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // A command or an environment as exec and posix_spawn take it. Valid for as long as `strings` is.
 inline std::vector<char*> argv_of(const std::vector<std::string>& strings) {
@@ -13,4 +13,4 @@ inline std::vector<char*> argv_of(const std::vector<std::string>& strings) {
   return pointers;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

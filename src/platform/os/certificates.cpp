@@ -5,7 +5,7 @@
 
 #include "platform/os/openssl.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 // The P-256 key with this private scalar.
@@ -103,4 +103,4 @@ bool same_key(const std::string& one, const std::string& other) {
          X509_PUBKEY_eq(X509_get_X509_PUBKEY(first.get()), X509_get_X509_PUBKEY(second.get())) == 1;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -6,7 +6,7 @@
 
 #include "platform/os/credentials.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // All in PEM.
 struct Certificate {
@@ -25,4 +25,4 @@ Certificate issue_certificate(const Credentials& credentials, std::string_view p
 // signatures.
 bool same_key(const std::string& one, const std::string& other);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 Digest keyed_digest(ByteView key, ByteView message) {
   Digest digest;
@@ -36,4 +36,4 @@ void fill_random(MutableBytes out) {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -7,7 +7,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // What a process needs to take part in a study. Every key and certificate is derived from it.
 struct Credentials {
@@ -27,4 +27,4 @@ bool same_secret(ByteView a, ByteView b);
 // Unpredictable bytes, from the kernel.
 void fill_random(MutableBytes out);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -7,7 +7,7 @@
 #include <system_error>
 #include <utility>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Owns a file descriptor, or nothing if it is negative.
 class Descriptor {
@@ -32,4 +32,4 @@ class Descriptor {
 
 inline std::string error_text(int code = errno) { return std::generic_category().message(code); }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

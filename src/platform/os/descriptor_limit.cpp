@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 size_t descriptor_limit() {
   rlimit limit{};
@@ -39,4 +39,4 @@ std::filesystem::directory_iterator open_folder(const std::filesystem::path& pat
   return first;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

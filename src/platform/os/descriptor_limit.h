@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <thread>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 size_t descriptor_limit();
 // As far as the hard limit allows.
@@ -34,4 +34,4 @@ int open_file(const char* path, int flags, int mode = 0);
 std::filesystem::directory_iterator open_folder(const std::filesystem::path& path,
                                                 std::error_code& error);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -14,7 +14,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 namespace fs = std::filesystem;
@@ -215,4 +215,4 @@ std::optional<int> FileLock::holder(const fs::path& path) {
   return held ? std::optional(std::max(range.l_pid, 0)) : std::nullopt;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

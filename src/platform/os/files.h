@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // The mode of a folder that has been opened to its group, which new entries inherit.
 constexpr unsigned kOpenToGroup = 02750;
@@ -65,4 +65,4 @@ class FileLock {
   int descriptor_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

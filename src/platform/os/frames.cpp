@@ -6,7 +6,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/os_network.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 // A fold reads the same place in a hundred frames at once. Large buffers start on a page, where
@@ -100,4 +100,4 @@ void FrameQueue::drop(size_t count) {
   if (count > 0) pieces_.front() = pieces_.front().slice(count, pieces_.front().size() - count);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

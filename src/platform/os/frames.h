@@ -9,7 +9,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 struct Frame {
   Bytes head;
@@ -51,4 +51,4 @@ class FrameQueue {
   size_t bytes_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -4,7 +4,7 @@
 
 #include "platform/os/os_network.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr std::array<char, 6> kMagic{'Q', 'U', 'O', 'R', 'R', 'A'};
@@ -75,4 +75,4 @@ Digest Handshake::digest(std::string_view label) const {
   return keyed_digest(key_, bytes_of(transcript));
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

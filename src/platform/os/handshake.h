@@ -4,7 +4,7 @@
 
 #include "platform/os/credentials.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Raise it with any change to frames or messages that an older process would misread.
 constexpr uint16_t kProtocolVersion = 5;
@@ -75,4 +75,4 @@ class Handshake {
   Bytes output_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 
 #include "platform/os/os_network.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 // A user's pipes may hold 64 MiB in all, by default, and each rank of a solver has one of these.
@@ -67,4 +67,4 @@ size_t LendingStream::lend(iovec part, bool more) {
   return total;
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

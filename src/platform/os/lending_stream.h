@@ -2,7 +2,7 @@
 
 #include "platform/os/socket.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // A socket whose large writes are not copied: the kernel is lent the pages themselves, and may read
 // them at any later time, even after the socket has closed. So nothing may change them while it
@@ -22,4 +22,4 @@ class LendingStream final : public Stream {
   Socket& socket_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

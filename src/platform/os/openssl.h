@@ -4,7 +4,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Takes ownership of a new OpenSSL object, which can be null only if memory has run out.
 template <class T>
@@ -13,4 +13,4 @@ auto own(T* object, void (*release)(T*)) {
   return std::unique_ptr<T, void (*)(T*)>(object, release);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

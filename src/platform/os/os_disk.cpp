@@ -12,7 +12,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/os_file.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 namespace fs = std::filesystem;
@@ -113,4 +113,4 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory) {
   return std::make_unique<OsDisk>(path, std::move(descriptor));
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -13,7 +13,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 // Large transfers bypass the page cache, which costs more than a copy does, and whose backlog of
@@ -199,4 +199,4 @@ void throw_disk_error(std::string_view action, const std::filesystem::path& path
       fmt::format("cannot {} {}: {}{}", action, path.string(), error_text(code), remedy));
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

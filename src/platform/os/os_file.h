@@ -6,7 +6,7 @@
 #include "platform/env/disk.h"
 #include "platform/os/descriptor.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // `file` is open for reading and writing. `path` is only for messages.
 std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path);
@@ -14,4 +14,4 @@ std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path);
 [[noreturn]] void throw_disk_error(std::string_view action, const std::filesystem::path& path,
                                    int code);
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -11,7 +11,7 @@
 #include "platform/os/credentials.h"
 #include "platform/os/thread_pool.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 // A third of the usual share of a busy core: enough that checkpoints and viewers never starve.
@@ -120,4 +120,4 @@ asio::io_context& OsLoop::context() { return parts_->context; }
 
 std::set<int>& OsLoop::sockets() { return parts_->sockets; }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

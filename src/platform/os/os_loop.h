@@ -9,7 +9,7 @@ namespace asio {
 class io_context;
 }
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // The most threads in each lane. A thread starts only when work finds all the others busy.
 struct LaneSizes {
@@ -56,4 +56,4 @@ class OsLoop final : public Loop {
   std::unique_ptr<Parts> parts_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -11,7 +11,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/tcp_link.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr int kAcceptsPerTurn = 32;
@@ -139,4 +139,4 @@ void OsNetwork::listen(Acceptor accept) {
   parts_->listener->start(std::move(accept));
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -7,7 +7,7 @@
 #include "platform/os/credentials.h"
 #include "platform/os/os_loop.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // How the reason given to on_closed begins when the peer has another secret, study, protocol
 // version or TLS setting. Trying that same peer again will not help.
@@ -43,4 +43,4 @@ class OsNetwork final : public Network {
   std::unique_ptr<Parts> parts_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

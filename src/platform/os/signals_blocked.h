@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Blocks every signal on this thread while it lives. A new thread inherits its creator's mask, so
 // one that begins meanwhile has no moment when it could take a signal.
@@ -21,4 +21,4 @@ class SignalsBlocked {
   sigset_t before_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

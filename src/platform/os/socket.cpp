@@ -6,7 +6,7 @@
 
 #include <asio/io_context.hpp>
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr size_t kFirstWindowBytes = 2 << 20;
@@ -143,4 +143,4 @@ void Socket::wait(Waitable::wait_type type, Task ready) {
                        lifetime_.guard([ready = std::move(ready)](std::error_code) { ready(); }));
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

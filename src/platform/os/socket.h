@@ -10,7 +10,7 @@
 #include "platform/os/address.h"
 #include "platform/os/os_loop.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Bytes in order. No call blocks, and any may throw NetworkError.
 class Stream {
@@ -63,4 +63,4 @@ class Socket final : public Stream {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -4,7 +4,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr Duration kOpeningDeadline = 10s;
@@ -219,4 +219,4 @@ void TcpLink::transmit() {
   if (const auto handlers = handlers_; handlers && handlers->on_drained) handlers->on_drained();
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

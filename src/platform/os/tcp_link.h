@@ -9,7 +9,7 @@
 #include "platform/os/socket.h"
 #include "platform/os/tls.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // A Link's life: connect, handshake, perhaps TLS's handshake, and then frames.
 class TcpLink final : public Link {
@@ -64,4 +64,4 @@ class TcpLink final : public Link {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

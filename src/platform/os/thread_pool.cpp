@@ -7,7 +7,7 @@
 
 #include "platform/os/signals_blocked.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 void ThreadPool::submit(Task task) {
   {
@@ -56,4 +56,4 @@ void ThreadPool::serve() {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -8,7 +8,7 @@
 
 #include "platform/env/loop.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Runs tasks, first come first served, on threads that start on demand and block all signals.
 class ThreadPool {
@@ -37,4 +37,4 @@ class ThreadPool {
   bool finishing_ = false;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

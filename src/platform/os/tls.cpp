@@ -8,7 +8,7 @@
 
 #include "platform/os/openssl.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 // So many bytes of records go in one system call, instead of OpenSSL's 16 KiB.
@@ -178,4 +178,4 @@ void TlsStream::expect_would_block() {
   if (error != SSL_ERROR_WANT_READ) throw NetworkError("TLS: " + openssl_problem());
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

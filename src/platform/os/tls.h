@@ -8,7 +8,7 @@
 
 struct ssl_st;
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // TLS over another stream, which must outlive it. It reads ahead, so wait for the socket only
 // after a read has come up short.
@@ -40,4 +40,4 @@ class TlsStream final : public Stream {
   size_t sent_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

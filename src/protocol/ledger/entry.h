@@ -13,7 +13,7 @@
 #include "study/fingerprint.h"
 #include "study/ids.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 // Where to find one process.
 struct NodeCard {
@@ -69,7 +69,7 @@ struct Admit {
   Token token = 0;
   uint32_t claim = 0;       // the claimed attempt that this solver was started for, or 0
   bool unbuffered = false;  // the solver cannot keep the whole run, so ranks must never evict it
-  std::optional<MeshFingerprint> mesh;  // if the solver gave its cells' centres
+  std::optional<study::MeshFingerprint> mesh;  // if the solver gave its cells' centres
   QUORRA_FIELDS(run, token, claim, unbuffered, mesh)
 };
 
@@ -168,4 +168,4 @@ struct Excerpt {
   QUORRA_FIELDS(after, entries)
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::protocol {
 
 Head Ledger::next_head(const Head& previous, const Entry& entry) {
   return {previous.index + 1, entry.term, checksum(encode(entry), previous.hash)};
@@ -61,4 +61,4 @@ void Ledger::truncate(uint64_t length) {
   for (const Entry& kept : entries_) appended_.apply(kept);
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

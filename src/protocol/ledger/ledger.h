@@ -6,7 +6,7 @@
 #include "protocol/ledger/state.h"
 #include "protocol/ledger/voter_set.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 // A hash-chained list of entries in memory, with the state at its head and at its published prefix.
 // Entries beyond that prefix are appended, but a leader that never saw them may yet replace them.
@@ -50,4 +50,4 @@ class Ledger {
   LedgerState published_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::protocol {
 
 void LedgerState::apply(const Entry& entry) {
   ++index_;
@@ -149,9 +149,9 @@ void LedgerState::apply(const Admit& admit) {
 }
 
 // An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
-void LedgerState::hold_to_one_mesh(const Attempt& attempt, const MeshFingerprint& mesh) {
+void LedgerState::hold_to_one_mesh(const Attempt& attempt, const study::MeshFingerprint& mesh) {
   if (runs_on_mesh_.empty()) mesh_ = mesh;
-  const std::optional<double> distance = mesh_mismatch(mesh, mesh_);
+  const std::optional<double> distance = study::mesh_mismatch(mesh, mesh_);
   if (!distance) return void(runs_on_mesh_.insert(attempt.run));
   apply(
       Fence{attempt.run, attempt.number,
@@ -242,4 +242,4 @@ void LedgerState::end(Attempt& attempt, Attempt::State state) {
   ended_.emplace_back(attempt.run, attempt.number);
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -8,7 +8,7 @@
 
 #include "protocol/ledger/entry.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 struct Attempt {
   enum class State : uint8_t { kClaimed, kLive, kCommitted, kFenced };
@@ -110,7 +110,7 @@ class LedgerState {
   void apply(const SilenceTimer& timer);
 
   std::string why_refused(const Admit& admit) const;
-  void hold_to_one_mesh(const Attempt& attempt, const MeshFingerprint& mesh);
+  void hold_to_one_mesh(const Attempt& attempt, const study::MeshFingerprint& mesh);
   Attempt& open_attempt(RunId run);
   void end(Attempt& attempt, Attempt::State state);
 
@@ -127,7 +127,7 @@ class LedgerState {
   std::vector<std::pair<RunId, uint32_t>> ended_;
   // The runs, live or committed, that gave a fingerprint, and the one that they all match.
   std::set<RunId> runs_on_mesh_;
-  MeshFingerprint mesh_;
+  study::MeshFingerprint mesh_;
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;
   std::vector<RankName> homes_;
@@ -136,4 +136,4 @@ class LedgerState {
   uint64_t placement_version_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::protocol {
 
 VoterSet VoterSet::of(const LedgerState& state) {
   VoterSet voter_set{.from = state.index()};
@@ -27,4 +27,4 @@ bool VoterSet::is_safe_quorum(uint32_t replicas, size_t heard, size_t not_caught
   return heard >= quorum(replicas) && heard >= forgetful + meets_every_quorum(replicas);
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -4,7 +4,7 @@
 
 #include "protocol/ledger/state.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 // The ranks that vote on the entries from index `from` until the next voter set's.
 // docs/internals/protocol.md argues for these rules.
@@ -25,4 +25,4 @@ struct VoterSet {
                       size_t empty = 0) const;
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -1,6 +1,6 @@
 #include "protocol/wire/channel.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 Channel::Channel(std::unique_ptr<Link> link, Handlers handlers) : link_(std::move(link)) {
   const auto close = lifetime_.guard([this, on_closed = handlers.on_closed](std::string reason) {
@@ -23,4 +23,4 @@ void Channel::send(const wire::Message& message, std::vector<Buffer> payload) {
   if (link_) link_->send(encode(message), std::move(payload));
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -6,7 +6,7 @@
 #include "platform/env/network.h"
 #include "protocol/wire/messages.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 // Builds a peer for std::visit from lambdas.
 template <class... Cases>
@@ -38,4 +38,4 @@ class Channel {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

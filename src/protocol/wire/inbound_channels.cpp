@@ -1,6 +1,6 @@
 #include "protocol/wire/inbound_channels.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 InboundChannels::InboundChannels(Network& network, Handlers handlers)
     : handlers_(std::move(handlers)) {
@@ -32,4 +32,4 @@ size_t InboundChannels::queued_bytes(ChannelId channel_id) const {
   return found == channels_.end() ? 0 : found->second.queued_bytes();
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

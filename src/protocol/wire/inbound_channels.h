@@ -5,7 +5,7 @@
 
 #include "protocol/wire/channel.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 // Numbers the channels that others have opened to a node. Never reused.
 using ChannelId = uint64_t;
@@ -36,4 +36,4 @@ class InboundChannels {
   ChannelId last_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -1,6 +1,6 @@
 #include "protocol/wire/leader_finder.h"
 
-namespace quorra {
+namespace quorra::protocol {
 namespace {
 
 // Both count questions and not time, so that a pause of this process accuses nobody.
@@ -35,4 +35,4 @@ void LeaderFinder::receive(const wire::Message& message) {
   on_named_(named_, named_ == asked_);
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -5,7 +5,7 @@
 
 #include "protocol/wire/channel.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 // Asks the coordinators who leads, on a link of its own, so that a node which has heard from no
 // leader for a while need not choose between waiting for one and looking for the next.
@@ -34,4 +34,4 @@ class LeaderFinder {
   uint32_t times_named_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::protocol {
 namespace {
 
 constexpr Duration kSilence = 2500ms;  // the leader speaks at least once a second
@@ -96,4 +96,4 @@ void LeaderLink::hang_up(const std::string& reason) {
   loop_.after(follow_at_once ? Duration{} : pause, lifetime_.guard([this] { dial(); }));
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

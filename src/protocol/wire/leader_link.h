@@ -6,7 +6,7 @@
 #include "platform/env/contacts.h"
 #include "protocol/wire/leader_finder.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 // Keeps a channel to whichever coordinator leads: follows redirects, and moves on from one that
 // closes or goes silent. It never gives up. It may be destroyed from inside its handlers.
@@ -59,4 +59,4 @@ class LeaderLink {
   Lifetime lifetime_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::protocol

@@ -11,7 +11,7 @@
 #include "protocol/ledger/entry.h"
 #include "study/layout.h"
 
-namespace quorra::wire {
+namespace quorra::protocol::wire {
 
 // ---- Anyone and a coordinator ----
 
@@ -52,7 +52,7 @@ struct Attach {
 };
 
 struct Route {
-  ShardRange shards;
+  study::ShardRange shards;
   Address primary;
   QUORRA_FIELDS(shards, primary)
 };
@@ -115,7 +115,7 @@ struct GetRoutes {
 // Opens every link: the sender has this attempt's values for these shards.
 struct OpenStream {
   Token token = 0;
-  ShardRange shards;
+  study::ShardRange shards;
   uint64_t routes_version = 0;  // the rank sends Routes whenever it knows newer ones
   QUORRA_FIELDS(token, shards, routes_version)
 };
@@ -136,7 +136,7 @@ struct Grant {
 
 // The payload is one slab's values for the cells of `shards`, in the field's precision.
 struct Values {
-  ShardRange shards;
+  study::ShardRange shards;
   uint32_t sequence = 0;  // 0, 1, ...: the slabs in the order in which the solver sent them
   SlabIndex slab = 0;
   QUORRA_FIELDS(shards, sequence, slab)
@@ -322,7 +322,7 @@ struct Read {
   ShardId shard = 0;
   uint32_t field = 0;
   std::vector<uint32_t> steps;
-  Question question;
+  estimator::Question question;
   // A MapQuestion is asked `rows` times, each `row_pitch` cells further on, and the answers joined.
   uint32_t rows = 1;
   uint64_t row_pitch = 0;
@@ -350,4 +350,8 @@ using Message =
                  Entries, Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart,
                  NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind>;
 
-}  // namespace quorra::wire
+}  // namespace quorra::protocol::wire
+
+namespace quorra {
+namespace wire = protocol::wire;
+}

@@ -1,6 +1,6 @@
 #include "protocol/wire/routes.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 wire::Routes routes_of(const LedgerState& ledger) {
   wire::Routes all{.version = ledger.placement_version()};
@@ -16,4 +16,4 @@ wire::Routes routes_of(const LedgerState& ledger) {
   return all;
 }
 
-}  // namespace quorra
+}  // namespace quorra::protocol

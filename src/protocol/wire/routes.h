@@ -3,8 +3,8 @@
 #include "protocol/ledger/state.h"
 #include "protocol/wire/messages.h"
 
-namespace quorra {
+namespace quorra::protocol {
 
 wire::Routes routes_of(const LedgerState& ledger);
 
-}  // namespace quorra
+}  // namespace quorra::protocol

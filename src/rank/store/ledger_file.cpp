@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 const std::string kDraftName = "marks.new";
@@ -52,7 +52,8 @@ Bytes contents_of(Disk& disk) try {
 
 }  // namespace
 
-LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledger& ledger)
+LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
+                       protocol::Ledger& ledger)
     : disk_(disk) {
   recovered_promise_ = read(contents_of(disk), study_id, rank, ledger);
   file_ = disk.create(kDraftName);
@@ -62,7 +63,8 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledg
   disk.sync_names();
 }
 
-Term LedgerFile::read(ByteView contents, uint64_t study_id, const RankName& rank, Ledger& ledger) {
+Term LedgerFile::read(ByteView contents, uint64_t study_id, const RankName& rank,
+                      protocol::Ledger& ledger) {
   Term promised = 0;
   try {
     Decoder decoder(contents);
@@ -108,4 +110,4 @@ void LedgerFile::scrub() const {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -6,7 +6,7 @@
 #include "platform/env/disk.h"
 #include "protocol/ledger/ledger.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // A rank's own copy of the ledger, and the highest term that it has promised to follow.
 // Blocking, for one thread at a time. Throws DiskError.
@@ -14,16 +14,17 @@ class LedgerFile {
  public:
   struct Update {
     Term promised = 0;
-    Excerpt excerpt;
+    protocol::Excerpt excerpt;
     QUORRA_FIELDS(promised, excerpt)
   };
 
   // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
   // or damaged mark is lost, as on an old disk. Throws UserError if the disk is someone else's.
-  LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, Ledger& ledger);
+  LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
 
   // Merges a file's contents into `ledger` in the same way, and returns the promise in them.
-  static Term read(ByteView contents, uint64_t study_id, const RankName& rank, Ledger& ledger);
+  static Term read(ByteView contents, uint64_t study_id, const RankName& rank,
+                   protocol::Ledger& ledger);
   static constexpr char kName[] = "marks";
 
   Term recovered_promise() const { return recovered_promise_; }
@@ -40,4 +41,4 @@ class LedgerFile {
   Term recovered_promise_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

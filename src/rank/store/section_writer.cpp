@@ -2,7 +2,7 @@
 
 #include "platform/env/disk.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 SectionWriter::SectionWriter(std::span<Section> rows, Bytes& scratch)
     : rows_(rows), pending_(scratch) {
@@ -29,4 +29,4 @@ std::vector<Buffer> SectionWriter::finish() {
   return std::move(pieces_);
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -4,7 +4,7 @@
 
 #include "rank/store/segment.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // Turns consecutive sections of a segment into pieces. It checks and copies each while it is in the
 // processor's cache. Long pieces are whole disk blocks, which are written without another copy.
@@ -27,4 +27,4 @@ class SectionWriter {
   std::vector<Buffer> pieces_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -2,7 +2,7 @@
 
 #include "platform/env/disk.h"
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
@@ -83,4 +83,4 @@ SegmentHeader verify_segment(uint64_t study_id, ByteView bytes) {
   return header;
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -9,7 +9,7 @@
 #include "platform/base/codec.h"
 #include "study/ids.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 enum class SegmentKind : uint32_t {
   kRecord = 0x31524c51,      // "QLR1": the codes that take each slab through one epoch
@@ -66,4 +66,4 @@ std::vector<Section> parse_table(const SegmentHeader& header, ByteView bytes);
 // Checks all of the segment that starts `bytes`.
 SegmentHeader verify_segment(uint64_t study_id, ByteView bytes);
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <set>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 // Pins may hold this many older checkpoints, each with its log.
@@ -100,7 +100,7 @@ void ShardStore::index(const std::shared_ptr<File>& file, SegmentPtr segment) {
   }
 }
 
-SegmentPtr ShardStore::checkpoint(const LedgerState& ledger, Epoch epoch) const {
+SegmentPtr ShardStore::checkpoint(const protocol::LedgerState& ledger, Epoch epoch) const {
   const std::lock_guard lock(mutex_);
   for (auto it = checkpoints_.upper_bound(epoch); it != checkpoints_.begin();) {
     const SegmentPtr& segment = (--it)->second;
@@ -118,7 +118,7 @@ SegmentPtr ShardStore::record(Epoch epoch, ProposalId proposal) const {
   return nullptr;
 }
 
-std::vector<SegmentPtr> ShardStore::records(const LedgerState& ledger, Epoch after,
+std::vector<SegmentPtr> ShardStore::records(const protocol::LedgerState& ledger, Epoch after,
                                             Epoch through) const {
   std::vector<SegmentPtr> chain;
   for (Epoch epoch = after + 1; epoch <= through; ++epoch) {
@@ -129,7 +129,7 @@ std::vector<SegmentPtr> ShardStore::records(const LedgerState& ledger, Epoch aft
   return chain;
 }
 
-Epoch ShardStore::stored(const LedgerState& ledger) const {
+Epoch ShardStore::stored(const protocol::LedgerState& ledger) const {
   Epoch last = epoch_of(checkpoint(ledger, ledger.epoch()));
   // A rank asks this of every shard after every event, so it is one walk and not records().
   const std::lock_guard lock(mutex_);
@@ -141,7 +141,7 @@ Epoch ShardStore::stored(const LedgerState& ledger) const {
   return last;
 }
 
-std::optional<Recipe> ShardStore::recipe(const LedgerState& ledger, Epoch epoch) const {
+std::optional<Recipe> ShardStore::recipe(const protocol::LedgerState& ledger, Epoch epoch) const {
   Recipe recipe{checkpoint(ledger, epoch)};
   const Epoch base = epoch_of(recipe.checkpoint);
   recipe.records = records(ledger, base, epoch);
@@ -170,7 +170,7 @@ uint64_t ShardStore::total_bytes() const {
   return bytes;
 }
 
-std::vector<std::string> ShardStore::truncate(const LedgerState& ledger,
+std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledger,
                                               std::span<const Epoch> pins) {
   const Epoch newest = epoch_of(checkpoint(ledger, ledger.epoch()));
   std::map<Epoch, Epoch> kept;  // from a checkpoint's epoch, to the last that is read from it
@@ -296,4 +296,4 @@ void ShardStore::destroy() {
   for (const auto& [name, stored] : files) volume_.disk.remove(name);
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -12,7 +12,7 @@
 #include "protocol/ledger/state.h"
 #include "rank/store/stored_segment.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // What all the shards on one rank's disk share.
 struct Volume {
@@ -46,15 +46,17 @@ class ShardStore {
   static std::map<ShardId, std::shared_ptr<ShardStore>> recover(Volume& volume);
 
   // The last appended epoch that the files rebuild.
-  Epoch stored(const LedgerState& ledger) const;
+  Epoch stored(const protocol::LedgerState& ledger) const;
   // The newest checkpoint at or before `epoch`, or null.
-  SegmentPtr checkpoint(const LedgerState& ledger, Epoch epoch) const;
+  SegmentPtr checkpoint(const protocol::LedgerState& ledger, Epoch epoch) const;
   // The records of the epochs after `after`, as far as `through` or the first that is missing.
-  std::vector<SegmentPtr> records(const LedgerState& ledger, Epoch after, Epoch through) const;
-  std::optional<Recipe> recipe(const LedgerState& ledger, Epoch epoch) const;
+  std::vector<SegmentPtr> records(const protocol::LedgerState& ledger, Epoch after,
+                                  Epoch through) const;
+  std::optional<Recipe> recipe(const protocol::LedgerState& ledger, Epoch epoch) const;
   // Forgets the files that neither the newest checkpoint's future nor the pins need, and returns
   // their names for removal. Pins are honoured in order, up to a bound.
-  std::vector<std::string> truncate(const LedgerState& ledger, std::span<const Epoch> pins);
+  std::vector<std::string> truncate(const protocol::LedgerState& ledger,
+                                    std::span<const Epoch> pins);
 
   // These three never block either.
   SegmentPtr record(Epoch epoch, ProposalId proposal) const;
@@ -102,4 +104,4 @@ class ShardStore {
   std::multimap<std::pair<Epoch, ProposalId>, SegmentPtr> records_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::rank

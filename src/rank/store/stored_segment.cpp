@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 // A record's sections may be a few bytes each, and reading them one by one costs far more.
@@ -79,4 +79,4 @@ bool StoredSegment::verify() const {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -8,7 +8,7 @@
 #include "platform/env/disk.h"
 #include "rank/store/segment.h"
 
-namespace quorra {
+namespace quorra::rank {
 
 // A synced segment in a file. Thread-safe, and readable even after the file has been removed.
 // Reads block, and check what they read: on a mismatch they note the damage and throw CorruptData.
@@ -57,4 +57,4 @@ class StoredSegment {
 
 using SegmentPtr = std::shared_ptr<const StoredSegment>;
 
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -9,7 +9,7 @@
 #include "platform/os/files.h"
 #include "study/sampling/placeholders.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using Kind = Distribution::Kind;
@@ -128,4 +128,4 @@ void check_parameters_unchanged(const Study& before, const Study& after, uint32_
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

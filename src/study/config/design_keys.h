@@ -4,7 +4,7 @@
 #include "study/config/toml_table.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // Reads [design] and [parameters] into a study that has its `home`, seed and [runs]. The table is
 // read from `table_copy`, if that is given, and not from where the file says.
@@ -17,4 +17,4 @@ void check_placeholders(const TomlTable& runs, const Study& study);
 // Throws UserError unless each run of the study `before` keeps its parameters `after`.
 void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs);
 
-}  // namespace quorra
+}  // namespace quorra::study

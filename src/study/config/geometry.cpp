@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 void check_grid(const TomlTable& section, const MeshSpec& grid, uint64_t cells) {
@@ -61,4 +61,4 @@ TimeSpec read_time_table(TomlTable section) {
   return time;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

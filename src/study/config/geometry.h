@@ -3,11 +3,11 @@
 #include "study/config/toml_table.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // The [mesh] table. Needs the study's cells and home.
 MeshSpec read_mesh_table(TomlTable section, const Study& study);
 // The [time] table.
 TimeSpec read_time_table(TomlTable section);
 
-}  // namespace quorra
+}  // namespace quorra::study

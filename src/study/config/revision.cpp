@@ -4,16 +4,17 @@
 
 #include <map>
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 std::map<std::string, std::string> fixed_facts(const Study& study) {
   constexpr const char* kEstimators[] = {"bracketed", "bracketed-wide", "compact"};
   std::vector<std::string> fields;
   for (const FieldSpec& field : study.fields) {
-    fields.push_back(fmt::format("{} (float{})", field.name, 8 * value_bytes(field.precision)));
+    fields.push_back(
+        fmt::format("{} (float{})", field.name, 8 * estimator::value_bytes(field.precision)));
   }
-  const EstimatorSpec& estimator = study.estimator;
+  const estimator::EstimatorSpec& estimator = study.estimator;
   return {{"name", fmt::format("\"{}\"", study.name)},
           {"cells", fmt::to_string(study.cells)},
           {"steps", fmt::to_string(study.steps)},
@@ -46,4 +47,4 @@ void check_revision(const Study& before, const Study& revised,
                   directory.string(), differences));
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

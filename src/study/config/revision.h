@@ -4,11 +4,11 @@
 
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // Throws UserError unless `revised` may take the place of `before` in the study's `directory`:
 // nothing may change that gives meaning to the runs that have been counted.
 void check_revision(const Study& before, const Study& revised,
                     const std::filesystem::path& directory);
 
-}  // namespace quorra
+}  // namespace quorra::study

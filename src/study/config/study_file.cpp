@@ -12,7 +12,7 @@
 #include "study/config/geometry.h"
 #include "study/config/toml_table.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 constexpr int64_t kMostCells = int64_t{1} << 40;
@@ -70,7 +70,7 @@ std::vector<FieldSpec> read_fields(TomlTable section) {
   return fields;
 }
 
-void read_estimator(TomlTable& top, EstimatorSpec& estimator) {
+void read_estimator(TomlTable& top, estimator::EstimatorSpec& estimator) {
   top.get_choice("estimator", estimator.kind, {"bracketed", "bracketed-wide", "compact"});
   top.get("seed", estimator.seed, 0, INT64_MAX);
   top.get("gauges", estimator.gauges);
@@ -165,7 +165,8 @@ void check_sizes(const TomlTable& top, const Study& study) {
     top.refuse("gauges", fmt::format("names cell {}, but cell ids run from 0 to {}.", gauges.back(),
                                      study.cells - 1));
   }
-  if (const uint64_t most = most_gauges(study.estimator, study.cells); gauges.size() > most) {
+  if (const uint64_t most = estimator::most_gauges(study.estimator, study.cells);
+      gauges.size() > most) {
     top.refuse("gauges", fmt::format("names {} cells, and each keeps all of its values.\n"
                                      "  Name at most {}, to stay within 1% of the state.",
                                      gauges.size(), most));
@@ -229,4 +230,4 @@ Study read_study(const StudyDirectory& directory) {
   return study;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -7,7 +7,7 @@
 #include "study/directory/directory.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // `file` is only for messages. Relative paths in the text start from `home`, but the CSV file of
 // parameters is read from `table_copy` if that is given.
@@ -17,4 +17,4 @@ Study read_study(const std::filesystem::path& file);
 // The study as it was last started in this directory.
 Study read_study(const StudyDirectory& directory);
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -10,7 +10,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using Units = std::map<std::string, double>;
@@ -180,4 +180,4 @@ void TomlTable::refuse_value(const std::string& key, const std::string& expected
   refuse(key, fmt::format("is {:.60}, but must be {}.", written.str(), expected));
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

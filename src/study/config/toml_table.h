@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::study {
 
 // One table of a study file. Each getter leaves `value` alone if the key is absent, and throws a
 // UserError with the file, line and key if the value is wrong. Asking for a key makes it known.
@@ -60,4 +60,4 @@ class TomlTable {
   std::set<std::string> known_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -8,7 +8,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 constexpr char kLearnt[] = "learnt";
@@ -74,4 +74,4 @@ std::vector<FileContacts::Contact> FileContacts::read() const {
   return contacts;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -6,7 +6,7 @@
 
 #include "platform/env/contacts.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // The coordinators, as files in the study's directory. Supervisors write a file for each, and
 // anyone who hears the leader's list writes `learnt`. A line is an address, then an HTTP URL if
@@ -35,4 +35,4 @@ class FileContacts : public Contacts {
   std::filesystem::path folder_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -14,7 +14,7 @@
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
@@ -232,4 +232,4 @@ Credentials StudyDirectory::credentials() const { return {timeline(), secret_, i
 
 std::string StudyDirectory::study_text() const { return must_read(study_file()); }
 
-}  // namespace quorra
+}  // namespace quorra::study

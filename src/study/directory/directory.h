@@ -32,7 +32,7 @@
 #include "study/fingerprint.h"
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // What a solver needs to know of a study, without reading TOML.
 struct Identity {
@@ -116,4 +116,4 @@ class StudyDirectory {
   std::string secret_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -6,7 +6,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 // A damaged file reads as 1: the study has been founded, and nothing more is known.
@@ -46,4 +46,4 @@ void FileHighWaterMark::raise(uint64_t index) {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

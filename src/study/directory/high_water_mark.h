@@ -7,7 +7,7 @@
 #include "platform/env/high_water_mark.h"
 #include "study/directory/directory.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // The high-water mark, as files in the study's directory. Each coordinator raises only its own, and
 // the highest counts, so no lock is needed. Thread-safe.
@@ -26,4 +26,4 @@ class FileHighWaterMark : public HighWaterMark {
   std::mutex raising_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

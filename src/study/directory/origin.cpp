@@ -13,7 +13,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
@@ -107,4 +107,4 @@ std::optional<fs::path> original_of(const fs::path& study_path) {
   return found->first.path;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <optional>
 
-namespace quorra {
+namespace quorra::study {
 
 // Makes this directory an original. Done again, it also exposes any earlier copy that is later
 // written over these very files. Throws UserError.
@@ -18,4 +18,4 @@ bool is_original(const std::filesystem::path& study_path);
 // The directory that this one was copied from, if it is still there and has the same secret.
 std::optional<std::filesystem::path> original_of(const std::filesystem::path& study_path);
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -12,7 +12,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
@@ -253,4 +253,4 @@ void set_umask_for(const fs::path& study_path) {
   ::umask(opened_to(study_path) ? mask & ~(S_IRGRP | S_IXGRP) : mask);
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

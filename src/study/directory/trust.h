@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::study {
 
 // Names a group whose members the user trusts.
 constexpr char kGroupVariable[] = "QUORRA_GROUP";
@@ -65,4 +65,4 @@ void check_owner(const std::filesystem::path& study_path);
 // that the group, if the study has been opened to one, can read it. Not for the solver's library.
 void set_umask_for(const std::filesystem::path& study_path);
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -12,7 +12,7 @@
 #include "platform/os/files.h"
 #include "study/mesh/vtu_file.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using Indices = std::span<const uint32_t>;
@@ -173,4 +173,4 @@ Mesh read_mesh(const std::filesystem::path& file, uint64_t cells) try {
       file.string(), error.what()));
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-namespace quorra {
+namespace quorra::study {
 
 // VTK's numbers.
 enum CellType : uint8_t {
@@ -46,4 +46,4 @@ struct Mesh {
 // Reads a VTK unstructured grid (.vtu) that must have `cells` cells. Throws UserError.
 Mesh read_mesh(const std::filesystem::path& file, uint64_t cells);
 
-}  // namespace quorra
+}  // namespace quorra::study

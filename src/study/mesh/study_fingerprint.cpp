@@ -2,7 +2,7 @@
 
 #include "study/mesh/mesh.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 MeshFingerprint fingerprint_of_grid(const MeshSpec& grid, uint64_t cells) {
@@ -32,4 +32,4 @@ MeshFingerprint fingerprint_of(const MeshSpec& spec, uint64_t cells) {
                         : fingerprint_of_mesh(read_mesh(spec.file, cells));
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -9,7 +9,7 @@
 
 #include "platform/base/codec.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using namespace std::string_view_literals;
@@ -140,4 +140,4 @@ std::string VtuFile::payload(std::string_view text, bool base64) const {
   return out;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

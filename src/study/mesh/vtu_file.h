@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-namespace quorra {
+namespace quorra::study {
 
 // A VTK XML file, whose arrays may be text, base64 or appended, and compressed with zlib or not.
 // Everything throws CorruptData.
@@ -26,4 +26,4 @@ class VtuFile {
   pugi::xml_node root_;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

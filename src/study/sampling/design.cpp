@@ -9,7 +9,7 @@
 #include "platform/base/bytes.h"
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 // Random numbers are hashes of their position, so that none depends on how many others are drawn.
@@ -104,4 +104,4 @@ std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count) {
   return shuffled(substream(seed, "launch order"), count);
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -8,7 +8,7 @@
 #include "study/sampling/distribution.h"
 #include "study/sampling/table.h"
 
-namespace quorra {
+namespace quorra::study {
 
 enum class Sampling : uint8_t { kMonteCarlo, kLatinHypercube, kSobol };
 
@@ -32,4 +32,4 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
 // Runs 0 to count - 1, shuffled, because a sorted sweep is the estimator's worst case.
 std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count);
 
-}  // namespace quorra
+}  // namespace quorra::study

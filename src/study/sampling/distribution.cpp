@@ -4,7 +4,7 @@
 #include <boost/math/distributions/normal.hpp>
 #include <cmath>
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using Kind = Distribution::Kind;
@@ -56,4 +56,4 @@ double Distribution::quantile(double p) const {
   return std::clamp(unrestricted_quantile(*this, inside), min, max);
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <limits>
 
-namespace quorra {
+namespace quorra::study {
 
 // The law of one uncertain input, restricted to [min, max].
 struct Distribution {
@@ -27,4 +27,4 @@ struct Distribution {
   double quantile(double p) const;
 };
 
-}  // namespace quorra
+}  // namespace quorra::study

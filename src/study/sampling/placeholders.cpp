@@ -2,7 +2,7 @@
 
 #include "study/sampling/table.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 // The name within the first placeholder at or after `from`, as a view into `text`; or empty.
@@ -41,4 +41,4 @@ std::vector<std::string> placeholders_in(std::string_view text) {
   return names;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-namespace quorra {
+namespace quorra::study {
 
 using Placeholders = std::map<std::string, std::string, std::less<>>;
 
@@ -17,4 +17,4 @@ std::string fill(std::string_view text, const Placeholders& values);
 // The names that fill() would look for in `text`.
 std::vector<std::string> placeholders_in(std::string_view text);
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -8,7 +8,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using Row = std::vector<std::string>;
@@ -125,4 +125,4 @@ ParameterTable parse_csv(std::string_view text, std::string_view source) {
   return table;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

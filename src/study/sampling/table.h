@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-namespace quorra {
+namespace quorra::study {
 
 // Values are kept as the text that the solver is given, so a column may also name meshes or models.
 struct ParameterTable {
@@ -27,4 +27,4 @@ std::optional<double> parse_number(std::string_view text);
 // dropped. Throws UserError, which names `source` and the row.
 ParameterTable parse_csv(std::string_view text, std::string_view source);
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <random>
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 constexpr uint32_t kSeries = 256;
@@ -12,7 +12,8 @@ constexpr uint32_t kMostTrialRuns = 100'000;  // errors only shrink with more
 
 }  // namespace
 
-std::vector<PercentileAccuracy> forecast_accuracy(const EstimatorSpec& spec, uint32_t runs) {
+std::vector<estimator::PercentileAccuracy> forecast_accuracy(const estimator::EstimatorSpec& spec,
+                                                             uint32_t runs) {
   runs = std::min(runs, kMostTrialRuns);
   std::vector<float> values(size_t{runs} * kSeries);
   std::ranges::generate(
@@ -24,17 +25,19 @@ std::vector<PercentileAccuracy> forecast_accuracy(const EstimatorSpec& spec, uin
     rows.push_back(reinterpret_cast<const std::byte*>(&values[size_t{run} * kSeries]));
   }
 
-  const auto estimator = make_estimator(spec, Precision::kFloat32);
-  const Slab slab{.cells = kSeries};
+  const auto estimator = estimator::make_estimator(spec, estimator::Precision::kFloat32);
+  const estimator::Slab slab{.cells = kSeries};
   const Buffer state = Buffer::allocate(estimator->state_bytes(slab, runs));
   Bytes codes;
   estimator->fold(slab, 0, {}, rows, state.writable(), codes);
 
-  std::vector<PercentileAccuracy> forecast;
-  MapQuestion question{.planes = {Plane::kEstimate, Plane::kRankErrorBound}, .end_cell = kSeries};
+  std::vector<estimator::PercentileAccuracy> forecast;
+  estimator::MapQuestion question{
+      .planes = {estimator::Plane::kEstimate, estimator::Plane::kRankErrorBound},
+      .end_cell = kSeries};
   for (const double percentile : spec.percentiles) {
     forecast.push_back({percentile});
-    question.statistics.push_back({Statistic::Kind::kPercentile, percentile});
+    question.statistics.push_back({estimator::Statistic::Kind::kPercentile, percentile});
   }
   Bytes answer;
   estimator->answer(slab, runs, state.view(), question, answer);
@@ -47,11 +50,11 @@ std::vector<PercentileAccuracy> forecast_accuracy(const EstimatorSpec& spec, uin
     std::ranges::sort(sorted);
     for (size_t p = 0; p < forecast.size(); ++p) {
       const float* planes = &maps[2 * p * kSeries];
-      forecast[p].measured.add(rank_error(sorted, forecast[p].percentile, planes[cell]));
+      forecast[p].measured.add(estimator::rank_error(sorted, forecast[p].percentile, planes[cell]));
       forecast[p].bound.add(planes[kSeries + cell]);
     }
   }
   return forecast;
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -10,7 +10,7 @@
 #include "platform/base/readable.h"
 #include "study/descriptors.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
@@ -34,8 +34,9 @@ double with_records(const Study& study, double staging) {
 }
 
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
-  const auto estimator = make_estimator(layout.estimator, field.precision);
-  const Slab sample{.cells = static_cast<uint32_t>(std::min<uint64_t>(layout.cells, 1 << 16))};
+  const auto estimator = estimator::make_estimator(layout.estimator, field.precision);
+  const estimator::Slab sample{
+      .cells = static_cast<uint32_t>(std::min<uint64_t>(layout.cells, 1 << 16))};
   const size_t bytes =
       std::max(estimator->state_bytes(sample, std::min(runs, kWarmUpRuns)),
                estimator->state_bytes(sample, std::min(runs, estimator->max_runs())));
@@ -209,7 +210,7 @@ void check_disk(const Needs& needs, const Machine& machine, Share share) {
 
 void check_run_count(const Layout& layout, uint32_t runs) {
   for (const Field& field : layout.fields) {
-    const uint32_t most = make_estimator(layout.estimator, field.precision)->max_runs();
+    const uint32_t most = estimator::make_estimator(layout.estimator, field.precision)->max_runs();
     if (runs <= most) continue;
     throw UserError(fmt::format(
         "runs.count is {}, but this study's estimator can count only {} runs.\n  Nothing was "
@@ -218,4 +219,4 @@ void check_run_count(const Layout& layout, uint32_t runs) {
   }
 }
 
-}  // namespace quorra
+}  // namespace quorra::study

@@ -5,7 +5,7 @@
 
 #include "study/study.h"
 
-namespace quorra {
+namespace quorra::study {
 
 // In bytes, over all ranks.
 struct Needs {
@@ -64,4 +64,4 @@ void check_disk(const Needs& needs, const Machine& machine, Share share);
 void check_descriptor_limit(size_t limit);
 void check_run_count(const Layout& layout, uint32_t runs);
 
-}  // namespace quorra
+}  // namespace quorra::study

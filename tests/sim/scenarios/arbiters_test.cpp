@@ -8,9 +8,9 @@ namespace {
 
 using testing::SizeIs;
 
-LedgerState ledger_of(SimulatedStudy& study) {
-  LedgerState shown(study.layout.shards());
-  study.submit({}, [&](const LedgerState& ledger) { shown = ledger; });
+protocol::LedgerState ledger_of(SimulatedStudy& study) {
+  protocol::LedgerState shown(study.layout.shards());
+  study.submit({}, [&](const protocol::LedgerState& ledger) { shown = ledger; });
   return shown;
 }
 
@@ -23,7 +23,7 @@ RankMachine& primary(SimulatedStudy& study) {
 }
 
 RankMachine& arbiter_without_shards(SimulatedStudy& study) {
-  const LedgerState ledger = ledger_of(study);
+  const protocol::LedgerState ledger = ledger_of(study);
   for (const RankName& name : ledger.arbiters()) {
     if (!ledger.loads().contains(name)) return rank_named(study, name);
   }
@@ -99,7 +99,7 @@ TEST(Arbiters, OneThatDiedOrRetiredIsNotNeededForAColdStart) {
     study.complete_runs(0, 2);
     RankMachine& leaving = arbiter_without_shards(study);
     if (drained) {
-      study.submit({Drain{leaving.name()}});
+      study.submit({protocol::Drain{leaving.name()}});
       study.await("it to retire", [&] { return leaving.retired(); });
     } else {
       leaving.kill();

@@ -38,7 +38,8 @@ TEST(Checker, StopIsExcusedOnlyOnceReplicasVotersAreBlank) {
   SimulatedStudy study({.ranks = 3, .shards = 1});
   study.complete_runs(0, 1);
   RankName primary;
-  study.submit({}, [&](const LedgerState& ledger) { primary = ledger.holders(0).front(); });
+  study.submit({},
+               [&](const protocol::LedgerState& ledger) { primary = ledger.holders(0).front(); });
   study.cut_all_power();
   study.coordinators[0].start();
   std::vector<RankMachine*> others;
@@ -59,7 +60,7 @@ TEST(Checker, BlankVotersExcuseNoStopUnlessTheyAreAQuorum) {
   SimulatedStudy study({.ranks = 5, .shards = 5});
   study.complete_runs(0, 1);
   std::set<RankName> sharing;  // a shard with rank 0
-  study.submit({}, [&](const LedgerState& ledger) {
+  study.submit({}, [&](const protocol::LedgerState& ledger) {
     for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
       if (!ledger.holds(study.ranks[0].name(), shard)) continue;
       sharing.insert(ledger.holders(shard).begin(), ledger.holders(shard).end());
@@ -100,12 +101,13 @@ TEST(Checker, DestroyedRankThatOnlyEtcdCallsAVoterExcusesNoStop) {
   study.complete_runs(0, 1);
   study.world.run_for(1s);
   RankName holder;
-  study.submit({}, [&](const LedgerState& ledger) { holder = ledger.holders(0).front(); });
+  study.submit({},
+               [&](const protocol::LedgerState& ledger) { holder = ledger.holders(0).front(); });
   RankMachine& spare = study.ranks[study.ranks[0].name() == holder];
   study.checker.harm(spare);
   spare.destroy();
   for (RankMachine& rank : study.ranks) study.fabric.isolate(rank.node().address());
-  study.viewer.submit({Place{0, {spare.name()}}}, [](const auto&, auto&) {});
+  study.viewer.submit({protocol::Place{0, {spare.name()}}}, [](const auto&, auto&) {});
   EXPECT_FALSE(stop_is_excused(study));
   ASSERT_TRUE(Autopsy(study, Autopsy::Scope::kPresent).ledger().appended().holds(spare.name(), 0));
   EXPECT_FALSE(Autopsy(study).votes(spare.name()));

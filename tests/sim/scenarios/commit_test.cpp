@@ -23,7 +23,7 @@ TEST(Commit, RunKilledHalfwayLeavesNoTraceAfterServerRestart) {
   const Snapshot after = study.query();
   EXPECT_THAT(after.manifest, ElementsAre(1));
   EXPECT_EQ(after.maps, before.maps);
-  EXPECT_EQ(study.state_of(2), RunState::kWaiting);
+  EXPECT_EQ(study.state_of(2), protocol::RunState::kWaiting);
 }
 
 TEST(Commit, RetryCountsWithNoneOfTheDeadAttemptsSteps) {
@@ -85,20 +85,21 @@ TEST(Commit, UnbufferedRunLostToAServerIsRunAgainAtNoCost) {
   Solver& big = study.start_run(0, 5, {.unbuffered = true});
   study.ranks[0].start();
   EXPECT_FALSE(study.finish(big).counted);
-  study.submit({},
-               [](const LedgerState& ledger) { EXPECT_FALSE(ledger.attempts_at(0)[0].counts); });
+  study.submit({}, [](const protocol::LedgerState& ledger) {
+    EXPECT_FALSE(ledger.attempts_at(0)[0].counts);
+  });
   study.complete_runs(0, 1);
 }
 
 TEST(Commit, DiskUseDoesNotGrowWithTheRunCount) {
-  SimulatedStudy study({.runs = 400, .estimator = EstimatorKind::kCompact});
+  SimulatedStudy study({.runs = 400, .estimator = estimator::EstimatorKind::kCompact});
   study.complete_runs(0, 400);
   study.await_rest();
 }
 
 TEST(Commit, CheckpointsThatFallBehindHoldUpCommitsAndNeverFillTheDisk) {
   const auto peak_bytes = [](int background_slowdown) {
-    SimulatedStudy study({.runs = 400, .estimator = EstimatorKind::kCompact});
+    SimulatedStudy study({.runs = 400, .estimator = estimator::EstimatorKind::kCompact});
     for (RankMachine& rank : study.ranks) rank.node().background_slowdown = background_slowdown;
     uint64_t peak = 0;
     for (RunId run = 0; run < 400; ++run) {
@@ -127,7 +128,7 @@ TEST(Reading, SnapshotInUseIsNotDisplacedByNewerOnesThatAreIdle) {
     study.world.run_for(500ms);
     study.try_view(5s, 600s);
     study.leader()->call(
-        [&](Coordinator& leader) { leader.pin(used.epoch, 30s); });  // as a read does
+        [&](coordinator::Coordinator& leader) { leader.pin(used.epoch, 30s); });  // as a read does
   }
   EXPECT_EQ(study.try_read(used).value().maps, before.maps);
 }

@@ -80,7 +80,8 @@ TEST(Durability, SpareThatHoldsNothingLetsOneOfTwoHoldersBeReplaced) {
   SimulatedStudy study({.ranks = 3, .shards = 1});
   study.complete_runs(0, 2);
   RankName primary;
-  study.submit({}, [&](const LedgerState& ledger) { primary = ledger.holders(0).front(); });
+  study.submit({},
+               [&](const protocol::LedgerState& ledger) { primary = ledger.holders(0).front(); });
   for (size_t index = 0; index < study.ranks.size(); ++index) {
     if (study.ranks[index].name() == primary) lose_disk(study, index);
   }
@@ -161,7 +162,8 @@ TEST(Durability, FullOrFailingDiskTakesItsRankOut) {
   study.complete_runs(2, 4);
   study.ranks[1].disk().failing_syncs = true;
   study.complete_runs(4, 6);
-  study.submit({}, [](const LedgerState& ledger) { EXPECT_THAT(ledger.loads(), SizeIs(3)); });
+  study.submit({},
+               [](const protocol::LedgerState& ledger) { EXPECT_THAT(ledger.loads(), SizeIs(3)); });
 }
 
 // Rank 2 misses the newest runs, rank 1 goes back to before them, etcd forgets them, and the one
@@ -253,8 +255,9 @@ TEST(Amnesia, TakeoverDoesNotCountAPromiseThatWasSinceForgotten) {
     sever(study, sleeper.node(), study.ranks[2].node());
     other.node().kill();
     study.await("rank 1's promise", [&] {
-      const Health health = sleeper.health();
-      return health.ranks.size() == 3 && health.ranks[1].state != RankHealth::State::kDown;
+      const coordinator::Health health = sleeper.health();
+      return health.ranks.size() == 3 &&
+             health.ranks[1].state != coordinator::RankHealth::State::kDown;
     });
     sleeper.node().suspend();
     const size_t changes_before = study.etcd.changes();
@@ -320,7 +323,7 @@ TEST(Refusal, NamesTheShardsAndDirectoriesOfTooManyLostCopies) {
   SimulatedStudy study({.ranks = 5, .shards = 5});
   study.complete_runs(0, 4);
   std::vector<RankName> holders;
-  study.submit({}, [&](const LedgerState& ledger) { holders = ledger.holders(0); });
+  study.submit({}, [&](const protocol::LedgerState& ledger) { holders = ledger.holders(0); });
   std::map<RankMachine*, SimulatedDisk::Image> taken;
   for (size_t index = 0; index < study.ranks.size(); ++index) {
     if (std::ranges::count(holders, study.ranks[index].name()) == 0) continue;

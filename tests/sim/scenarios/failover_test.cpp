@@ -79,7 +79,8 @@ TEST(SlowRank, LosesItsShardsAndGetsThemBackWhenAnotherRankFails) {
   study.complete_runs(0, 2);
   study.ranks[2].node().work_time = 300ms;
   study.complete_runs(2, 30);
-  study.submit({}, [](const LedgerState& ledger) { EXPECT_THAT(ledger.loads(), SizeIs(2)); });
+  study.submit({},
+               [](const protocol::LedgerState& ledger) { EXPECT_THAT(ledger.loads(), SizeIs(2)); });
 
   study.ranks[0].kill();
   study.complete_runs(30, 32);
@@ -169,7 +170,7 @@ TEST(Leadership, SolverCutOffWhileTheStudyIsOutOfOrderIsNotFenced) {
 TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
   SimulatedStudy study({});
   study.etcd.most_values_read = 1100;
-  for (int entry = 0; entry < 2100; ++entry) study.submit({ResetFailures{}});
+  for (int entry = 0; entry < 2100; ++entry) study.submit({protocol::ResetFailures{}});
   study.complete_runs(0, 1);
 
   study.leader()->node().kill();
@@ -179,7 +180,7 @@ TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
 
 TEST(Leadership, StandbyHasReadMostOfALongLedgerBeforeItTakesOver) {
   SimulatedStudy study({});
-  for (int entry = 0; entry < 2100; ++entry) study.submit({ResetFailures{}});
+  for (int entry = 0; entry < 2100; ++entry) study.submit({protocol::ResetFailures{}});
   study.world.run_for(10s);
 
   study.etcd.values_read = 0;
@@ -194,21 +195,21 @@ TEST(Leadership, WhatAStandbyHasReadIsCheckedAgainstEtcd) {
   Node node(fabric, "coordinator");
   Etcd etcd(world);
   const auto store = etcd.client(node);
-  store->transact({.puts = {{keys::kLeader, "me"}}}, [](const auto&) {});
+  store->transact({.puts = {{coordinator::keys::kLeader, "me"}}}, [](const auto&) {});
   world.run_for(1s);
   const auto ledger_of = [](Term term, int entries) {
-    Ledger ledger(1);
+    protocol::Ledger ledger(1);
     while (entries-- > 0) ledger.append({term});
     return ledger;
   };
-  const auto load = [&](EtcdLedger& copy, Ledger ledger) {
+  const auto load = [&](coordinator::EtcdLedger& copy, protocol::Ledger ledger) {
     copy.load(ledger, [] {});
     world.run_for(1s);
     return ledger.head();
   };
-  const Ledger truth = ledger_of(2, 1500);
-  EtcdLedger writer(node, *store, "me", nullptr), reader(node, *store, "me", nullptr);
-  load(writer, Ledger(1));
+  const protocol::Ledger truth = ledger_of(2, 1500);
+  coordinator::EtcdLedger writer(node, *store, "me", nullptr), reader(node, *store, "me", nullptr);
+  load(writer, protocol::Ledger(1));
   writer.rewrite(truth, [] {});
   world.run_for(1s);
   EXPECT_EQ(load(reader, ledger_of(1, 2000)), truth.head());
@@ -218,10 +219,11 @@ TEST(Elasticity, DrainedRankRetiresFromAnIdleStudyThoughTheLeaderDies) {
   SimulatedStudy study({});
   study.complete_runs(0, 1);
   RankMachine& leaving = study.ranks[0];
-  study.submit({Drain{leaving.name()}});
+  study.submit({protocol::Drain{leaving.name()}});
   CoordinatorMachine& leader = *study.leader();
-  study.await("its shards to move",
-              [&] { return leader.health().ranks[0].state == RankHealth::State::kRetired; });
+  study.await("its shards to move", [&] {
+    return leader.health().ranks[0].state == coordinator::RankHealth::State::kRetired;
+  });
   leader.node().kill();
   study.await("it to retire", [&] { return leaving.retired(); });
 }
@@ -231,7 +233,8 @@ TEST(Elasticity, NewRankTakesItsShare) {
   study.complete_runs(0, 4);
   const RankName newcomer = study.add_rank().name();
   study.world.run_for(10s);
-  study.submit({}, [&](const LedgerState& ledger) { EXPECT_GE(ledger.loads().at(newcomer), 7); });
+  study.submit(
+      {}, [&](const protocol::LedgerState& ledger) { EXPECT_GE(ledger.loads().at(newcomer), 7); });
   study.await_rest();
 }
 
@@ -242,7 +245,7 @@ TEST(Elasticity, StudySurvivesTheReplacementOfEveryRank) {
   for (size_t original = 0; original < 3; ++original) {
     RankMachine& old = study.ranks[original];
     if (original < 2) study.add_rank();
-    study.submit({Drain{old.name()}});
+    study.submit({protocol::Drain{old.name()}});
     study.await("a rank to retire", [&] { return old.retired(); });
     old.swap_disk({});
   }

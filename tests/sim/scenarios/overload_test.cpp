@@ -26,8 +26,9 @@ TEST(Overload, UnbufferedRunThatFailoversLeaveNoRoomForIsRunAgainAtNoCost) {
   }
 
   EXPECT_THAT(study.finish(second).reason, HasSubstr("no longer have room"));
-  study.submit({},
-               [](const LedgerState& ledger) { EXPECT_FALSE(ledger.attempts_at(1)[0].counts); });
+  study.submit({}, [](const protocol::LedgerState& ledger) {
+    EXPECT_FALSE(ledger.attempts_at(1)[0].counts);
+  });
   EXPECT_TRUE(study.finish(first).counted);
   EXPECT_TRUE(study.finish(study.launch(1, {.unbuffered = true})).counted);
 }
@@ -38,8 +39,9 @@ uint64_t finish_all(SimulatedStudy& study) {
   study.await(
       "every outcome",
       [&] {
-        for (const RankHealth& rank :
-             study.leader() ? study.leader()->health().ranks : std::vector<RankHealth>()) {
+        for (const coordinator::RankHealth& rank : study.leader()
+                                                       ? study.leader()->health().ranks
+                                                       : std::vector<coordinator::RankHealth>()) {
           most = std::max(most, rank.stats.senders);
         }
         return std::ranges::all_of(study.solvers, [](auto& one) { return !!one.outcome(); });
@@ -55,7 +57,7 @@ size_t admitted(const SimulatedStudy& study) {
 
 // Each of three ranks holds four of the six shards, and has descriptors for this many senders.
 constexpr size_t rank_descriptors(size_t senders) {
-  return kReservedDescriptors + 2 * 3 + 4 * kFilesPerShard + senders;
+  return study::kReservedDescriptors + 2 * 3 + 4 * study::kFilesPerShard + senders;
 }
 
 TEST(Overload, RunsAreAdmittedOnlyWhileEveryRankHasDescriptorsForTheirLinks) {
@@ -77,7 +79,7 @@ TEST(Overload, RanksThatInheritMoreSendersThanTheyHaveDescriptorsForStillFinishE
   study.ranks[2].destroy();  // the others now hold every shard, which leaves room for 8 senders
   study.world.run_for(20s);
   for (Solver& solver : study.solvers) solver.go_on();
-  for (const RankHealth& rank : study.leader()->health().ranks) {
+  for (const coordinator::RankHealth& rank : study.leader()->health().ranks) {
     if (rank.card.name == "rank-2") continue;
     EXPECT_LE(rank.stats.senders, 8);
   }
@@ -85,11 +87,11 @@ TEST(Overload, RanksThatInheritMoreSendersThanTheyHaveDescriptorsForStillFinishE
 }
 
 TEST(Overload, SolversThatTheLeaderHasNoDescriptorsForCallAgainLater) {
-  SimulatedStudy study({.runs = 50, .coordinator_descriptors = kFewestDescriptors});
+  SimulatedStudy study({.runs = 50, .coordinator_descriptors = study::kFewestDescriptors});
   study.await_rest();
   for (RunId run = 0; run < 50; ++run) study.launch(run, {.stop_after_steps = 1});
   study.world.run_for(20s);
-  EXPECT_EQ(admitted(study), most_attempts_of_coordinator(kFewestDescriptors, 3));
+  EXPECT_EQ(admitted(study), study::most_attempts_of_coordinator(study::kFewestDescriptors, 3));
 
   study.leader()->node().kill();
   for (Solver& solver : study.solvers) solver.go_on();
@@ -146,7 +148,7 @@ class ShortOfRecordMemory : public testing::Test {
                                                                   const Buffer& payload) {
       checker(from, to, head, payload);
       if (!std::holds_alternative<wire::Record>(decode<wire::Message>(head))) return;
-      largest = std::max(largest, parse_header(kStudyId, payload.view()).payload_bytes);
+      largest = std::max(largest, rank::parse_header(kStudyId, payload.view()).payload_bytes);
     };
   }
 

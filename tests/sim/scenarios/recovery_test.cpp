@@ -8,9 +8,9 @@ namespace {
 
 constexpr Duration kForEver = 100h;
 
-RankHealth health_of(SimulatedStudy& study, const RankMachine& rank) {
+coordinator::RankHealth health_of(SimulatedStudy& study, const RankMachine& rank) {
   if (const CoordinatorMachine* leader = study.leader()) {
-    for (const RankHealth& health : leader->health().ranks) {
+    for (const coordinator::RankHealth& health : leader->health().ranks) {
       if (health.card.name == rank.name()) return health;
     }
   }
@@ -18,17 +18,18 @@ RankHealth health_of(SimulatedStudy& study, const RankMachine& rank) {
 }
 
 bool is_slow(SimulatedStudy& study, const RankMachine& rank) {
-  return health_of(study, rank).state == RankHealth::State::kSlow;
+  return health_of(study, rank).state == coordinator::RankHealth::State::kSlow;
 }
 
 uint32_t shards_on(SimulatedStudy& study, const RankMachine& rank) {
-  const RankHealth health = health_of(study, rank);
+  const coordinator::RankHealth health = health_of(study, rank);
   return health.primaries + health.backups;
 }
 
 uint64_t placement_version(SimulatedStudy& study) {
   uint64_t version = 0;
-  study.submit({}, [&](const LedgerState& ledger) { version = ledger.placement_version(); });
+  study.submit({},
+               [&](const protocol::LedgerState& ledger) { version = ledger.placement_version(); });
   return version;
 }
 
@@ -159,7 +160,7 @@ TEST(FewShards, PrimaryThatSolversCannotReachIsReplaced) {
     SimulatedStudy study({.ranks = 3, .shards = shards});
     study.complete_runs(0, 2);
     Address primary;
-    study.submit({}, [&](const LedgerState& ledger) {
+    study.submit({}, [&](const protocol::LedgerState& ledger) {
       primary = ledger.members().at(ledger.holders(0).front()).card.address;
     });
     Solver& waiting = study.start_run(2, 1);

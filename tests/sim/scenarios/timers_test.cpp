@@ -61,9 +61,9 @@ class RepeatedOutages : public testing::TestWithParam<Outage> {
 TEST_P(RepeatedOutages, DeadRunIsGivenUpOnceTheStudyHasServedForItsTimeout) {
   study.start_run(0, 1).kill();
   serve_and_fail(20s);
-  EXPECT_EQ(study.state_of(0), RunState::kRunning);
+  EXPECT_EQ(study.state_of(0), protocol::RunState::kRunning);
   study.world.run_for(12s);
-  EXPECT_EQ(study.state_of(0), RunState::kWaiting);
+  EXPECT_EQ(study.state_of(0), protocol::RunState::kWaiting);
 }
 
 TEST_P(RepeatedOutages, HungRunIsGivenUp) {

@@ -28,7 +28,7 @@ TEST(Voters, ArbiterIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
   SimulatedStudy study({.ranks = 3, .shards = 1});
   study.complete_runs(0, 2);
   RankName backup, arbiter;
-  study.submit({}, [&](const LedgerState& ledger) {
+  study.submit({}, [&](const protocol::LedgerState& ledger) {
     backup = ledger.holders(0).back();
     for (const RankName& name : ledger.arbiters()) {
       if (!ledger.loads().contains(name)) arbiter = name;

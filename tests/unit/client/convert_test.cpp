@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 using Limits = std::numeric_limits<double>;
@@ -16,7 +16,7 @@ constexpr size_t kCount = 300;  // a whole batch, a short one, and a tail
 // Tries `value` at every place among ordinary ones, on every instruction set.
 template <class From, class To>
 void expect_converted(From value, bool accepted) {
-  const To expected = std::is_same_v<To, float> && accepted ? narrow(value) : value;
+  const To expected = std::is_same_v<To, float> && accepted ? estimator::narrow(value) : value;
   for (const auto target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     for (size_t place = 0; place < kCount; ++place) {
@@ -69,9 +69,9 @@ TEST(Convert, NoticesOneValueThatIsNotAFloat) {
 
 TEST(Convert, GivesTheNearestFloatButNeverAFalseZero) {
   for (const double value : {0.1, 0.1 + 1e-12, 700.0000001, 101325.001, 1e-40, -3.6e-45}) {
-    EXPECT_EQ(narrow(value), static_cast<float>(value));
+    EXPECT_EQ(estimator::narrow(value), static_cast<float>(value));
   }
-  EXPECT_EQ(narrow(-1e-300), -std::numeric_limits<float>::denorm_min());
+  EXPECT_EQ(estimator::narrow(-1e-300), -std::numeric_limits<float>::denorm_min());
 }
 
 TEST(Convert, RejectsWhatTheFieldCannotHold) {
@@ -129,4 +129,4 @@ TEST(Convert, IgnoresAndPreservesTheSolversArithmetic) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::client

@@ -4,7 +4,7 @@
 
 #include "simulated/node.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 using testing::ElementsAre;
@@ -62,4 +62,4 @@ TEST_F(HandingOver, EnoughBytesOrAnUrgentSlabEndTheWait) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::client

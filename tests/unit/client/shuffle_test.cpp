@@ -7,13 +7,14 @@
 
 #include "synthetic/thread_group.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 using Partition = std::vector<std::vector<int64_t>>;
 
-Layout layout_of(uint64_t cells, uint32_t servers) {
-  Layout layout{.cells = cells, .steps = 1, .fields = {{"a"}, {"b", Precision::kFloat64}}};
+study::Layout layout_of(uint64_t cells, uint32_t servers) {
+  study::Layout layout{
+      .cells = cells, .steps = 1, .fields = {{"a"}, {"b", estimator::Precision::kFloat64}}};
   layout.cut_into_shards(servers);
   return layout;
 }
@@ -46,12 +47,12 @@ void expect_block_in_order(Shuffle& shuffle, const std::vector<int64_t>& ids, ui
   EXPECT_EQ(block, expected);
 }
 
-void expect_shuffled(const Layout& layout, const Partition& partition, bool may_exchange) {
+void expect_shuffled(const study::Layout& layout, const Partition& partition, bool may_exchange) {
   synthetic::run_as_threads(partition.size(), [&](synthetic::Rank rank) {
     if (!may_exchange) rank.group.exchange = nullptr;
     Group group(&rank.group);
     const Blocks blocks(layout, group.size());
-    const ShardRange block = blocks.of(group.rank());
+    const study::ShardRange block = blocks.of(group.rank());
     const std::vector<int64_t>& ids = partition[group.rank()];
     Shuffle shuffle(group, layout, blocks, ids);
     const uint64_t first = layout.first_cell(block.first);
@@ -66,7 +67,7 @@ TEST(Shuffle, AnyPartitionBecomesBlocksInCellOrder) {
   for (uint32_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    const Layout layout = layout_of(1 + random() % (seed % 2 ? 5000 : 50), 1 + random() % 5);
+    const study::Layout layout = layout_of(1 + random() % (seed % 2 ? 5000 : 50), 1 + random() % 5);
     const int ranks = 1 + random() % 9;
     expect_shuffled(layout, random_partition(random, layout.cells, ranks, 1 << random() % 13),
                     true);
@@ -74,7 +75,7 @@ TEST(Shuffle, AnyPartitionBecomesBlocksInCellOrder) {
 }
 
 TEST(Shuffle, RanksThatHoldTheirBlocksExchangeNothing) {
-  const Layout layout = layout_of(5000, 2);
+  const study::Layout layout = layout_of(5000, 2);
   Partition partition(4);
   for (int64_t cell = layout.cells - 1; cell >= 0; --cell) {
     partition[Blocks(layout, 4).rank_for(layout.shard_of(cell))].push_back(cell);
@@ -83,4 +84,4 @@ TEST(Shuffle, RanksThatHoldTheirBlocksExchangeNothing) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::client

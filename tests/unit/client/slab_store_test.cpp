@@ -8,12 +8,12 @@
 
 #include "platform/os/descriptor.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 // Lends the end of a run's last slab to a pipe, ends the run, plays another, and reads the pipe.
 std::string read_after_next_run(uint64_t cells, bool counted) {
-  Layout layout{.cells = cells, .steps = 3, .fields = {{"depth"}}};
+  study::Layout layout{.cells = cells, .steps = 3, .fields = {{"depth"}}};
   layout.cut_into_shards(1);
   int ends[2];
   EXPECT_EQ(pipe(ends), 0);
@@ -44,4 +44,4 @@ TEST(SlabStore, ALaterRunReusesTheMemoryOfOneThatWasCounted) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::client

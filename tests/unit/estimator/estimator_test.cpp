@@ -8,7 +8,7 @@
 #include "estimator/reference.h"
 #include "unit/estimator/folded_slab.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 using testing::Each;
@@ -284,4 +284,4 @@ TEST(Codes, DamagedCodesAreRefusedOrGiveSomeStateButNeverCrash) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::estimator

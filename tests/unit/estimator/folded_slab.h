@@ -11,7 +11,7 @@
 #include "estimator/estimator.h"
 #include "estimator/sketch.h"
 
-namespace quorra {
+namespace quorra::estimator {
 
 template <class Real>
 using Runs = std::vector<std::vector<Real>>;  // [run][cell]
@@ -167,4 +167,4 @@ inline std::vector<Statistic> percentile_statistics(const std::vector<double>& p
   return statistics;
 }
 
-}  // namespace quorra
+}  // namespace quorra::estimator

@@ -3,7 +3,7 @@
 #include "estimator/reference.h"
 #include "unit/estimator/folded_slab.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 template <class R, EstimatorKind kKind>
@@ -89,4 +89,4 @@ TYPED_TEST(AnyEstimator, StateDoesNotDependOnBatching) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::estimator

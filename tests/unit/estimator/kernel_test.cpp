@@ -4,7 +4,7 @@
 #include "estimator/reference.h"
 #include "unit/estimator/folded_slab.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 const std::vector<Statistic> kStatistics = {
@@ -89,4 +89,4 @@ TEST(Kernels, GiveTheScalarBitsInTheCompactForm) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::estimator

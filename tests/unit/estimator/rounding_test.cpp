@@ -3,7 +3,7 @@
 #include "estimator/reference.h"
 #include "unit/estimator/folded_slab.h"
 
-namespace quorra {
+namespace quorra::estimator {
 namespace {
 
 const std::vector<double> kAsked = {1, 5, 25, 50, 95, 99};
@@ -134,4 +134,4 @@ TEST(Rounding, RunsThatShareNoFloatAreNeverCountedApart) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::estimator

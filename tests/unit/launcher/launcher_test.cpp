@@ -5,7 +5,7 @@
 
 #include "unit/launcher/model_study.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using ::testing::HasSubstr;
@@ -21,7 +21,7 @@ TEST(Launcher, StartsEachRunOnceInTheSeededOrderWithinTheConcurrency) {
   EXPECT_EQ(outcome_of(study), Outcome::kComplete);
   std::vector<RunId> order;
   for (JobId id : study.started) order.push_back(id.run);
-  EXPECT_EQ(order, launch_order(3, 100));
+  EXPECT_EQ(order, study::launch_order(3, 100));
   EXPECT_EQ(study.most_jobs, 7);
 }
 
@@ -75,7 +75,7 @@ TEST(Launcher, AttemptsLostToAStopACrashOrAnOutageDoNotCount) {
 TEST(Launcher, APreemptedAttemptDoesNotCountEvenIfTheServersNoticedFirst) {
   ModelStudy study({2, 2, 1});
   study.run_for(1s);
-  study.submit(Fence{0, 1, "it fell silent"});
+  study.submit(protocol::Fence{0, 1, "it fell silent"});
   study.run_for(1s);
   study.preempt({0, 1});
   study.preempt({1, 1});
@@ -114,9 +114,10 @@ TEST(Launcher, FollowsPausesConcurrencyExtensionsAndRetries) {
   study.fate = [](JobId id) { return Fate{id == JobId{5, 1} ? Fate::kCrashes : Fate::kFinishes}; };
   EXPECT_FALSE(study.run_for(1min));
   EXPECT_TRUE(study.started.empty());
-  study.submit(Settings{200, 9, 1});
-  while (study.ledger.state_of(5) != RunState::kFailed) ASSERT_FALSE(study.run_for(100ms));
-  study.submit(ResetFailures{5});
+  study.submit(protocol::Settings{200, 9, 1});
+  while (study.ledger.state_of(5) != protocol::RunState::kFailed)
+    ASSERT_FALSE(study.run_for(100ms));
+  study.submit(protocol::ResetFailures{5});
   EXPECT_EQ(outcome_of(study), Outcome::kComplete);
   EXPECT_EQ(study.committed(), 200);
   EXPECT_EQ(study.most_jobs, 9);
@@ -124,7 +125,7 @@ TEST(Launcher, FollowsPausesConcurrencyExtensionsAndRetries) {
 
 TEST(Launcher, LeavesAnotherLaunchersAttemptsAloneButWaitsForThem) {
   ModelStudy study({5, 2, 1});
-  study.submit(Claim{3, 1, "the lab's own"});
+  study.submit(protocol::Claim{3, 1, "the lab's own"});
   EXPECT_FALSE(study.run_for(5h));
   EXPECT_EQ(study.committed(), 4);
   EXPECT_EQ(study.most_jobs, 1);
@@ -199,10 +200,10 @@ TEST(Pacing, RunsOfEqualLengthDoNotFinishInAWave) {
 }
 
 TEST(Pacing, ASmallStudyIsNotSlowedByItsLowMeasuredRate) {
-  Layout layout = {.cells = 10'000, .steps = 10, .fields = {{"depth"}}};
+  study::Layout layout = {.cells = 10'000, .steps = 10, .fields = {{"depth"}}};
   layout.cut_into_shards(2);
   EXPECT_GT(Pacer(expected_commit_capacity(layout)).allowance(LauncherClock::now(), 5), 1000);
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -9,7 +9,7 @@
 #include "platform/os/files.h"
 #include "unit/scratch.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using namespace std::chrono_literals;
@@ -70,4 +70,4 @@ TEST_F(LocalJobs, AnotherLauncherOfTheSameStudyAdoptsAJobAndCanEndIt) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::launcher

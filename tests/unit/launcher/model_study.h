@@ -8,7 +8,7 @@
 
 #include "launcher/launcher.h"
 
-namespace quorra {
+namespace quorra::launcher {
 
 using namespace std::chrono_literals;
 
@@ -20,7 +20,7 @@ struct Fate {
 
 class ModelStudy : Servers, Scheduler, Workspace {
  public:
-  explicit ModelStudy(Settings settings) { submit(settings); }
+  explicit ModelStudy(protocol::Settings settings) { submit(settings); }
 
   // Returns the ending, unless `span` passes first.
   std::optional<Ending> run_for(std::chrono::milliseconds span = 100h) {
@@ -38,7 +38,9 @@ class ModelStudy : Servers, Scheduler, Workspace {
   void stop() { launcher_->stop(); }
   void lose_all_jobs() { jobs_.clear(); }
   void preempt(JobId id) { jobs_[id] = {JobStatus::State::kEnded, "was pre-empted", true}; }
-  void submit(Operation operation) { ledger.apply({.operations = {std::move(operation)}}); }
+  void submit(protocol::Operation operation) {
+    ledger.apply({.operations = {std::move(operation)}});
+  }
 
   size_t jobs() const { return jobs_.size(); }
   size_t committed() const { return ledger.manifest(ledger.epoch()).size(); }
@@ -56,7 +58,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   bool loses_next_claim_answer = false;
   std::optional<StartRefused> refusal;
 
-  LedgerState ledger{1};
+  protocol::LedgerState ledger{1};
   std::vector<JobId> started;
   size_t refused = 0;
   size_t most_jobs = 0;
@@ -77,7 +79,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   Workspace& workspace() { return *this; }
   static Token token_of(JobId id) { return Token{id.run} << 32 | id.attempt; }
   void require_servers() const {
-    if (down) throw ApiError(503, "no leader");
+    if (down) throw api::ApiError(503, "no leader");
   }
 
   void advance_jobs() {
@@ -97,7 +99,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
     credit_ = std::min(credit_, 1.0) + (down ? 0 : capacity * (kTick / 1.0s));
     for (; !down && credit_ >= 1 && !sealed_.empty(); credit_ -= 1, sealed_.pop_front()) {
       const JobId id = sealed_.front();
-      submit(Commit{ledger.epoch() + 1, 1, {token_of(id)}});
+      submit(protocol::Commit{ledger.epoch() + 1, 1, {token_of(id)}});
       acknowledgment_waits.push_back((now_ - solvers_[id].due) / 1.0s);
       if (solvers_[id].fate.kind == Fate::kFinishes) cancel(id);
     }
@@ -112,31 +114,31 @@ class ModelStudy : Servers, Scheduler, Workspace {
     }
     for (RunId run : ledger.running()) news.open.push_back(ledger.attempts_at(run).back());
     for (RunId run = 0; run < news.settings.run_count; ++run) {
-      news.waiting += ledger.state_of(run) == RunState::kWaiting;
+      news.waiting += ledger.state_of(run) == protocol::RunState::kWaiting;
     }
     news.commit_capacity = committed() > 0 ? capacity : 0;
     return news;
   }
-  std::vector<Attempt> claim(const std::vector<Claim>& claims) override {
+  std::vector<protocol::Attempt> claim(const std::vector<protocol::Claim>& claims) override {
     require_servers();
-    std::vector<Attempt> granted;
-    for (const Claim& claim : claims) {
+    std::vector<protocol::Attempt> granted;
+    for (const protocol::Claim& claim : claims) {
       submit(claim);
       if (ledger.running().contains(claim.run))
         granted.push_back(ledger.attempts_at(claim.run).back());
     }
-    if (std::exchange(loses_next_claim_answer, false)) throw ApiError(0, "no answer");
+    if (std::exchange(loses_next_claim_answer, false)) throw api::ApiError(0, "no answer");
     return granted;
   }
-  void fence(const std::vector<Fence>& fences) override {
+  void fence(const std::vector<protocol::Fence>& fences) override {
     require_servers();
-    for (const Fence& fence : fences) {
+    for (const protocol::Fence& fence : fences) {
       submit(fence);
-      if (!fence.counts) submit(ResetFailures{fence.run, fence.attempt});
+      if (!fence.counts) submit(protocol::ResetFailures{fence.run, fence.attempt});
     }
   }
   void reset_failures(const std::vector<RunId>& runs) override {
-    for (RunId run : runs) submit(ResetFailures{run});
+    for (RunId run : runs) submit(protocol::ResetFailures{run});
   }
 
   size_t room() const override { return SIZE_MAX; }
@@ -148,7 +150,8 @@ class ModelStudy : Servers, Scheduler, Workspace {
     jobs_[id] = {JobStatus::State::kRunning};
     started.push_back(id);
     most_jobs = std::max(most_jobs, jobs_.size());
-    if (chosen.kind != Fate::kHangsBeforeAttaching) submit(Admit{id.run, token_of(id), id.attempt});
+    if (chosen.kind != Fate::kHangsBeforeAttaching)
+      submit(protocol::Admit{id.run, token_of(id), id.attempt});
   }
   const std::map<JobId, JobStatus>* poll() override { return &jobs_; }
   void cancel(JobId id) override {
@@ -170,4 +173,4 @@ class ModelStudy : Servers, Scheduler, Workspace {
   double credit_ = 0;
 };
 
-}  // namespace quorra
+}  // namespace quorra::launcher

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using nlohmann::json;
@@ -38,11 +38,11 @@ TEST_F(BadNews, ThatCannotBeTrueLeavesTheBookAsItWas) {
   for (const json& change : changes) {
     answer = truth;
     answer.merge_patch(change);
-    EXPECT_THROW(book.follow(*servers), ApiError) << change;
+    EXPECT_THROW(book.follow(*servers), api::ApiError) << change;
     EXPECT_EQ(book.committed_runs(), 1);
     EXPECT_EQ(book.waiting().size(), 2);
   }
-  EXPECT_THROW(book.reread(*servers), ApiError);
+  EXPECT_THROW(book.reread(*servers), api::ApiError);
   EXPECT_EQ(book.committed_runs(), 1);
 }
 
@@ -52,9 +52,9 @@ TEST_F(BadNews, OnlyWhatWasClaimedCanBeGrantedAndOnlyOnce) {
     return servers->claim({{1, 1, "me"}}).size();
   };
   EXPECT_EQ(claim_run_1(json::array({attempt(1, "claimed")})), 1);
-  EXPECT_THROW(claim_run_1(json::array({attempt(1'000'000, "claimed")})), ApiError);
-  EXPECT_THROW(claim_run_1({attempt(1, "claimed"), attempt(1, "claimed")}), ApiError);
+  EXPECT_THROW(claim_run_1(json::array({attempt(1'000'000, "claimed")})), api::ApiError);
+  EXPECT_THROW(claim_run_1({attempt(1, "claimed"), attempt(1, "claimed")}), api::ApiError);
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::launcher

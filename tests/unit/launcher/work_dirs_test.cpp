@@ -6,7 +6,7 @@
 #include "platform/os/files.h"
 #include "unit/scratch.h"
 
-namespace quorra {
+namespace quorra::launcher {
 namespace {
 
 using ::testing::ElementsAre;
@@ -22,12 +22,12 @@ class WorkDirsTest : public testing::Test {
       replace_file(folder_ / file, "a { q {q}; ${q} {other} {{run}} }", 0755);
     }
     study_.home = folder_ / "home";
-    study_.design.given = parse_csv("q\n1.50\n2e3\n", "table");
+    study_.design.given = study::parse_csv("q\n1.50\n2e3\n", "table");
   }
   WorkDirs work_dirs() const { return {study_, folder_ / "study", "timeline", 2}; }
   std::string at_home(const char* name) const { return study_.home / name; }
 
-  Study study_;
+  study::Study study_;
 };
 
 TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
@@ -73,4 +73,4 @@ TEST_F(WorkDirsTest, OnlyTheEndOfALogIsQuoted) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::launcher

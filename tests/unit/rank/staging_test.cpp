@@ -2,14 +2,14 @@
 
 #include <gmock/gmock.h>
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 using testing::ElementsAre;
 
 class StagingTest : public testing::Test {
  protected:
-  void send(Token token, uint32_t sequence, ShardRange shards = {0, 2}) {
+  void send(Token token, uint32_t sequence, study::ShardRange shards = {0, 2}) {
     staging.receive(token, {shards, sequence, sequence},
                     Buffer::allocate(4 * layout.cells_in(shards)));
   }
@@ -21,7 +21,7 @@ class StagingTest : public testing::Test {
     return tokens;
   }
 
-  const Layout layout{.cells = 64, .steps = 2, .fields = {{"depth"}}, .shard_cells = 16};
+  const study::Layout layout{.cells = 64, .steps = 2, .fields = {{"depth"}}, .shard_cells = 16};
   Staging staging{layout, 4 * layout.run_bytes({0, 2})};
 };
 
@@ -89,4 +89,4 @@ TEST_F(StagingTest, ValuesOfTheWrongSizeAreRefused) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <random>
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using Point = std::array<double, 3>;
@@ -80,4 +80,4 @@ TEST(Fingerprint, AStudysMeshTakesAnyPointInsideACellButNotItsNeighbour) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::study

@@ -7,7 +7,7 @@
 #include "platform/http/server.h"
 #include "platform/os/certificates.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 using namespace std::chrono_literals;
@@ -97,4 +97,4 @@ TEST(Standby, PassesRequestsOnOnlyToItsOwnStudysCoordinator) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::api

@@ -5,7 +5,7 @@
 #include "estimator/estimator.h"
 #include "platform/http/framing.h"
 
-namespace quorra {
+namespace quorra::api {
 namespace {
 
 using nlohmann::json;
@@ -28,9 +28,10 @@ TEST(Answers, ASnapshotMustListDifferentRunsThatAStudyCouldHave) {
 }
 
 TEST(Answers, TheLargestStudyIsWithinRange) {
-  for (const EstimatorKind kind : {EstimatorSpec().kind, EstimatorKind::kCompact}) {
-    const auto estimator =
-        make_estimator({.kind = kind, .planned_runs = UINT32_MAX}, Precision::kFloat32);
+  for (const estimator::EstimatorKind kind :
+       {estimator::EstimatorSpec().kind, estimator::EstimatorKind::kCompact}) {
+    const auto estimator = estimator::make_estimator({.kind = kind, .planned_runs = UINT32_MAX},
+                                                     estimator::Precision::kFloat32);
     const json settings = {{"run_count", estimator->max_runs()},
                            {"concurrency", 1},
                            {"max_attempts", 1},
@@ -61,4 +62,4 @@ TEST(Answers, AMapMustBeTheOneThatWasAskedForAndWhole) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::api

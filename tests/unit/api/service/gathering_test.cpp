@@ -4,7 +4,7 @@
 #include "api/service/answers.h"
 #include "simulated/node.h"
 
-namespace quorra::query {
+namespace quorra::api {
 namespace {
 
 using simulated::Node;
@@ -21,11 +21,11 @@ struct FakeRank {
       const auto on_message = [this, index](wire::Message& message, Buffer) {
         if (auto* read = std::get_if<wire::Read>(&message)) answer(channels[index], *read);
       };
-      channels.emplace_back(std::move(link), Channel::Handlers{on_message, [](auto&) {}});
+      channels.emplace_back(std::move(link), protocol::Channel::Handlers{on_message, [](auto&) {}});
     });
   }
 
-  void answer(Channel& channel, const wire::Read& read) {
+  void answer(protocol::Channel& channel, const wire::Read& read) {
     ++reads;
     if (hung) return;
     channel.send(wire::Answer{read.id, status, "it says no", {claimed_size}},
@@ -33,13 +33,13 @@ struct FakeRank {
   }
 
   Node node;
-  std::deque<Channel> channels;
+  std::deque<protocol::Channel> channels;
   Status status = Status::kOk;
   uint32_t claimed_size = 1;
   int reads = 0;
   bool hung = false;  // it still sends heartbeats
   Ticker heartbeat{node, 1s, [this] {
-                     for (Channel& channel : channels) channel.send(wire::Alive{});
+                     for (protocol::Channel& channel : channels) channel.send(wire::Alive{});
                    }};
 };
 
@@ -245,4 +245,4 @@ TEST_F(Gathering, ViewersOfASlowRankHoldFewOfItsStatesAndThenShareTheNewest) {
 }
 
 }  // namespace
-}  // namespace quorra::query
+}  // namespace quorra::api

@@ -5,7 +5,7 @@
 #include "fake_server.h"
 #include "simulated/directory.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 using testing::ElementsAre;
@@ -67,7 +67,7 @@ TEST_F(Attempting, TellsEachLeaderTheFurthestThatItHasSeenPublished) {
   tell(first, wire::Redirect{"second"});
   const auto attaches = second.take<wire::Attach>();
   ASSERT_THAT(attaches, SizeIs(1));
-  EXPECT_EQ(attaches[0].first.seen, (Head{9, 1, 99}));
+  EXPECT_EQ(attaches[0].first.seen, (protocol::Head{9, 1, 99}));
 
   tell(second, wire::Behind{});
   EXPECT_THAT(link.trouble(), testing::HasSubstr("behind"));
@@ -82,4 +82,4 @@ TEST_F(Attempting, NewLeaderLearnsWhyItWasAbandoned) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::client

@@ -6,7 +6,7 @@
 #include "protocol/wire/channel.h"
 #include "simulated/node.h"
 
-namespace quorra {
+namespace quorra::client {
 
 // Plays a rank or a leader: it records what it hears, and says what the test tells it to.
 class FakeServer {
@@ -19,7 +19,7 @@ class FakeServer {
         if (answer) channels_.at(id).send(*answer);
       };
       const auto forget = [this, id](const std::string&) { channels_.erase(id); };
-      channels_.try_emplace(id, std::move(link), Channel::Handlers{hear, forget});
+      channels_.try_emplace(id, std::move(link), protocol::Channel::Handlers{hear, forget});
     });
   }
 
@@ -43,9 +43,9 @@ class FakeServer {
   int links = 0;
 
  private:
-  std::map<int, Channel> channels_;
+  std::map<int, protocol::Channel> channels_;
   std::vector<std::pair<wire::Message, Buffer>> heard_;
   Ticker pulse_{node, 1s, [this] { say(wire::Alive{}); }};
 };
 
-}  // namespace quorra
+}  // namespace quorra::client

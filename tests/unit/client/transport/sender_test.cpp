@@ -6,7 +6,7 @@
 #include "fake_server.h"
 #include "simulated/directory.h"
 
-namespace quorra {
+namespace quorra::client {
 namespace {
 
 using testing::ElementsAre;
@@ -53,10 +53,10 @@ struct Sending : testing::Test {
   simulated::Node solver{fabric, "solver"};
   FakeServer left{fabric, "left"}, right{fabric, "right"}, leader{fabric, "leader"};
   simulated::SimulatedContacts contacts{{"leader"}};
-  Layout layout{.cells = 8 * kShardBytes / 4,
-                .steps = 9,
-                .fields = {{"depth"}},
-                .shard_cells = kShardBytes / 4};
+  study::Layout layout{.cells = 8 * kShardBytes / 4,
+                       .steps = 9,
+                       .fields = {{"depth"}},
+                       .shard_cells = kShardBytes / 4};
   std::optional<Sender> sender;
   size_t dropped = 0;
 };
@@ -154,4 +154,4 @@ TEST_F(Sending, UnbufferedRunDropsOnlyWhatAllHaveAndGivesUpBlamelessIfThatIsLost
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::client

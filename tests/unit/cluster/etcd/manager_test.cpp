@@ -8,7 +8,7 @@
 #include "cluster/etcd/child_process.h"
 #include "unit/cluster/etcd/managers.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -141,4 +141,4 @@ TEST_F(ThreeManagers, AMemberWithoutAQuorumConfirmsNothing) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cluster

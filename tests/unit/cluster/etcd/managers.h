@@ -8,7 +8,7 @@
 #include "platform/os/os_network.h"
 #include "unit/platform/os/harness.h"
 
-namespace quorra {
+namespace quorra::cluster {
 
 // Member managers in this process, each with a real etcd, and a client of them all.
 class Managers : public testing::Test {
@@ -86,4 +86,4 @@ class Managers : public testing::Test {
 
 using Values = std::map<std::string, std::string>;
 
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 const EtcdPeers kFive{{"a", ""}, {"b", ""}, {"c", ""}, {"d", ""}, {"e", ""}};
@@ -49,4 +49,4 @@ TEST(Membership, ASilentManagerKeepsItsSlotAndOneThatIsCutOffKeepsItsData) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -11,7 +11,7 @@
 #include "platform/os/certificates.h"
 #include "unit/cluster/etcd/managers.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 using namespace std::string_literals;
@@ -144,4 +144,4 @@ TEST_F(ExternalStore, LogsInAndKeepsStudiesApart) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cluster

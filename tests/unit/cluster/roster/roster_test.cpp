@@ -5,7 +5,7 @@
 #include "cluster/roster/assignment.h"
 #include "unit/scratch.h"
 
-namespace quorra {
+namespace quorra::cluster {
 namespace {
 
 using ::testing::ElementsAre;
@@ -29,8 +29,8 @@ class RosterTest : public ::testing::Test {
   }
 
   ScratchDirectory scratch_;
-  Study study_{.name = "dam", .cells = 100, .steps = 3, .fields = {{"depth"}}};
-  Roster roster_{StudyDirectory::create(scratch_.path / "study", study_)};
+  study::Study study_{.name = "dam", .cells = 100, .steps = 3, .fields = {{"depth"}}};
+  Roster roster_{study::StudyDirectory::create(scratch_.path / "study", study_)};
 };
 
 TEST_F(RosterTest, EtcdGetsThreeMembersOnThreeHostsAndNoMore) {
@@ -86,4 +86,4 @@ TEST(ReplicatedMap, APostWinsOverAHostWhoseClockIsAhead) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::cluster

@@ -4,19 +4,19 @@
 
 #include "protocol/wire/routes.h"
 
-namespace quorra {
+namespace quorra::coordinator {
 namespace {
 
 class TargetsTest : public testing::Test {
  protected:
   void add(const RankName& name, const std::string& host) {
     ranks[name].host = host;
-    ledger.apply({1, {Register{{.name = name, .address = name, .host = host}}}});
+    ledger.apply({1, {protocol::Register{{.name = name, .address = name, .host = host}}}});
   }
   void found(uint32_t count, uint32_t hosts) {
     for (uint32_t i = 0; i < count; ++i)
       add("rank-" + std::to_string(i), std::to_string(i % hosts));
-    for (const Place& place : chooser().found()) ledger.apply({1, {place}});
+    for (const protocol::Place& place : chooser().found()) ledger.apply({1, {place}});
   }
   // Returns the most copies that any one rank had to receive.
   int lose(const RankName& name) {
@@ -27,7 +27,7 @@ class TargetsTest : public testing::Test {
       for (const RankName& rank : holders) {
         if (!ledger.holds(rank, shard)) most = std::max(most, ++received[rank]);
       }
-      ledger.apply({1, {Place{shard, holders}}});
+      ledger.apply({1, {protocol::Place{shard, holders}}});
     }
     return most;
   }
@@ -36,7 +36,8 @@ class TargetsTest : public testing::Test {
     for (size_t moves = 0; moves < 10 * kShards;) {
       const auto round = chooser().balance();
       if (round.empty()) return moves;
-      for (const auto& [shard, holders] : round) ledger.apply({1, {Place{shard, holders}}});
+      for (const auto& [shard, holders] : round)
+        ledger.apply({1, {protocol::Place{shard, holders}}});
       moves += round.size();
     }
     ADD_FAILURE() << "balancing never ends";
@@ -59,13 +60,13 @@ class TargetsTest : public testing::Test {
   }
 
   static constexpr uint32_t kShards = 768;
-  LedgerState ledger{kShards};
+  protocol::LedgerState ledger{kShards};
   TargetChooser::Candidates ranks;
 };
 
 TEST_F(TargetsTest, AStudyBeginsContiguousEvenAndOnSeparateHosts) {
   found(48, 12);
-  EXPECT_EQ(routes_of(ledger).routes.size(), 48);
+  EXPECT_EQ(protocol::routes_of(ledger).routes.size(), 48);
   EXPECT_TRUE(on_separate_hosts());
   EXPECT_EQ(most_primaries(), 16);
   EXPECT_LT(balance(), 8);
@@ -90,7 +91,7 @@ TEST_F(TargetsTest, ARankThatComesBackGetsItsOwnShards) {
   balance();
   add("rank-7", "7");
   balance();
-  EXPECT_EQ(routes_of(ledger).routes.size(), 48);
+  EXPECT_EQ(protocol::routes_of(ledger).routes.size(), 48);
 }
 
 TEST_F(TargetsTest, ASecondHostGetsACopyOfEveryShard) {
@@ -108,4 +109,4 @@ TEST_F(TargetsTest, AHolderThatCannotBeReplacedKeepsItsPlace) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::coordinator

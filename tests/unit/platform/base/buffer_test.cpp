@@ -7,7 +7,7 @@
 
 #include "platform/base/bytes.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 constexpr size_t kMegabyte = 1 << 20;
@@ -92,4 +92,4 @@ TEST_F(BufferPool, GivesUpItsSlackToStayUnderTheCeiling) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -9,7 +9,7 @@
 
 #include "platform/os/address.h"
 
-namespace quorra::curl {
+namespace quorra::inline platform::curl {
 namespace {
 
 using asio::ip::tcp;
@@ -71,4 +71,4 @@ TEST_F(CurlClient, KnowsThatNothingWasSentIfNobodyListens) {
 }
 
 }  // namespace
-}  // namespace quorra::curl
+}  // namespace quorra::inline platform::curl

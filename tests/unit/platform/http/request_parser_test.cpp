@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace quorra::http {
+namespace quorra::inline platform::http {
 namespace {
 
 TEST(RequestParser, EmptyChunkedBodyMayComeByteByByte) {
@@ -17,4 +17,4 @@ TEST(RequestParser, EmptyChunkedBodyMayComeByteByByte) {
 }
 
 }  // namespace
-}  // namespace quorra::http
+}  // namespace quorra::inline platform::http

@@ -11,7 +11,7 @@
 #include "platform/os/os_disk.h"
 #include "unit/platform/os/harness.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 using testing::ElementsAre;
@@ -134,4 +134,4 @@ TEST_F(RealDisk, AdmitsOneUserAtATime) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::inline platform

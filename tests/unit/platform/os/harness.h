@@ -8,7 +8,7 @@
 #include "platform/os/os_loop.h"
 #include "unit/scratch.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 
 // Runs the loop until `done`. False if that takes so long that it will surely never happen.
 [[nodiscard]] inline bool run_until(OsLoop& loop, const std::function<bool()>& done,
@@ -27,4 +27,4 @@ inline void run_for(OsLoop& loop, Duration duration) {
       loop, [] { return false; }, duration);
 }
 
-}  // namespace quorra
+}  // namespace quorra::inline platform

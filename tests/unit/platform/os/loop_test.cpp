@@ -8,7 +8,7 @@
 
 #include "unit/platform/os/harness.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 TEST(Loop, RunsTasksByTimeAndThenInTheOrderGiven) {
@@ -86,4 +86,4 @@ TEST(Loop, DestructionWaitsForWorkThatHasBegunAndRunsNoCallback) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::inline platform

@@ -12,7 +12,7 @@
 #include "platform/os/tcp_link.h"
 #include "unit/platform/os/harness.h"
 
-namespace quorra {
+namespace quorra::inline platform {
 namespace {
 
 using testing::AllOf;
@@ -348,4 +348,4 @@ TEST_P(RealNetwork, NoDescriptorSurvivesAnExec) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::inline platform

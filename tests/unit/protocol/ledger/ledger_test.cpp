@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace quorra {
+namespace quorra::protocol {
 namespace {
 
 using testing::ElementsAre;
@@ -27,7 +27,7 @@ class LedgerTest : public testing::Test {
 
 TEST_F(LedgerTest, AnAttemptMustMatchTheMeshOfThoseThatAreLiveOrCommitted) {
   const auto admit = [](RunId run, Token token, double sum) {
-    return Admit{.run = run, .token = token, .mesh = MeshFingerprint{{{{sum}, 0.1}}}};
+    return Admit{.run = run, .token = token, .mesh = study::MeshFingerprint{{{{sum}, 0.1}}}};
   };
   append({admit(0, 100, 5), admit(1, 101, 5.05), Fence{0, 1}, admit(2, 102, 9)});
   EXPECT_THAT(state().find(102)->reason, HasSubstr("its mesh is not that of run 1"));
@@ -103,4 +103,4 @@ TEST_F(LedgerTest, OldVotersCountUntilTheirReplacementIsPublished) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::protocol

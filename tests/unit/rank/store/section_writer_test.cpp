@@ -7,7 +7,7 @@
 #include "rank/store/stored_segment.h"
 #include "simulated/disk.h"
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr uint64_t kStudy = 42;
@@ -68,4 +68,4 @@ TEST(SectionWriter, ASmallSegmentHasNoPadding) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::rank

@@ -5,7 +5,7 @@
 #include "rank/store/ledger_file.h"
 #include "simulated/disk.h"
 
-namespace quorra {
+namespace quorra::rank {
 namespace {
 
 constexpr uint64_t kStudy = 42;
@@ -17,9 +17,11 @@ ProposalId proposal_of(Epoch epoch) { return 1000 + epoch; }
 class ShardStoreTest : public testing::Test {
  protected:
   ShardStoreTest() {
-    ledger.append({1, {Settings{.run_count = 100}}});
+    ledger.append({1, {protocol::Settings{.run_count = 100}}});
     for (Epoch epoch = 1; epoch <= 8; ++epoch) {
-      ledger.append({1, {Admit{epoch, epoch}, Commit{epoch, proposal_of(epoch), {epoch}}}});
+      ledger.append(
+          {1,
+           {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
     }
   }
 
@@ -50,12 +52,12 @@ class ShardStoreTest : public testing::Test {
     auto stores = ShardStore::recover(volume);
     store = stores.empty() ? std::make_shared<ShardStore>(volume, 0) : stores.at(0);
   }
-  const LedgerState& state() const { return ledger.appended(); }
+  const protocol::LedgerState& state() const { return ledger.appended(); }
 
   simulated::World world{1};
   simulated::SimulatedDisk disk{world};
   Volume volume{disk, kStudy, 1};
-  Ledger ledger{1};
+  protocol::Ledger ledger{1};
   std::shared_ptr<ShardStore> store = std::make_shared<ShardStore>(volume, 0);
 };
 
@@ -124,7 +126,7 @@ TEST_F(ShardStoreTest, AnotherStudysFilesCountForNothing) {
 }
 
 TEST_F(ShardStoreTest, TheLedgerFileSurvivesAPowerCutAndBelongsToOneRank) {
-  Ledger first{1}, second{1}, third{1};
+  protocol::Ledger first{1}, second{1}, third{1};
   LedgerFile(disk, kStudy, "rank-0", first).write({7, ledger.excerpt_after({})});
   disk.cut_power();
   EXPECT_EQ(LedgerFile(disk, kStudy, "rank-0", second).recovered_promise(), 7);
@@ -134,4 +136,4 @@ TEST_F(ShardStoreTest, TheLedgerFileSurvivesAPowerCutAndBelongsToOneRank) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::rank

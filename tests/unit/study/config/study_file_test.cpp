@@ -4,7 +4,7 @@
 
 #include "study/config/revision.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using ::testing::AllOf;
@@ -33,7 +33,7 @@ auto IsRefusedWith(const auto&... parts) {
 TEST(StudyFile, DefaultsAreTheDocumentedOnes) {
   const Study study = Text{}.parse();
   EXPECT_THAT(study.estimator.percentiles, ElementsAre(1, 5, 50, 95, 99));
-  EXPECT_EQ(study.fields.at(0).precision, Precision::kFloat32);
+  EXPECT_EQ(study.fields.at(0).precision, estimator::Precision::kFloat32);
   EXPECT_EQ(study.runs.max_attempts, 5);
   EXPECT_EQ(study.server.replicas, 2);
   EXPECT_EQ(study.server.coordinators, 2);
@@ -92,4 +92,4 @@ TEST(Revision, MayChangeHowAStudyRunsButNotWhatItMeans) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::study

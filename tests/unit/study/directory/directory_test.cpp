@@ -7,7 +7,7 @@
 #include "study/directory/high_water_mark.h"
 #include "unit/scratch.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
@@ -111,4 +111,4 @@ TEST_F(Directory, ContactsPutTheLastKnownLeaderFirstAndLeaveNobodyOut) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::study

@@ -7,7 +7,7 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra {
+namespace quorra::study {
 namespace {
 
 using ::testing::ElementsAre;
@@ -106,4 +106,4 @@ TEST(Table, MistakesAreNamed) {
 }
 
 }  // namespace
-}  // namespace quorra
+}  // namespace quorra::study
