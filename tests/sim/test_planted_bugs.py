@@ -30,7 +30,7 @@ BUGS = {
     # The state built for a proposal that failed is kept, and the next proposal is folded into it.
     "folding a run twice": Bug(
         "rank/shard.cpp",
-        "QUORRA_CHECK(is_decided(current_));",
+        "QUORRA_CHECK(is_appended(current_));",
         """if (prepared_ && prepared_->epoch == proposal.epoch) {
              current_ = std::make_shared<ShardState>(ShardState{
                  current_->epoch, current_->proposal, prepared_->runs, prepared_->slabs});
@@ -71,8 +71,8 @@ BUGS = {
     ),
     "trusting an old disk's ledger": Bug(
         "protocol/ledger/voter_set.cpp",
-        "(blank + unvouched,",
-        "(blank,",
+        "(empty + not_caught_up,",
+        "(empty,",
         "never stale",
     ),
 }
@@ -85,15 +85,17 @@ BUGS_FOR_TESTS = {
         "Amnesia.*",
         Bug(
             "coordinator/log/takeover.cpp",
-            "unvouched += !found->second.report.vouched;",
+            "not_caught_up += !found->second.report.caught_up;",
             "",
             "FAILED  ] Amnesia.StudyWaitsForTheOnlyRankThatRemembers",
         ),
     ),
-    "trusting an old disk's mark in the sequencer": (
+    "trusting an old disk's vote in the sequencer": (
         "scenarios_test",
         "Amnesia.*",
-        Bug("coordinator/log/sequencer.cpp", "unvouched += !vote.vouched;", "", "never stale"),
+        Bug(
+            "coordinator/log/sequencer.cpp", "not_caught_up += !vote.caught_up;", "", "never stale"
+        ),
     ),
     "reading without etcd's confirmation": (
         "scenarios_test",
@@ -101,12 +103,12 @@ BUGS_FOR_TESTS = {
         Bug(
             "coordinator/log/readers.cpp",
             "etcd_.confirm([this] {",
-            "reign_.loop.after({}, [this] {",
+            "context_.loop.after({}, [this] {",
             "shown without etcd's confirmation",
         ),
     ),
     "dropping every idle page when none fits": (
-        "base_test",
+        "platform_base_test",
         "BufferPool.KeepsTheBuffersInSteadyUseWhileOddSizesComeAndGo",
         Bug("platform/base/pool.cpp", "trim(peak_ + slack() - used_)", "trim(0)", "fresh pages"),
     ),
