@@ -1,4 +1,5 @@
-"""The estimator's real and guaranteed errors, beside classic Robbins-Monro (docs/reference/accuracy.md)."""
+"""The estimator's real and guaranteed errors, beside classic Robbins-Monro
+(docs/reference/accuracy.md)."""
 
 import argparse
 import json

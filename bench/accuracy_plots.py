@@ -1,4 +1,5 @@
-"""Draws the pictures in docs/reference/accuracy.md, given the FILE of `scripts/bench accuracy --rows`."""
+"""Draws the pictures in docs/reference/accuracy.md, given the FILE of `scripts/bench accuracy
+--rows`."""
 
 import json
 import sys

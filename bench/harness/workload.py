@@ -20,7 +20,8 @@ class WrongAnswer(Exception):
 
 @dataclass(frozen=True)
 class Workload:
-    """Each member, here or in a subclass, is an option. docs/evidence/benchmarks.md describes them."""
+    """Each member, here or in a subclass, is an option. docs/evidence/benchmarks.md describes
+    them."""
 
     runs: int
     cells: int

@@ -1,5 +1,5 @@
-"""Spin checks the protocol's models: they hold under the faults that docs/internals/protocol.md tolerates,
-they break beyond those, and they break without any one of their rules."""
+"""Spin checks the protocol's models: they hold under the faults that docs/internals/protocol.md
+tolerates, they break beyond those, and they break without any one of their rules."""
 
 import re
 import subprocess

@@ -1,4 +1,5 @@
-"""docs/reference/http-api.md: lists that grow with the runs cannot exhaust a large study's leader."""
+"""docs/reference/http-api.md: lists that grow with the runs cannot exhaust a large study's
+leader."""
 
 import json
 import re

@@ -1,4 +1,5 @@
-"""Nobody else may have a hand in a study's files, unless its owner says so (docs/guide/security.md)."""
+"""Nobody else may have a hand in a study's files, unless its owner says so
+(docs/guide/security.md)."""
 
 import os
 import shutil

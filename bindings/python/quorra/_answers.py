@@ -1,4 +1,5 @@
-"""Decodes the answers of docs/reference/http-api.md. What is malformed or out of range raises QuorraError."""
+"""Decodes the answers of docs/reference/http-api.md. What is malformed or out of range raises
+QuorraError."""
 
 from __future__ import annotations
 

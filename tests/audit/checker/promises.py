@@ -1,4 +1,5 @@
-"""One function for each promise, which yields its violations. docs/reference/guarantees.md lists them."""
+"""One function for each promise, which yields its violations. docs/reference/guarantees.md lists
+them."""
 
 import bisect
 import itertools
