@@ -30,3 +30,13 @@ install_packages() {
     "${as_root[@]}" systemctl disable --now etcd >&2
   fi
 }
+
+# Brings node_modules up to date with package-lock.json.
+install_npm_packages() {
+  local installed=$root/node_modules/.installed
+  cmp -s "$root/package-lock.json" "$installed" && return
+  command -v npm >/dev/null || install_packages npm
+  say "Installing the packages of package.json"
+  npm --prefix "$root" ci --ignore-scripts --no-audit --no-fund --loglevel=error >&2
+  cp "$root/package-lock.json" "$installed"
+}

@@ -23,6 +23,7 @@
 extern "C" {
 #endif
 
+/* How a call ended. After a failure, quorra_error has the message. */
 typedef enum quorra_status {
   QUORRA_OK = 0,
   QUORRA_BAD_INPUT = 1, /* a mistake in the calls or the values; the attempt will never count */
@@ -87,6 +88,7 @@ typedef struct quorra_options {
   size_t axes;
 } quorra_options;
 
+/* The defaults: `quorra_options options = QUORRA_OPTIONS_INIT;` */
 #define QUORRA_OPTIONS_INIT \
   { sizeof(quorra_options), NULL, -1, 0, 0.0, 0, NULL, NULL, NULL, 0 }
 
@@ -105,6 +107,7 @@ QUORRA_API quorra_status quorra_attach(const quorra_options* options, const quor
  * not mean that the run counts. */
 QUORRA_API quorra_status quorra_send_f64(quorra_run* run, const char* field, int64_t step,
                                          const double* values, size_t count);
+/* quorra_send_f64, for floats. */
 QUORRA_API quorra_status quorra_send_f32(quorra_run* run, const char* field, int64_t step,
                                          const float* values, size_t count);
 
@@ -131,12 +134,15 @@ QUORRA_API quorra_status quorra_check_directory(const char* dir);
 /* Explains this thread's last failed call. Valid until its next one. */
 QUORRA_API const char* quorra_error(void);
 
+/* The run's id, from 0. */
 QUORRA_API int64_t quorra_run_id(const quorra_run* run);
-/* 1, 2, ... */
+/* Which attempt at the run this is: 1, 2, ... */
 QUORRA_API int64_t quorra_attempt(const quorra_run* run);
 /* The epoch in which the run was counted; 0 until quorra_finish has succeeded. */
 QUORRA_API int64_t quorra_epoch(const quorra_run* run);
+/* How many cells the study has, over all ranks. */
 QUORRA_API int64_t quorra_cell_count(const quorra_run* run);
+/* How many steps of each field a run must send. */
 QUORRA_API int64_t quorra_step_count(const quorra_run* run);
 /* The study's fields, from index 0; NULL beyond the last. Valid until quorra_detach. */
 QUORRA_API const char* quorra_field_name(const quorra_run* run, size_t index);

@@ -13,9 +13,12 @@
 
 namespace quorra {
 
+// What a call throws when it fails. what() gives the message.
 class Error : public std::runtime_error {
  public:
+  // Keeps a copy of the message.
   Error(quorra_status status, const char* message) : std::runtime_error(message), status_(status) {}
+  // The kind of failure, which says whether the run may count.
   quorra_status status() const { return status_; }
 
  private:
@@ -26,13 +29,14 @@ class Error : public std::runtime_error {
 // abandons the attempt, leaving no trace.
 class Run {
  public:
-  // A run of one rank.
+  // Begins an attempt at a run of one rank.
   explicit Run(const std::vector<int64_t>& cell_ids, const quorra_options* options = nullptr)
       : Run(cell_ids.data(), cell_ids.size(), nullptr, options) {}
-  // Collective.
+  // Collective. Begins an attempt for the ranks of `group`.
   Run(const std::vector<int64_t>& cell_ids, const quorra_group& group,
       const quorra_options* options = nullptr)
       : Run(cell_ids.data(), cell_ids.size(), &group, options) {}
+  // The same, for ids that are not in a vector. `group` and `options` may be null.
   Run(const int64_t* cell_ids, size_t count, const quorra_group* group,
       const quorra_options* options) {
     quorra_run* run = nullptr;
@@ -40,14 +44,15 @@ class Run {
     run_.reset(run);
   }
 
-  // Collective.
+  // Collective. Copies one step of one field, ordered like the cell ids.
   void send(const std::string& field, int64_t step, const double* values, size_t count) {
     check(quorra_send_f64(run_.get(), field.c_str(), step, values, count));
   }
+  // The same, for floats.
   void send(const std::string& field, int64_t step, const float* values, size_t count) {
     check(quorra_send_f32(run_.get(), field.c_str(), step, values, count));
   }
-  // For a vector, an array or a span.
+  // The same, for a vector, an array or a span.
   template <class Values>
   void send(const std::string& field, int64_t step, const Values& values) {
     send(field, step, values.data(), values.size());
@@ -58,12 +63,18 @@ class Run {
     check(quorra_finish(run_.get()));
     return quorra_epoch(run_.get());
   }
+  // Gives the attempt up, from any one rank, leaving no trace.
   void abandon(const std::string& reason) { quorra_abandon(run_.get(), reason.c_str()); }
 
+  // The run's id, from 0.
   int64_t id() const { return quorra_run_id(run_.get()); }
+  // Which attempt at the run this is: 1, 2, ...
   int64_t attempt() const { return quorra_attempt(run_.get()); }
+  // How many cells the study has, over all ranks.
   int64_t cells() const { return quorra_cell_count(run_.get()); }
+  // How many steps of each field a run must send.
   int64_t steps() const { return quorra_step_count(run_.get()); }
+  // The names of the study's fields.
   std::vector<std::string> fields() const {
     std::vector<std::string> names;
     while (const char* name = quorra_field_name(run_.get(), names.size())) names.push_back(name);

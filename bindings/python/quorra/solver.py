@@ -23,6 +23,14 @@ class Run:
     As a context manager, it finishes on leaving the block, and abandons the attempt if the block
     raises. `send` and `finish` are collective, and raise the same error on every rank. A forked
     child may leave the block in any way, which does nothing to its parent's attempt.
+
+    Attributes:
+        id: the run's id, from 0.
+        attempt: which attempt at the run this is: 1, 2, ...
+        cells: how many cells the study has, over all ranks.
+        steps: how many steps of each field a run must send.
+        fields: the names of the study's fields.
+        epoch: the epoch in which the run was counted; None until `finish` has returned.
     """
 
     def __init__(
@@ -72,7 +80,7 @@ class Run:
         self.steps: int = library.quorra_step_count(handle)
         names = (library.quorra_field_name(handle, index) for index in itertools.count())
         self.fields: list[str] = [name.decode() for name in itertools.takewhile(bool, names)]
-        self.epoch: int | None = None  # in which the run was counted
+        self.epoch: int | None = None
 
     def send(self, field: str, step: int, values: npt.ArrayLike) -> None:
         """Copies one step of one field, ordered like the cell ids, without waiting for a server."""
@@ -154,14 +162,16 @@ def attach(
 ) -> Run:
     """Begins an attempt at a run. Collective over `comm`, an mpi4py communicator, if one is given.
 
-    cell_ids: the global id of each value that this rank will send, in any order. Over all ranks,
-        each cell appears exactly once. A negative id marks a ghost cell, which is ignored.
-    dir, run: the study's directory and the run's id; by default $QUORRA_DIR and $QUORRA_RUN.
-    centres: a row of one to three coordinates for each id. If they are given, the attempt is
-        refused unless its mesh is the study's [mesh], and that of the other runs that gave theirs.
-    claim: the attempt that a launcher claimed for this solver; by default $QUORRA_CLAIM.
-    patience: how many seconds to wait for a study that does not answer; by default an hour.
-    memory: how many bytes a rank may keep for resending; by default runs.client_memory.
+    Args:
+        cell_ids: the global id of each value that this rank will send, in any order. Over all
+            ranks, each cell appears exactly once. A negative id marks a ghost cell, to be ignored.
+        dir: the study's directory; by default $QUORRA_DIR.
+        run: the run's id; by default $QUORRA_RUN.
+        centres: a row of one to three coordinates for each id. If they are given, the attempt is
+            refused unless its mesh is the study's [mesh], and that of the runs that gave theirs.
+        claim: the attempt that a launcher claimed for this solver; by default $QUORRA_CLAIM.
+        patience: how many seconds to wait for a study that does not answer; by default an hour.
+        memory: how many bytes a rank may keep for resending; by default runs.client_memory.
     """
     options = _native.Options(
         struct_size=ctypes.sizeof(_native.Options),
