@@ -17,7 +17,7 @@ from harness.attempts import Attempts
 from harness.hosts import Hosts
 from harness.meter import Meter, Repeater
 from harness.workload import Figures, Workload, note
-from support.cluster import PATIENCE_S, QUORRA, Cluster, merged, wait_until
+from support.cluster import TIMEOUT_S, QUORRA, Cluster, merged, wait_until
 from support.viewer import Viewer
 
 _LONGEST_WAIT_S = 1200
@@ -164,7 +164,7 @@ class Study:
 
     def _start_servers(self) -> None:
         url = self.cluster.up().wait_until_healthy()["url"]
-        self.api = Viewer(self.cluster, url, patience=PATIENCE_S)
+        self.api = Viewer(self.cluster, url, patience=TIMEOUT_S)
 
     def _records(self) -> Iterable[Path]:
         return self.home.glob("attempts-*.jsonl")

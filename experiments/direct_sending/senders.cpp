@@ -54,13 +54,13 @@ class Direct {
  public:
   Direct(const Trial& trial, uint32_t run, const synthetic::Rank&, std::span<const uint64_t> ids,
          Outlets& outlets)
-      : moves_(ids.size()) {
+      : copy_plan_(ids.size()) {
     std::vector<std::pair<uint32_t, uint32_t>> order;  // cell, index
     for (uint32_t index = 0; index < ids.size(); ++index) order.emplace_back(ids[index], index);
     std::ranges::sort(order);
     const auto span = static_cast<uint32_t>(trial.scattered ? 1 : order.size());
-    for (uint32_t to = 0; to < order.size(); to += span) moves_.add(order[to].second, to, span);
-    moves_.seal();
+    for (uint32_t to = 0; to < order.size(); to += span) copy_plan_.add(order[to].second, to, span);
+    copy_plan_.finish();
     auto next = order.begin();
     for (uint32_t server = 0; server < trial.servers; ++server) {
       std::vector<uint32_t> offsets;
@@ -76,12 +76,12 @@ class Direct {
 
   Buffer pack(std::span<const double> values) {
     const Buffer packed = Buffer::allocate(values.size() * sizeof(float));
-    QUORRA_CHECK(moves_.apply(values.data(), client::values_in<float>(packed)));
+    QUORRA_CHECK(copy_plan_.apply(values.data(), client::values_in<float>(packed)));
     return packed;
   }
 
  private:
-  client::Moves moves_;
+  client::CopyPlan copy_plan_;
 };
 
 // The shuffle that ships.
@@ -113,7 +113,7 @@ class Shuffled {
   }
 
  private:
-  client::Group group_;
+  client::SolverGroup group_;
   client::Blocks blocks_;
   client::Shuffle shuffle_;
   size_t cells_;

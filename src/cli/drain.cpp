@@ -67,24 +67,24 @@ void set_state(cluster::Roster& roster, cluster::NodeSpec spec, cluster::NodeSpe
   roster.set(spec);
 }
 
-struct Hold {
+struct Remaining {
   uint32_t shards = 0;
   bool votes = false;
 };
 
 // Returns what the ranks still have, between them.
-Hold ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>& ranks) {
-  Hold hold;
+Remaining ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>& ranks) {
+  Remaining remaining;
   for (const cluster::NodeSpec& rank : ranks) {
     try {
       const nlohmann::json answer = api.post("/v1/drain", {{"rank", rank.name}});
-      hold.shards += answer.at("shards").get<uint32_t>();
-      hold.votes |= answer.at("votes").get<bool>();
+      remaining.shards += answer.at("shards").get<uint32_t>();
+      remaining.votes |= answer.at("votes").get<bool>();
     } catch (const api::ApiError& error) {
       if (error.status != 404) throw;  // otherwise it never joined, and so holds nothing
     }
   }
-  return hold;
+  return remaining;
 }
 
 void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster,
@@ -92,12 +92,12 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
   std::erase_if(ranks,
                 [](const cluster::NodeSpec& spec) { return spec.role != cluster::Role::kRank; });
   api::ApiClient api(api::api_access(directory), kTimeout);
-  Hold hold = ask_to_leave(api, ranks);
+  Remaining remaining = ask_to_leave(api, ranks);
   for (const cluster::NodeSpec& rank : ranks)
     set_state(roster, rank, cluster::NodeSpec::State::kLeaving);
-  if (hold.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", hold.shards);
+  if (remaining.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", remaining.shards);
   std::fflush(stdout);
-  for (; hold.votes; hold = ask_to_leave(api, ranks)) std::this_thread::sleep_for(kPoll);
+  for (; remaining.votes; remaining = ask_to_leave(api, ranks)) std::this_thread::sleep_for(kPoll);
   // A takeover asks for their votes until a later entry records that they were given up.
   ask_to_leave(api, ranks);
 }

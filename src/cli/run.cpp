@@ -28,7 +28,7 @@ std::string hold_up(const json& status, StartedStudy& started) {
   if (status["waiting_for"] != "") return "Waiting for " + shown(status["waiting_for"]);
   if (status["settings"]["paused"] == true) return "The study is paused, until `quorra resume`.";
   const std::string problem = started.roster().node_status(cluster::kLauncherName).problem;
-  return problem.empty() ? launcher::read_notice(started.directory().path())
+  return problem.empty() ? launcher::read_wait_reason(started.directory().path())
                          : "The launcher failed: " + problem;
 }
 
@@ -100,7 +100,7 @@ int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        cluster::ServerMode::Kind::kRun);
   std::optional<launcher::Ending> ending;
-  if (started.wait_until_ready(std::chrono::seconds(options.patience_s))) {
+  if (started.wait_until_ready(std::chrono::seconds(options.timeout_s))) {
     warn_if_jobs_cannot_reach(started);
     api::ApiClient api(api::api_access(started.directory()));
     if (retry_failed) launcher::retry_failed_runs(api);

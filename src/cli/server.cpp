@@ -76,7 +76,7 @@ cluster::HostConfig join(const study::StudyDirectory& directory, cluster::Roster
   prepare_data_dir(directory, host_config);
   if (!options.group.empty()) study::open_to_group(directory.path(), options.group);
 
-  cluster::settle(roster, host_config);
+  cluster::configure_host(roster, host_config);
   for (const std::string& name : options.to_replace) {
     cluster::replace_rank(roster, name, host_config);
     fmt::print("Replaced {}\n", name);

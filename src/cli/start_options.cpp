@@ -53,7 +53,7 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   app.add_option_function<uint32_t>(
       "--ranks", [&host_options](uint32_t ranks) { host_options.ranks = ranks; },
       "Start only this many ranks, and wait for `quorra server` to bring the rest");
-  app.add_option("--timeout", options->patience_s,
+  app.add_option("--timeout", options->timeout_s,
                  "Give up if the servers come no nearer to serving for this many seconds")
       ->capture_default_str();
   return options;

@@ -14,7 +14,7 @@ struct StartOptions {
   std::string study_file;
   std::shared_ptr<const std::string> directory;
   HostOptions host_options;
-  unsigned patience_s = 60;
+  unsigned timeout_s = 60;
 };
 std::shared_ptr<StartOptions> add_start_options(CLI::App& app);
 

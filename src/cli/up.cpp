@@ -15,7 +15,7 @@ int up(const StartOptions& options, bool no_wait) {
     started.supervisors().wait_until_listening();
     fmt::print("{} is starting in {}.\n", started.study().name, path);
   } else {
-    if (!started.wait_until_ready(std::chrono::seconds(options.patience_s))) {
+    if (!started.wait_until_ready(std::chrono::seconds(options.timeout_s))) {
       return Command::kInterrupted;
     }
     fmt::print(

@@ -29,10 +29,10 @@ struct AsyncTransport::Links {
   study::FileContacts contacts;
   std::optional<OsNetwork> network;
   std::optional<AttemptLink> attempt;
-  std::optional<Ticker> lookout;
+  std::optional<Ticker> trouble_ticker;
   std::optional<wire::Routes> later_routes;  // than the admission's
   std::optional<Sender> sender;
-  std::optional<LeaderRequest<wire::Outcome>> surrender;
+  std::optional<LeaderRequest<wire::Outcome>> abandon_request;
   uint32_t slabs = 0;
   Outbox outbox{loop, std::bind_front(&Links::take, this)};
 };
@@ -46,7 +46,7 @@ AsyncTransport::AsyncTransport(const study::StudyDirectory& directory)
 AsyncTransport::~AsyncTransport() {
   post([this] {
     links_.reset();
-    publish([this](News&) { closed_ = true; });
+    update_news([this](News&) { closed_ = true; });
   });
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return closed_; });
@@ -55,7 +55,7 @@ AsyncTransport::~AsyncTransport() {
 void AsyncTransport::attach(const wire::Attach& attempt) {
   AttemptLink::Handlers handlers;
   handlers.on_admitted = [this](const wire::Admitted& admitted) {
-    publish([&](News& news) { news.admitted = admitted; });
+    update_news([&](News& news) { news.admitted = admitted; });
   };
   handlers.on_routes = [this](const wire::Routes& routes) {
     links_->later_routes = routes;
@@ -66,7 +66,7 @@ void AsyncTransport::attach(const wire::Attach& attempt) {
     if (links_->attempt) return;
     links_->attempt.emplace(links_->loop, links_->network.value(), links_->contacts, attempt,
                             handlers);
-    links_->lookout.emplace(links_->loop, 500ms, [this] {
+    links_->trouble_ticker.emplace(links_->loop, 500ms, [this] {
       const std::string trouble = links_->attempt->trouble();
       const bool study_gone = !trouble.empty() && links_->directory.is_replaced();
       const std::lock_guard lock(mutex_);
@@ -82,7 +82,7 @@ void AsyncTransport::seal(std::vector<uint32_t> rounded_fields) {
 
 void AsyncTransport::start_sending(const wire::Routes& routes, Sender::Options options) {
   options.on_dropped = [this](size_t bytes) {
-    publish([&](News& news) { news.dropped_bytes += bytes; });
+    update_news([&](News& news) { news.dropped_bytes += bytes; });
   };
   post([this, routes, options] {
     if (!options.keep_bytes) links_->network.value().lend_payload();
@@ -99,8 +99,9 @@ void AsyncTransport::abandon(const wire::Abandon& abandon) {
   post([this, abandon] {
     links_->sender.reset();
     if (links_->attempt) return links_->attempt->abandon(abandon.reason, abandon.counts);
-    links_->surrender.emplace(links_->loop, links_->network.value(), links_->contacts, abandon,
-                              [this](const wire::Outcome& outcome) { conclude(outcome); });
+    links_->abandon_request.emplace(links_->loop, links_->network.value(), links_->contacts,
+                                    abandon,
+                                    [this](const wire::Outcome& outcome) { conclude(outcome); });
   });
 }
 
@@ -115,16 +116,16 @@ bool AsyncTransport::wait(Duration timeout, const std::function<bool(const News&
                 "open files"};
 }
 
-void AsyncTransport::publish(const std::function<void(News&)>& change) {
+void AsyncTransport::update_news(const std::function<void(News&)>& change) {
   const std::lock_guard lock(mutex_);
   change(news_);
   changed_.notify_all();
 }
 
 void AsyncTransport::conclude(const wire::Outcome& outcome) {
-  publish([&](News& news) { news.outcome = outcome; });
+  update_news([&](News& news) { news.outcome = outcome; });
   links_->sender.reset();
-  links_->surrender.reset();
+  links_->abandon_request.reset();
 }
 
 }  // namespace quorra::client

@@ -45,7 +45,7 @@ class AsyncTransport {
   struct Links;
 
   void post(Task task) { io_thread_->loop().after({}, std::move(task)); }
-  void publish(const std::function<void(News&)>& change);
+  void update_news(const std::function<void(News&)>& change);
   void conclude(const wire::Outcome& outcome);
 
   const std::shared_ptr<IoThread> io_thread_;

@@ -52,7 +52,7 @@ study::MeshFingerprint join(std::vector<Part> parts, uint64_t cells) {
 
 }  // namespace
 
-std::optional<study::MeshFingerprint> fingerprint_centres(Group& group,
+std::optional<study::MeshFingerprint> fingerprint_centres(SolverGroup& group,
                                                           const quorra_options& options,
                                                           std::span<const int64_t> cell_ids,
                                                           uint64_t cells) {

@@ -1,7 +1,7 @@
 // What a run does with its cells' centres, if the solver gives them.
 #pragma once
 
-#include "client/group.h"
+#include "client/solver_group.h"
 #include "study/directory/directory.h"
 #include "study/fingerprint.h"
 
@@ -9,7 +9,7 @@ namespace quorra::client {
 
 // Collective. Returns the fingerprint of the run's mesh on the first rank, if there are centres.
 // `cell_ids` must be known to cover the study's `cells` once. Throws SharedFailure.
-std::optional<study::MeshFingerprint> fingerprint_centres(Group& group,
+std::optional<study::MeshFingerprint> fingerprint_centres(SolverGroup& group,
                                                           const quorra_options& options,
                                                           std::span<const int64_t> cell_ids,
                                                           uint64_t cells);

@@ -45,7 +45,7 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
     group_.check();
     agree_on_config();
     blocks_.emplace(layout(), group_.size());
-    schedule_.emplace(layout());
+    step_order_.emplace(layout());
     value_count_ = count;
     group_.agree(failure_of([&] {
       if (sends()) transport_.emplace(study::StudyDirectory(config_.dir));
@@ -108,7 +108,7 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
     const auto is_float = [&] { return layout().value_bytes_of(slab) == sizeof(float); };
     const Result failure = failure_of([&] {
       if (transport_) check_not_refused(*transport_);
-      slab = schedule_->check_next(field ? field : "", step);
+      slab = step_order_->check_next(field ? field : "", step);
       check_length(slab, values, count);
       block = store_->take(layout().value_bytes_of(slab));
       is_float() ? pack<float>(slab, values, block) : pack<double>(slab, values, block);
@@ -117,9 +117,9 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
     if (!agree_on_call(failure, slab, !rounds)) rounded_fields_.push_back(layout().field_of(slab));
     is_float() ? shuffle_->complete(values_in<float>(block))
                : shuffle_->complete(values_in<double>(block));
-    schedule_->note_sent(slab);
+    step_order_->note_sent(slab);
     // An unbuffered attempt has room for more only when this has been sent.
-    const bool urgent = config_.attempt.unbuffered || schedule_->complete();
+    const bool urgent = config_.attempt.unbuffered || step_order_->complete();
     if (sends()) transport_->add({slab, std::move(block)}, urgent);
   });
 }
@@ -157,7 +157,7 @@ void RunWriter::check_length(SlabIndex slab, const void* values, size_t count) c
   throw UserError(
       fmt::format("{} has the wrong length on rank {}: {} values for {} cell ids. Send one value "
                   "for each id given to attach, ghost cells included",
-                  schedule_->describe(slab), group_.rank(), values ? count : 0, value_count_));
+                  step_order_->describe(slab), group_.rank(), values ? count : 0, value_count_));
 }
 
 template <class To, class From>
@@ -165,7 +165,7 @@ void RunWriter::pack(SlabIndex slab, const From* values, const Buffer& block) {
   const std::optional<Shuffle::BadValue> bad = shuffle_->pack(values, values_in<To>(block));
   if (!bad) return;
   const DefaultArithmetic arithmetic;
-  const std::string where = fmt::format("{}, at cell {} on rank {},", schedule_->describe(slab),
+  const std::string where = fmt::format("{}, at cell {} on rank {},", step_order_->describe(slab),
                                         bad->cell, group_.rank());
   if (std::isfinite(bad->value)) {
     throw UserError(
@@ -179,11 +179,11 @@ void RunWriter::pack(SlabIndex slab, const From* values, const Buffer& block) {
 }
 
 bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
-  const Group::Agreement agreement = group_.agree(failure, call, claim);
+  const SolverGroup::Agreement agreement = group_.agree(failure, call, claim);
   if (agreement.lowest_call == agreement.highest_call) return agreement.ready;
   const auto describe = [this](int64_t one) {
     return one == kFinishCall ? "called finish"
-                              : "sent " + schedule_->describe(static_cast<SlabIndex>(one));
+                              : "sent " + step_order_->describe(static_cast<SlabIndex>(one));
   };
   throw SharedFailure{
       {QUORRA_BAD_INPUT,
@@ -196,7 +196,7 @@ RunWriter::Result RunWriter::finish() {
   if (epoch_ != 0) return std::nullopt;
   return guarded([&] {
     wait_for_room();  // to keep in step with any rank that has strayed into send()
-    agree_on_call(failure_of([this] { schedule_->check_complete(); }), kFinishCall);
+    agree_on_call(failure_of([this] { step_order_->check_complete(); }), kFinishCall);
     Epoch epoch = 0;
     const Result failure = failure_of([&] {
       if (!first()) return;

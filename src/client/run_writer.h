@@ -2,9 +2,9 @@
 
 #include <unistd.h>
 
-#include "client/schedule.h"
 #include "client/shuffle.h"
 #include "client/slab_store.h"
+#include "client/step_order.h"
 #include "client/waiter.h"
 
 namespace quorra::client {
@@ -54,7 +54,7 @@ class RunWriter {
 
   const pid_t process_ = getpid();
   const quorra_options options_;  // its strings and centres last only as long as attach()
-  Group group_;
+  SolverGroup group_;
   int64_t run_ = -1;
   AttachConfig config_;
   uint32_t attempt_ = 0;
@@ -63,7 +63,7 @@ class RunWriter {
   std::vector<uint32_t> rounded_fields_;  // as in wire::Progress
   Result ended_;
   std::optional<Blocks> blocks_;
-  std::optional<Schedule> schedule_;
+  std::optional<StepOrder> step_order_;
   std::optional<Shuffle> shuffle_;
   std::optional<SlabStore> store_;
   std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one

@@ -24,7 +24,7 @@ Extents in_bytes(Extents extents, size_t item_bytes, int self) {
 
 }  // namespace
 
-Shuffle::Shuffle(Group& group, const study::Layout& layout, const Blocks& blocks,
+Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, const Blocks& blocks,
                  std::span<const int64_t> cell_ids)
     : group_(group),
       layout_(layout),
@@ -68,7 +68,7 @@ std::vector<Piece> Shuffle::plan_outgoing(Extents& piece_extents) {
   std::vector<Piece> pieces(line_up(piece_extents));
   const size_t leaving = line_up(out_extents_);
   out_ = Buffer::allocate(leaving * layout_.widest_value_bytes());
-  outgoing_ = Moves(leaving);
+  outgoing_ = CopyPlan(leaving);
 
   Extents next_piece = piece_extents;
   Extents next_value = out_extents_;
@@ -78,7 +78,7 @@ std::vector<Piece> Shuffle::plan_outgoing(Extents& piece_extents) {
     outgoing_.add(index, static_cast<uint32_t>(next_value[sender].offset), piece.count);
     next_value[sender].offset += piece.count;
   }
-  outgoing_.seal();
+  outgoing_.finish();
   return pieces;
 }
 
@@ -110,24 +110,24 @@ void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_ra
   }
   if (!in_place_) {
     in_ = Buffer::allocate(line_up(in_extents_) * layout_.widest_value_bytes());
-    incoming_ = Moves(cells);
+    incoming_ = CopyPlan(cells);
     uint32_t from = 0;
     for (const std::span<const Piece> pieces : pieces_by_rank) {
       for (const Piece& piece : pieces) {
         incoming_.add(std::exchange(from, from + piece.count), piece.offset, piece.count);
       }
     }
-    incoming_.seal();
+    incoming_.finish();
   }
 
-  own_ = Moves(in_place_ ? cells : in_extents_[self].size);
-  uint32_t staged = 0;
+  own_ = CopyPlan(in_place_ ? cells : in_extents_[self].size);
+  uint32_t filled = 0;
   for (const auto& [index, sender, piece] : stretches_) {
     if (sender != self) continue;
-    own_.add(index, in_place_ ? piece.offset : staged, piece.count);
-    staged += piece.count;
+    own_.add(index, in_place_ ? piece.offset : filled, piece.count);
+    filled += piece.count;
   }
-  own_.seal();
+  own_.finish();
 }
 
 void Shuffle::exchange(size_t value_bytes, void* in) {

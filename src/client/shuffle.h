@@ -1,8 +1,8 @@
 #pragma once
 
-#include "client/group.h"
-#include "client/moves.h"
+#include "client/copy_plan.h"
 #include "client/partition.h"
+#include "client/solver_group.h"
 
 namespace quorra::client {
 
@@ -25,7 +25,7 @@ class Shuffle {
 
   // Collective. Throws SharedFailure unless each cell has exactly one owner.
   // `group`, `layout` and `blocks` must outlive this object.
-  Shuffle(Group& group, const study::Layout& layout, const Blocks& blocks,
+  Shuffle(SolverGroup& group, const study::Layout& layout, const Blocks& blocks,
           std::span<const int64_t> cell_ids);
 
   // Begins a slab: takes this rank's values, and may fill some of its `block`.
@@ -84,14 +84,14 @@ class Shuffle {
   void plan_incoming(std::span<const std::span<const Piece>> pieces_by_rank);
   void exchange(size_t value_bytes, void* in);
 
-  Group& group_;
+  SolverGroup& group_;
   const study::Layout& layout_;
   const Blocks& blocks_;
   const size_t value_count_;
   std::vector<Stretch> stretches_;
-  Moves own_;                         // from the solver's values to the block, or to in_
-  Moves outgoing_;                    // from the solver's values to out_
-  Moves incoming_;                    // from in_ to the block
+  CopyPlan own_;                      // from the solver's values to the block, or to in_
+  CopyPlan outgoing_;                 // from the solver's values to out_
+  CopyPlan incoming_;                 // from in_ to the block
   Extents out_extents_, in_extents_;  // in values, not bytes
   Buffer out_, in_;
   Buffer converted_;  // this rank's values, if most are scattered

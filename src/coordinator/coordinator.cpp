@@ -87,11 +87,11 @@ class CoordinatorNode : public Coordinator {
   void raise_high_water_mark() {
     published_ =
         std::max({published_, election_.published(), leader_ ? leader_->published_index() : 0});
-    if (published_ == witnessed_ || std::exchange(witnessing_, true)) return;
-    witnessed_ = published_;
+    if (published_ == raised_to_ || std::exchange(raising_, true)) return;
+    raised_to_ = published_;
     loop_.offload(
         Lane::kBackground, [this, index = published_] { high_water_mark_.raise(index); },
-        [this] { witnessing_ = false; });
+        [this] { raising_ = false; });
   }
 
   Loop& loop_;
@@ -104,8 +104,8 @@ class CoordinatorNode : public Coordinator {
   std::optional<Leader> leader_;
   std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards()};
   uint64_t published_ = 0;
-  uint64_t witnessed_ = 0;
-  bool witnessing_ = false;
+  uint64_t raised_to_ = 0;
+  bool raising_ = false;
   Deferred follow_election_{loop_, [this] { follow_election(); }};
   Ticker high_water_mark_ticker_{loop_, 250ms, [this] { raise_high_water_mark(); }};
   Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};

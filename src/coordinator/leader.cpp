@@ -92,12 +92,12 @@ void Leader::submit(std::vector<protocol::Operation> operations, Coordinator::Re
 void Leader::tick() {
   const Duration elapsed = context_.now() - std::exchange(last_tick_, context_.now());
   const bool was_paused = elapsed > kPausedIfLater;
-  if (was_paused) sessions_.forgive_silence();
+  if (was_paused) sessions_.reset_silence();
   step();
   if (resigned_) return;
   if (was_paused || !context_.serving() || !placement_.fully_replicated() ||
       !election_.in_touch()) {
-    attempts_.discount(elapsed);
+    attempts_.exclude_outage(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
   if (++ticks_ % kTicksPerHeartbeat == 0) send_heartbeats();
@@ -108,19 +108,19 @@ void Leader::step() {
   if (!election_.lease_is_fresh()) resign("its lease has not been renewed in time");
   if (resigned_) return;
   // Messages that arrived during a pause are read before anyone is judged silent.
-  if (context_.now() - last_tick_ > kPausedIfLater) sessions_.forgive_silence();
+  if (context_.now() - last_tick_ > kPausedIfLater) sessions_.reset_silence();
   sessions_.refresh();
   takeover_.step();
   if (takeover_.needs_founder() && election_.coordinators().size() > 1) {
     resign("every rank is empty, and the study was not created on this host", kAbstention);
   }
-  if (takeover_.complete()) govern();
+  if (takeover_.complete()) step_after_takeover();
   if (resigned_) return;
   const bool proving = readers_.step(++sequence_);
   if (takeover_.complete() && founded()) direct_ranks(voters_.wants_reports() || proving);
 }
 
-void Leader::govern() {
+void Leader::step_after_takeover() {
   for (const auto& [name, rank] : sessions_.views()) {
     if (rank.report.promised > context_.term) return resign(name + " follows a later leader");
   }
@@ -129,7 +129,7 @@ void Leader::govern() {
     sessions_.send_entries();
     sequencer_.publish_if_persisted();
     if (context_.serving()) attempts_.step();
-    epochs_.settle();
+    epochs_.commit_or_give_up();
     placement_.step(epochs_.proposal().has_value());
     arbiters_.step();
     record_silent_ranks();

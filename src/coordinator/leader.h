@@ -36,7 +36,7 @@ class Leader {
   void tick();
   void request_step();
   void step();
-  void govern();
+  void step_after_takeover();
   void register_newcomers();
   void record_silent_ranks();
   void direct_ranks(bool always);

@@ -19,7 +19,7 @@ const wire::Holding* RankView::holding(ShardId shard) const {
   return found != report.holdings.end() && found->shard == shard ? &*found : nullptr;
 }
 
-RankView* RankSessions::behind(protocol::ChannelId channel_id) {
+RankView* RankSessions::rank_on(protocol::ChannelId channel_id) {
   const auto found = names_.find(channel_id);
   return found == names_.end() ? nullptr : &views_.at(found->second);
 }
@@ -29,7 +29,7 @@ size_t RankSessions::count_up() const {
 }
 
 void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& hello) {
-  if (behind(channel_id)) return;
+  if (rank_on(channel_id)) return;
   const auto [found, is_new] = views_.try_emplace(hello.rank.card.name);
   RankView& rank = found->second;
   const bool same_process = rank.hello.incarnation == hello.rank.incarnation;
@@ -53,7 +53,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& he
 }
 
 void RankSessions::receive(protocol::ChannelId channel_id, wire::Report& report) {
-  RankView* rank = behind(channel_id);
+  RankView* rank = rank_on(channel_id);
   if (!rank) throw CorruptData("a report without a greeting");
   rank->last_heard = context_.now();
   rank->report = std::move(report);
@@ -61,7 +61,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, wire::Report& report)
 }
 
 void RankSessions::forget(protocol::ChannelId channel_id) {
-  if (RankView* rank = behind(channel_id)) disconnect(*rank, kRestartGrace);
+  if (RankView* rank = rank_on(channel_id)) disconnect(*rank, kRestartGrace);
 }
 
 void RankSessions::disconnect(RankView& rank, Duration grace) {
@@ -71,7 +71,7 @@ void RankSessions::disconnect(RankView& rank, Duration grace) {
   rank.give_up_at = context_.now() + grace;
 }
 
-void RankSessions::forgive_silence() {
+void RankSessions::reset_silence() {
   for (auto& [name, rank] : views_) rank.last_heard = context_.now();
 }
 

@@ -52,7 +52,7 @@ class RankSessions {
   // Brings each rank's state up to date, and adds views for members that have not been heard.
   void refresh();
   // Silence does not count while this process was not running.
-  void forgive_silence();
+  void reset_silence();
 
   // What the ledger should now be told of silent ranks, for the next leader's sake.
   std::vector<protocol::SilenceTimer> timers_to_record() const;
@@ -66,7 +66,7 @@ class RankSessions {
   const std::map<RankName, RankView>& views() const { return views_; }
   // Members of the appended ledger have a view after refresh().
   const RankView& at(const RankName& name) const { return views_.at(name); }
-  RankView* behind(protocol::ChannelId channel_id);
+  RankView* rank_on(protocol::ChannelId channel_id);
   size_t count_up() const;
 
   // Its last report came after its promise to this leader.

@@ -96,21 +96,21 @@ class MarkerEditor {
         insert_and_drop(top, max, now_.runs - 1);
       }
     } else if (x == min) {
-      insert_and_drop(1, x, codec_.child(markers_[0], lowest, 2, Stage::kWitnessed));
+      insert_and_drop(1, x, codec_.child(markers_[0], lowest, 2, Stage::kObserved));
     } else {
       insert_and_drop(top, x - 1,
-                      codec_.child(highest, markers_[top], now_.runs - 2, Stage::kWitnessed));
+                      codec_.child(highest, markers_[top], now_.runs - 2, Stage::kObserved));
     }
   }
 
   // The watching marker `i` moves onto `x`. If x ties with the marker above, that is an atom, and
   // the place that matters is just below it.
-  void witness(int i, Key x) {
+  void move_onto(int i, Key x) {
     const Marker<Real> a = markers_[i], b = markers_[i + 1];
     const bool tie = x == b.key;
     const Real rank =
         a.rank + (b.rank - a.rank) * (tie ? Real(tuning::kTieShare) : way_through(a.key, x, b.key));
-    set(i, x - tie, codec_.child(a, b, rank, Stage::kWitnessed));
+    set(i, x - tie, codec_.child(a, b, rank, Stage::kObserved));
   }
 
   // Corrects the ranks of young markers, and makes all ranks ascend.
@@ -119,7 +119,7 @@ class MarkerEditor {
       const Stage stage = codec_.stage(words_[i]);
       if (stage == Stage::kWatching) settle(i);
       if (stage == Stage::kStepped) learn(i, tuning::kSteppedTolerance);
-      if (stage == Stage::kWitnessed) learn(i, tuning::kWitnessedTolerance);
+      if (stage == Stage::kObserved) learn(i, tuning::kObservedTolerance);
     }
     for (int i = 1; i < size_ - 1; ++i) {
       markers_[i].rank = std::max(markers_[i].rank, markers_[i - 1].rank);
@@ -134,10 +134,10 @@ class MarkerEditor {
     const Window<Real> window = list().window(gap);
     const Split split = plan_split(window);
     insert(gap, split.key, codec_.child(window.a, window.b, split.rank, Stage::kStepped));
-    const int victim = least_useful(split.by_witness ? gap : kNobody);
+    const int victim = least_useful(split.by_observing ? gap : kNobody);
     const uint32_t watching = words_[gap - 1] | WordCodec<Real>::kStageBits;
     drop(victim, gap);
-    if (victim != gap && split.by_witness) set(gap - (victim < gap), window.a.key, watching);
+    if (victim != gap && split.by_observing) set(gap - (victim < gap), window.a.key, watching);
   }
 
   Reading<Real> read(const StatisticPlan<Real>& plan) {
@@ -154,7 +154,7 @@ class MarkerEditor {
   struct Split {
     Key key;
     Real rank;
-    bool by_witness;
+    bool by_observing;
   };
 
   MarkerList<Real> list() const { return MarkerList<Real>(std::span(markers_).first(size_)); }
@@ -286,7 +286,7 @@ class MarkerEditor {
     const Real slack = ((a.high - a.low) + (b.high - b.low)) / (b.rank - a.rank);
     const bool beside_atom = window.before.key + 1 == a.key || b.key + 1 == window.after.key;
     const bool doubtful =
-        now_.runs < tuning::kWitnessOnlyBelowRuns || beside_atom ||
+        now_.runs < tuning::kObserveOnlyBelowRuns || beside_atom ||
         curve.sparseness() > Real(tuning::kSparseGap) ||
         Real(tuning::kSlackDoubt) * slack - curve.sparseness() > Real(tuning::kDenseGap);
     return {std::min<Key>(curve.key_at(rank), b.key - 1), rank, doubtful && !spans(a, b, 2)};

@@ -13,9 +13,9 @@ namespace quorra::estimator {
 // A young marker still has the neighbours that it was born between.
 enum class Stage : uint32_t {
   kSettled,
-  kStepped,    // young, and placed by the step
-  kWitnessed,  // young, and placed on an observed value
-  kWatching,   // a copy of the marker below, waiting for a value in the gap above
+  kStepped,   // young, and placed by the step
+  kObserved,  // young, and placed on an observed value
+  kWatching,  // a copy of the marker below, waiting for a value in the gap above
 };
 
 // A marker's counts, in one word. From the lowest bit: `low`, the fewest values that can be at or

@@ -41,9 +41,9 @@ class BracketedSeries {
     if (runs <= rules_.warm_up()) return keep_sorted(seen.escapes ? seen.key : 0, runs);
     for (size_t i = seen.code; i < words_.size(); ++i) ++words_[i];
     if (seen.escapes) {
-      const bool witnessed = watched(seen.code) && seen.key >= state_[0] && seen.key <= state_[1];
+      const bool awaited = watched(seen.code) && seen.key >= state_[0] && seen.key <= state_[1];
       MarkerEditor<Real> editor(rules_, state_, runs);
-      witnessed ? editor.witness(seen.code, seen.key) : editor.extend(seen.key);
+      awaited ? editor.move_onto(seen.code, seen.key) : editor.extend(seen.key);
       editor.pack(state_);
     }
     if (runs == next_move_) {

@@ -35,12 +35,12 @@ constexpr double kTailOnset = 0.5;
 constexpr double kDenseGap = 2.5;
 constexpr double kSparseGap = 6.5;
 constexpr double kSlackDoubt = 0.8;
-constexpr int kWitnessOnlyBelowRuns = 90;
+constexpr int kObserveOnlyBelowRuns = 90;
 constexpr double kTieShare = 0.25;  // of a gap's mass, taken to lie below a tie at its top
 
 // How many standard errors a young marker's rank may be from what later values say.
 constexpr double kSteppedTolerance = 1.9;
-constexpr double kWitnessedTolerance = 0.15;
+constexpr double kObservedTolerance = 0.15;
 constexpr double kPriorCount = 1.4;
 
 // An old extreme becomes a marker once its gap holds this much more than the outermost percentile.

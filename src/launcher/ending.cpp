@@ -13,7 +13,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Ending::Outcome, {{Ending::Outcome::kBroken, "broke
 namespace {
 
 constexpr std::string_view kEndingFile = "launcher/ending.json";
-constexpr std::string_view kNoticeFile = "launcher/notice.txt";
+constexpr std::string_view kWaitReasonFile = "launcher/notice.txt";
 
 }  // namespace
 
@@ -36,15 +36,15 @@ std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
 
 void clear_ending(const std::filesystem::path& study_dir) {
   std::filesystem::remove(study_dir / kEndingFile);
-  std::filesystem::remove(study_dir / kNoticeFile);
+  std::filesystem::remove(study_dir / kWaitReasonFile);
 }
 
-void write_notice(const std::filesystem::path& study_dir, const std::string& notice) {
-  replace_file(study_dir / kNoticeFile, notice);
+void write_wait_reason(const std::filesystem::path& study_dir, const std::string& wait_reason) {
+  replace_file(study_dir / kWaitReasonFile, wait_reason);
 }
 
-std::string read_notice(const std::filesystem::path& study_dir) {
-  return read_file(study_dir / kNoticeFile).value_or("");
+std::string read_wait_reason(const std::filesystem::path& study_dir) {
+  return read_file(study_dir / kWaitReasonFile).value_or("");
 }
 
 }  // namespace quorra::launcher

@@ -23,7 +23,7 @@ std::optional<Ending> read_ending(const std::filesystem::path& study_dir);
 void clear_ending(const std::filesystem::path& study_dir);
 
 // Why runs are not starting, when the user would otherwise wonder; or empty.
-void write_notice(const std::filesystem::path& study_dir, const std::string& notice);
-std::string read_notice(const std::filesystem::path& study_dir);
+void write_wait_reason(const std::filesystem::path& study_dir, const std::string& wait_reason);
+std::string read_wait_reason(const std::filesystem::path& study_dir);
 
 }  // namespace quorra::launcher

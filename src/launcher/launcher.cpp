@@ -49,7 +49,7 @@ std::optional<Ending> Launcher::step(TimePoint now) {
     if (now_ >= next_follow_) follow_the_ledger();
     start_leftover_claims();
     fence_attempts_without_jobs(*jobs);
-    excuse_the_blameless(*jobs);
+    reset_blameless_failures(*jobs);
     end_jobs_without_attempts(*jobs);
     start_runs();
     return ending();
@@ -76,12 +76,12 @@ void Launcher::stop() {
   scheduler_.cancel_all();
 }
 
-std::string Launcher::notice() const {
+std::string Launcher::wait_reason() const {
   if (refusal_)
     return fmt::format("no run can start, and will be tried again: {}", refusal_->what());
-  if (trial_.suspects().empty()) return {};
+  if (streak_.failing_runs().empty()) return {};
   return fmt::format("{} runs in a row have failed; no others start until one run succeeds",
-                     trial_.suspects().size());
+                     streak_.failing_runs().size());
 }
 
 void Launcher::watch(const Jobs& jobs) {
@@ -110,7 +110,7 @@ void Launcher::follow_the_ledger() {
     }
   }
   last_answer_ = now_;
-  if (config_.runs.stop_early) trial_.review(book_);
+  if (config_.runs.stop_early) streak_.update(book_);
 }
 
 // Those whose answer was lost, or whose launcher was killed before it could start them.
@@ -130,7 +130,7 @@ void Launcher::fence_attempts_without_jobs(const Jobs& jobs) {
   std::vector<protocol::Fence> fences;
   for (const auto& [run, attempt] : book_.open()) {
     if (attempt.owner != kOwner) continue;
-    if (std::optional<protocol::Fence> fence = verdict_on(attempt, jobs))
+    if (std::optional<protocol::Fence> fence = fence_for(attempt, jobs))
       fences.push_back(std::move(*fence));
   }
   if (fences.empty()) return;
@@ -138,8 +138,8 @@ void Launcher::fence_attempts_without_jobs(const Jobs& jobs) {
   follow_the_ledger();
 }
 
-std::optional<protocol::Fence> Launcher::verdict_on(const protocol::Attempt& attempt,
-                                                    const Jobs& jobs) const {
+std::optional<protocol::Fence> Launcher::fence_for(const protocol::Attempt& attempt,
+                                                   const Jobs& jobs) const {
   const JobId id = {attempt.run, attempt.number};
   const auto job = jobs.find(id);
   if (job == jobs.end()) {
@@ -173,15 +173,15 @@ bool Launcher::to_blame(JobId id, const JobStatus& status) const {
 }
 
 // The servers may have fenced an attempt before we learnt why its job had ended.
-void Launcher::excuse_the_blameless(const Jobs& jobs) {
-  std::vector<protocol::Fence> excuses;
+void Launcher::reset_blameless_failures(const Jobs& jobs) {
+  std::vector<protocol::Fence> resets;
   for (const auto& [id, status] : jobs) {
     if (status.state == State::kEnded && status.blameless && book_.just_failed(id)) {
-      excuses.push_back({id.run, id.attempt, "the solver " + status.how, false});
+      resets.push_back({id.run, id.attempt, "the solver " + status.how, false});
     }
   }
-  if (excuses.empty()) return;
-  servers_.fence(excuses);
+  if (resets.empty()) return;
+  servers_.fence(resets);
   book_.reread(servers_);
 }
 
@@ -225,11 +225,12 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
   const size_t wanted =
       std::min({places - std::min(places, taken), scheduler_.room(),
                 pacer_.allowance(now_, book_.commit_capacity()), refusal_ ? size_t{1} : places});
-  const std::vector<RunId>& suspects = trial_.suspects();
+  const std::vector<RunId>& failing_runs = streak_.failing_runs();
   std::vector<protocol::Claim> claims;
   for (const RunBook::Turn& turn : book_.waiting()) {
-    if (claims.size() == wanted || (!suspects.empty() && turn.untroubled)) break;
-    if (!suspects.empty() && std::ranges::find(suspects, turn.run) == suspects.end()) continue;
+    if (claims.size() == wanted || (!failing_runs.empty() && turn.untroubled)) break;
+    if (!failing_runs.empty() && std::ranges::find(failing_runs, turn.run) == failing_runs.end())
+      continue;
     const JobId last = {turn.run, book_[turn.run].attempts};
     if (watched_.contains(last)) continue;
     claims.push_back({turn.run, last.attempt + 1, std::string(kOwner)});
@@ -256,7 +257,7 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
       return follow_the_ledger();
     }
     watched_[id] = {.known = now_};
-    if (book_[id.run].failed_attempts == 0) trial_.started(id.run);
+    if (book_[id.run].failed_attempts == 0) streak_.started(id.run);
     refusal_.reset();
     backoff_ = {};
   }
@@ -272,8 +273,8 @@ std::optional<Ending> Launcher::ending() {
   }
   if (!book_.open().empty()) return std::nullopt;
   const bool finished = book_.waiting().empty();
-  const bool none_succeeded = book_.committed_runs() == 0 && !trial_.unproven().empty();
-  if (config_.runs.stop_early && (finished ? none_succeeded : trial_.convicted(book_))) {
+  const bool none_succeeded = book_.committed_runs() == 0 && !streak_.since_last_success().empty();
+  if (config_.runs.stop_early && (finished ? none_succeeded : streak_.is_exhausted(book_))) {
     return give_up_on_the_solver();
   }
   if (!finished) return std::nullopt;
@@ -285,7 +286,7 @@ std::optional<Ending> Launcher::ending() {
 
 // The fault is the solver's and not the runs', so they keep their attempts for when it is mended.
 Ending Launcher::give_up_on_the_solver() {
-  const std::vector<RunId>& runs = trial_.unproven();
+  const std::vector<RunId>& runs = streak_.since_last_success();
   const RunId example = runs.front();
   const std::string& reason = book_[example].last_reason;
   const std::string message = fmt::format(

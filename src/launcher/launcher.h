@@ -9,11 +9,11 @@
 #include <string>
 
 #include "launcher/ending.h"
+#include "launcher/failure_streak.h"
 #include "launcher/pacer.h"
 #include "launcher/run_book.h"
 #include "launcher/scheduler.h"
 #include "launcher/servers.h"
-#include "launcher/trial.h"
 #include "launcher/workspace.h"
 #include "study/study.h"
 
@@ -37,7 +37,7 @@ class Launcher {
   // Gives up the open attempts, at no cost to their runs, and ends every job.
   void stop();
   // Why runs are not starting, if that is not plain; or empty.
-  std::string notice() const;
+  std::string wait_reason() const;
 
  private:
   // When we first saw each thing about a job.
@@ -54,11 +54,11 @@ class Launcher {
   void follow_the_ledger();
   void start_leftover_claims();
   void fence_attempts_without_jobs(const Jobs& jobs);
-  std::optional<protocol::Fence> verdict_on(const protocol::Attempt& attempt,
-                                            const Jobs& jobs) const;
+  std::optional<protocol::Fence> fence_for(const protocol::Attempt& attempt,
+                                           const Jobs& jobs) const;
   bool late_to_attach(const Watch& seen) const;
   bool to_blame(JobId id, const JobStatus& status) const;
-  void excuse_the_blameless(const Jobs& jobs);
+  void reset_blameless_failures(const Jobs& jobs);
   void end_jobs_without_attempts(const Jobs& jobs);
   void start_runs();
   std::vector<protocol::Claim> choose_runs();
@@ -71,7 +71,7 @@ class Launcher {
   Scheduler& scheduler_;
   Workspace& workspace_;
   RunBook book_;
-  Trial trial_;
+  FailureStreak streak_;
   Pacer pacer_;
   std::map<JobId, Watch> watched_;
   TimePoint now_;

@@ -71,7 +71,7 @@ StartRefused refusal_for(const std::system_error& error) {
 
 }  // namespace
 
-LocalScheduler::LocalScheduler(const std::string& timeline) : mark_prefix_(timeline + ":") {
+LocalScheduler::LocalScheduler(const std::string& timeline) : tag_prefix_(timeline + ":") {
   sweep();
 }
 
@@ -80,7 +80,7 @@ size_t LocalScheduler::room() const { return kMostStartsAtOnce; }
 void LocalScheduler::start(JobId id, const JobSpec& spec) {
   JobSpec whole = spec;
   whole.environment.merge(own_environment());
-  whole.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", mark_prefix_, id.run, id.attempt);
+  whole.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", tag_prefix_, id.run, id.attempt);
   // Each mpirun believes that it has the machine, and would bind its ranks to the same first cores.
   whole.environment.emplace("OMPI_MCA_hwloc_base_binding_policy", "none");
   try {
@@ -165,7 +165,7 @@ std::map<JobId, std::vector<pid_t>> LocalScheduler::find_members() {
     } else if (const Process process = {pid, entry->d_ino}; strangers_.contains(process)) {
       strangers.insert(process);
     } else if (const std::string environment = proc_file(pid, "environ");
-               const std::optional<JobId> id = mark_in(environment)) {
+               const std::optional<JobId> id = tag_in(environment)) {
       // Root can read, and signal, the processes of a stranger who has copied the mark.
       if (!is_this_users(pid)) continue;
       members[*id].push_back(pid);
@@ -177,8 +177,8 @@ std::map<JobId, std::vector<pid_t>> LocalScheduler::find_members() {
   return members;
 }
 
-std::optional<JobId> LocalScheduler::mark_in(std::string_view environment) const {
-  const std::string start = "QUORRA_JOB=" + mark_prefix_;
+std::optional<JobId> LocalScheduler::tag_in(std::string_view environment) const {
+  const std::string start = "QUORRA_JOB=" + tag_prefix_;
   const size_t found = environment.find(start);
   if (found == environment.npos) return std::nullopt;
   JobId id;

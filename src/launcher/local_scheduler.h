@@ -40,10 +40,10 @@ class LocalScheduler : public Scheduler {
 
   void sweep();
   std::map<JobId, std::vector<pid_t>> find_members();
-  std::optional<JobId> mark_in(std::string_view environment) const;
+  std::optional<JobId> tag_in(std::string_view environment) const;
   void conclude(JobId id, const Tree& tree);
 
-  std::string mark_prefix_;
+  std::string tag_prefix_;
   std::map<JobId, JobStatus> jobs_;
   std::map<JobId, Tree> trees_;  // of the jobs that have not ended
   std::set<Process> strangers_;  // known to have no mark

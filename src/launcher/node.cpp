@@ -18,7 +18,7 @@ namespace {
 constexpr auto kStepInterval = std::chrono::milliseconds(20);
 
 // Exists from a launcher's start until it has seen its last job end.
-std::filesystem::path jobs_marker(const study::StudyDirectory& directory) {
+std::filesystem::path jobs_flag_file(const study::StudyDirectory& directory) {
   return directory.path() / "launcher" / "may-have-jobs";
 }
 
@@ -31,10 +31,11 @@ std::unique_ptr<Scheduler> make_scheduler(const study::RunsSpec& runs,
 
 std::optional<Ending> step_until_done(Launcher& launcher, const study::StudyDirectory& directory,
                                       const std::atomic<bool>& stop) {
-  std::string notice = read_notice(directory.path());
+  std::string wait_reason = read_wait_reason(directory.path());
   while (!stop) {
     if (std::optional<Ending> ending = launcher.step(LauncherClock::now())) return ending;
-    if (launcher.notice() != notice) write_notice(directory.path(), notice = launcher.notice());
+    if (launcher.wait_reason() != wait_reason)
+      write_wait_reason(directory.path(), wait_reason = launcher.wait_reason());
     std::this_thread::sleep_for(kStepInterval);
   }
   return std::nullopt;
@@ -51,18 +52,18 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
                      directory.layout().estimator.planned_runs);
   Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout())},
                     *servers, *scheduler, work_dirs);
-  if (!stop) replace_file(jobs_marker(directory), "");
+  if (!stop) replace_file(jobs_flag_file(directory), "");
   const std::optional<Ending> ending = step_until_done(launcher, directory, stop);
   if (!ending) launcher.stop();
   if (directory.is_replaced()) return;
-  std::filesystem::remove(jobs_marker(directory));
+  std::filesystem::remove(jobs_flag_file(directory));
   if (!ending) return;
   spdlog::info("the study has ended. {}", ending->message);
   write_ending(directory.path(), *ending);
 }
 
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study) {
-  if (!std::filesystem::exists(jobs_marker(directory))) return;
+  if (!std::filesystem::exists(jobs_flag_file(directory))) return;
   static const std::atomic<bool> kStopAtOnce = true;
   run_launcher(directory, study, api::api_access(directory), kStopAtOnce);
 }

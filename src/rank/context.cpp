@@ -45,7 +45,7 @@ void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)>
     awaited&& jobs_running[lane] + jobs_running[Lane::kCompute] == 0 ? hurry() : changed();
   };
   for (size_t part = 0; part < parts; ++part) {
-    const auto attempt = [job, part] {
+    const auto run_part = [job, part] {
       try {
         job->work(part);
       } catch (const CorruptData&) {
@@ -54,7 +54,7 @@ void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)>
         job->disk_errors[part] = std::string("its disk failed: ") + error.what();
       }
     };
-    loop.offload(lane, attempt, finish);
+    loop.offload(lane, run_part, finish);
   }
 }
 

@@ -175,19 +175,19 @@ void Fetcher::ask_for_part(ShardId shard, const Fetch& fetch) {
 
 void Fetcher::receive(const RankName& from, wire::Message& message, Buffer payload) {
   peers_.at(from).failing_since.reset();
-  const auto errand_for = [&](ShardId shard) {
+  const auto fetch_for = [&](ShardId shard) {
     const auto found = fetches_.find(shard);
     return found != fetches_.end() && found->second.source == from ? &found->second : nullptr;
   };
   std::visit(protocol::Overloaded{
                  [&](const wire::Record& record) {
-                   if (Fetch* fetch = errand_for(record.shard)) receive(*fetch, record, payload);
+                   if (Fetch* fetch = fetch_for(record.shard)) receive(*fetch, record, payload);
                  },
                  [&](const wire::CheckpointPart& part) {
-                   if (Fetch* fetch = errand_for(part.shard)) receive(*fetch, part, payload);
+                   if (Fetch* fetch = fetch_for(part.shard)) receive(*fetch, part, payload);
                  },
                  [&](const wire::NotHeld& not_held) {
-                   Fetch* fetch = errand_for(not_held.shard);
+                   Fetch* fetch = fetch_for(not_held.shard);
                    if (!fetch) return;
                    if (not_held.checkpoint <= fetch->source_checkpoint) back_off(*fetch);
                    fetch->source_checkpoint = not_held.checkpoint;

@@ -41,7 +41,7 @@ Staging::Demand Intake::demand(bool folded) const {
   Staging::Demand demand{.unbuffered = unbuffered_};
   // Unbuffered attempts that have a slot keep it: they cannot be sent again.
   std::ranges::stable_partition(demand.unbuffered,
-                                [&](Token token) { return staging_.tenancy(token); });
+                                [&](Token token) { return staging_.slot_id(token); });
   if (const protocol::Commit* proposal = context_.proposal()) {
     (folded ? demand.folded : demand.proposed) = proposal->tokens;
   }
@@ -117,9 +117,9 @@ void Intake::reconcile(bool folded, size_t most_senders) {
 }
 
 void Intake::update_grant(protocol::ChannelId channel_id, Sender& sender) {
-  const uint64_t tenancy = staging_.tenancy(sender.opening.token);
+  const uint64_t slot_id = staging_.slot_id(sender.opening.token);
   const uint64_t version = context_.appended().placement_version();
-  const bool same_slot = std::exchange(sender.tenancy, tenancy) == tenancy;
+  const bool same_slot = std::exchange(sender.slot_id, slot_id) == slot_id;
   if (std::exchange(sender.placement_version, version) == version && same_slot) return;
   const wire::Grant grant{staging_.wanted(sender.opening.token, sender.opening.shards)};
   std::vector<ShardId> shards;

@@ -29,7 +29,7 @@ class Intake {
   struct Sender {
     wire::OpenStream opening;
     // What its last Grant was based on.
-    uint64_t tenancy = 0;
+    uint64_t slot_id = 0;
     uint64_t placement_version = 0;
     std::vector<ShardId> granted;
   };

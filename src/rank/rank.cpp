@@ -139,7 +139,7 @@ class RankNode : public Rank {
     if (ticks_ % 2 == 0) last_report_.clear();  // the report is also the heartbeat
     reconcile();
     if (!problem_.empty()) return;
-    upkeep_.tend();
+    upkeep_.start_due_work();
     if (ticks_ % 4 == 0) {
       intake_.heartbeat();
       supplier_.heartbeat();

@@ -85,7 +85,7 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
     state = recipe_.checkpoint->read(checkpoint_extents_[index]);
     runs = recipe_.checkpoint->label().runs;
     if (state.size() != estimator.state_bytes(slab, runs)) {
-      recipe_.checkpoint->condemn();
+      recipe_.checkpoint->set_damaged();
       throw CorruptData("a checkpoint has the wrong size");
     }
   }
@@ -104,7 +104,7 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
     try {
       estimator.replay(slab, runs, state.view(), batches, after.writable());
     } catch (const estimator::CorruptBatch& error) {
-      recipe_.records[first + error.index]->condemn();
+      recipe_.records[first + error.index]->set_damaged();
       throw;
     }
     state = std::move(after);

@@ -7,16 +7,16 @@ namespace quorra::rank {
 
 void Staging::choose(const Demand& demand, size_t capacity) {
   size_t chosen = 0;
-  enum Who { kAnyone, kOnlyTenants };
+  enum Who { kAnyone, kOnlyIfStaged };
   const auto take = [&](std::span<const Token> tokens, Who who, size_t limit) {
     for (Token token : tokens) {
       if (chosen >= limit) return;
       auto slot = slots_.find(token);
       if (slot == slots_.end()) {
-        if (who == kOnlyTenants) continue;
+        if (who == kOnlyIfStaged) continue;
         slot = slots_
                    .emplace(token,
-                            Slot{++tenancies_, std::make_shared<StagedRun>(layout_, primaries_)})
+                            Slot{++last_slot_id_, std::make_shared<StagedRun>(layout_, primaries_)})
                    .first;
       }
       chosen += !std::exchange(slot->second.chosen, true);
@@ -24,13 +24,13 @@ void Staging::choose(const Demand& demand, size_t capacity) {
   };
   // Only the first sealed attempts may evict others: eviction wastes what was sent.
   const size_t urgent = std::min(demand.sealed.size(), std::max<size_t>(1, capacity / 2));
-  take(demand.proposed, kOnlyTenants, capacity);
+  take(demand.proposed, kOnlyIfStaged, capacity);
   take(demand.unbuffered, kAnyone, capacity);
   take(std::span(demand.sealed).first(urgent), kAnyone, capacity);
-  take(demand.sealed, kOnlyTenants, capacity);
-  take(demand.streaming, kOnlyTenants, capacity);
+  take(demand.sealed, kOnlyIfStaged, capacity);
+  take(demand.streaming, kOnlyIfStaged, capacity);
   take(demand.sealed, kAnyone, capacity);
-  take(demand.folded, kOnlyTenants, capacity);
+  take(demand.folded, kOnlyIfStaged, capacity);
   // Some room stays free, so that an attempt which seals without a slot need evict nobody.
   take(demand.streaming, kAnyone, capacity - capacity / 4);
 }
@@ -68,9 +68,9 @@ bool Staging::receive(Token token, const wire::Values& values, const Buffer& pay
   return found->second.run->whole();
 }
 
-uint64_t Staging::tenancy(Token token) const {
+uint64_t Staging::slot_id(Token token) const {
   const auto found = slots_.find(token);
-  return found == slots_.end() ? 0 : found->second.tenancy;
+  return found == slots_.end() ? 0 : found->second.slot_id;
 }
 
 std::vector<wire::Wanted> Staging::wanted(Token token, study::ShardRange range) const {

@@ -35,7 +35,7 @@ class Staging {
   bool receive(Token token, const wire::Values& values, const Buffer& payload);
 
   // Different each time that an attempt is given a slot; 0 if it has none.
-  uint64_t tenancy(Token token) const;
+  uint64_t slot_id(Token token) const;
   // The shards in `range` that the attempt has a slot for.
   std::vector<wire::Wanted> wanted(Token token, study::ShardRange range) const;
   bool whole(Token token) const;
@@ -47,7 +47,7 @@ class Staging {
 
  private:
   struct Slot {
-    uint64_t tenancy = 0;
+    uint64_t slot_id = 0;
     std::shared_ptr<StagedRun> run;  // for primaries_
     bool chosen = false;             // only during allot()
   };
@@ -61,7 +61,7 @@ class Staging {
   std::vector<ShardId> primaries_;
   uint64_t slot_bytes_ = 0;
   std::unordered_map<Token, Slot> slots_;
-  uint64_t tenancies_ = 0;
+  uint64_t last_slot_id_ = 0;
   uint64_t evictions_ = 0;
 };
 

@@ -25,10 +25,10 @@ Upkeep::Upkeep(RankContext& context, Shards& shards) : context_(context), shards
 
 void Upkeep::reconcile() {
   const Epoch epoch = context_.ledger.published().epoch();
-  if (std::exchange(tended_epoch_, epoch) != epoch) tend();
+  if (std::exchange(seen_epoch_, epoch) != epoch) start_due_work();
 }
 
-void Upkeep::tend() {
+void Upkeep::start_due_work() {
   if (shards_.empty()) return;
   // Until a leader has spoken, the rank does not know which epochs readers have pinned.
   if (context_.directive.term != 0) {
@@ -39,7 +39,7 @@ void Upkeep::tend() {
 }
 
 void Upkeep::speed_test(Bytes test_payload, Task done) {
-  if (std::exchange(probing_, true)) return;
+  if (std::exchange(testing_speed_, true)) return;
   const auto work = [&disk = context_.volume.disk, test_payload = std::move(test_payload)] {
     uint64_t digest = 0;
     for (int pass = 0; pass < kSpeedTestPasses; ++pass) digest = checksum(test_payload, digest);
@@ -50,7 +50,7 @@ void Upkeep::speed_test(Bytes test_payload, Task done) {
     disk.remove(kSpeedTestFile);
   };
   context_.run(Lane::kCommitDisk, work, [this, done](bool) {
-    probing_ = false;
+    testing_speed_ = false;
     done();
   });
 }
@@ -68,7 +68,7 @@ void Upkeep::checkpoint_next() {
   checkpointing_ = true;
   neediest->write_checkpoint([this] {
     checkpointing_ = false;
-    tend();
+    start_due_work();
   });
 }
 

@@ -10,7 +10,7 @@ class Upkeep {
   Upkeep(RankContext& context, Shards& shards);
 
   // Starts whatever is due. Call it a few times a second.
-  void tend();
+  void start_due_work();
   // Tends as soon as an epoch is published, since that is when checkpoints fall due.
   void reconcile();
   // Does the work of a wire::SpeedTest, unless it is still at the last one.
@@ -22,9 +22,9 @@ class Upkeep {
 
   RankContext& context_;
   Shards& shards_;
-  bool probing_ = false;
+  bool testing_speed_ = false;
   bool checkpointing_ = false;
-  Epoch tended_epoch_ = 0;
+  Epoch seen_epoch_ = 0;
   ShardId last_scrubbed_ = 0;
   Time scrub_at_;
 };

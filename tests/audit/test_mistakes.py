@@ -20,7 +20,7 @@ import quorra
 from audit.rig.disk import Disk, why_no_disks
 from audit.rig.network import why_no_namespaces
 from audit.rig.operator import accepts, assert_holds, starts, stopped_with
-from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.launched import manifest_of, release, script_solver, wait_until_holding
 from support.slurm import Slurm, free_ports
 from support.studies import check_file, check_live, play, solver, synthetic_study
@@ -85,7 +85,7 @@ def test_commands_for_a_stopped_study_do_not_reach_another_on_its_ports(
 
     assert not first.status()["serving"]
     late = {"QUORRA_DIR": str(first.dir), "QUORRA_RUN": "3", "QUORRA_PATIENCE_S": "2"}
-    assert subprocess.run(solver(), env=first.environment | late, timeout=PATIENCE_S).returncode
+    assert subprocess.run(solver(), env=first.environment | late, timeout=TIMEOUT_S).returncode
     accepts(first, "drain", "coordinator-0")
     first.down()
     assert second.node("coordinator-0")["state"] in ("leader", "standby")
@@ -142,7 +142,7 @@ def test_a_study_started_several_times_at_once_runs_once(make_cluster: MakeClust
     study = make_cluster(synthetic_study(8))
     command = study.command("run", study.study_file)
     commands = [subprocess.Popen(command, env=study.environment) for _ in range(4)]
-    codes = [each.wait(PATIENCE_S) for each in commands]
+    codes = [each.wait(TIMEOUT_S) for each in commands]
     assert 0 in codes and set(codes) <= {0, 2}
     assert sorted(check_file(study)) == list(range(8))
     assert not study.processes()
@@ -391,7 +391,7 @@ def test_a_study_finishes_though_a_folder_is_cleaned_away(
     for name in ("rank-0", study.leader()["name"], "launcher"):
         study.kill(name)
     release(study)
-    assert run.wait(PATIENCE_S) == 0
+    assert run.wait(TIMEOUT_S) == 0
     assert manifest_of(study) == [0, 1, 2, 3]
 
 
@@ -403,7 +403,7 @@ def test_a_study_finishes_though_its_locks_are_cleaned_away(make_cluster: MakeCl
     shutil.rmtree(study.dir / "locks")
     wait_until((study.dir / "locks" / "run").exists, "`quorra run` to take its lock again")
     release(study)
-    assert run.wait(PATIENCE_S) == 0
+    assert run.wait(TIMEOUT_S) == 0
     assert manifest_of(study) == [0, 1, 2, 3]
     assert not study.processes()
 
@@ -423,7 +423,7 @@ def test_a_study_whose_own_directory_is_full_can_be_stopped_and_resumed(
             command = study.command("up", study.study_file)
             up = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
             assert up.stderr and any("No space left" in line for line in up.stderr)
-        up.communicate(timeout=PATIENCE_S)
+        up.communicate(timeout=TIMEOUT_S)
         assert_holds(study, [0, 1])
 
 
@@ -534,7 +534,7 @@ def on_another_machine(script: str) -> "subprocess.CompletedProcess[str]":
         [*machine, f"ip link set lo up; {script}; exit $?"],
         capture_output=True,
         text=True,
-        timeout=PATIENCE_S,
+        timeout=TIMEOUT_S,
         start_new_session=True,
     )
     print(result)
@@ -586,7 +586,7 @@ def test_hosts_that_join_at_the_same_moment_get_ranks_of_their_own(
         for host in hosts
     ]
     joins = [subprocess.Popen(command) for command in commands]
-    assert [join.wait(PATIENCE_S) for join in joins] == [0, 0, 0]
+    assert [join.wait(TIMEOUT_S) for join in joins] == [0, 0, 0]
     study.wait_until_healthy()
     assert sorted(rank["host"] for rank in study.nodes("rank")) == ["127.0.0.2"] * 2 + hosts
     assert_holds(study, [])
@@ -694,7 +694,7 @@ def test_a_job_that_is_requeued_counts_once(make_cluster: MakeCluster) -> None:
         (job,) = slurm.jobs()
         slurm.call("scontrol", "update", f"JobId={job.id}", "Requeue=1")  # Quorra had forbidden it
         slurm.call("scontrol", "requeue", job.id)
-        assert run.wait(PATIENCE_S) == 0
+        assert run.wait(TIMEOUT_S) == 0
         assert manifest_of(study) == [0]
         wait_until(lambda: not slurm.jobs(), "the requeued job to go")
 
@@ -703,7 +703,7 @@ def test_a_study_outlives_the_reader_of_its_output(make_cluster: MakeCluster) ->
     """As in `quorra run | head`. The same command must then finish it."""
     study = make_cluster(synthetic_study(8))
     line = shlex.join(study.command("run", study.study_file)) + " 2>&1 | head -1"
-    subprocess.run(line, shell=True, env=study.environment, timeout=PATIENCE_S)
+    subprocess.run(line, shell=True, env=study.environment, timeout=TIMEOUT_S)
     study.run()
     assert sorted(check_file(study)) == list(range(8))
     assert not study.processes()
@@ -733,7 +733,7 @@ def test_an_export_onto_a_full_disk_leaves_the_old_file(
 def test_exports_at_the_same_moment_leave_a_right_file(make_cluster: MakeCluster) -> None:
     study = stopped_with(make_cluster(), [0, 1])
     exports = [subprocess.Popen(study.command("export")) for _ in range(4)]
-    codes = [export.wait(PATIENCE_S) for export in exports]
+    codes = [export.wait(TIMEOUT_S) for export in exports]
     assert 0 in codes and set(codes) <= {0, 1, 2}
     assert check_file(study) == [0, 1]
     assert not study.processes()

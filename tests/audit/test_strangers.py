@@ -25,7 +25,7 @@ from audit.rig.stranger import (
     stranger_runs,
     why_no_stranger,
 )
-from support.cluster import PATIENCE_S, QUORRA, Cluster, MakeCluster, wait_until
+from support.cluster import TIMEOUT_S, QUORRA, Cluster, MakeCluster, wait_until
 from support.launched import (
     job_processes,
     manifest_of,
@@ -90,7 +90,7 @@ def test_a_batch_jobs_output_gives_no_credential_away(
 ) -> None:
     """launcher.md has `quorra run` in sbatch, whose slurm-N.out everyone can read."""
     study = make_cluster(synthetic_study(2)).up()
-    assert study.start_run().wait(PATIENCE_S) == 0
+    assert study.start_run().wait(TIMEOUT_S) == 0
     output = stranger_runs("cat", study.home / "run.log")
     assert not leaked(credentials(study), output.encode())
 
@@ -156,7 +156,7 @@ def test_no_file_is_written_through_a_strangers_link(
     with subprocess.Popen(waiting, stdin=subprocess.PIPE) as process:
         for guess in names | {re.sub(r"\d{3,}", str(process.pid), seen) for seen in names}:
             stranger_runs("ln", "-s", precious, shared / guess)
-        process.communicate(b"\n", PATIENCE_S)
+        process.communicate(b"\n", TIMEOUT_S)
     assert precious.read_bytes() == b"a thesis"
 
 
@@ -345,7 +345,7 @@ def test_a_process_that_imitates_a_job_is_neither_adopted_nor_killed(
         try:
             study.kill("launcher")
             os.kill(job, 9)
-            assert run.wait(PATIENCE_S) == 0
+            assert run.wait(TIMEOUT_S) == 0
             assert imitation.poll() is None
         finally:
             imitation.kill()
@@ -371,7 +371,7 @@ def test_a_slurm_job_with_the_studys_name_is_neither_adopted_nor_cancelled(
         try:
             study.kill("launcher")
             slurm.call("scancel", job)
-            assert run.wait(PATIENCE_S) == 0
+            assert run.wait(TIMEOUT_S) == 0
             assert imitation in [each.id for each in slurm.jobs()]
         finally:
             slurm.call("scancel", imitation)

@@ -2,10 +2,10 @@
 #include <spdlog/spdlog.h>
 
 #include "api/service/routes.h"
-#include "catalogue.h"
 #include "harness.h"
 #include "platform/http/text.h"
 #include "protocol/ledger/ledger.h"
+#include "small_study.h"
 
 namespace quorra {
 namespace {
@@ -20,7 +20,7 @@ const std::map<char, void (*)(api::RouteContext&, const api::CallPtr&)> kRoutes 
 // Publishes whatever it is given, at once.
 class EagerCoordinator final : public coordinator::Coordinator {
  public:
-  EagerCoordinator() : ledger_(small_catalogue().layout.shards()) {
+  EagerCoordinator() : ledger_(small_study().layout.shards()) {
     ledger_.append({1,
                     {protocol::Settings{6, 3, 2}, protocol::Register{{"a"}},
                      protocol::Register{{"b"}}, protocol::Register{{"c"}}}});
@@ -52,7 +52,7 @@ void ask(api::RouteContext& context, std::string_view line) try {
   };
   const auto call = std::make_shared<api::Call>(request, check);
   call->argument = request.path.substr(request.path.rfind('/') + 1);
-  call->attempt([&] { kRoutes.at(line[0])(context, call); });
+  call->run_or_fail([&] { kRoutes.at(line[0])(context, call); });
   call->reply(api::Json{});  // it may be waiting for news
 } catch (const http::Error&) {
 }
@@ -62,7 +62,7 @@ void ask(api::RouteContext& context, std::string_view line) try {
 void fuzz(ByteView input) {
   OsLoop loop;
   EagerCoordinator coordinator;
-  api::RouteContext context(small_catalogue(), {"study", "secret"}, loop, coordinator, [] {});
+  api::RouteContext context(small_study(), {"study", "secret"}, loop, coordinator, [] {});
   for (const std::string_view line : http::split(text_of(input), '\n')) ask(context, line);
 }
 

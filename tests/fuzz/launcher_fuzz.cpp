@@ -54,7 +54,7 @@ void launch(const std::vector<std::string_view>& answers) {
   });
   launcher::Launcher launcher({.expected_capacity = 100}, *servers, machine, machine);
   launcher::LauncherClock::time_point now{1h};
-  while (next < answers.size() && !launcher.step(now += 1s)) launcher.notice();
+  while (next < answers.size() && !launcher.step(now += 1s)) launcher.wait_reason();
   launcher.stop();
 }
 

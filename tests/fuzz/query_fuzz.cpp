@@ -2,18 +2,18 @@
 // any answer from a rank, or refuse it.
 #include "api/service/routes.h"
 #include "api/service/selection.h"
-#include "catalogue.h"
 #include "estimator/accuracy.h"
 #include "harness.h"
 #include "platform/http/framing.h"
 #include "platform/http/text.h"
+#include "small_study.h"
 
 namespace quorra {
 namespace {
 
 constexpr api::RouteContext::MakeQuery kQueries[] = {api::map_query, api::accuracy_query,
                                                      api::gauge_query, api::convergence_query};
-const study::Layout& layout() { return small_catalogue().layout; }
+const study::Layout& layout() { return small_study().layout; }
 
 float label(uint64_t cell, uint32_t step) { return cell * layout().steps + step; }
 
@@ -60,7 +60,7 @@ void fuzz(ByteView input) try {
   call.argument = "depth";
 
   const api::Snapshot snapshot{.epoch = 1, .manifest = {4, 0, 2}};
-  const std::unique_ptr<api::Query> query = make(small_catalogue(), call);
+  const std::unique_ptr<api::Query> query = make(small_study(), call);
   query->memory(snapshot);
   const std::vector<wire::Read> parts = query->plan(snapshot);
   for (size_t part = 0; part < parts.size(); ++part) {
@@ -71,7 +71,7 @@ void fuzz(ByteView input) try {
   }
   const Buffer body = query->finish();
   if (query->content_type() == http::kFramedType) {
-    check_labels(api::parse_selection(small_catalogue(), call), body.view());
+    check_labels(api::parse_selection(small_study(), call), body.view());
   }
 } catch (const http::Error&) {
 }

@@ -30,13 +30,13 @@ Autopsy::Autopsy(const Cluster& cluster, Scope scope)
   for (const RankMachine& rank : cluster.ranks) {
     SimulatedDisk& copy = copies.try_emplace(rank.name(), scratch).first->second;
     copy.restore(scope == Scope::kPresent ? rank.disk().image() : rank.disk().durable_image());
-    protocol::Ledger marks(cluster.layout.shards());
-    const rank::LedgerFile file(copy, kStudyId, rank.name(), marks);
-    heads_[rank.name()] = marks.head();
-    for (const protocol::VoterSet& voter_set : marks.voter_sets()) {
+    protocol::Ledger persisted(cluster.layout.shards());
+    const rank::LedgerFile file(copy, kStudyId, rank.name(), persisted);
+    heads_[rank.name()] = persisted.head();
+    for (const protocol::VoterSet& voter_set : persisted.voter_sets()) {
       voters_known_to_[rank.name()].insert(voter_set.voters.begin(), voter_set.voters.end());
     }
-    if (is_newer(marks.head(), ledger_.head())) ledger_ = std::move(marks);
+    if (is_newer(persisted.head(), ledger_.head())) ledger_ = std::move(persisted);
   }
   for (auto& [name, copy] : copies) {
     rank::Volume volume{copy, kStudyId, cluster.layout.slabs()};

@@ -196,7 +196,7 @@ void Checker::harm(const RankMachine& rank) {
   last_harm_[rank.name()] = {rank.node().process(), cluster_.world.now()};
 }
 
-void Checker::forgive_repaired_disks() {
+void Checker::note_repaired_disks() {
   if (harmed_.empty()) return;
   const Autopsy disks(cluster_);
   if (disks.ledger().head().index < index_ || !disks.fully_replicated()) return;

@@ -45,10 +45,10 @@ class Checker {
   estimator::MapQuestion question(ShardId shard) const;
   void answered(const wire::Read& read, ByteView answer);
 
-  // The rank's disk has lost something. It stands in for a copy until forgive_repaired_disks()
+  // The rank's disk has lost something. It stands in for a copy until note_repaired_disks()
   // finds that the rank has caught up, or is gone and not missed, and that no copy is missing.
   void harm(const RankMachine& rank);
-  void forgive_repaired_disks();
+  void note_repaired_disks();
   const std::set<RankName>& harmed() const { return harmed_; }
 
   // The latest that has been shown.

@@ -97,7 +97,7 @@ void CoordinatorMachine::call(std::function<void(coordinator::Coordinator&)> tas
 }
 
 Cluster::Cluster(const Shape& study) : shape(study), layout(study.layout()), world(study.seed) {
-  if (!shape.witnessed) high_water_mark.ceiling = 1;
+  if (!shape.high_water_mark_rises) high_water_mark.ceiling = 1;
   while (coordinators.size() < shape.coordinators) {
     coordinators.emplace_back(*this, fmt::format("coordinator-{}", coordinators.size())).start();
     contacts.addresses.push_back(coordinators.back().node().address());

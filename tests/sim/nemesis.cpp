@@ -67,7 +67,7 @@ void Nemesis::relent() {
   active_ = false;
   for (RankMachine& rank : study_.ranks) rank.before_recovery = nullptr;
   for (auto& [id, undo] : std::exchange(undos_, {})) undo();
-  study_.checker.forgive_repaired_disks();
+  study_.checker.note_repaired_disks();
   size_t staying = 0;
   for (RankMachine& rank : study_.ranks) {
     staying += !rank.gone() && !drained_.contains(rank.name());
@@ -107,7 +107,7 @@ Node& Nemesis::any_node() {
 
 RankMachine* Nemesis::victim() {
   Checker& checker = study_.checker;
-  checker.forgive_repaired_disks();
+  checker.note_repaired_disks();
   RankMachine& rank = any_rank();
   const size_t others = checker.harmed().size() - checker.harmed().count(rank.name());
   if (temper_ != Temper::kReckless && others + 1 >= study_.shape.replicas) return nullptr;

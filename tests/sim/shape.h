@@ -22,7 +22,8 @@ struct Shape {
   uint32_t staged_runs = 8;         // each rank's budget, in runs of its share at the start
   uint64_t record_bytes = 1 << 30;  // each rank's budget
   double checkpoint_log_ratio = 0.5;
-  bool witnessed = true;  // or else the high-water mark knows only that the study has begun
+  bool high_water_mark_rises =
+      true;  // or else the high-water mark knows only that the study has begun
   Duration rank_timeout = 3s;
   Duration silence_timeout = 8s;
   Duration step_timeout = 1h;

@@ -26,7 +26,7 @@ Shape random_shape(uint64_t seed) {
   shape.estimator = static_cast<estimator::EstimatorKind>(dice.below(3));
   shape.staged_runs = dice.pick(staged_runs);
   shape.checkpoint_log_ratio = dice.pick(ratios);
-  shape.witnessed = dice.chance(0.5);
+  shape.high_water_mark_rises = dice.chance(0.5);
   return shape;
 }
 
@@ -51,7 +51,8 @@ Workload::Options random_load(SimulatedStudy& study, Duration stormy) {
 }
 
 Nemesis::Temper random_temper(SimulatedStudy& study) {
-  if (!study.shape.witnessed && study.world.chance(0.3)) return Nemesis::Temper::kForgetful;
+  if (!study.shape.high_water_mark_rises && study.world.chance(0.3))
+    return Nemesis::Temper::kForgetful;
   if (study.shape.coordinators > 1 && study.world.chance(0.12)) return Nemesis::Temper::kTimeless;
   return study.world.chance(0.06) ? Nemesis::Temper::kReckless : Nemesis::Temper::kMixed;
 }

@@ -42,7 +42,7 @@ BUGS = {
         "rank/staging.cpp",
         "if (std::exchange(slot->second.chosen, false)) {",
         """static std::unordered_map<Staging*, Slot> spare;
-           if (tenancies_ == 1) spare.erase(this);
+           if (last_slot_id_ == 1) spare.erase(this);
            Slot& now = slot->second;
            const bool begun = !primaries_.empty() && now.run->held(0) > 0;
            if (!now.chosen && begun && !now.run->whole()) spare[this] = now;

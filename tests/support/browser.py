@@ -10,7 +10,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
-from support.cluster import PATIENCE_S, wait_until
+from support.cluster import TIMEOUT_S, wait_until
 
 FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
     --disable-component-update --disable-sync --disable-dev-shm-usage --no-proxy-server
@@ -70,7 +70,7 @@ class Browser:
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
         self.downloads = downloads
         self.driver = webdriver.Chrome(service=Service(program("chromedriver")), options=options)
-        self.driver.set_script_timeout(PATIENCE_S)
+        self.driver.set_script_timeout(TIMEOUT_S)
         screen = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
         self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
 

@@ -21,7 +21,7 @@ BUILD = Path(os.environ.get("QUORRA_BUILD", ROOT / "build"))
 QUORRA = BUILD / "bin" / "quorra"
 
 # Generous, because tests share busy machines. Only a failing test ever waits this long.
-PATIENCE_S = 120.0
+TIMEOUT_S = 120.0
 
 SMALL_STUDY: dict[str, Any] = {
     "name": "test",
@@ -37,7 +37,7 @@ Argument = Union[str, int, Path]
 Node = dict[str, Any]
 
 
-def wait_until(condition: Callable[[], Optional[T]], what: str, timeout: float = PATIENCE_S) -> T:
+def wait_until(condition: Callable[[], Optional[T]], what: str, timeout: float = TIMEOUT_S) -> T:
     """Returns the first true value of `condition`."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
@@ -107,7 +107,7 @@ class Cluster:
         return [str(QUORRA), *map(str, arguments), "--dir", str(self.dir)]
 
     def quorra(
-        self, *arguments: Argument, check: bool = True, timeout: float = 2 * PATIENCE_S
+        self, *arguments: Argument, check: bool = True, timeout: float = 2 * TIMEOUT_S
     ) -> "subprocess.CompletedProcess[str]":
         """Runs `quorra ARGUMENTS --dir DIR` to its end."""
         result = subprocess.run(

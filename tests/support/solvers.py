@@ -7,7 +7,7 @@ from typing import Any, Callable, Sequence
 import numpy as np
 
 import quorra
-from support.cluster import BUILD, PATIENCE_S, ROOT, Argument, Cluster
+from support.cluster import BUILD, TIMEOUT_S, ROOT, Argument, Cluster
 from support.reference import Array, reference_maps
 from support.viewer import Viewer
 
@@ -50,7 +50,7 @@ def mpirun(cluster: Cluster, ranks: int, *command: Argument, **environment: str)
         env=cluster.environment | MPI_ENVIRONMENT | {"QUORRA_DIR": str(cluster.dir)} | environment,
         stdin=subprocess.DEVNULL,
         check=True,
-        timeout=2 * PATIENCE_S,
+        timeout=2 * TIMEOUT_S,
     )
 
 
@@ -70,7 +70,7 @@ def run_solver(cluster: Cluster, run: int, *command: Argument) -> None:
     """A solver of one rank, to its end."""
     settings = {"QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": str(run)}
     environment = cluster.environment | settings
-    subprocess.run(list(map(str, command)), env=environment, check=True, timeout=PATIENCE_S)
+    subprocess.run(list(map(str, command)), env=environment, check=True, timeout=TIMEOUT_S)
 
 
 def attempts_at(cluster: Cluster, run: int) -> list[dict[str, Any]]:

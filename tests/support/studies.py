@@ -7,7 +7,7 @@ from typing import Any, Iterable, Mapping
 import numpy as np
 import xarray
 
-from support.cluster import BUILD, PATIENCE_S, Cluster, merged
+from support.cluster import BUILD, TIMEOUT_S, Cluster, merged
 from support.reference import exact_quantiles, reference_maps
 from support.synthetic import Ensemble
 
@@ -30,7 +30,7 @@ def play(cluster: Cluster, runs: Iterable[int], ensemble: Ensemble = ENSEMBLE) -
     for run in runs:
         where = {"QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": str(run)}
         command = solver(ensemble=ensemble)
-        subprocess.run(command, env=cluster.environment | where, check=True, timeout=PATIENCE_S)
+        subprocess.run(command, env=cluster.environment | where, check=True, timeout=TIMEOUT_S)
 
 
 def check_maps(maps: xarray.Dataset, cluster: Cluster, planned_runs: int = 0) -> list[int]:

@@ -11,7 +11,7 @@ from urllib.parse import urlencode, urlsplit
 
 import numpy as np
 
-from support.cluster import PATIENCE_S, Cluster
+from support.cluster import TIMEOUT_S, Cluster
 from support.synthetic import Array
 
 
@@ -41,7 +41,7 @@ class Viewer:
         return answer
 
     def _request_once(self, target: str, body: Any) -> tuple[int, bytes]:
-        connection = http.client.HTTPConnection(self.address.netloc, timeout=PATIENCE_S)
+        connection = http.client.HTTPConnection(self.address.netloc, timeout=TIMEOUT_S)
         text = body if body is None or isinstance(body, str) else json.dumps(body)
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
         try:
@@ -75,7 +75,7 @@ class Viewer:
         """Sends `text`, on a connection that has little room for the answer."""
         connection = socket.socket()
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-        connection.settimeout(PATIENCE_S)
+        connection.settimeout(TIMEOUT_S)
         connection.connect((self.address.hostname, self.address.port))
         connection.sendall(text.encode())
         return connection

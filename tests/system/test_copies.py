@@ -13,7 +13,7 @@ import pytest
 
 from support.browser import Browser
 from support.cluster import (
-    PATIENCE_S,
+    TIMEOUT_S,
     ROOT,
     Cluster,
     MakeCluster,
@@ -181,7 +181,7 @@ def test_a_backup_is_restored_with_its_data_dir_while_the_study_is_under_load(ma
     put_back(backup / "study", cluster.dir)
     put_back(backup / "data", data)
     cluster.quorra("restore")
-    assert old_run.wait(PATIENCE_S) == 2
+    assert old_run.wait(TIMEOUT_S) == 2
     wait_until(lambda: not cluster.processes(), "the old nodes to stop")
     assert check_live(cluster.up()) == [0, 1]
     cluster.start_run()
@@ -414,7 +414,7 @@ def test_a_job_counts_only_in_the_study_that_started_it(make_cluster, launcher, 
         (cluster.home / "111.go").touch()
         assert read_when_written(cluster.home / "111.outcome") == "Refused"
         (cluster.home / "2.go").touch()
-        assert second.wait(PATIENCE_S) == 0
+        assert second.wait(TIMEOUT_S) == 0
 
         import quorra
 
@@ -451,7 +451,7 @@ def test_the_example_launcher_claims_no_run_of_the_original_through_a_copy(
     copy(study.dir, backup.dir, how)
     example = ROOT / "examples/own-launcher/launcher.py"
     launcher = [sys.executable, str(example), str(backup.dir), "false"]
-    result = subprocess.run(launcher, capture_output=True, text=True, timeout=PATIENCE_S)
+    result = subprocess.run(launcher, capture_output=True, text=True, timeout=TIMEOUT_S)
     runs = study.status()["runs"]
     assert (runs["waiting"], runs["resubmitted"]) == (1, 0)
     assert result.returncode and "is a copy" in result.stderr

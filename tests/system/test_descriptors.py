@@ -9,7 +9,7 @@ from typing import Iterator
 
 import pytest
 
-from support.cluster import PATIENCE_S, QUORRA, Cluster
+from support.cluster import TIMEOUT_S, QUORRA, Cluster
 from support.studies import check_file, check_live, solver, synthetic_study
 
 RUNS = 400
@@ -34,7 +34,7 @@ def all_runs_at_once(cluster: Cluster) -> Iterator[None]:
     with subprocess.Popen(command, env=environment) as solvers:
         try:
             yield
-            assert solvers.wait(2 * PATIENCE_S) == 0
+            assert solvers.wait(2 * TIMEOUT_S) == 0
         finally:
             solvers.kill()
     assert sorted(check_live(cluster)) == list(range(RUNS))
@@ -90,6 +90,6 @@ def test_nodes_that_can_open_nothing_for_a_while_wait_and_go_on(make_cluster):
         for pid in pids:
             resource.prlimit(pid, resource.RLIMIT_NOFILE, (soft, hard))
 
-    assert run.wait(PATIENCE_S) == 0
+    assert run.wait(TIMEOUT_S) == 0
     assert sorted(check_file(cluster)) == list(range(60))
     assert set(starts(cluster).values()) == {1}

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import quorra
-from support.cluster import PATIENCE_S, Cluster, MakeCluster
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster
 from support.solvers import (
     CELLS,
     SOLVERS,
@@ -48,7 +48,7 @@ def test_child_that_outlives_a_killed_parent_does_not_hold_its_run(make_cluster:
     command = python_solver(cluster, "outlive")
     with subprocess.Popen(command, env=cluster.environment, **pipes) as parent:
         assert parent.stdout and parent.stdout.readline() == b"forked\n"
-        parent.wait(PATIENCE_S)
+        parent.wait(TIMEOUT_S)
         with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=0) as run:
             send_steps(run)
     assert "its solver went away" in attempts_at(cluster, 0)[0]["reason"]

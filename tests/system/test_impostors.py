@@ -15,7 +15,7 @@ import pytest
 import quorra
 from quorra._api import Api
 
-from support.cluster import PATIENCE_S, ROOT, Cluster, MakeCluster, wait_until
+from support.cluster import TIMEOUT_S, ROOT, Cluster, MakeCluster, wait_until
 from support.strangers import Stranger, forging, other_authority, passing_on, silent
 from support.studies import check_file, check_live, check_maps, play, synthetic_study
 from support.viewer import Viewer, page_link
@@ -68,7 +68,7 @@ def test_study_finishes_while_a_stranger_has_the_dead_leaders_port(
     standby = next(node for node in cluster.nodes("coordinator") if node["state"] == "standby")
     tricks = {"forges": forging(tmp_path), "passes on": passing_on(standby["url"])}
     stranger = Stranger(tricks.get(trick, silent))
-    script = Viewer(cluster, standby["url"], patience=PATIENCE_S)
+    script = Viewer(cluster, standby["url"], patience=TIMEOUT_S)
     running = cluster.start_run()
     cluster.wait_for_committed(2)
     with cluster.held_down(leader["name"]), stranger.at(leader["url"]):
@@ -77,7 +77,7 @@ def test_study_finishes_while_a_stranger_has_the_dead_leaders_port(
             read = pool.submit(script.json, "/v1/attempts")
         assert written.result()["concurrency"] == 8 and read.result()["runs"]["total"] == 24
         assert set(check_live(cluster)) <= set(range(24))
-        assert running.wait(PATIENCE_S) == 0
+        assert running.wait(TIMEOUT_S) == 0
     assert sorted(check_file(cluster)) == list(range(24))
     assert stranger.callers > 0 and not stranger.has_a_credential()
 

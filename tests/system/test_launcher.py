@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from support.cluster import BUILD, PATIENCE_S, ROOT, MakeCluster, wait_until
+from support.cluster import BUILD, TIMEOUT_S, ROOT, MakeCluster, wait_until
 from support.launched import (
     attempts_started,
     job_processes,
@@ -99,7 +99,7 @@ def test_a_killed_launcher_adopts_its_jobs(make_cluster: MakeCluster) -> None:
     cluster.quorra("concurrency", 4)
     wait_until_holding(cluster, 4)
     release(cluster)
-    assert running.wait(PATIENCE_S) == 0
+    assert running.wait(TIMEOUT_S) == 0
     assert attempts_started(cluster) == [(run, 1) for run in range(6)]
     assert manifest_of(cluster) == list(range(6))
 
@@ -112,7 +112,7 @@ def test_neither_ctrl_c_nor_a_kill_of_everything_costs_an_attempt(
     running = cluster.start_run()
     wait_until_holding(cluster, 2)
     running.send_signal(signal.SIGINT)
-    running.wait(PATIENCE_S)
+    running.wait(TIMEOUT_S)
     assert job_processes(cluster) == []
 
     cluster.start_run()
@@ -162,7 +162,7 @@ def test_a_running_study_can_be_paused_extended_and_resumed(make_cluster: MakeCl
     assert len(attempts_started(cluster)) == 2
     assert "never shrinks" in cluster.quorra("extend", 4, check=False).stderr
     cluster.quorra("resume")
-    assert running.wait(PATIENCE_S) == 0
+    assert running.wait(TIMEOUT_S) == 0
     assert manifest_of(cluster) == list(range(5))
 
 
@@ -183,7 +183,7 @@ def test_a_labs_own_launcher_carries_a_study_through_the_documented_api(
             "{inflow}",
         ],
         env=cluster.environment,
-        timeout=PATIENCE_S,
+        timeout=TIMEOUT_S,
     )
     assert result.returncode == 1
     outcomes = [(run["state"], len(run["attempts"])) for run in runs_of(cluster)]

@@ -6,7 +6,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support.cluster import PATIENCE_S, MakeCluster
+from support.cluster import TIMEOUT_S, MakeCluster
 from support.studies import play
 from support.viewer import Viewer
 
@@ -24,7 +24,7 @@ def test_many_readers_of_long_lists_are_answered_in_little_memory(
     parameters = {f"p{i}": uniform for i in range(PARAMETERS)}
     cluster = make_cluster({"runs": {"count": RUNS}, "parameters": parameters}).up()
     leader = cluster.leader()
-    api = Viewer(cluster, leader["url"], patience=PATIENCE_S)
+    api = Viewer(cluster, leader["url"], patience=TIMEOUT_S)
     for first in range(0, LOST, 1000):
         attempts = [{"run": run, "attempt": 1} for run in range(first, first + 1000)]
         api.json("/v1/claims", {"claims": [one | {"owner": "test"} for one in attempts]})

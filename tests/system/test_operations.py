@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import PATIENCE_S, QUORRA, Argument, Cluster, private_network, wait_until
+from support.cluster import TIMEOUT_S, QUORRA, Argument, Cluster, private_network, wait_until
 from support.studies import check_file, check_live, synthetic_study
 
 ENDLESS = 5000
@@ -122,7 +122,7 @@ def test_a_study_resumes_on_other_numbers_of_ranks_and_on_other_hosts(make_clust
         manifest = expect_progress(cluster, manifest)
         assert sorted(set(hosts_of(cluster, "rank"))) == hosts.split(",")
         run.terminate()
-        assert run.wait(PATIENCE_S) == 130
+        assert run.wait(TIMEOUT_S) == 130
         assert cluster.processes() == []
 
 

@@ -13,7 +13,7 @@ from typing import Any, Iterator
 import pytest
 import quorra
 
-from support.cluster import PATIENCE_S, QUORRA, Argument, Cluster
+from support.cluster import TIMEOUT_S, QUORRA, Argument, Cluster
 from support.studies import check_file, solver, synthetic_study
 
 # Accounts that every Debian has. Each has a group of the same number.
@@ -30,7 +30,7 @@ def refusal(cluster: Cluster, *arguments: Argument) -> str:
 def call(user: int, *words: Argument, **more: Any) -> "subprocess.CompletedProcess[str]":
     options: Any = {"user": user, "group": user, "extra_groups": [], "cwd": "/", **more}
     command = list(map(str, words))
-    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, **options)
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, **options)
 
 
 def access_list(user: int) -> bytes:
@@ -63,7 +63,7 @@ def test_under_any_umask_a_new_study_is_private_and_nothing_in_it_is_writable_by
     data = cluster.home / "data"
 
     command = cluster.command("run", cluster.study_file, "--data-dir", data)
-    subprocess.run(command, umask=0, check=True, timeout=PATIENCE_S)
+    subprocess.run(command, umask=0, check=True, timeout=TIMEOUT_S)
 
     assert len(check_file(cluster)) == 2
     for top in cluster.dir.parent, cluster.dir, data:

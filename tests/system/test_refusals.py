@@ -8,7 +8,7 @@ from typing import Iterator
 
 import pytest
 
-from support.cluster import PATIENCE_S, Cluster, wait_until
+from support.cluster import TIMEOUT_S, Cluster, wait_until
 from support.sockets import listening_addresses
 from support.studies import check_file, check_live, synthetic_study
 
@@ -98,6 +98,6 @@ def test_a_full_disk_is_named_and_the_study_goes_on_when_there_is_room(small_dis
         wait_until(fill_and_look, "the status to name the full disk")
     (small_disk / "filler").unlink()
 
-    assert run.wait(2 * PATIENCE_S) == 0
+    assert run.wait(2 * TIMEOUT_S) == 0
     manifest = check_file(cluster)
     assert manifest[: len(acknowledged)] == acknowledged and sorted(manifest) == list(range(100))

@@ -18,7 +18,7 @@ import xarray
 
 import quorra
 from support import meshes
-from support.cluster import PATIENCE_S, Cluster, MakeCluster, send_signal, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, send_signal, wait_until
 from support.studies import check_file, check_maps, play
 from support.viewer import Viewer, page_link
 
@@ -32,7 +32,7 @@ DESCRIBED = {
 
 def paraview(*arguments: Any) -> Any:
     command = [sys.executable, meshes.__file__, *map(str, arguments)]
-    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=PATIENCE_S).stdout
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=TIMEOUT_S).stdout
     return output and json.loads(output)
 
 
@@ -229,7 +229,7 @@ def test_dataset_never_reads_another_studys_file(make_cluster: MakeCluster) -> N
 def test_dataset_waits_for_coordinators_that_are_being_restarted(make_cluster: MakeCluster) -> None:
     cluster = make_cluster().up()
     play(cluster, [0])
-    maps = quorra.open(cluster.dir, patience=PATIENCE_S)
+    maps = quorra.open(cluster.dir, patience=TIMEOUT_S)
     for node in cluster.nodes("coordinator"):
         send_signal(node["pid"], signal.SIGKILL)
     assert check_maps(maps, cluster) == [0]

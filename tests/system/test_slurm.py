@@ -7,7 +7,7 @@ from typing import Any, Callable, Iterator
 
 import pytest
 
-from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.launched import (
     attempts_started,
     job_processes,
@@ -58,7 +58,7 @@ def test_cancelled_preempted_and_node_failed_jobs_are_resubmitted_at_no_cost(
     wait_until(lambda: len(slurm.jobs(ends)) == 3, "the three jobs to end")
     release(cluster)
 
-    assert running.wait(PATIENCE_S) == 0
+    assert running.wait(TIMEOUT_S) == 0
     assert manifest_of(cluster) == [0, 1, 2]
     assert attempts_started(cluster) == [(run, attempt) for run in range(3) for attempt in (1, 2)]
 
@@ -73,7 +73,7 @@ def test_a_job_that_reaches_its_time_limit_is_resubmitted_and_counts(
     wait_until(lambda: slurm.jobs("timeout"), "Slurm to enforce the limit")
     release(cluster)
 
-    assert running.wait(PATIENCE_S) == 0
+    assert running.wait(TIMEOUT_S) == 0
     lost, _ = runs_of(cluster.up())[0]["attempts"]
     assert lost["counts"] and "time limit" in lost["reason"]
 
@@ -93,7 +93,7 @@ def test_a_restarted_launcher_adopts_its_jobs_and_stopping_leaves_none(
     assert before < set(slurm.jobs()) and len(slurm.jobs("all")) == 5
 
     running.send_signal(signal.SIGINT)
-    running.wait(PATIENCE_S)
+    running.wait(TIMEOUT_S)
     assert slurm.jobs("pending,running") == []
     wait_until(lambda: not job_processes(cluster), "the cancelled jobs to end")
     release(cluster)
@@ -114,7 +114,7 @@ def test_a_refused_submission_is_tried_again_unless_it_is_a_mistake(
     log = cluster.home / "run.log"
     wait_until(lambda: "Slurm refused" in log.read_text(), "the user to be told")
     slurm.call("scontrol", "update", "partitionname=batch", "state=up")
-    assert running.wait(PATIENCE_S) == 0
+    assert running.wait(TIMEOUT_S) == 0
     assert manifest_of(cluster) == [0, 1]
 
 

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import quorra
-from support.cluster import PATIENCE_S, Cluster, MakeCluster, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.solvers import (
     CELLS,
     SHUFFLED_CELLS,
@@ -122,7 +122,7 @@ def test_zombie_cannot_finish_once_its_run_is_redone(make_cluster: MakeCluster, 
             wait_for_fence(cluster, 0)
             complete(cluster, 0)
             zombie.send_signal(signal.SIGCONT)
-            assert b"Refused: run 0 was refused" in zombie.communicate(timeout=PATIENCE_S)[1]
+            assert b"Refused: run 0 was refused" in zombie.communicate(timeout=TIMEOUT_S)[1]
         finally:
             zombie.kill()
     assert_maps_hold_exactly(cluster, [0])

@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from support.cluster import PATIENCE_S, ROOT, send_signal, wait_until
+from support.cluster import TIMEOUT_S, ROOT, send_signal, wait_until
 from support.studies import attempts_started, check_file, check_live, solver, synthetic_study
 
 
@@ -102,7 +102,7 @@ def test_a_study_resumes_and_repeats_no_acknowledged_run(make_cluster, how):
 
     if how == "ctrl-c":
         run.send_signal(signal.SIGINT)
-        assert run.wait(PATIENCE_S) == 130
+        assert run.wait(TIMEOUT_S) == 130
         assert cluster.processes() == []
     elif how == "kill run":
         run.kill()
@@ -157,7 +157,7 @@ def test_every_process_may_be_killed_at_any_moment(make_cluster):
     assert run.poll() is None, "the study ended before the faults did"
     cluster.quorra("concurrency", 32)
 
-    assert run.wait(2 * PATIENCE_S) == 0
+    assert run.wait(2 * TIMEOUT_S) == 0
     final = check_file(cluster)
     assert final[: len(manifest)] == manifest and sorted(final) == list(range(400))
 

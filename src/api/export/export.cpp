@@ -55,7 +55,7 @@ class Draft {
   // For libraries that take only a path.
   fs::path path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
 
-  void publish() const {
+  void move_into_place() const {
     if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());
     fs::rename(name_, final_);
   }
@@ -161,10 +161,10 @@ std::vector<Block> plan_blocks(const Contents& contents, size_t shard_cells) {
 }
 
 // Fetches blocks on several threads, each from its own stretch of the mesh and so its own ranks.
-class Transfer {
+class BlockFetcher {
  public:
-  Transfer(const Contents& contents, std::vector<Block> blocks, MapFile& file,
-           std::function<void(double)> progress)
+  BlockFetcher(const Contents& contents, std::vector<Block> blocks, MapFile& file,
+               std::function<void(double)> progress)
       : contents_(contents),
         blocks_(std::move(blocks)),
         file_(file),
@@ -251,10 +251,10 @@ class Transfer {
 
 // Of all that decides what a full export holds, apart from the epoch.
 std::string digest_of_sources(const study::StudyDirectory& directory, const study::Study& study,
-                              const Standing& standing) {
+                              const RunSummary& summary) {
   const bool has_file = study.mesh && !study.mesh->is_grid();
   const std::string mesh = has_file ? read_file(directory.mesh_file(*study.mesh)).value_or("") : "";
-  Bytes sources = encode(standing);
+  Bytes sources = encode(summary);
   for (const std::string& text : {directory.id(), study.text, study.table_text}) {
     Encoder(sources).put(text);
   }
@@ -292,11 +292,11 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   calm_hdf5();
   const Draft draft(arrays);
   const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path(), contents);
-  Transfer(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
+  BlockFetcher(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
       .run(access);
   file->close();
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
-  draft.publish();
+  draft.move_into_place();
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
   return {contents.epoch, contents.manifest.size(), fs::file_size(arrays),
           failure_warning(contents)};
@@ -324,10 +324,10 @@ Exported export_maps(const study::StudyDirectory& directory, const study::Study&
 }
 
 std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
-                                  const Standing& standing) {
+                                  const RunSummary& summary) {
   disable_hdf5_locks();
   calm_hdf5();
-  return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, standing));
+  return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, summary));
 }
 
 }  // namespace quorra::api

@@ -36,7 +36,7 @@ inline std::filesystem::path maps_file(const study::StudyDirectory& directory) {
 }
 
 // Runs can fail, or be added, without a new epoch.
-struct Standing {
+struct RunSummary {
   uint32_t planned_runs = 0;
   std::vector<RunId> failed;  // ascending
   QUORRA_FIELDS(planned_runs, failed)
@@ -44,6 +44,6 @@ struct Standing {
 // The point of the ledger at which maps_file() was exported. Empty unless it has every field and
 // percentile, and was made from this very standing, study file, table and mesh.
 std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
-                                  const Standing& standing);
+                                  const RunSummary& summary);
 
 }  // namespace quorra::api

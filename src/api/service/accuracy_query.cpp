@@ -63,8 +63,8 @@ void add_warnings(const std::string& field, const estimator::AccuracySummary& su
 
 class AccuracyQuery final : public Query {
  public:
-  AccuracyQuery(const Catalogue& catalogue, const Call& call)
-      : layout_(catalogue.layout),
+  AccuracyQuery(const StudyInfo& study_info, const Call& call)
+      : layout_(study_info.layout),
         stride_(call.number("stride", UINT32_MAX).value_or(1)),
         summaries_(layout_.fields.size()) {
     if (stride_ == 0) throw http::Error(400, "a stride of 0 examines nothing. Use 1 or more.");
@@ -117,8 +117,8 @@ class AccuracyQuery final : public Query {
 
 }  // namespace
 
-std::unique_ptr<Query> accuracy_query(const Catalogue& catalogue, const Call& call) {
-  return std::make_unique<AccuracyQuery>(catalogue, call);
+std::unique_ptr<Query> accuracy_query(const StudyInfo& study_info, const Call& call) {
+  return std::make_unique<AccuracyQuery>(study_info, call);
 }
 
 }  // namespace quorra::api

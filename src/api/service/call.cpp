@@ -18,7 +18,7 @@ std::optional<Number> parse(std::string_view text) {
 
 }  // namespace
 
-void Call::attempt(const Task& step) const try { step(); } catch (const http::Error& error) {
+void Call::run_or_fail(const Task& step) const try { step(); } catch (const http::Error& error) {
   fail(error);
 } catch (const Json::exception& error) {
   fail({400, fmt::format("the body is not what this route takes: {}", error.what())});

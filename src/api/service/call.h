@@ -24,7 +24,7 @@ class Call {
   void reply(const Json& body) const { reply_(http::json_response(body)); }
   void fail(const http::Error& error) const { reply_(error.response()); }
   // Runs `step`, and answers with whatever it throws.
-  void attempt(const Task& step) const;
+  void run_or_fail(const Task& step) const;
 
   std::optional<std::string> text(const std::string& name) const;
   std::optional<uint64_t> number(const std::string& name, uint64_t most) const;

@@ -51,9 +51,9 @@ class SortedPrefix {
 
 class ConvergenceQuery final : public Query {
  public:
-  ConvergenceQuery(const Catalogue& catalogue, const Call& call)
-      : layout_(catalogue.layout),
-        field_(catalogue.field_named(call.argument)),
+  ConvergenceQuery(const StudyInfo& study_info, const Call& call)
+      : layout_(study_info.layout),
+        field_(study_info.field_named(call.argument)),
         period_(std::max(1u, layout_.estimator.planned_runs) *
                 estimator::value_bytes(layout_.fields[field_].precision)),
         wanted_(std::clamp(kWantedValues * sizeof(float) / period_, kFewestSeries, kMostSeries)) {}
@@ -149,8 +149,8 @@ class ConvergenceQuery final : public Query {
 
 }  // namespace
 
-std::unique_ptr<Query> convergence_query(const Catalogue& catalogue, const Call& call) {
-  return std::make_unique<ConvergenceQuery>(catalogue, call);
+std::unique_ptr<Query> convergence_query(const StudyInfo& study_info, const Call& call) {
+  return std::make_unique<ConvergenceQuery>(study_info, call);
 }
 
 }  // namespace quorra::api

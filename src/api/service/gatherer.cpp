@@ -117,12 +117,12 @@ void Gatherer::receive(const Address& address, const wire::Answer& answer, const
   const auto entry = peers_.at(address).sent.extract(answer.id);
   if (entry.empty()) return;
   peers_.at(address).busy_since = loop_.now();
-  settle(address, entry.mapped(), answer, payload);
+  take_answer(address, entry.mapped(), answer, payload);
   send_queued(entry.mapped().job);
 }
 
-void Gatherer::settle(const Address& address, Sent sent, const wire::Answer& answer,
-                      const Buffer& payload) {
+void Gatherer::take_answer(const Address& address, Sent sent, const wire::Answer& answer,
+                           const Buffer& payload) {
   if (!jobs_.contains(sent.job)) return;
   Running& running = jobs_.at(sent.job);
   --running.windows.at(address).sent;
@@ -182,7 +182,7 @@ void Gatherer::lose(const Address& address, const std::string& reason) {
       retry(job, part, false, fmt::format("{}: {}", address, reason));
     }
   }
-  for (const auto& [id, sent] : lost.mapped().sent) settle(address, sent, failure, {});
+  for (const auto& [id, sent] : lost.mapped().sent) take_answer(address, sent, failure, {});
   for (const uint64_t job : jobs) send_queued(job);
 }
 

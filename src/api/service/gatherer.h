@@ -76,7 +76,8 @@ class Gatherer {
   void send_queued(uint64_t job);
   Peer& peer_at(const Address& address);
   void receive(const Address& address, const wire::Answer& answer, const Buffer& payload);
-  void settle(const Address& address, Sent sent, const wire::Answer& answer, const Buffer& payload);
+  void take_answer(const Address& address, Sent sent, const wire::Answer& answer,
+                   const Buffer& payload);
   void retry(uint64_t job, size_t part, bool gone, const std::string& reason);
   void lose(const Address& address, const std::string& reason);
   void end(uint64_t job, std::optional<http::Error> error);

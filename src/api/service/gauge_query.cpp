@@ -13,9 +13,9 @@ constexpr size_t kBytesPerJsonValue = 80;
 
 class GaugeQuery final : public Query {
  public:
-  GaugeQuery(const Catalogue& catalogue, const Call& call)
-      : layout_(catalogue.layout),
-        field_(catalogue.field_named(call.argument)),
+  GaugeQuery(const StudyInfo& study_info, const Call& call)
+      : layout_(study_info.layout),
+        field_(study_info.field_named(call.argument)),
         cells_(layout_.estimator.gauges),
         percentiles_(layout_.estimator.percentiles),
         with_values_(call.flag("values", false)) {
@@ -99,8 +99,8 @@ class GaugeQuery final : public Query {
 
 }  // namespace
 
-std::unique_ptr<Query> gauge_query(const Catalogue& catalogue, const Call& call) {
-  return std::make_unique<GaugeQuery>(catalogue, call);
+std::unique_ptr<Query> gauge_query(const StudyInfo& study_info, const Call& call) {
+  return std::make_unique<GaugeQuery>(study_info, call);
 }
 
 }  // namespace quorra::api

@@ -36,11 +36,11 @@ struct Patch {
 
 class MapQuery final : public Query {
  public:
-  MapQuery(const Catalogue& catalogue, const Call& call)
-      : layout_(catalogue.layout),
-        field_(catalogue.field_named(call.argument)),
+  MapQuery(const StudyInfo& study_info, const Call& call)
+      : layout_(study_info.layout),
+        field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
-        selection_(parse_selection(catalogue, call)),
+        selection_(parse_selection(study_info, call)),
         with_manifest_(call.flag("manifest", true)),
         as_json_(
             parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {
@@ -179,8 +179,8 @@ class MapQuery final : public Query {
 
 }  // namespace
 
-std::unique_ptr<Query> map_query(const Catalogue& catalogue, const Call& call) {
-  return std::make_unique<MapQuery>(catalogue, call);
+std::unique_ptr<Query> map_query(const StudyInfo& study_info, const Call& call) {
+  return std::make_unique<MapQuery>(study_info, call);
 }
 
 }  // namespace quorra::api

@@ -28,17 +28,17 @@ http::Error unavailable(const coordinator::Health& health) {
   return {503, fmt::format("the study is waiting for {}.", waiting_for(health))};
 }
 
-RouteContext::RouteContext(const Catalogue& catalogue, const Credentials& credentials,
+RouteContext::RouteContext(const StudyInfo& study_info, const Credentials& credentials,
                            Loop& coordinator_loop, coordinator::Coordinator& coordinator,
                            Task reclaim)
-    : catalogue(catalogue),
+    : study_info(study_info),
       timeline(credentials.study_id),
       long_lists(*this, coordinator_loop, reclaim),
       coordinator_loop_(coordinator_loop),
       coordinator_(coordinator),
       network_(loop_, credentials),
       gatherer_(loop_, network_, [this] { refresh_placement(); }),
-      answers_(loop_, gatherer_, kAnswerBudget, std::move(reclaim)),
+      answer_cache_(loop_, gatherer_, kAnswerBudget, std::move(reclaim)),
       thread_([this] { loop_.run(); }) {}
 
 RouteContext::~RouteContext() {
@@ -50,7 +50,7 @@ RouteContext::~RouteContext() {
 coordinator::Coordinator::Reader RouteContext::reader(const CallPtr& call, LedgerStep step,
                                                       Task otherwise) {
   return lifetime_.guard([=, this](const protocol::LedgerState* ledger) {
-    call->attempt([&] {
+    call->run_or_fail([&] {
       if (ledger) check_not_behind(*call, coordinator_);
       if (ledger) return step(*ledger);
       if (otherwise) return otherwise();
@@ -94,7 +94,7 @@ void RouteContext::answer_query(const CallPtr& call, MakeQuery make) {
   read(call, [=, this](const protocol::LedgerState& ledger) {
     const Snapshot taken = snapshot(*call, ledger, kBriefPin);
     share_placement(ledger);
-    loop_.after({}, [=, this] { call->attempt([&] { gather(call, make, taken); }); });
+    loop_.after({}, [=, this] { call->run_or_fail([&] { gather(call, make, taken); }); });
   });
 }
 
@@ -108,25 +108,25 @@ void RouteContext::gather(const CallPtr& call, MakeQuery make, Snapshot snapshot
       return after({}, call, [=, this] { answer_query(call, make); });
     call->fail({503, "too many answers are being gathered or sent. Ask again, or for less."});
   };
-  answers_.get(question_of(call->request), std::move(snapshot), make(catalogue, *call), receive,
-               ask_again);
+  answer_cache_.get(question_of(call->request), std::move(snapshot), make(study_info, *call),
+                    receive, ask_again);
 }
 
 void RouteContext::offload(const CallPtr& call, Task step) {
   loop_.after({}, [this, call, step = std::move(step)]() mutable {
     loop_.offload(
-        Lane::kCompute, [call, step = std::move(step)] { call->attempt(step); }, [] {});
+        Lane::kCompute, [call, step = std::move(step)] { call->run_or_fail(step); }, [] {});
   });
 }
 
 void RouteContext::after(Duration delay, const CallPtr& call, Task step) {
-  coordinator_loop_.after(delay, lifetime_.guard([call, step] { call->attempt(step); }));
+  coordinator_loop_.after(delay, lifetime_.guard([call, step] { call->run_or_fail(step); }));
 }
 
 void RouteContext::share_placement(const protocol::LedgerState& ledger) {
   if (shared_placement_ == ledger.placement_version()) return;
   auto placement = std::make_shared<Placement>(Placement{ledger.placement_version()});
-  for (ShardId shard = 0; shard < catalogue.layout.shards(); ++shard) {
+  for (ShardId shard = 0; shard < study_info.layout.shards(); ++shard) {
     if (ledger.holders(shard).empty()) throw http::Error(503, "the study has no ranks yet.");
     std::vector<Address>& addresses = placement->holders.emplace_back();
     for (const RankName& rank : ledger.holders(shard)) {

@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "api/service/answers.h"
-#include "api/service/catalogue.h"
+#include "api/service/answer_cache.h"
 #include "api/service/ledger_json.h"
 #include "api/service/long_lists.h"
+#include "api/service/study_info.h"
 #include "platform/os/os_network.h"
 
 namespace quorra::api {
@@ -18,10 +18,10 @@ constexpr Duration kBriefPin = 30s;
 class RouteContext {
  public:
   using LedgerStep = std::function<void(const protocol::LedgerState&)>;
-  using MakeQuery = std::unique_ptr<Query> (*)(const Catalogue&, const Call&);
+  using MakeQuery = std::unique_ptr<Query> (*)(const StudyInfo&, const Call&);
 
   // `reclaim` is as for Answers.
-  RouteContext(const Catalogue& catalogue, const Credentials& credentials, Loop& coordinator_loop,
+  RouteContext(const StudyInfo& study_info, const Credentials& credentials, Loop& coordinator_loop,
                coordinator::Coordinator& coordinator, Task reclaim);
   ~RouteContext();
 
@@ -45,9 +45,9 @@ class RouteContext {
   std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
     return tally_.failed(ledger);
   }
-  const Answers::Counts& answer_counts() const { return answers_.counts(); }
+  const AnswerCache::Counts& answer_counts() const { return answer_cache_.counts(); }
 
-  const Catalogue& catalogue;
+  const StudyInfo& study_info;
   const std::string timeline;
   LongLists long_lists;
 
@@ -66,7 +66,7 @@ class RouteContext {
   OsLoop loop_;
   OsNetwork network_;
   Gatherer gatherer_;
-  Answers answers_;
+  AnswerCache answer_cache_;
   std::thread thread_;
 };
 

@@ -9,7 +9,7 @@ namespace quorra::api {
 void get_status(RouteContext& context, const CallPtr& call);
 void get_metrics(RouteContext& context, const CallPtr& call);
 // The status, as far as a coordinator can tell without the ledger.
-Json status_without_ledger(const Catalogue& catalogue, const coordinator::Health& health);
+Json status_without_ledger(const StudyInfo& study_info, const coordinator::Health& health);
 
 // run_routes.cpp
 void get_snapshot(RouteContext& context, const CallPtr& call);
@@ -25,9 +25,9 @@ void post_settings(RouteContext& context, const CallPtr& call);
 void post_drain(RouteContext& context, const CallPtr& call);
 
 // Each in a file named after it.
-std::unique_ptr<Query> map_query(const Catalogue& catalogue, const Call& call);
-std::unique_ptr<Query> accuracy_query(const Catalogue& catalogue, const Call& call);
-std::unique_ptr<Query> gauge_query(const Catalogue& catalogue, const Call& call);
-std::unique_ptr<Query> convergence_query(const Catalogue& catalogue, const Call& call);
+std::unique_ptr<Query> map_query(const StudyInfo& study_info, const Call& call);
+std::unique_ptr<Query> accuracy_query(const StudyInfo& study_info, const Call& call);
+std::unique_ptr<Query> gauge_query(const StudyInfo& study_info, const Call& call);
+std::unique_ptr<Query> convergence_query(const StudyInfo& study_info, const Call& call);
 
 }  // namespace quorra::api

@@ -24,11 +24,11 @@ RunRecord record_of(RunId run, const protocol::LedgerState& ledger) {
   return {run, ledger.state_of(run), {attempts.begin(), attempts.end()}};
 }
 
-Json run_json(const RunRecord& record, const Catalogue& catalogue, const Call& call,
+Json run_json(const RunRecord& record, const StudyInfo& study_info, const Call& call,
               const study::ParameterTable& parameters) {
   Json attempts = Json::array();
   for (const protocol::Attempt& attempt : record.attempts) {
-    attempts.push_back(attempt_json(attempt, call.health, catalogue.layout.slabs()));
+    attempts.push_back(attempt_json(attempt, call.health, study_info.layout.slabs()));
   }
   return {{"run", record.run},
           {"state", kRunStates[static_cast<size_t>(record.state)]},
@@ -64,8 +64,8 @@ void show_run(RouteContext& context, const CallPtr& call, const protocol::Ledger
   const RunId run = parse_whole(call->argument, "the run id", UINT32_MAX);
   if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
   context.offload(call,
-                  [&catalogue = context.catalogue, call, count, one = record_of(run, ledger)] {
-                    call->reply(run_json(one, catalogue, *call, *catalogue.parameters(count)));
+                  [&study_info = context.study_info, call, count, one = record_of(run, ledger)] {
+                    call->reply(run_json(one, study_info, *call, *study_info.parameters(count)));
                   });
 }
 
@@ -112,10 +112,10 @@ void show_runs(RouteContext& context, const CallPtr& call, const protocol::Ledge
                      {"cursor", ledger.ended().size()},
                      {"next", chosen.next < count ? Json(chosen.next) : Json()},
                      {"settings", settings_json(ledger.settings())}};
-  context.offload(call, [&catalogue = context.catalogue, call, count, records, page] {
-    const auto parameters = catalogue.parameters(count);
+  context.offload(call, [&study_info = context.study_info, call, count, records, page] {
+    const auto parameters = study_info.parameters(count);
     call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
-      return run_json(record, catalogue, *call, *parameters);
+      return run_json(record, study_info, *call, *parameters);
     }));
   });
 }
@@ -145,7 +145,7 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
                {"runs", context.count_runs(ledger)},
                {"settings", settings_json(ledger.settings())},
                {"open", Json::array()}};
-  const uint32_t slabs = context.catalogue.layout.slabs();
+  const uint32_t slabs = context.study_info.layout.slabs();
   context.offload(call, [call, slabs, page, ended, open]() mutable {
     for (const protocol::Attempt& one : open)
       page["open"].push_back(attempt_json(one, call->health, slabs));
@@ -191,7 +191,7 @@ void follow_attempts(RouteContext& context, const CallPtr& call, Time deadline) 
 void get_snapshot(RouteContext& context, const CallPtr& call) {
   context.read(call, [&context, call](const protocol::LedgerState& ledger) {
     const Duration lifetime =
-        call->flag("brief", false) ? kBriefPin : context.catalogue.study.server.pin_lifetime;
+        call->flag("brief", false) ? kBriefPin : context.study_info.study.server.pin_lifetime;
     context.offload(call,
                     [call, lifetime, bookmark = context.bookmark(ledger),
                      snapshot = context.snapshot(*call, ledger, lifetime),

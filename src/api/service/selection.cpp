@@ -78,12 +78,12 @@ std::vector<Range> parse_box(std::string_view text, const std::optional<study::M
   return rows;
 }
 
-std::vector<Range> parse_cells(const Catalogue& catalogue, const Call& call) {
+std::vector<Range> parse_cells(const StudyInfo& study_info, const Call& call) {
   const std::optional<std::string> cells = call.text("cells");
   const std::optional<std::string> box = call.text("box");
   if (cells && box) throw http::Error(400, "cells and box both choose cells. Give only one.");
-  if (box) return parse_box(*box, catalogue.study.mesh);
-  const uint64_t size = catalogue.layout.cells;
+  if (box) return parse_box(*box, study_info.study.mesh);
+  const uint64_t size = study_info.layout.cells;
   return {cells ? parse_range(*cells, "cells", size) : Range{0, size}};
 }
 
@@ -97,8 +97,8 @@ double parse_percentile(std::string_view text) {
                                      text));
 }
 
-Selection parse_selection(const Catalogue& catalogue, const Call& call) {
-  const study::Layout& layout = catalogue.layout;
+Selection parse_selection(const StudyInfo& study_info, const Call& call) {
+  const study::Layout& layout = study_info.layout;
   Selection selection;
   const std::string statistics =
       call.text("statistics")
@@ -121,7 +121,7 @@ Selection parse_selection(const Catalogue& catalogue, const Call& call) {
   }
   selection.steps =
       parse_steps(call.text("steps").value_or(fmt::format("0:{}", layout.steps)), layout.steps);
-  selection.rows = parse_cells(catalogue, call);
+  selection.rows = parse_cells(study_info, call);
   return selection;
 }
 

@@ -1,7 +1,7 @@
 // What a request for a map selects. Everything here throws a 400.
 #pragma once
 
-#include "api/service/catalogue.h"
+#include "api/service/study_info.h"
 
 namespace quorra::api {
 
@@ -26,7 +26,7 @@ struct Selection {
   uint64_t layers() const { return statistics.size() * planes.size(); }
 };
 
-Selection parse_selection(const Catalogue& catalogue, const Call& call);
+Selection parse_selection(const StudyInfo& study_info, const Call& call);
 double parse_percentile(std::string_view text);
 
 }  // namespace quorra::api

@@ -42,13 +42,13 @@ void get_leader(RouteContext&, const CallPtr& call) {
 }
 
 void get_study(RouteContext& context, const CallPtr& call) {
-  context.offload(call, [&context, call] { call->reply(context.catalogue.describe()); });
+  context.offload(call, [&context, call] { call->reply(context.study_info.describe()); });
 }
 
 void get_mesh(RouteContext& context, const CallPtr& call) {
   context.offload(call, [&context, call] {
     call->reply(
-        http::Response{.content_type = http::kFramedType, .payload = context.catalogue.mesh()});
+        http::Response{.content_type = http::kFramedType, .payload = context.study_info.mesh()});
   });
 }
 
@@ -140,7 +140,7 @@ class QueryService::Router {
   Router(const study::StudyDirectory& directory, const study::Study& study,
          const std::string& bind_address, const std::string& host)
       : credentials_(directory.credentials()),
-        catalogue_(study, directory.layout(), directory.id()),
+        study_info_(study, directory.layout(), directory.id()),
         server_(server_config(directory, bind_address, host)),
         viewer_token_(viewer_token(credentials_.secret)),
         unauthorized_(unauthorized(api_access(directory))) {}
@@ -151,12 +151,12 @@ class QueryService::Router {
   const std::string& url() const { return server_.url(); }
 
   void serve(Loop& loop, coordinator::Coordinator& coordinator) {
-    context_.emplace(catalogue_, credentials_, loop, coordinator,
+    context_.emplace(study_info_, credentials_, loop, coordinator,
                      [this] { server_.reclaim_payload(); });
     server_.start({[this](http::Request& request) { admit(request); },
                    [this](http::Request request, http::Reply reply) {
                      const auto call = std::make_shared<Call>(std::move(request), std::move(reply));
-                     call->attempt([&] { accept(call); });
+                     call->run_or_fail([&] { accept(call); });
                    }});
   }
 
@@ -192,7 +192,7 @@ class QueryService::Router {
         fmt::format("the leader, {}, to answer or be replaced", health.leader->name);
     const bool is_status = route.answer == get_status;
     http::Response response = is_status
-                                  ? http::json_response(status_without_ledger(catalogue_, health))
+                                  ? http::json_response(status_without_ledger(study_info_, health))
                                   : unavailable(health).response();
     if (call.request.may_relay) {
       response.upstream = {health.leader->url,
@@ -204,7 +204,7 @@ class QueryService::Router {
   }
 
   const Credentials credentials_;
-  const Catalogue catalogue_;
+  const StudyInfo study_info_;
   http::Server server_;
   const std::string viewer_token_;
   const http::Error unauthorized_;

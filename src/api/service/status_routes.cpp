@@ -122,7 +122,7 @@ http::Response metrics(RouteContext& context, const protocol::LedgerState* ledge
     out.single("commit_capacity", "Runs a second that commits could sustain.",
                health.commit_capacity);
   }
-  const Answers::Counts& answers = context.answer_counts();
+  const AnswerCache::Counts& answers = context.answer_counts();
   out.single("answers_gathered_total", "Answers gathered from the ranks.", answers.gathered);
   out.single("answers_shared_total", "Requests that shared another's answer.", answers.shared);
   out.single("answer_bytes", "Memory held by answers.", answers.bytes);
@@ -141,8 +141,8 @@ void with_any_ledger(RouteContext& context, const CallPtr& call,
 
 }  // namespace
 
-Json status_without_ledger(const Catalogue& catalogue, const coordinator::Health& health) {
-  return {{"name", catalogue.study.name},
+Json status_without_ledger(const StudyInfo& study_info, const coordinator::Health& health) {
+  return {{"name", study_info.study.name},
           {"serving", false},
           {"waiting_for", waiting_for(health)},
           {"url", health.leader ? Json(health.leader->url) : Json()},
@@ -160,7 +160,7 @@ Json status_without_ledger(const Catalogue& catalogue, const coordinator::Health
 void get_status(RouteContext& context, const CallPtr& call) {
   with_any_ledger(context, call, [&context, call](const protocol::LedgerState* ledger) {
     const coordinator::Health health = context.health();
-    Json status = status_without_ledger(context.catalogue, health);
+    Json status = status_without_ledger(context.study_info, health);
     if (ledger) {
       status.update({{"serving", true},
                      {"waiting_for", health.waiting_for},

@@ -51,7 +51,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
                    const std::vector<protocol::Claim>& claims) {
   context.submit(
       call, {claims.begin(), claims.end()}, [=, &context](const protocol::LedgerState& ledger) {
-        const Catalogue& catalogue = context.catalogue;
+        const StudyInfo& study_info = context.study_info;
         Json answer = {{"timeline", context.timeline},
                        {"bookmark", context.bookmark(ledger)},
                        {"granted", Json::array()},
@@ -60,7 +60,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
           const protocol::Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
           if (attempt && attempt->open() && attempt->owner == claim.owner) {
             answer["granted"].push_back(
-                attempt_json(*attempt, call->health, catalogue.layout.slabs()));
+                attempt_json(*attempt, call->health, study_info.layout.slabs()));
           } else {
             answer["refused"].push_back({{"run", claim.run},
                                          {"attempt", claim.attempt},
@@ -68,8 +68,8 @@ void submit_claims(RouteContext& context, const CallPtr& call,
           }
         }
         context.offload(call,
-                        [call, answer, &catalogue, runs = ledger.settings().run_count]() mutable {
-                          const auto table = catalogue.parameters(runs);
+                        [call, answer, &study_info, runs = ledger.settings().run_count]() mutable {
+                          const auto table = study_info.parameters(runs);
                           for (Json& one : answer["granted"])
                             one["parameters"] = parameters_json(*table, one["run"]);
                           call->reply(answer);
@@ -78,7 +78,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
 }
 
 std::vector<protocol::Claim> choose_claims(const protocol::LedgerState& ledger,
-                                           const Catalogue& catalogue, size_t count,
+                                           const StudyInfo& study_info, size_t count,
                                            const std::string& owner) {
   const protocol::Settings& settings = ledger.settings();
   const size_t room =
@@ -86,7 +86,7 @@ std::vector<protocol::Claim> choose_claims(const protocol::LedgerState& ledger,
   const size_t wanted = settings.paused ? 0 : std::min({count, room, kMostOperations});
   std::vector<protocol::Claim> claims;
   if (wanted == 0) return claims;
-  const auto order = catalogue.order(settings.run_count);
+  const auto order = study_info.order(settings.run_count);
   for (const RunId run : *order) {
     if (ledger.state_of(run) != protocol::RunState::kWaiting) continue;
     claims.push_back({run, static_cast<uint32_t>(ledger.attempts_at(run).size() + 1), owner});
@@ -106,19 +106,19 @@ protocol::Amend amend_in(const Json& changes) {
 }
 
 void check_run_count(uint32_t count, const protocol::Settings& present,
-                     const Catalogue& catalogue) {
+                     const StudyInfo& study_info) {
   if (count < present.run_count) {
     throw http::Error(400, fmt::format("the study has {} runs, and that number never shrinks. "
                                        "Pause it to stop early.",
                                        present.run_count));
   }
-  for (const study::Field& field : catalogue.layout.fields) {
+  for (const study::Field& field : study_info.layout.fields) {
     const uint32_t most =
-        estimator::make_estimator(catalogue.layout.estimator, field.precision)->max_runs();
+        estimator::make_estimator(study_info.layout.estimator, field.precision)->max_runs();
     if (count > most)
       throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
   }
-  const study::ParameterTable& given = catalogue.study.design.given;
+  const study::ParameterTable& given = study_info.study.design.given;
   if (!given.names.empty() && count > given.rows.size()) {
     throw http::Error(400, fmt::format("the file of parameters had only {} rows when the cluster "
                                        "started. Add rows, and restart it.",
@@ -133,7 +133,7 @@ void post_claims(RouteContext& context, const CallPtr& call) {
   if (!body.contains("claims")) {
     const auto choose = [&context, call, count = whole_member(body, "count"),
                          owner = owner_in(body)](const protocol::LedgerState& ledger) {
-      submit_claims(context, call, choose_claims(ledger, context.catalogue, count, owner));
+      submit_claims(context, call, choose_claims(ledger, context.study_info, count, owner));
     };
     return context.read(call, choose);
   }
@@ -168,7 +168,7 @@ void post_fences(RouteContext& context, const CallPtr& call) {
         throw http::Error(404, fmt::format("run {} has had no attempt {}. The others were ended.",
                                            fence.run, fence.attempt));
       }
-      attempts.push_back(attempt_json(*attempt, call->health, context.catalogue.layout.slabs()));
+      attempts.push_back(attempt_json(*attempt, call->health, context.study_info.layout.slabs()));
       attempts.back()["run_state"] = kRunStates[static_cast<size_t>(ledger.state_of(fence.run))];
     }
     call->reply(Json{{"attempts", attempts}});
@@ -196,7 +196,7 @@ void post_settings(RouteContext& context, const CallPtr& call) {
   };
   const protocol::Amend amend = amend_in(changes);
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), context.catalogue);
+    if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), context.study_info);
     context.submit(call, {amend}, confirm);
   });
 }
@@ -217,7 +217,7 @@ void post_drain(RouteContext& context, const CallPtr& call) {
     const auto staying = std::ranges::count_if(ledger.members(), [&](const auto& member) {
       return member.first != drain.rank && !member.second.draining;
     });
-    const uint32_t replicas = context.catalogue.study.server.replicas;
+    const uint32_t replicas = context.study_info.study.server.replicas;
     if (drain.draining && staying < replicas) {
       throw http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
                                          "Add a rank first.",

@@ -29,7 +29,7 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       roster_(directory_),
       spec_(spec_of(roster_, name)),
       data_dir_(roster_.data_dir(spec_)),
-      last_node_status_(roster_.node_status(name)),
+      last_status_(roster_.node_status(name)),
       stop_requested_(cluster::catch_stop_signals()) {
   // If it cannot be created, a role that needs the directory says so.
   if (const study::Trust trust(directory_.path());
@@ -71,7 +71,7 @@ uint16_t Node::port_of(const std::string& address) {
 }
 
 std::unique_ptr<OsNetwork> Node::open_network(OsLoop& loop) const {
-  return bind_port(0, last_node_status_.address, [&](uint16_t port) {
+  return bind_port(0, last_status_.address, [&](uint16_t port) {
     return std::make_unique<OsNetwork>(loop, directory_.credentials(),
                                        fmt::format("{}:{}", listen_host(), port));
   });
@@ -95,7 +95,7 @@ std::map<std::string, cluster::NodeStatus> Node::etcd_members() const {
   return etcd_members_;
 }
 
-void Node::run(OsLoop& loop, Task take_leave) {
+void Node::run(OsLoop& loop, Task before_stop) {
   try {
     exchange_with_roster();  // so that no node is seen at work before its address is known
   } catch (const UserError&) {
@@ -103,7 +103,7 @@ void Node::run(OsLoop& loop, Task take_leave) {
   }
   const Ticker watch(loop, kRound, [&] {
     if (!stop_requested_) return;
-    take_leave ? std::exchange(take_leave, {})() : loop.stop();
+    before_stop ? std::exchange(before_stop, {})() : loop.stop();
   });
   loop.run();
   loop.finish_work();

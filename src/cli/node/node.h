@@ -36,7 +36,7 @@ class Node {
       return bind(0);
     }
   }
-  const cluster::NodeStatus& last_node_status() const { return last_node_status_; }
+  const cluster::NodeStatus& last_status() const { return last_status_; }
   std::unique_ptr<OsNetwork> open_network(OsLoop& loop) const;
   protocol::NodeCard card(const OsNetwork& network) const;
 
@@ -45,8 +45,8 @@ class Node {
   std::map<std::string, cluster::NodeStatus> etcd_members() const;
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
-  // calls `take_leave`, if there is one, and runs for a moment longer.
-  void run(OsLoop& loop, Task take_leave = {});
+  // calls `before_stop`, if there is one, and runs for a moment longer.
+  void run(OsLoop& loop, Task before_stop = {});
 
  private:
   static uint16_t port_of(const std::string& address);
@@ -61,7 +61,7 @@ class Node {
   cluster::Roster roster_;
   cluster::NodeSpec spec_;
   std::filesystem::path data_dir_;
-  cluster::NodeStatus last_node_status_;
+  cluster::NodeStatus last_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
 

@@ -83,7 +83,7 @@ void be_coordinator(Node& node) {
   const auto store = make_etcd_store(loop, etcd_options(node));
   study::FileHighWaterMark high_water_mark(node.directory(), node.spec().name);
   protocol::NodeCard card = node.card(*network);
-  auto service = node.bind_port(1, node.last_node_status().url, [&](uint16_t port) {
+  auto service = node.bind_port(1, node.last_status().url, [&](uint16_t port) {
     return std::make_unique<api::QueryService>(
         node.directory(), study, fmt::format("{}:{}", node.listen_host(), port), card.host);
   });

@@ -43,9 +43,9 @@ std::vector<std::string> answering(const study::StudyDirectory& directory,
   return alive;
 }
 
-std::optional<std::string> hindrance(const study::StudyDirectory& directory,
-                                     const cluster::Roster& roster,
-                                     const std::vector<cluster::NodeSpec>& wanted_nodes) {
+std::optional<std::string> why_not_serving(const study::StudyDirectory& directory,
+                                           const cluster::Roster& roster,
+                                           const std::vector<cluster::NodeSpec>& wanted_nodes) {
   // From the roster, since a drained host's own list of contacts is no longer kept up.
   std::vector<std::string> urls;
   for (const cluster::NodeSpec& spec : wanted_nodes) {
@@ -95,7 +95,7 @@ std::optional<std::string> await_service(const study::StudyDirectory& directory,
   const study::ServerSpec server = study::read_study(directory).server;
   for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
     const std::optional<std::string> wanted =
-        hindrance(directory, roster, roster.wanted_nodes(server));
+        why_not_serving(directory, roster, roster.wanted_nodes(server));
     if (!wanted || Clock::now() > deadline) return wanted;
     cluster::gossip_once(directory, roster);
     roster.refresh();

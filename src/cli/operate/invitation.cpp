@@ -52,15 +52,15 @@ void found_directory(const Invitation& invitation, const fs::path& path) {
 // invitation.
 void check_a_host_answers(const Invitation& invitation, const fs::path& file,
                           const fs::path& path) {
-  struct Trial {
+  struct ScratchDirectory {
     fs::path path;
-    ~Trial() {
+    ~ScratchDirectory() {
       std::error_code ignored;
       fs::remove_all(path, ignored);
     }
-  } const trial{path / fmt::format(".invitation.{:x}", std::random_device()())};
-  found_directory(invitation, trial.path);
-  const study::StudyDirectory directory(trial.path);
+  } const scratch{path / fmt::format(".invitation.{:x}", std::random_device()())};
+  found_directory(invitation, scratch.path);
+  const study::StudyDirectory directory(scratch.path);
   cluster::Roster roster(directory);
   roster.map().merge(invitation.items);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;

@@ -134,9 +134,10 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   const bool founding = !roster.study_texts();
   const uint32_t ranks_before = last_started(directory, roster).server.ranks;
 
-  for (const cluster::HostConfig& host_config : host_configs) cluster::settle(roster, host_config);
+  for (const cluster::HostConfig& host_config : host_configs)
+    cluster::configure_host(roster, host_config);
   if (!host_options.ranks) cluster::adopt_abandoned_nodes(roster, host_configs, answering);
-  cluster::settle(roster, here);
+  cluster::configure_host(roster, here);
   set_count(roster, cluster::Role::kCoordinator,
             std::max<size_t>(study.server.coordinators, host_configs.size()), host_configs);
   if (study.server.etcd.empty()) {

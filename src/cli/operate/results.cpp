@@ -60,22 +60,22 @@ bool maps_file_is_current(const study::StudyDirectory& directory) {
   std::set<RankName> seen;
   Epoch highest = 0;
   for (const cluster::NodeSpec& spec : roster.specs()) {
-    const std::optional<std::string> marks =
+    const std::optional<std::string> contents =
         read_file(roster.data_dir(spec) / rank::LedgerFile::kName);
-    if (spec.role != cluster::Role::kRank || !marks) continue;
+    if (spec.role != cluster::Role::kRank || !contents) continue;
     protocol::Ledger ledger(directory.layout().shards());
-    rank::LedgerFile::read(bytes_of(*marks), directory.identity().study_id, spec.name, ledger);
+    rank::LedgerFile::read(bytes_of(*contents), directory.identity().study_id, spec.name, ledger);
     highest = std::max(highest, ledger.appended().epoch());
     if (ledger.head().index > 0) seen.insert(spec.name);
     if (ledger.head().index > newest.head().index) newest = std::move(ledger);
   }
   const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
   const protocol::LedgerState& state = newest.appended();
-  const api::Standing standing{state.settings().run_count, failed_runs(state)};
+  const api::RunSummary summary{state.settings().run_count, failed_runs(state)};
   return !seen.empty() && newest.head().index >= *high_water_mark && state.epoch() == highest &&
          std::ranges::all_of(state.loads(), was_seen) &&
          is_in_newest_epoch(
-             api::bookmark_in_maps_file(directory, study::read_study(directory), standing), newest);
+             api::bookmark_in_maps_file(directory, study::read_study(directory), summary), newest);
 }
 
 api::Exported export_with_progress(const study::StudyDirectory& directory,

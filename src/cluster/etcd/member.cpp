@@ -12,8 +12,8 @@
 namespace quorra::cluster {
 namespace {
 
-constexpr char kAloneMark[] = "alone";
-constexpr char kServedMark[] = "served";
+constexpr char kAloneFile[] = "alone";
+constexpr char kServedFile[] = "served";
 constexpr char kData[] = "data";
 constexpr char kLog[] = "etcd.log";
 constexpr uintmax_t kMaxLogBytes = 4 << 20;
@@ -46,7 +46,7 @@ MemberProcess::MemberProcess(const ManagerOptions& options)
       first_port_(options.first_port),
       credentials_(options.credentials),
       disk_(open_disk(directory_)),
-      was_alone_(std::ranges::count(disk_->list(), kAloneMark)),
+      was_alone_(std::ranges::count(disk_->list(), kAloneFile)),
       client_port_(reserve_port(0)),
       peer_port_(reserve_port(1)) {}
 
@@ -61,7 +61,7 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
 void MemberProcess::wipe() {
   process_.reset();
   note_alone(false);
-  disk_->remove(kServedMark);
+  disk_->remove(kServedFile);
   std::error_code error;
   std::filesystem::remove_all(path(kData), error);
   if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
@@ -73,10 +73,10 @@ void MemberProcess::check_client_port() const {
   bind_socket(address);
 }
 
-void MemberProcess::note_served() { disk_->create(kServedMark); }
+void MemberProcess::note_served() { disk_->create(kServedFile); }
 
 bool MemberProcess::data_has_served() const {
-  return std::ranges::count(disk_->list(), kServedMark);
+  return std::ranges::count(disk_->list(), kServedFile);
 }
 
 void MemberProcess::trim_log() const {
@@ -103,7 +103,7 @@ void MemberProcess::write_certificates() {
 
 void MemberProcess::note_alone(bool alone) {
   if (alone == was_alone_) return;
-  alone ? void(disk_->create(kAloneMark)) : disk_->remove(kAloneMark);
+  alone ? void(disk_->create(kAloneFile)) : disk_->remove(kAloneFile);
   disk_->sync_names();
   was_alone_ = alone;
 }

@@ -13,19 +13,19 @@ namespace {
 // hasty.
 constexpr Duration kBusyTick = 25ms;
 constexpr Duration kCalmTick = 250ms;
-constexpr Duration kRosterPeriod = 200ms;
+constexpr Duration kPeersPeriod = 200ms;
 constexpr Duration kCheckPeriod = 1s;
 // How long a majority waits for the rest before it founds a generation without them.
 constexpr Duration kFoundingGrace = 2s;
 // After a member has failed without ever serving.
 constexpr Duration kRest = 500ms;
 
-struct Standing {
+struct RaftStatus {
   uint64_t member_id = 0;
   uint64_t leader_id = 0;
 };
 
-Standing standing_in(const Json& reply) {
+RaftStatus raft_status_in(const Json& reply) {
   return {number_field(field(reply, "header"), "member_id"), number_field(reply, "leader")};
 }
 
@@ -47,16 +47,16 @@ class MemberManager::Impl {
 
  private:
   void tick(Duration elapsed) {
-    read_roster();
+    read_peers();
     // A DiskError ends the process: a member manager that stayed would be waited for as a founder.
     if (!peers_.empty() && loop_.now() >= rest_until_) act(elapsed);
     const Duration next = status_.serving ? kCalmTick : kBusyTick;
     loop_.after(next, lifetime_.guard([this, next] { tick(next); }));
   }
 
-  void read_roster() {
-    if (loop_.now() < next_roster_) return;
-    next_roster_ = loop_.now() + kRosterPeriod;
+  void read_peers() {
+    if (loop_.now() < next_peers_read_) return;
+    next_peers_read_ = loop_.now() + kPeersPeriod;
     if (EtcdPeers peers = options_.peers(); !peers.empty()) peers_ = std::move(peers);
   }
 
@@ -105,7 +105,8 @@ class MemberManager::Impl {
       return wipe(exited ? "it has exited (see etcd.log)" : "its generation has no use for it");
     }
     if (member_.was_alone() && peers_.size() > 1) return start(taken_);  // For slower timeouts.
-    if (!probing_ && (!status_.serving || needs_change(view) || loop_.now() >= next_check_)) once();
+    if (!asking_ && (!status_.serving || needs_change(view) || loop_.now() >= next_check_))
+      check_member();
   }
 
   static bool needs_change(const ManagerView& view) {
@@ -138,15 +139,15 @@ class MemberManager::Impl {
 
   void forget_process() {
     client_.reset();
-    status_.serving = has_served_ = probing_ = false;
+    status_.serving = has_served_ = asking_ = false;
     waited_ = {};
   }
 
-  void once() {
+  void check_member() {
     member_.trim_log();
     next_check_ = loop_.now() + kCheckPeriod;
-    ask("maintenance/status", Json::object(), standing_in, [this](auto standing) {
-      status_.serving = standing && standing->leader_id != 0;
+    ask("maintenance/status", Json::object(), raft_status_in, [this](auto raft) {
+      status_.serving = raft && raft->leader_id != 0;
       if (!status_.serving) return;
       if (!std::exchange(has_served_, true)) {
         member_.note_served();
@@ -154,9 +155,9 @@ class MemberManager::Impl {
       }
       failures_ = 0;
       status_.alone = member_.was_alone();
-      if (standing->leader_id != standing->member_id || member_.was_alone()) return;
-      ask("cluster/member/list", Json::object(), members_in, [this, standing](auto members) {
-        if (members) change_members(*members, standing->member_id);
+      if (raft->leader_id != raft->member_id || member_.was_alone()) return;
+      ask("cluster/member/list", Json::object(), members_in, [this, raft](auto members) {
+        if (members) change_members(*members, raft->member_id);
       });
     });
   }
@@ -185,10 +186,10 @@ class MemberManager::Impl {
   // Calls this member manager's own member. There is one such call at a time.
   template <class Read, class Done>
   void ask(std::string method, Json body, Read read, Done done) {
-    probing_ = true;
+    asking_ = true;
     client_->call({.method = std::move(method), .body = std::move(body), .once = true}, read,
                   [this, done](auto result) {
-                    probing_ = false;
+                    asking_ = false;
                     done(std::move(result));
                   });
   }
@@ -206,10 +207,10 @@ class MemberManager::Impl {
   JoinTicket taken_;
   bool clean_ = false;  // whether the member is known to have no data
   bool has_served_ = false;
-  bool probing_ = false;
+  bool asking_ = false;
   int failures_ = 0;
   Duration waited_{};  // for a leader or, while wiped, for the rest of the founders
-  Time next_roster_, next_check_, rest_until_;
+  Time next_peers_read_, next_check_, rest_until_;
   Lifetime lifetime_;
 };
 

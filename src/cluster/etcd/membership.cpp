@@ -49,11 +49,11 @@ JoinTicket ManagerView::founding_ticket(uint64_t token) const {
 }
 
 bool ManagerView::should_give_up(Duration leaderless) const {
-  size_t comrades = 0;
+  size_t in_generation = 0;
   bool anyone_serves = false;
   for (const ManagerStatus& manager : heard) {
     if (manager.serving && manager.generation > self.generation) return true;
-    comrades += manager.generation == self.generation;
+    in_generation += manager.generation == self.generation;
     anyone_serves |= manager.serving;
   }
   // One that is cut off keeps its data: wiping would bring it no nearer to a quorum.
@@ -61,7 +61,7 @@ bool ManagerView::should_give_up(Duration leaderless) const {
   // The last member manager of a roster that has shrunk may be outnumbered by member slots that
   // nobody will fill.
   const bool stranded = peers.size() == 1 && !self.alone;
-  const bool may_be_slow = self.alone || (is_majority(comrades, peers) && !stranded);
+  const bool may_be_slow = self.alone || (is_majority(in_generation, peers) && !stranded);
   return leaderless >= (may_be_slow ? kLongTimeout : kShortTimeout);
 }
 

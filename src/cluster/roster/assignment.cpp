@@ -48,7 +48,7 @@ void move_to(Roster& roster, NodeSpec spec, const HostConfig& host_config) {
   roster.set(spec);
 }
 
-void enrol(Roster& roster, const std::string& name, Role role, const HostConfig& host_config) {
+void add_spec(Roster& roster, const std::string& name, Role role, const HostConfig& host_config) {
   const std::vector<NodeSpec> specs = roster.specs();
   NodeSpec spec{name, role, host_config, 0, specs.empty() ? 0 : specs.back().queue + 1};
   spec.port = free_port(roster, spec);
@@ -97,10 +97,10 @@ void check_not_another_machine(const Roster& roster, const std::string& host,
       host, fmt::join(lost, ", "), place, fmt::join(lost, " ")));
 }
 
-void settle(Roster& roster, const HostConfig& host_config) {
+void configure_host(Roster& roster, const HostConfig& host_config) {
   const std::string name = supervisor_name(host_config.host);
   if (active(roster, Role::kSupervisor, host_config.host).empty()) {
-    enrol(roster, name, Role::kSupervisor, host_config);
+    add_spec(roster, name, Role::kSupervisor, host_config);
   }
   if (!uses_this_directory(roster, host_config.host)) FileLock::try_take(roster.lock_file(name));
   for (NodeSpec spec : roster.specs()) {
@@ -117,7 +117,7 @@ std::string add_node(Roster& roster, Role role, const HostConfig& host_config, b
   for (uint32_t number = 0;; ++number) {
     const std::string name = fmt::format("{}-{}", stem, number);
     if (roster.spec(name)) continue;
-    enrol(roster, name, role, host_config);
+    add_spec(roster, name, role, host_config);
     return name;
   }
 }

@@ -22,7 +22,7 @@ void check_not_another_machine(const Roster& roster, const std::string& host,
                                const std::vector<std::string>& replacing);
 
 // Gives the host a supervisor, if it has none, and its present nodes these settings.
-void settle(Roster& roster, const HostConfig& host_config);
+void configure_host(Roster& roster, const HostConfig& host_config);
 // Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
 // so a `joining` node's name has its host in it.
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining);

@@ -47,7 +47,7 @@ void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) 
       return;
     }
     if (called.empty()) return send_items(*exchange->link);
-    answers_[called] = loop_.now();
+    last_answered_[called] = loop_.now();
     exchanges_.erase(exchange);
   };
   exchange->link->start({on_frame, [=, this](const std::string&) { exchanges_.erase(exchange); }});
@@ -69,7 +69,7 @@ std::set<std::string> gossip_once(const study::StudyDirectory& directory, Roster
     if (!gossip.busy()) loop.stop();
   });
   loop.run();
-  const auto hosts = std::views::keys(gossip.answers());
+  const auto hosts = std::views::keys(gossip.last_answered());
   return {hosts.begin(), hosts.end()};
 }
 

@@ -24,7 +24,7 @@ class RosterGossip {
   // Whether an exchange has yet to end.
   bool busy() const { return !exchanges_.empty(); }
   // When each host last answered a call.
-  const std::map<std::string, Time>& answers() const { return answers_; }
+  const std::map<std::string, Time>& last_answered() const { return last_answered_; }
 
  private:
   struct Exchange {
@@ -40,7 +40,7 @@ class RosterGossip {
   Network& network_;
   Roster& roster_;
   std::list<Exchange> exchanges_;
-  std::map<std::string, Time> answers_;
+  std::map<std::string, Time> last_answered_;
   Ticker sweeper_;
 };
 

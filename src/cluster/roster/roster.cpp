@@ -41,14 +41,14 @@ std::string to_text(const nlohmann::json& value) {
 // Appends at least `least` of the role's node specs to `chosen`, taking from each host in turn.
 void choose(Role role, size_t least, const std::vector<NodeSpec>& specs,
             std::vector<NodeSpec>& chosen) {
-  std::map<std::string, size_t> offers_by_host;
+  std::map<std::string, size_t> nodes_by_host;
   std::multimap<size_t, const NodeSpec*> by_turn;
   for (const NodeSpec& spec : specs) {
-    if (spec.role == role) by_turn.emplace(offers_by_host[spec.host_config.host]++, &spec);
+    if (spec.role == role) by_turn.emplace(nodes_by_host[spec.host_config.host]++, &spec);
   }
-  size_t wanted = std::max(least, offers_by_host.size() >= kHostsForQuorum ? kHostsForQuorum : 0);
-  for (auto offer = by_turn.begin(); offer != by_turn.end() && wanted > 0; ++offer, --wanted) {
-    chosen.push_back(*offer->second);
+  size_t wanted = std::max(least, nodes_by_host.size() >= kHostsForQuorum ? kHostsForQuorum : 0);
+  for (auto next = by_turn.begin(); next != by_turn.end() && wanted > 0; ++next, --wanted) {
+    chosen.push_back(*next->second);
   }
 }
 

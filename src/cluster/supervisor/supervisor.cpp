@@ -44,7 +44,7 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
       gossip_ticker_(loop, 1s,
                      [this] {
                        gossip_.call(host_, kHostsCalledEachSecond);
-                       log_failure([this] { relieve_silent_hosts(); });
+                       log_failure([this] { demote_silent_hosts(); });
                      }),
       log_ticker_(loop, 30s, [this] { trim_logs(); }) {
   renew_origin();
@@ -105,13 +105,14 @@ void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
 // Sends the coordinators and etcd members of a host that has long been silent to the back of the
 // queue, so that spares take over before a second host fails. Only a host that hears a majority
 // may do so, or one that was cut off would demote all the others.
-void Supervisor::relieve_silent_hosts() {
+void Supervisor::demote_silent_hosts() {
   const Time now = loop_.now();
   const std::vector<NodeSpec> hosts = active(roster_, Role::kSupervisor);
   const Duration limit = kHostSilence + kSilencePerHost * hosts.size();
   const auto heard = [&](const std::string& host) {
-    const auto answer = gossip_.answers().find(host);
-    return host == host_ || (answer != gossip_.answers().end() && now - answer->second < limit / 2);
+    const auto answer = gossip_.last_answered().find(host);
+    return host == host_ ||
+           (answer != gossip_.last_answered().end() && now - answer->second < limit / 2);
   };
   const size_t hearing =
       std::ranges::count_if(hosts, [&](auto& h) { return heard(h.host_config.host); });

@@ -26,7 +26,7 @@ class Supervisor {
   void tick();
   void follow_roster();
   void list_coordinators(const std::vector<NodeSpec>& wanted_nodes);
-  void relieve_silent_hosts();
+  void demote_silent_hosts();
   void renew_origin();
   void trim_logs();
 

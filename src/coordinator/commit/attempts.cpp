@@ -330,7 +330,7 @@ void Attempts::record_timers() {
   }
 }
 
-void Attempts::discount(Duration outage) {
+void Attempts::exclude_outage(Duration outage) {
   const Time now = in_order_since_ = context_.now();
   for (auto& [token, watch] : watches_) {
     watch.silent_since = std::min(now, watch.silent_since + outage);

@@ -26,7 +26,7 @@ class Attempts {
   void step();
   void fence_the_dead();
   // The cluster or this process has been out of order for so long. That time counts against nobody.
-  void discount(Duration outage);
+  void exclude_outage(Duration outage);
   void broadcast(const wire::Message& message);
 
   // Live, in the order in which ranks should stage them.

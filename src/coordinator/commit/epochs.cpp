@@ -35,7 +35,7 @@ void Epochs::give_up(const std::string& why) {
   proposal_.reset();
 }
 
-void Epochs::settle() {
+void Epochs::commit_or_give_up() {
   if (!proposal_) return;
   const protocol::Commit& commit = proposal_->commit;
   const protocol::LedgerState& ledger = context_.appended();

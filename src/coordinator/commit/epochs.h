@@ -16,7 +16,7 @@ class Epochs {
       : context_(context), sessions_(sessions), sequencer_(sequencer), attempts_(attempts) {}
 
   // Commits the proposal if every holder has prepared it, or gives it up if one never will.
-  void settle();
+  void commit_or_give_up();
   void propose_if_ready();
 
   const std::optional<wire::Proposal>& proposal() const { return proposal_; }

@@ -22,8 +22,8 @@ constexpr Duration kComplaintsForgotten = 1s;
 
 struct Bid {
   protocol::NodeCard card;
-  uint64_t spell = 0;
-  QUORRA_FIELDS(card, spell)
+  uint64_t nonce = 0;
+  QUORRA_FIELDS(card, nonce)
 };
 
 }  // namespace

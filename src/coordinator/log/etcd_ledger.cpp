@@ -56,15 +56,16 @@ void LedgerPreview::catch_up(uint64_t published) {
                   }));
 }
 
-void EtcdLedger::insist(MetaStore::Transaction transaction,
-                        std::function<void(bool, const Values&)> done) {
+void EtcdLedger::transact_until_answered(MetaStore::Transaction transaction,
+                                         std::function<void(bool, const Values&)> done) {
   MetaStore::Transaction fenced = transaction;
   fenced.expect.push_back({keys::kLeader, leadership_});
   fenced.read_prefixes.push_back(keys::kLeader);
   store_.transact(
       std::move(fenced), lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
         if (!result) {
-          loop_.after(kRetryPause, lifetime_.guard([=, this] { insist(transaction, done); }));
+          loop_.after(kRetryPause,
+                      lifetime_.guard([=, this] { transact_until_answered(transaction, done); }));
         } else if (lookup(result->values, keys::kLeader) != leadership_) {
           deposed_("its lease has ended");
         } else {
@@ -74,7 +75,7 @@ void EtcdLedger::insist(MetaStore::Transaction transaction,
 }
 
 void EtcdLedger::confirm(Task done) {
-  insist({}, [done](bool, const Values&) { done(); });
+  transact_until_answered({}, [done](bool, const Values&) { done(); });
 }
 
 void EtcdLedger::load(protocol::Ledger& ledger, Task done) {
@@ -88,13 +89,14 @@ void EtcdLedger::load(protocol::Ledger& ledger, Task done) {
 // A page at a time: etcd cannot list a long study's entries before the request times out.
 void EtcdLedger::read_rest(protocol::Ledger& ledger, Task done) {
   const std::string page = page_after(ledger.head());
-  insist({.read_prefixes = {kHead, page}}, [=, this, &ledger](bool, const Values& values) {
-    head_value_ = lookup(values, kHead);
-    if (merge_page(ledger, values)) return read_rest(ledger, done);
-    if (head_value_.value_or(to_etcd(protocol::Head{})) == to_etcd(ledger.head()))
-      head_ = ledger.head();
-    done();
-  });
+  transact_until_answered(
+      {.read_prefixes = {kHead, page}}, [=, this, &ledger](bool, const Values& values) {
+        head_value_ = lookup(values, kHead);
+        if (merge_page(ledger, values)) return read_rest(ledger, done);
+        if (head_value_.value_or(to_etcd(protocol::Head{})) == to_etcd(ledger.head()))
+          head_ = ledger.head();
+        done();
+      });
 }
 
 void EtcdLedger::advance(MetaStore::Transaction transaction, const protocol::Head& head,
@@ -103,7 +105,7 @@ void EtcdLedger::advance(MetaStore::Transaction transaction, const protocol::Hea
   transaction.expect.push_back({kHead, head_value_});
   transaction.puts.push_back({kHead, value});
   transaction.read_prefixes.push_back(kHead);
-  insist(std::move(transaction), [=, this](bool, const Values& values) {
+  transact_until_answered(std::move(transaction), [=, this](bool, const Values& values) {
     // The head is right if this try succeeded, or an earlier one whose answer was lost.
     if (lookup(values, kHead) != value) return deposed_("etcd's ledger has gone backwards");
     head_value_ = value;

@@ -35,7 +35,8 @@ class EtcdLedger {
   using Values = std::map<std::string, std::string>;
 
   void read_rest(protocol::Ledger& ledger, Task done);
-  void insist(MetaStore::Transaction transaction, std::function<void(bool, const Values&)> done);
+  void transact_until_answered(MetaStore::Transaction transaction,
+                               std::function<void(bool, const Values&)> done);
   // Moves the head key from its present value to `head`, along with the rest of the transaction.
   void advance(MetaStore::Transaction transaction, const protocol::Head& head, Task done);
   void write(const protocol::Excerpt& excerpt, Task done);

@@ -74,14 +74,14 @@ uint64_t Sequencer::persisted_by_safe_quorum(const protocol::VoterSet& voter_set
     bool caught_up;
   };
   std::vector<Vote> votes;
-  std::set<uint64_t, std::greater<>> marks;
+  std::set<uint64_t, std::greater<>> indices;
   for (const RankName& voter : voter_set.voters) {
     const RankView& rank = sessions_.at(voter);
     votes.push_back({context_.appended().members().at(voter).registered_at,
                      sessions_.persisted(rank), rank.report.caught_up});
-    marks.insert(votes.back().through);
+    indices.insert(votes.back().through);
   }
-  for (const uint64_t index : marks) {
+  for (const uint64_t index : indices) {
     size_t heard = 0, not_caught_up = 0;
     for (const Vote& vote : votes) {
       if (index < vote.from || vote.through < index) continue;

@@ -19,18 +19,18 @@ Takeover::Takeover(LeaderContext& context, RankSessions& sessions, EtcdLedger& e
                    std::optional<uint64_t> high_water_mark)
     : context_(context), sessions_(sessions), etcd_(etcd), high_water_mark_(high_water_mark) {
   etcd_.load(context_.ledger, [this] {
-    stage_ = Stage::kCanvassing;
-    outbid(std::max(context_.ledger.head().term,
-                    context_.config.earlier_timelines * kTermsPerTimeline));
+    stage_ = Stage::kCollectingPromises;
+    choose_term_above(std::max(context_.ledger.head().term,
+                               context_.config.earlier_timelines * kTermsPerTimeline));
     context_.changed();
   });
 }
 
 // The low half is random, so that two leaders who cannot see each other never share a term.
-void Takeover::outbid(Term seen) {
+void Takeover::choose_term_above(Term seen) {
   context_.term = (((seen >> 32) + 1) << 32) | (context_.loop.random() & UINT32_MAX);
   fetching_from_ = 0;
-  called_.clear();
+  in_round_.clear();
   sessions_.announce_term();
 }
 
@@ -39,12 +39,12 @@ void Takeover::outbid(Term seen) {
 void Takeover::start_confirmation_round() {
   std::set<protocol::ChannelId> promised;
   for (const auto& [name, rank] : sessions_.views()) {
-    if (has_answered(rank)) promised.insert(rank.channel_id);
+    if (has_promised(rank)) promised.insert(rank.channel_id);
   }
-  if (std::ranges::includes(called_, promised)) return;
-  called_ = std::move(promised);
+  if (std::ranges::includes(in_round_, promised)) return;
+  in_round_ = std::move(promised);
   ++confirmation_round_;
-  for (protocol::ChannelId rank : called_)
+  for (protocol::ChannelId rank : in_round_)
     context_.inbound.send(rank, wire::Lead{context_.term, confirmation_round_});
 }
 
@@ -56,25 +56,25 @@ bool Takeover::is_newer(const protocol::Head& a, const protocol::Head& b) const 
   return merit(a) > merit(b);
 }
 
-bool Takeover::has_answered(const RankView& rank, Answers answers) const {
+bool Takeover::has_promised(const RankView& rank, Promises promises) const {
   const bool confirmed =
-      called_.contains(rank.channel_id) && rank.report.confirmation_round == confirmation_round_;
+      in_round_.contains(rank.channel_id) && rank.report.confirmation_round == confirmation_round_;
   return rank.channel_id != 0 && sessions_.promised(rank) && rank.report.problem.empty() &&
-         (confirmed || answers == Answers::kAll);
+         (confirmed || promises == Promises::kAll);
 }
 
 void Takeover::step() {
-  if (stage_ != Stage::kCanvassing) return;
+  if (stage_ != Stage::kCollectingPromises) return;
   Term highest = 0;
   for (const auto& [name, rank] : sessions_.views())
     highest = std::max(highest, rank.report.promised);
-  if (highest > context_.term) outbid(highest);
+  if (highest > context_.term) choose_term_above(highest);
   if (!fetch_newest()) return;
-  if (std::string missing = doubt(Answers::kAll); !missing.empty()) {
+  if (std::string missing = what_is_missing(Promises::kAll); !missing.empty()) {
     waiting_for_ = std::move(missing);
     return;
   }
-  if (!doubt(Answers::kConfirmed).empty()) return start_confirmation_round();
+  if (!what_is_missing(Promises::kConfirmed).empty()) return start_confirmation_round();
   stage_ = Stage::kRewriting;
   waiting_for_ = "etcd to take the ledger";
   etcd_.rewrite(context_.ledger, [this] {
@@ -89,7 +89,7 @@ bool Takeover::fetch_newest() {
   const RankView* best = nullptr;
   for (const auto& [name, rank] : sessions_.views()) {
     const protocol::Head& rival = best ? best->report.head : context_.ledger.head();
-    if (has_answered(rank) && is_newer(rank.report.head, rival)) best = &rank;
+    if (has_promised(rank) && is_newer(rank.report.head, rival)) best = &rank;
   }
   if (best && !context_.inbound.present(fetching_from_)) {
     waiting_for_ = "the ledger from " + best->hello.card.name;
@@ -100,7 +100,7 @@ bool Takeover::fetch_newest() {
 }
 
 void Takeover::receive(protocol::ChannelId channel_id, const wire::Entries& entries) {
-  if (stage_ != Stage::kCanvassing || channel_id != fetching_from_) return;
+  if (stage_ != Stage::kCollectingPromises || channel_id != fetching_from_) return;
   fetching_from_ = 0;
   protocol::Head head = entries.excerpt.after;
   for (const protocol::Entry& entry : entries.excerpt.entries)
@@ -110,11 +110,11 @@ void Takeover::receive(protocol::ChannelId channel_id, const wire::Entries& entr
   }
 }
 
-std::string Takeover::doubt(Answers answers) const {
+std::string Takeover::what_is_missing(Promises promises) const {
   const protocol::Ledger& ledger = context_.ledger;
-  if (ledger.head().index == 0) return doubt_about_founding();
+  if (ledger.head().index == 0) return missing_for_founding();
   for (const protocol::VoterSet& voter_set : ledger.voter_sets()) {
-    if (std::string missing = doubt_about(voter_set, answers); !missing.empty()) return missing;
+    if (std::string missing = missing_from(voter_set, promises); !missing.empty()) return missing;
   }
   if (ledger.head().index < high_water_mark_.value_or(0)) {
     return fmt::format(
@@ -128,16 +128,16 @@ std::string Takeover::doubt(Answers answers) const {
 }
 
 bool Takeover::needs_founder() const {
-  if (high_water_mark_ || stage_ != Stage::kCanvassing || fetching_from_ != 0) return false;
-  const auto answered = [this](const auto& view) { return has_answered(view.second); };
+  if (high_water_mark_ || stage_ != Stage::kCollectingPromises || fetching_from_ != 0) return false;
+  const auto promised = [this](const auto& view) { return has_promised(view.second); };
   return context_.ledger.head().index == 0 &&
-         std::ranges::count_if(sessions_.views(), answered) >= context_.config.layout.home_ranks;
+         std::ranges::count_if(sessions_.views(), promised) >= context_.config.layout.home_ranks;
 }
 
-std::string Takeover::doubt_about_founding() const {
+std::string Takeover::missing_for_founding() const {
   std::vector<std::string> places;
   for (const auto& [name, rank] : sessions_.views()) {
-    if (has_answered(rank)) places.push_back(rank.hello.card.host + ":" + rank.hello.card.dir);
+    if (has_promised(rank)) places.push_back(rank.hello.card.host + ":" + rank.hello.card.dir);
   }
   const uint32_t wanted = context_.config.layout.home_ranks;
   if (!high_water_mark_ && places.size() < wanted) {
@@ -155,12 +155,12 @@ std::string Takeover::doubt_about_founding() const {
   return fmt::format("the study's first {} ranks to join; {} have", wanted, places.size());
 }
 
-std::string Takeover::doubt_about(const protocol::VoterSet& voter_set, Answers answers) const {
-  std::vector<RankName> silent_or_blank;
+std::string Takeover::missing_from(const protocol::VoterSet& voter_set, Promises promises) const {
+  std::vector<RankName> silent_or_empty;
   size_t silent = 0, empty = 0, not_caught_up = 0;
   for (const RankName& name : voter_set.voters) {
     const auto found = sessions_.views().find(name);
-    if (found == sessions_.views().end() || !has_answered(found->second, answers)) {
+    if (found == sessions_.views().end() || !has_promised(found->second, promises)) {
       ++silent;
     } else if (found->second.report.head.index == 0) {
       ++empty;
@@ -168,7 +168,7 @@ std::string Takeover::doubt_about(const protocol::VoterSet& voter_set, Answers a
       not_caught_up += !found->second.report.caught_up;
       continue;
     }
-    silent_or_blank.push_back(name);
+    silent_or_empty.push_back(name);
   }
   const uint32_t replicas = context_.config.replicas;
   const size_t heard = voter_set.voters.size() - silent;
@@ -179,13 +179,13 @@ std::string Takeover::doubt_about(const protocol::VoterSet& voter_set, Answers a
   std::vector<ShardId> shards;
   for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
     const auto holds = [&](const RankName& rank) { return context_.appended().holds(rank, shard); };
-    if (std::ranges::any_of(silent_or_blank, holds)) shards.push_back(shard);
+    if (std::ranges::any_of(silent_or_empty, holds)) shards.push_back(shard);
   }
   return fmt::format(
       "{}{}. Too many ranks are missing or empty to be sure of what was "
       "acknowledged. Start them with their directories; {} at most may come back empty, or be "
       "started on another machine with `quorra server --replace RANK`",
-      describe_ranks(context_.appended(), silent_or_blank),
+      describe_ranks(context_.appended(), silent_or_empty),
       shards.empty() ? "" : ", with shards " + describe_shards(shards), replicas - 1);
 }
 

@@ -25,21 +25,21 @@ class Takeover {
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:
-  enum class Stage { kLoading, kCanvassing, kRewriting, kComplete };
+  enum class Stage { kLoading, kCollectingPromises, kRewriting, kComplete };
 
   // Which answers count: all, or only those that the last confirmation round confirmed.
-  enum class Answers { kAll, kConfirmed };
+  enum class Promises { kAll, kConfirmed };
 
-  void outbid(Term seen);
+  void choose_term_above(Term seen);
   void start_confirmation_round();
   bool is_newer(const protocol::Head& a, const protocol::Head& b) const;
-  bool has_answered(const RankView& rank, Answers answers = Answers::kAll) const;
+  bool has_promised(const RankView& rank, Promises promises = Promises::kAll) const;
   // Returns whether no rank has a newer ledger.
   bool fetch_newest();
   // Each of these returns what is missing, or nothing if all is well.
-  std::string doubt(Answers answers) const;
-  std::string doubt_about_founding() const;
-  std::string doubt_about(const protocol::VoterSet& voter_set, Answers answers) const;
+  std::string what_is_missing(Promises promises) const;
+  std::string missing_for_founding() const;
+  std::string missing_from(const protocol::VoterSet& voter_set, Promises promises) const;
 
   LeaderContext& context_;
   RankSessions& sessions_;
@@ -48,7 +48,7 @@ class Takeover {
   Stage stage_ = Stage::kLoading;
   protocol::ChannelId fetching_from_ = 0;
   uint64_t confirmation_round_ = 0;
-  std::set<protocol::ChannelId> called_;  // the ranks that had promised when it began
+  std::set<protocol::ChannelId> in_round_;  // the ranks that had promised when it began
   std::string waiting_for_ = "etcd to answer";
 };
 

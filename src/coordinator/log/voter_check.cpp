@@ -26,7 +26,7 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
     return std::ranges::binary_search(present, name) || heard_since(name, asked);
   };
   const auto is_safe_quorum = [&](const protocol::VoterSet& each) {
-    return decisive_since(each, asked);
+    return is_safe_quorum_since(each, asked);
   };
   if (!std::ranges::all_of(voters, may_vote) || !std::ranges::all_of(earlier, is_safe_quorum) ||
       !is_safe_quorum({.voters = {voters.begin(), voters.end()}})) {
@@ -41,7 +41,7 @@ bool VoterCheck::heard_since(const RankName& name, Time asked) const {
   return rank.last_heard > asked && sessions_.follows(rank) && rank.report.problem.empty();
 }
 
-bool VoterCheck::decisive_since(const protocol::VoterSet& voter_set, Time asked) const {
+bool VoterCheck::is_safe_quorum_since(const protocol::VoterSet& voter_set, Time asked) const {
   size_t heard = 0, not_caught_up = 0;
   for (const RankName& voter : voter_set.voters) {
     if (!heard_since(voter, asked)) continue;

@@ -23,7 +23,7 @@ class VoterCheck {
 
  private:
   bool heard_since(const RankName& name, Time asked) const;
-  bool decisive_since(const protocol::VoterSet& voter_set, Time asked) const;
+  bool is_safe_quorum_since(const protocol::VoterSet& voter_set, Time asked) const;
 
   const LeaderContext& context_;
   const RankSessions& sessions_;

@@ -22,16 +22,16 @@ void Placement::found() {
   }
 }
 
-bool Placement::shunned(const RankName& rank) const {
+bool Placement::slow_or_draining(const RankName& rank) const {
   return sessions_.at(rank).slow || context_.appended().members().at(rank).draining;
 }
 
-std::string Placement::situation() const {
+std::string Placement::rank_states() const {
   std::string text;
   for (const auto& [name, member] : context_.appended().members()) {
     const RankView& rank = sessions_.at(name);
     const bool fit = rank.up() && sessions_.persisted(rank) > 0;
-    text += rank.missed() || shunned(name) ? '-' : fit ? '+' : '?';
+    text += rank.missed() || slow_or_draining(name) ? '-' : fit ? '+' : '?';
   }
   return text;
 }
@@ -40,7 +40,8 @@ TargetChooser::Candidates Placement::candidates() const {
   TargetChooser::Candidates ranks;
   for (const auto& [name, member] : context_.appended().members()) {
     const RankView& rank = sessions_.at(name);
-    if (!rank.up() || rank.quiet || shunned(name) || sessions_.persisted(rank) == 0) continue;
+    if (!rank.up() || rank.quiet || slow_or_draining(name) || sessions_.persisted(rank) == 0)
+      continue;
     TargetChooser::Candidate& candidate = ranks[name] = {member.card.host};
     for (const wire::Holding& holding : rank.report.holdings) {
       candidate.copies[holding.shard] = holding.stored;
@@ -51,13 +52,13 @@ TargetChooser::Candidates Placement::candidates() const {
 
 void Placement::choose_targets() {
   const protocol::LedgerState& ledger = context_.appended();
-  const std::string now = situation();
+  const std::string now = rank_states();
   if (std::exchange(chosen_for_, now) != now) {
     // Copies already made are preferred, so choosing afresh wastes little.
     balanced_at_version_ = 0;
     std::set<RankName> keep, failed;
     for (const auto& [name, member] : ledger.members()) {
-      if (!sessions_.at(name).missed() && !shunned(name)) keep.insert(name);
+      if (!sessions_.at(name).missed() && !slow_or_draining(name)) keep.insert(name);
       if (sessions_.at(name).missed() || sessions_.at(name).slow) failed.insert(name);
     }
     targets_ = TargetChooser(ledger, candidates(), context_.config.replicas).repair(keep, failed);
@@ -159,7 +160,7 @@ void Placement::order_copies(ShardId shard, const Holders& target, const RankNam
 
 bool Placement::in_suspense(ShardId shard) const {
   return std::ranges::any_of(context_.appended().holders(shard), [this](const RankName& rank) {
-    return sessions_.at(rank).quiet && !shunned(rank);
+    return sessions_.at(rank).quiet && !slow_or_draining(rank);
   });
 }
 
@@ -178,7 +179,7 @@ std::set<RankName> Placement::voters_after_moves() const {
   return voters;
 }
 
-void Placement::tend(ShardId shard, bool may_move, bool& nearly_ready) {
+void Placement::step_shard(ShardId shard, bool may_move, bool& nearly_ready) {
   const protocol::LedgerState& ledger = context_.appended();
   const Holders& holders = ledger.holders(shard);
   const auto is_current = [&](const RankName& rank) {
@@ -230,7 +231,7 @@ void Placement::step(bool proposal_open) {
                         voters_.allows(voters_after_moves());
   bool nearly_ready = false;
   for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
-    tend(shard, may_move, nearly_ready);
+    step_shard(shard, may_move, nearly_ready);
   }
   watch_progress();
   settled_ = targets_.empty() && short_.empty() && !was_short;

@@ -37,9 +37,9 @@ class Placement {
   const std::vector<ShardId>& without_copies() const { return lost_; }
 
  private:
-  bool shunned(const RankName& rank) const;
+  bool slow_or_draining(const RankName& rank) const;
   // Changes whenever the choice of targets might.
-  std::string situation() const;
+  std::string rank_states() const;
   TargetChooser::Candidates candidates() const;
   void choose_targets();
   const RankName* source_for(ShardId shard) const;
@@ -53,7 +53,7 @@ class Placement {
   bool in_suspense(ShardId shard) const;
   // The voters that there would be after every move that is ready.
   std::set<RankName> voters_after_moves() const;
-  void tend(ShardId shard, bool may_move, bool& nearly_ready);
+  void step_shard(ShardId shard, bool may_move, bool& nearly_ready);
   // By how many epochs the target's slowest member trails.
   Epoch lag(ShardId shard, const Holders& target) const;
 

@@ -273,7 +273,7 @@ void Stragglers::speed_test() {
 }
 
 void Stragglers::receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test) {
-  const RankView* rank = sessions_.behind(channel_id);
+  const RankView* rank = sessions_.rank_on(channel_id);
   if (!rank || speed_test.id != speed_test_round_) return;
   const Duration taken = context_.now() - speed_tested_at_;
   if (rank->slow) {

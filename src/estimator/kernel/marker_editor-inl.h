@@ -41,11 +41,11 @@ class MarkerEditor {
     const Keys min = series_.min(), max = series_.max();
     const Bools below = escaped & (x < min), above = escaped & (x > max);
     const Bools inside = escaped & ~(below | above);
-    const Bools witnessed = inside & (code == watched), tied = inside & ~witnessed;
+    const Bools awaited = inside & (code == watched), tied = inside & ~awaited;
     const Marker<Real> lowest = marker(1), highest = marker(kMarkers);
-    if (witnessed.any()) {
-      witness(x, pick(witnessed, watched, 0));
-      watched = pick(witnessed, Keys(-1), watched);
+    if (awaited.any()) {
+      move_onto(x, pick(awaited, watched, 0));
+      watched = pick(awaited, Keys(-1), watched);
     }
     series_.min() = pick(below, x, min);
     series_.max() = pick(above, x, max);
@@ -58,11 +58,11 @@ class MarkerEditor {
     const Bools at_bottom = keep_min | (tied & (x == min));
     const Marker<Real> a = pick(at_bottom, {min, 0, 0, 0}, highest);
     const Marker<Real> b = pick(at_bottom, lowest, {max, now_.runs, now_.runs, now_.runs});
-    const Keys fence =
-        words_.child(a, b, pick(at_bottom, Reals(2), now_.runs - 2), Stage::kWitnessed);
+    const Keys isolating =
+        words_.child(a, b, pick(at_bottom, Reals(2), now_.runs - 2), Stage::kObserved);
     const Keys exact = pick(at_bottom, Keys(1), now_.runs - 1);
     add_outer(keep_min | keep_max | tied, pick(at_bottom, Keys(1), kTop),
-              pick(at_bottom, minus(min, ~tied), minus(max, tied)), pick(tied, fence, exact));
+              pick(at_bottom, minus(min, ~tied), minus(max, tied)), pick(tied, isolating, exact));
     watched = watcher(series_);
   }
 
@@ -77,21 +77,22 @@ class MarkerEditor {
     const Keys gap = max(prices.costliest_gap(), 1);
     const Window<Real> window = list.window(gap);
     const Marker<Real>&a = window.a, &b = window.b;
-    const auto site = prices.site(gap, window);
-    const Bools in_void = prices.spans(site.a, site.b, 1);
+    const auto nearby = prices.neighbourhood(gap, window);
+    const Bools in_void = prices.spans(nearby.a, nearby.b, 1);
     const Curve<Real> curve(window);
-    const Reals stepped_rank = prices.best_rank(site.a, site.b);
-    const Keys middle = clamp(to_key(site.a.half_value + site.b.half_value), a.key + 1, b.key - 1);
+    const Reals stepped_rank = prices.best_rank(nearby.a, nearby.b);
+    const Keys middle =
+        clamp(to_key(nearby.a.half_value + nearby.b.half_value), a.key + 1, b.key - 1);
     const Keys key = pick(in_void, middle, min(curve.key_at(stepped_rank), b.key - 1));
     const Reals rank = pick(in_void, (a.rank + b.rank) * 0.5, stepped_rank);
     const Keys word = words.child(a, b, rank, Stage::kStepped);
-    const Bools by_witness =
-        doubtful(window, curve.sparseness()) & ~prices.spans(site.a, site.b, 2);
-    const Keys victim = prices.least_useful(prices.victim_away_from(gap), site,
-                                            words.unpack(key, word, now_.runs), by_witness);
+    const Bools by_observing =
+        doubtful(window, curve.sparseness()) & ~prices.spans(nearby.a, nearby.b, 2);
+    const Keys victim = prices.least_useful(prices.victim_away_from(gap), nearby,
+                                            words.unpack(key, word, now_.runs), by_observing);
     const Keys watching = words_around(gap)[0] | words.bits_of(Stage::kWatching);
-    replace(pick(moving, victim, gap), gap, pick(by_witness, a.key, key),
-            pick(by_witness, watching, word), by_witness);
+    replace(pick(moving, victim, gap), gap, pick(by_observing, a.key, key),
+            pick(by_observing, watching, word), by_observing);
   }
 
  private:
@@ -115,7 +116,7 @@ class MarkerEditor {
   }
 
   // Marker `index` moves onto x, unless it is 0.
-  HWY_INLINE void witness(Keys x, Keys index) {
+  HWY_INLINE void move_onto(Keys x, Keys index) {
     const auto keys =
         around<2, kMarkers, Key>(index + 1, [&](int i) HWY_ATTR { return series_.any_key(i); });
     const auto words = words_around(index + 1);
@@ -124,7 +125,7 @@ class MarkerEditor {
     const Bools tie = x == b.key;
     const Reals share = pick(tie, Reals(tuning::kTieShare), way_through(a.key, x, b.key));
     const Reals rank = a.rank + (b.rank - a.rank) * share;
-    const Keys word = words_.child(a, b, rank, Stage::kWitnessed);
+    const Keys word = words_.child(a, b, rank, Stage::kObserved);
 #pragma GCC unroll 31
     for (int i = 1; i <= kMarkers; ++i) {
       const Bools here = index == i;
@@ -137,7 +138,7 @@ class MarkerEditor {
     const Marker<Real>&a = gap.a, &b = gap.b;
     const Reals slack = ((a.high - a.low) + (b.high - b.low)) / (b.rank - a.rank);
     const Bools beside_atom = (gap.before.key + 1 == a.key) | (b.key + 1 == gap.after.key);
-    return Bools::all(now_.runs < tuning::kWitnessOnlyBelowRuns) | beside_atom |
+    return Bools::all(now_.runs < tuning::kObserveOnlyBelowRuns) | beside_atom |
            (sparseness > tuning::kSparseGap) |
            (slack * tuning::kSlackDoubt - sparseness > tuning::kDenseGap);
   }
@@ -146,9 +147,9 @@ class MarkerEditor {
   HWY_NOINLINE void add_outer(Bools where, Keys gap, Keys key, Keys word) {
     const Unpacked<Real, kMarkers> list(words_, series_, now_.runs);
     const Prices<Real, kMarkers> prices(now_, list);
-    const Keys victim =
-        prices.least_useful(prices.victim_away_from(gap), prices.site(gap, list.window(gap)),
-                            words_.unpack(key, word, now_.runs), Bools::all(false));
+    const Keys victim = prices.least_useful(prices.victim_away_from(gap),
+                                            prices.neighbourhood(gap, list.window(gap)),
+                                            words_.unpack(key, word, now_.runs), Bools::all(false));
     replace(pick(where, victim, gap), gap, key, word, Bools::all(false));
   }
 

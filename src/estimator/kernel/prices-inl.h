@@ -13,7 +13,7 @@ namespace quorra::estimator::HWY_NAMESPACE {
 
 // A marker, with what the costs of the gaps beside it need.
 template <class Real>
-struct Post {
+struct PricedMarker {
   Marker<Real> marker;
   Pack<Real> demand, half_value;
 };
@@ -29,9 +29,9 @@ class Prices {
   static constexpr int kTop = kMarkers + 1;
 
   // A gap, and the markers that a newcomer there would concern.
-  struct Site {
+  struct Neighbourhood {
     Keys gap;
-    Post<Real> before, a, b, after;
+    PricedMarker<Real> before, a, b, after;
     HWY_INLINE Window<Real> window() const {
       return {before.marker, a.marker, b.marker, after.marker};
     }
@@ -56,12 +56,12 @@ class Prices {
     value_range_ = half_value(markers_[kTop].key) - half_value(markers_[0].key);
     key_range_ = (markers_[kTop].key >> 1) - (markers_[0].key >> 1);
 
-    Post<Real> a = post(0), x = post(1);
+    PricedMarker<Real> a = priced(0), x = priced(1);
     Reals left = cost(a, x), most = max(gain(a, x, left), 0);
     Keys costliest = pick(most > 0, Keys(1), 0);
 #pragma GCC unroll 3
     for (int i = 1; i < kTop; ++i) {
-      const Post<Real> b = post(i + 1);
+      const PricedMarker<Real> b = priced(i + 1);
       const Reals right = cost(x, b);
       costliest = pick(gain(x, b, right) > most, Keys(i + 1), costliest);
       most = max(most, gain(x, b, right));
@@ -74,7 +74,7 @@ class Prices {
   // 0 if no gap is worth splitting.
   HWY_INLINE Keys costliest_gap() const { return costliest_gap_; }
 
-  HWY_INLINE Site site(Keys gap, const Window<Real>& window) const {
+  HWY_INLINE Neighbourhood neighbourhood(Keys gap, const Window<Real>& window) const {
     const auto demands =
         around<4, kMarkers, Real>(gap, [&](int i) HWY_ATTR { return demands_[i]; });
     return {gap,
@@ -84,11 +84,12 @@ class Prices {
             {window.after, demands[3], half_value(window.after.key)}};
   }
 
-  HWY_INLINE Bools spans(const Post<Real>& a, const Post<Real>& b, int halvings) const {
+  HWY_INLINE Bools spans(const PricedMarker<Real>& a, const PricedMarker<Real>& b,
+                         int halvings) const {
     return spanning(a, b, halvings) < 0;
   }
 
-  HWY_INLINE Reals best_rank(const Post<Real>& a, const Post<Real>& b) const {
+  HWY_INLINE Reals best_rank(const PricedMarker<Real>& a, const PricedMarker<Real>& b) const {
     const Reals from = a.marker.rank, to = b.marker.rank;
     Reals ranks[7], middles[7];
     Keys bins[7];
@@ -118,13 +119,14 @@ class Prices {
   }
 
   // Among the markers as they would be numbered with the newcomer inserted.
-  HWY_INLINE Keys least_useful(const Victim& away, const Site& site, const Marker<Real>& newcomer,
-                               Bools by_witness) const {
-    const auto& [gap, before, a, b, after] = site;
-    const Post<Real> x{newcomer, demand(newcomer.rank), half_value(newcomer.key)};
+  HWY_INLINE Keys least_useful(const Victim& away, const Neighbourhood& neighbourhood,
+                               const Marker<Real>& newcomer, Bools by_observing) const {
+    const auto& [gap, before, a, b, after] = neighbourhood;
+    const PricedMarker<Real> x{newcomer, demand(newcomer.rank), half_value(newcomer.key)};
     const Reals left = cost(a, x), right = cost(x, b);
-    const Reals a_loss = pick(by_witness, Reals(kNever), cost(before, x) - cost(before, a) - left);
-    const Reals b_loss = pick(by_witness, Reals(kNever), cost(x, after) - right - cost(b, after));
+    const Reals a_loss =
+        pick(by_observing, Reals(kNever), cost(before, x) - cost(before, a) - left);
+    const Reals b_loss = pick(by_observing, Reals(kNever), cost(x, after) - right - cost(b, after));
     const Bools lower = away.index < gap;
     Victim victim{away.index, pick(lower, away.loss, kNever)};
     victim.consider(gap - 1, pick(gap > 1, loss_of(before, a, a_loss), kNever));
@@ -146,20 +148,21 @@ class Prices {
   }
 
   // spans(), as all ones.
-  HWY_INLINE Keys spanning(const Post<Real>& a, const Post<Real>& b, int halvings) const {
+  HWY_INLINE Keys spanning(const PricedMarker<Real>& a, const PricedMarker<Real>& b,
+                           int halvings) const {
     const Reals by_value = value_range_ * (1.0 / (1 << halvings)) - (b.half_value - a.half_value);
     const Keys by_key = (key_range_ >> halvings) + (a.marker.key >> 1) - (b.marker.key >> 1);
     return sign_of(reinterpret<Key>(by_value) & by_key);
   }
 
-  HWY_INLINE Post<Real> post(int i) const {
+  HWY_INLINE PricedMarker<Real> priced(int i) const {
     const Marker<Real>& marker = markers_[i];
     return {{marker.key.v, marker.low.v, marker.rank.v, marker.high.v},
             demands_[i].v,
             half_value(marker.key)};
   }
 
-  HWY_INLINE Reals cost(const Post<Real>& from, const Post<Real>& to) const {
+  HWY_INLINE Reals cost(const PricedMarker<Real>& from, const PricedMarker<Real>& to) const {
     const Marker<Real>&a = from.marker, &b = to.marker;
     const Reals mass = b.rank - a.rank, width = b.high - a.low, share = width * now_.per_run;
     const Reals harm =
@@ -171,12 +174,14 @@ class Prices {
   }
 
   // Of splitting a gap: its cost, unless it holds too little.
-  HWY_INLINE Reals gain(const Post<Real>& a, const Post<Real>& b, Reals cost) const {
+  HWY_INLINE Reals gain(const PricedMarker<Real>& a, const PricedMarker<Real>& b,
+                        Reals cost) const {
     return only(~sign_of(b.marker.rank - a.marker.rank - 2) | spanning(a, b, 1), cost);
   }
 
   // Of dropping x, which follows a, given what that adds to the costs.
-  HWY_INLINE Reals loss_of(const Post<Real>& a, const Post<Real>& x, Reals added) const {
+  HWY_INLINE Reals loss_of(const PricedMarker<Real>& a, const PricedMarker<Real>& x,
+                           Reals added) const {
     const Keys key = x.marker.key, min = markers_[0].key + 1, max = markers_[kTop].key;
     const Reals loss = pick(key == min, Reals(kNever), pick(key == max - 1, Reals(kNever), added));
     return pick(key == a.marker.key, Reals(-kNever), pick(key == max, Reals(-kNever), loss));

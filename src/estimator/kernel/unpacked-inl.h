@@ -46,19 +46,20 @@ struct Unpacked {
   // A newcomer settles its neighbours, so of each pair of markers at most one is young. The sums
   // are a long chain, of which a processor overlaps only a few; in short passes it overlaps all.
   HWY_INLINE void learn(const Words<Real> words, SeriesVector<Real, kMarkers>& series, Real runs) {
-    Lesson lessons[kTop / 2];
-    for (int i = 1; Lesson & lesson : lessons) begin(lesson, words, series, i), i += 2;
-    for (Lesson& lesson : lessons) lesson.find_margin();
-    for (Lesson& lesson : lessons) lesson.correct_rank();
-    for (Lesson& lesson : lessons) lesson.correct_word(words);
+    Correction corrections[kTop / 2];
+    for (int i = 1; Correction & correction : corrections)
+      begin(correction, words, series, i), i += 2;
+    for (Correction& correction : corrections) correction.find_margin();
+    for (Correction& correction : corrections) correction.correct_rank();
+    for (Correction& correction : corrections) correction.correct_word(words);
     Reals floor = 0;
-    for (int i = 1; const Lesson& lesson : lessons) {
-      const Reals rank = words.unpack(0, lesson.word, runs).rank;
+    for (int i = 1; const Correction& correction : corrections) {
+      const Reals rank = words.unpack(0, correction.word, runs).rank;
       const Bools first = is_young(words, series.word(i));
-      series.word(i) = pick(first, lesson.word, unwatched(words, series.word(i)));
+      series.word(i) = pick(first, correction.word, unwatched(words, series.word(i)));
       floor = markers[i].rank = max(pick(first, rank, markers[i].rank), floor);
       if (++i == kTop) break;
-      series.word(i) = unwatched(words, pick(first, series.word(i), lesson.word));
+      series.word(i) = unwatched(words, pick(first, series.word(i), correction.word));
       floor = markers[i].rank = max(pick(first, markers[i].rank, rank), floor);
       ++i;
     }
@@ -66,7 +67,7 @@ struct Unpacked {
 
  private:
   // What the later values say about one marker.
-  struct Lesson {
+  struct Correction {
     Keys word;
     Reals rank, below, later, earlier, known;
     Reals least, most;  // of the share of the earlier values that lies below it
@@ -76,7 +77,7 @@ struct Unpacked {
       const Real prior = tuning::kPriorCount;
       const Bools stepped = Words<Real>::stage(word) == Words<Real>::bits_of(Stage::kStepped);
       const Reals tolerance =
-          pick(stepped, Reals(tuning::kSteppedTolerance), tuning::kWitnessedTolerance);
+          pick(stepped, Reals(tuning::kSteppedTolerance), tuning::kObservedTolerance);
       const Reals seen = below / later;
       const Reals smoothed = (below + prior / 2) / (later + prior);
       const Reals margin = tolerance * sqrt(smoothed * (Reals(1) - smoothed) / (later + prior));
@@ -95,7 +96,7 @@ struct Unpacked {
 
   // Stepped or witnessed: the two bits of the stage differ.
   static HWY_INLINE Bools is_young(const Words<Real>& words, Keys word) {
-    return (word + words.bits_of(Stage::kStepped)).has(words.bits_of(Stage::kWitnessed));
+    return (word + words.bits_of(Stage::kStepped)).has(words.bits_of(Stage::kObserved));
   }
 
   static HWY_INLINE Keys unwatched(const Words<Real>& words, Keys word) {
@@ -103,19 +104,20 @@ struct Unpacked {
   }
 
   // For marker i if it is young, and otherwise for the next.
-  HWY_INLINE void begin(Lesson& lesson, const Words<Real>& words,
+  HWY_INLINE void begin(Correction& correction, const Words<Real>& words,
                         SeriesVector<Real, kMarkers>& series, int i) const {
     const int next = std::min(i + 1, kMarkers);
     const Bools first = is_young(words, series.word(i));
     const Marker<Real> a = pick(first, markers[i - 1], markers[next - 1]);
     const Marker<Real> x = pick(first, markers[i], markers[next]);
     const Marker<Real> b = pick(first, markers[i + 1], markers[next + 1]);
-    lesson.word = pick(first, series.word(i), series.word(next));
-    lesson.rank = x.rank;
-    lesson.below = max(x.low - a.low, 0);
-    lesson.later = lesson.below + max(b.high - x.high, 0);
-    lesson.earlier = pick(is_young(words, lesson.word), b.rank - a.rank - lesson.later, 0);
-    lesson.known = a.rank + lesson.below;
+    correction.word = pick(first, series.word(i), series.word(next));
+    correction.rank = x.rank;
+    correction.below = max(x.low - a.low, 0);
+    correction.later = correction.below + max(b.high - x.high, 0);
+    correction.earlier =
+        pick(is_young(words, correction.word), b.rank - a.rank - correction.later, 0);
+    correction.known = a.rank + correction.below;
   }
 };
 

@@ -39,8 +39,8 @@ curl::Tls tls_for(const EtcdOptions& options) {
 
 // The endpoint less any path.
 std::string origin_of(const std::string& endpoint) {
-  const size_t mark = endpoint.find("://");
-  return endpoint.substr(0, endpoint.find('/', mark == endpoint.npos ? 0 : mark + 3));
+  const size_t scheme_end = endpoint.find("://");
+  return endpoint.substr(0, endpoint.find('/', scheme_end == endpoint.npos ? 0 : scheme_end + 3));
 }
 
 bool mentions(const std::string& message, std::string_view words) {

@@ -69,7 +69,7 @@ void Connection::enforce_deadline() {
   upstream_&& phase_ == Phase::kWaiting ? give_up_on_upstream() : owner_.drop(id_);
 }
 
-bool Connection::dawdling() const {
+bool Connection::reads_slowly() const {
   if (phase_ != Phase::kWriting || upstream_ || now() - since_ < 250ms) return false;
   const double left = text_bytes() + (holds_payload() ? response_.payload->size() : 0) - written_;
   return now() - last_written_ > 1s || left / (written_ + 1) * (now() - since_) > 5s;

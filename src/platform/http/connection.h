@@ -38,7 +38,7 @@ class Connection {
   Phase phase() const { return trusted_ ? phase_ : Phase::kStranger; }
   Time since() const { return since_; }
   // Whether it is taking its response so slowly that the memory is better used by another.
-  bool dawdling() const;
+  bool reads_slowly() const;
   bool holds_payload() const { return response_.payload != nullptr; }
   size_t text_bytes() const { return text_ ? text_->size() : 0; }
 

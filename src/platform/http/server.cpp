@@ -88,7 +88,7 @@ class Server::Listener final : public Connection::Owner {
 
   void reclaim_payload() {
     mailbox_->post([this] {
-      drop_first([](const Connection& one) { return one.holds_payload() && one.dawdling(); });
+      drop_first([](const Connection& one) { return one.holds_payload() && one.reads_slowly(); });
     });
   }
 

@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 
 // Waits a moment, because a process that has just been killed may not have let go yet.
 bool lock_directory(int directory) {
-  for (int attempt = 0; attempt < 100; ++attempt) {
+  for (int tries = 0; tries < 100; ++tries) {
     // Some cluster file systems have no locks at all, which is no reason to refuse them.
     if (flock(directory, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return true;
     std::this_thread::sleep_for(std::chrono::milliseconds(10));

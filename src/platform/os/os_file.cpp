@@ -32,9 +32,9 @@ bool is_aligned(const std::byte* memory) {
 }
 
 // Copies pieces out as one stream.
-class Gatherer {
+class PieceReader {
  public:
-  explicit Gatherer(std::span<const ByteView> pieces) {
+  explicit PieceReader(std::span<const ByteView> pieces) {
     for (ByteView piece : pieces | std::views::reverse) {
       left_ += piece.size();
       if (!pieces_.empty() && piece.data() + piece.size() == pieces_.back().data()) {
@@ -114,7 +114,7 @@ class OsFile final : public File {
   }
 
   void append(std::span<const ByteView> pieces) override {
-    Gatherer source(pieces);
+    PieceReader source(pieces);
     uint64_t end = size();
     if (Descriptor direct = source.left() >= kDirectWriteFrom ? open_direct() : Descriptor()) {
       write_cached(source.take(-end % kDiskBlock), end);
@@ -161,7 +161,7 @@ class OsFile final : public File {
   }
 
   // False if nothing could be written without a copy.
-  static bool write_in_place(const Descriptor& direct, Gatherer& source, uint64_t& end) {
+  static bool write_in_place(const Descriptor& direct, PieceReader& source, uint64_t& end) {
     const std::vector<iovec> parts = source.blocks_in_place();
     const ssize_t count =
         parts.empty() ? 0 : pwritev(direct.get(), parts.data(), parts.size(), end);

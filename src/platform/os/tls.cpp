@@ -78,13 +78,13 @@ struct TlsStream::Callbacks {
 
   static int write(BIO* bio, const char* data, size_t size, size_t* count) {
     auto& self = *static_cast<TlsStream*>(BIO_get_data(bio));
-    if (self.sealed_size_ + size > self.sealed_.size()) {
-      const Buffer larger = Buffer::allocate(2 * kWriteBatch + self.sealed_size_ + size);
-      std::copy_n(self.sealed_.data(), self.sealed_size_, larger.data());
-      self.sealed_ = larger;
+    if (self.encrypted_size_ + size > self.encrypted_.size()) {
+      const Buffer larger = Buffer::allocate(2 * kWriteBatch + self.encrypted_size_ + size);
+      std::copy_n(self.encrypted_.data(), self.encrypted_size_, larger.data());
+      self.encrypted_ = larger;
     }
-    std::memcpy(self.sealed_.data() + self.sealed_size_, data, size);
-    self.sealed_size_ += * count = size;
+    std::memcpy(self.encrypted_.data() + self.encrypted_size_, data, size);
+    self.encrypted_size_ += * count = size;
     return 1;
   }
 
@@ -153,7 +153,7 @@ size_t TlsStream::write(std::span<const iovec> parts) {
   size_t total = 0;
   for (const iovec& part : parts) {
     for (size_t done = 0, count = 0; done < part.iov_len; done += count, total += count) {
-      if (sealed_size_ >= kWriteBatch && !flush()) return total;
+      if (encrypted_size_ >= kWriteBatch && !flush()) return total;
       if (!SSL_write_ex(session_, static_cast<const char*>(part.iov_base) + done,
                         std::min(part.iov_len - done, kWriteBatch), &count)) {
         throw NetworkError("TLS: " + openssl_problem());
@@ -164,10 +164,10 @@ size_t TlsStream::write(std::span<const iovec> parts) {
 }
 
 bool TlsStream::flush() {
-  sent_ += wire_.write_from(sealed_.view().first(sealed_size_).subspan(sent_));
-  if (sent_ < sealed_size_) return false;
-  sealed_ = {};
-  sent_ = sealed_size_ = 0;
+  sent_ += wire_.write_from(encrypted_.view().first(encrypted_size_).subspan(sent_));
+  if (sent_ < encrypted_size_) return false;
+  encrypted_ = {};
+  sent_ = encrypted_size_ = 0;
   return true;
 }
 

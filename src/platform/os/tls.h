@@ -35,8 +35,8 @@ class TlsStream final : public Stream {
   ssl_st* const session_;
   Digest key_{};
   std::string wire_problem_;
-  Buffer sealed_;  // records that are not yet sent: from sent_ to sealed_size_
-  size_t sealed_size_ = 0;
+  Buffer encrypted_;  // records that are not yet sent: from sent_ to encrypted_size_
+  size_t encrypted_size_ = 0;
   size_t sent_ = 0;
 };
 

@@ -18,8 +18,8 @@ RunState LedgerState::state_of(RunId run) const {
   if (attempts.empty()) return RunState::kWaiting;
   if (attempts.back().open()) return RunState::kRunning;
   if (attempts.back().state == Attempt::State::kCommitted) return RunState::kCommitted;
-  const auto strikes = std::ranges::count_if(attempts, &Attempt::counts);
-  return strikes >= settings_.max_attempts ? RunState::kFailed : RunState::kWaiting;
+  const auto failed_attempts = std::ranges::count_if(attempts, &Attempt::counts);
+  return failed_attempts >= settings_.max_attempts ? RunState::kFailed : RunState::kWaiting;
 }
 
 std::span<const Attempt> LedgerState::attempts_at(RunId run) const {
@@ -200,11 +200,10 @@ std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
   return fields;
 }
 
-void LedgerState::apply(const ResetFailures& reset_failures) {
-  if (!attempts_.contains(reset_failures.run)) return;
-  for (Attempt& attempt : attempts_[reset_failures.run]) {
-    if (reset_failures.attempt == 0 || reset_failures.attempt == attempt.number)
-      attempt.counts = false;
+void LedgerState::apply(const ResetFailures& reset) {
+  if (!attempts_.contains(reset.run)) return;
+  for (Attempt& attempt : attempts_[reset.run]) {
+    if (reset.attempt == 0 || reset.attempt == attempt.number) attempt.counts = false;
   }
 }
 

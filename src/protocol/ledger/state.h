@@ -103,7 +103,7 @@ class LedgerState {
   void apply(const Admit& admit);
   void apply(const Fence& fence);
   void apply(const Commit& commit);
-  void apply(const ResetFailures& reset_failures);
+  void apply(const ResetFailures& reset);
   void apply(const Appoint& appoint);
   void apply(const AttemptTimers& timers);
   void apply(const CopyTimer& timer);

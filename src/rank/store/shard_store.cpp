@@ -32,13 +32,13 @@ std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64
 }
 
 // The first offset from this one on at which a record might begin, or else the file's size.
-uint64_t find_record_mark(const File& file, uint64_t offset) {
-  const Bytes update = encode(SegmentKind::kRecord);
-  for (Bytes chunk; offset + update.size() <= file.size();
-       offset += chunk.size() - update.size() + 1) {
+uint64_t find_record_magic(const File& file, uint64_t offset) {
+  const Bytes magic = encode(SegmentKind::kRecord);
+  for (Bytes chunk; offset + magic.size() <= file.size();
+       offset += chunk.size() - magic.size() + 1) {
     chunk.resize(std::min<uint64_t>(1 << 16, file.size() - offset));
     file.read(offset, chunk);
-    const size_t found = text_of(chunk).find(text_of(update));
+    const size_t found = text_of(chunk).find(text_of(magic));
     if (found != std::string_view::npos) return offset + found;
   }
   return file.size();
@@ -70,7 +70,7 @@ bool ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file
   for (uint64_t offset = 0; offset < file->size();) {
     const std::optional<SegmentHeader> header = header_at(*file, offset, volume_.study_id);
     if (!header) {  // torn or damaged; later records may still be sound
-      offset = find_record_mark(*file, offset + 1);
+      offset = find_record_magic(*file, offset + 1);
       continue;
     }
     if (header->total_bytes() > file->size() - offset) break;
@@ -274,7 +274,7 @@ void ShardStore::scrub() {
     stored.file->drop_cache();
     for (const SegmentPtr& segment : stored.segments) {
       if (vanished) {
-        segment->condemn();
+        segment->set_damaged();
       } else if (!segment->damaged() && !segment->verify()) {
         ++volume_.damage_found;
       }

@@ -15,7 +15,7 @@ auto StoredSegment::noting_damage(Read read) const {
   try {
     return read();
   } catch (const CorruptData&) {
-    condemn();
+    set_damaged();
     throw;
   }
 }
@@ -74,7 +74,7 @@ bool StoredSegment::verify() const {
     }
     return true;
   } catch (const CorruptData&) {
-    condemn();
+    set_damaged();
     return false;
   }
 }

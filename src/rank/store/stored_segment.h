@@ -41,7 +41,7 @@ class StoredSegment {
   // Reads all of it, a part at a time, and returns whether it is sound.
   bool verify() const;
   // For when a reader finds that sound-looking contents cannot be right.
-  void condemn() const { damaged_ = true; }
+  void set_damaged() const { damaged_ = true; }
 
  private:
   template <class Read>

@@ -17,35 +17,35 @@ using Kind = Distribution::Kind;
 constexpr double kLeastMass = 1e-9;
 const std::vector<std::string> kBuiltInPlaceholders = {"run", "attempt", "home"};
 
-Distribution read_distribution(TomlTable section) {
+Distribution read_distribution(TomlTable table) {
   Distribution law;
-  if (!section.has("distribution")) {
-    section.refuse("distribution",
-                   "is missing.\n  It is uniform, normal, lognormal or extreme-value.");
+  if (!table.has("distribution")) {
+    table.refuse("distribution",
+                 "is missing.\n  It is uniform, normal, lognormal or extreme-value.");
   }
-  section.get_choice("distribution", law.kind, {"uniform", "normal", "lognormal", "extreme-value"});
-  section.get("min", law.min);
-  section.get("max", law.max);
+  table.get_choice("distribution", law.kind, {"uniform", "normal", "lognormal", "extreme-value"});
+  table.get("min", law.min);
+  table.get("max", law.max);
   if (law.kind == Kind::kUniform) {
-    section.finish({"min", "max"});
+    table.finish({"min", "max"});
   } else {
     static const std::map<Kind, std::pair<std::string, std::string>> kKeys = {
         {Kind::kNormal, {"mean", "sd"}},
         {Kind::kLognormal, {"median", "sigma"}},
         {Kind::kExtremeValue, {"location", "scale"}}};
     const auto& [location, scale] = kKeys.at(law.kind);
-    section.get(location, law.location);
-    section.get(scale, law.scale);
-    if (law.kind == Kind::kExtremeValue) section.get("shape", law.shape);
-    section.finish({location, scale});
-    if (law.scale <= 0) section.refuse(scale, "must be positive.");
+    table.get(location, law.location);
+    table.get(scale, law.scale);
+    if (law.kind == Kind::kExtremeValue) table.get("shape", law.shape);
+    table.finish({location, scale});
+    if (law.scale <= 0) table.refuse(scale, "must be positive.");
     if (law.kind == Kind::kLognormal && law.location <= 0) {
-      section.refuse(location, "must be positive.");
+      table.refuse(location, "must be positive.");
     }
   }
-  if (!(law.min < law.max)) section.refuse("max", "must be above min.");
+  if (!(law.min < law.max)) table.refuse("max", "must be above min.");
   if (!(law.mass() > kLeastMass)) {
-    section.refuse("min", "and max leave almost nothing of the distribution.\n  Widen them.");
+    table.refuse("min", "and max leave almost nothing of the distribution.\n  Widen them.");
   }
   return law;
 }
@@ -93,7 +93,7 @@ void read_design(TomlTable design, TomlTable parameters, const std::filesystem::
     if (contains(kBuiltInPlaceholders, name) || contains(study.design.given.names, name)) {
       parameters.refuse(name, "is the name of another placeholder.\n  Rename the parameter.");
     }
-    study.design.parameters.push_back({name, read_distribution(parameters.section(name))});
+    study.design.parameters.push_back({name, read_distribution(parameters.subtable(name))});
   }
 }
 

@@ -6,8 +6,8 @@
 namespace quorra::study {
 
 // The [mesh] table. Needs the study's cells and home.
-MeshSpec read_mesh_table(TomlTable section, const Study& study);
+MeshSpec read_mesh_table(TomlTable table, const Study& study);
 // The [time] table.
-TimeSpec read_time_table(TomlTable section);
+TimeSpec read_time_table(TomlTable table);
 
 }  // namespace quorra::study

@@ -42,30 +42,30 @@ bool is_field_name(const std::string& name) {
          std::ranges::all_of(name, allowed);
 }
 
-std::vector<FieldSpec> read_fields(TomlTable section) {
+std::vector<FieldSpec> read_fields(TomlTable table) {
   std::vector<FieldSpec> fields;
-  const std::vector<std::string> names = section.keys();
+  const std::vector<std::string> names = table.keys();
   for (const std::string& name : names) {
     const auto names_a_bound_of = [&](const std::string& other) {
       return name.starts_with(other) && kReservedSuffixes.contains(name.substr(other.size()));
     };
     if (!is_field_name(name)) {
-      section.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits, _ or .");
+      table.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits, _ or .");
     }
     if (kReservedNames.contains(name) || std::ranges::any_of(names, names_a_bound_of)) {
-      section.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
+      table.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
     }
     for (const std::string& prefix : kReservedPrefixes) {
       if (!name.starts_with(prefix)) continue;
-      section.refuse(name, fmt::format("could clash with a parameter in the maps, whose names "
-                                       "begin with {}.\n  Rename the field.",
-                                       prefix));
+      table.refuse(name, fmt::format("could clash with a parameter in the maps, whose names "
+                                     "begin with {}.\n  Rename the field.",
+                                     prefix));
     }
-    TomlTable table = section.section(name);
+    TomlTable entry = table.subtable(name);
     FieldSpec& field = fields.emplace_back(FieldSpec{.name = name});
-    table.get("units", field.units);
-    table.get_choice("precision", field.precision, {"float32", "float64"});
-    table.finish();
+    entry.get("units", field.units);
+    entry.get_choice("precision", field.precision, {"float32", "float64"});
+    entry.finish();
   }
   return fields;
 }
@@ -88,64 +88,64 @@ void read_estimator(TomlTable& top, estimator::EstimatorSpec& estimator) {
   sort_without_repeats(estimator.gauges);
 }
 
-SlurmSpec read_slurm(TomlTable section) {
+SlurmSpec read_slurm(TomlTable table) {
   SlurmSpec slurm;
-  section.get("options", slurm.options);
-  section.get("poll_interval", slurm.poll_interval);
-  section.get("submit_interval", slurm.submit_interval);
-  section.finish();
+  table.get("options", slurm.options);
+  table.get("poll_interval", slurm.poll_interval);
+  table.get("submit_interval", slurm.submit_interval);
+  table.finish();
   return slurm;
 }
 
-RunsSpec read_runs(TomlTable section) {
+RunsSpec read_runs(TomlTable table) {
   RunsSpec runs{.concurrency = std::max(1u, std::thread::hardware_concurrency())};
-  section.get("count", runs.count, 1, kMostRuns);
-  section.get("concurrency", runs.concurrency, 1, kMostRuns);
-  section.get("command", runs.command);
-  section.get_choice("scheduler", runs.scheduler, {"local", "slurm"});
-  runs.slurm = read_slurm(section.section("slurm"));
-  TomlTable environment = section.section("environment");
+  table.get("count", runs.count, 1, kMostRuns);
+  table.get("concurrency", runs.concurrency, 1, kMostRuns);
+  table.get("command", runs.command);
+  table.get_choice("scheduler", runs.scheduler, {"local", "slurm"});
+  runs.slurm = read_slurm(table.subtable("slurm"));
+  TomlTable environment = table.subtable("environment");
   for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
-  section.get("templates", runs.templates);
-  section.get("links", runs.links);
-  section.get("stop_early", runs.stop_early);
-  section.get("exit_timeout", runs.exit_timeout);
-  section.get("max_attempts", runs.max_attempts, 1, 1'000'000);
-  section.get("silence_timeout", runs.silence_timeout);
-  section.get("step_timeout", runs.step_timeout);
-  section.get_size("client_memory", runs.client_memory);
-  section.finish({"count"});
+  table.get("templates", runs.templates);
+  table.get("links", runs.links);
+  table.get("stop_early", runs.stop_early);
+  table.get("exit_timeout", runs.exit_timeout);
+  table.get("max_attempts", runs.max_attempts, 1, 1'000'000);
+  table.get("silence_timeout", runs.silence_timeout);
+  table.get("step_timeout", runs.step_timeout);
+  table.get_size("client_memory", runs.client_memory);
+  table.finish({"count"});
   return runs;
 }
 
-ServerSpec read_server(TomlTable section) {
+ServerSpec read_server(TomlTable table) {
   ServerSpec server;
-  section.get("ranks", server.ranks, 1, kMostRanks);
+  table.get("ranks", server.ranks, 1, kMostRanks);
   server.replicas = std::min(server.replicas, server.ranks);
-  section.get("replicas", server.replicas, 1, kMostRanks);
-  section.get("coordinators", server.coordinators, 1, 9);
-  section.get("etcd", server.etcd);
+  table.get("replicas", server.replicas, 1, kMostRanks);
+  table.get("coordinators", server.coordinators, 1, 9);
+  table.get("etcd", server.etcd);
   if (!server.etcd.empty()) server.etcd_members = 0;
-  section.get("etcd_members", server.etcd_members, 1, 7);
-  section.get("host", server.host);
-  section.get("base_port", server.base_port, 1024, 65000);
-  section.get("tls", server.tls);
-  section.get("threads", server.threads, 1, 1024);
-  section.get_size("staging_memory", server.staging_memory);
-  section.get("checkpoint_log_ratio", server.checkpoint_log_ratio);
-  section.get("rank_timeout", server.rank_timeout);
-  section.get("pin_lifetime", server.pin_lifetime);
-  section.finish();
+  table.get("etcd_members", server.etcd_members, 1, 7);
+  table.get("host", server.host);
+  table.get("base_port", server.base_port, 1024, 65000);
+  table.get("tls", server.tls);
+  table.get("threads", server.threads, 1, 1024);
+  table.get_size("staging_memory", server.staging_memory);
+  table.get("checkpoint_log_ratio", server.checkpoint_log_ratio);
+  table.get("rank_timeout", server.rank_timeout);
+  table.get("pin_lifetime", server.pin_lifetime);
+  table.finish();
 
   if (server.replicas > server.ranks) {
-    section.refuse("replicas", fmt::format("is {}, but there are only {} ranks to hold them.\n"
-                                           "  Raise server.ranks, or lower server.replicas.",
-                                           server.replicas, server.ranks));
+    table.refuse("replicas", fmt::format("is {}, but there are only {} ranks to hold them.\n"
+                                         "  Raise server.ranks, or lower server.replicas.",
+                                         server.replicas, server.ranks));
   }
   if (!server.etcd.empty() && server.etcd_members > 0) {
-    section.refuse("etcd_members", "asks for a new etcd, but server.etcd names one.\n  Keep one.");
+    table.refuse("etcd_members", "asks for a new etcd, but server.etcd names one.\n  Keep one.");
   }
-  if (server.checkpoint_log_ratio <= 0) section.refuse("checkpoint_log_ratio", "must be positive.");
+  if (server.checkpoint_log_ratio <= 0) table.refuse("checkpoint_log_ratio", "must be positive.");
   return server;
 }
 
@@ -193,13 +193,13 @@ Study parse_study(const std::string& text, const std::string& file,
   top.get("cells", study.cells, 1, kMostCells);
   top.get("steps", study.steps, 1, kMostSteps);
   read_estimator(top, study.estimator);
-  const TomlTable mesh = top.section("mesh");
-  const TomlTable time = top.section("time");
-  const TomlTable fields = top.section("fields");
-  const TomlTable runs = top.section("runs");
-  const TomlTable design = top.section("design");
-  const TomlTable parameters = top.section("parameters");
-  const TomlTable server = top.section("server");
+  const TomlTable mesh = top.subtable("mesh");
+  const TomlTable time = top.subtable("time");
+  const TomlTable fields = top.subtable("fields");
+  const TomlTable runs = top.subtable("runs");
+  const TomlTable design = top.subtable("design");
+  const TomlTable parameters = top.subtable("parameters");
+  const TomlTable server = top.subtable("server");
   top.finish({"name", "cells", "steps"});
 
   study.fields = read_fields(fields);

@@ -70,7 +70,7 @@ std::vector<std::string> TomlTable::keys() {
   return keys;
 }
 
-TomlTable TomlTable::section(const std::string& key) {
+TomlTable TomlTable::subtable(const std::string& key) {
   static const toml::table kEmpty;
   const toml::table* table = has(key) ? table_[key].as_table() : &kEmpty;
   if (!table) refuse_value(key, fmt::format("a table, written [{}{}]", prefix_, key));

@@ -20,7 +20,7 @@ class TomlTable {
   bool has(const std::string& key);
   std::vector<std::string> keys();
   // Empty if absent.
-  TomlTable section(const std::string& key);
+  TomlTable subtable(const std::string& key);
 
   void get(const std::string& key, bool& value);
   void get(const std::string& key, double& value);

@@ -82,10 +82,10 @@ std::vector<double> parse_text(std::string_view text) {
 
 VtuFile::VtuFile(std::string contents) : contents_(std::move(contents)) {
   // Appended data is not XML, so the parser must not see it.
-  const size_t marker = contents_.find('_', contents_.find("<AppendedData"));
-  std::string xml = contents_.substr(0, marker);
-  if (marker != contents_.npos) {
-    appended_ = std::string_view(contents_).substr(marker + 1);
+  const size_t underscore = contents_.find('_', contents_.find("<AppendedData"));
+  std::string xml = contents_.substr(0, underscore);
+  if (underscore != contents_.npos) {
+    appended_ = std::string_view(contents_).substr(underscore + 1);
     xml += "</AppendedData></VTKFile>";
   }
   const bool parsed = document_.load_buffer(xml.data(), xml.size());

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 from audit.recorder.events import Log
 
-PATIENCE_S = 120.0
+TIMEOUT_S = 120.0
 EXPECTED_ERRORS = (410, 503)
 
 
@@ -66,7 +66,7 @@ class Api:
         raise Expired() if status == 410 else NoAnswer()
 
     def insist(self, route: str, body: Any = None, timeout: float = 3) -> bytes:
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         while time.monotonic() < deadline:
             try:
                 return self.ask(route, body, timeout=timeout)
@@ -74,7 +74,7 @@ class Api:
                 raise
             except NoAnswer:
                 time.sleep(0.1)
-        self._log.write("hang", what=f"no answer to {route} for {PATIENCE_S:.0f} s")
+        self._log.write("hang", what=f"no answer to {route} for {TIMEOUT_S:.0f} s")
         raise NoAnswer()
 
     def json(self, route: str, body: Optional[Any] = None, timeout: float = 3) -> Any:

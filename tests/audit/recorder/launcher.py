@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from audit.recorder.api import PATIENCE_S, Api, NoAnswer
+from audit.recorder.api import TIMEOUT_S, Api, NoAnswer
 from audit.recorder.events import Log
 from audit.recorder.solver import POISONED, SOUND
 
@@ -108,7 +108,7 @@ class Launcher:
 
     def _wait(self, job: "subprocess.Popen[bytes]", claim: Claim) -> bool:
         try:
-            return job.wait(2 * PATIENCE_S + 2 * self._run_seconds) == 0
+            return job.wait(2 * TIMEOUT_S + 2 * self._run_seconds) == 0
         except subprocess.TimeoutExpired:
             self._log.write("hang", what=f"run {claim['run']}, attempt {claim['attempt']}")
             job.kill()

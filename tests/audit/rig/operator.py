@@ -1,6 +1,6 @@
 """What an operator does with a small study of the synthetic solver, and expects of it."""
 
-from support.cluster import PATIENCE_S, Argument, Cluster
+from support.cluster import TIMEOUT_S, Argument, Cluster
 from support.studies import check_live, play
 
 
@@ -12,7 +12,7 @@ def stopped_with(cluster: Cluster, runs: list[int], *options: Argument) -> Clust
 
 def accepts(cluster: Cluster, *arguments: Argument) -> bool:
     """A refusal must be Quorra's own, and not a crash."""
-    result = cluster.quorra(*arguments, check=False, timeout=PATIENCE_S)
+    result = cluster.quorra(*arguments, check=False, timeout=TIMEOUT_S)
     print(arguments, result.returncode, result.stdout, result.stderr)
     assert result.returncode in (0, 1, 2)
     assert not result.returncode or result.stderr

@@ -15,7 +15,7 @@ from audit.recorder.events import Event, Log, parse, read_folder
 from audit.rig.disk import why_no_disks
 from audit.rig.host import Host, Target
 from audit.rig.network import Network, why_no_namespaces
-from support.cluster import PATIENCE_S, Argument, merged, wait_until
+from support.cluster import TIMEOUT_S, Argument, merged, wait_until
 
 STUDY: dict[str, Any] = {
     "name": "audit",
@@ -140,7 +140,7 @@ class Rig:
         self.await_status(self._healthy, "every node to stay up")
 
     def await_status(
-        self, condition: Callable[[dict[str, Any]], Any], what: str, timeout: float = PATIENCE_S
+        self, condition: Callable[[dict[str, Any]], Any], what: str, timeout: float = TIMEOUT_S
     ) -> None:
         wait_until(lambda: condition(self.clients.status()), what, timeout)
 
@@ -214,7 +214,7 @@ class Rig:
     def _finish(self) -> None:
         assert self._recorder and self._recorder.poll() is None
         self._recorder.terminate()
-        if not self._recorder.wait(PATIENCE_S):
+        if not self._recorder.wait(TIMEOUT_S):
             self._recorder = self._record("finish")
         if self._recorder.wait():
             raise TimeoutError("the recorder gave up")

@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 from typing import Callable, Iterable, Iterator, Mapping, Sequence
 
-from support.cluster import PATIENCE_S, Argument, wait_until
+from support.cluster import TIMEOUT_S, Argument, wait_until
 
 NOBODY = 65534
 AS_STRANGER = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
@@ -29,7 +29,7 @@ def stranger_runs(*command: Argument, environment: Mapping[str, str] = {}) -> st
         check=True,
         stdout=subprocess.PIPE,
         text=True,
-        timeout=PATIENCE_S,
+        timeout=TIMEOUT_S,
     ).stdout
 
 

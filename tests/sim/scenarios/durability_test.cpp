@@ -169,7 +169,7 @@ TEST(Durability, FullOrFailingDiskTakesItsRankOut) {
 // Rank 2 misses the newest runs, rank 1 goes back to before them, etcd forgets them, and the one
 // rank that knows is cut off.
 TEST(Amnesia, StudyWaitsForTheOnlyRankThatRemembers) {
-  SimulatedStudy study({.ranks = 3, .witnessed = false});
+  SimulatedStudy study({.ranks = 3, .high_water_mark_rises = false});
   study.complete_runs(0, 2);
   const SimulatedDisk::Image old = study.ranks[1].disk().image();
   study.ranks[2].kill();
@@ -189,7 +189,7 @@ TEST(Amnesia, StudyWaitsForTheOnlyRankThatRemembers) {
 // Rank 1 never hears of rank 2. Once rank 0 and etcd have gone back, and with rank 2 cut off, it
 // looks like a plain restart. So nothing may have been acknowledged without rank 1.
 TEST(Amnesia, OneOfTwoRanksCannotGoOnWithAStranger) {
-  SimulatedStudy study({.ranks = 2, .witnessed = false});
+  SimulatedStudy study({.ranks = 2, .high_water_mark_rises = false});
   study.complete_runs(0, 2);
   const SimulatedDisk::Image old = study.ranks[0].disk().image();
   study.ranks[1].kill();
@@ -212,7 +212,7 @@ TEST(Amnesia, OneOfTwoRanksCannotGoOnWithAStranger) {
 // The leader and rank 2 sleep through a takeover. etcd and rank 1 then forget it, and rank 0, which
 // remembers, is cut off. No clock tells the leader that it was deposed.
 TEST(Amnesia, RankOnAnOldDiskCannotVoteADeposedLeaderBackIn) {
-  SimulatedStudy study({.ranks = 3, .witnessed = false});
+  SimulatedStudy study({.ranks = 3, .high_water_mark_rises = false});
   study.complete_runs(0, 2);
   study.world.run_for(1s);
   const SimulatedDisk::Image old = study.ranks[1].disk().image();
@@ -245,7 +245,7 @@ TEST(Amnesia, RankOnAnOldDiskCannotVoteADeposedLeaderBackIn) {
 TEST(Amnesia, TakeoverDoesNotCountAPromiseThatWasSinceForgotten) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
-    SimulatedStudy study({.seed = seed, .ranks = 3, .witnessed = false});
+    SimulatedStudy study({.seed = seed, .ranks = 3, .high_water_mark_rises = false});
     study.complete_runs(0, 2);
     study.world.run_for(1s);
     const SimulatedDisk::Image old = study.ranks[1].disk().image();
@@ -289,7 +289,7 @@ TEST(Amnesia, TakeoverDoesNotCountAPromiseThatWasSinceForgotten) {
 // Only one disk is ever lost at a time, but a deposed leader wakes twice, and each time it gets a
 // mark from the rank that has just forgotten its successor.
 TEST(Amnesia, DeposedLeaderCannotAddUpTheVotesOfDisksLostInTurn) {
-  SimulatedStudy study({.ranks = 2, .witnessed = false});
+  SimulatedStudy study({.ranks = 2, .high_water_mark_rises = false});
   study.complete_runs(0, 2);
   study.world.run_for(1s);
   const SimulatedDisk::Image old[] = {study.ranks[0].disk().image(), study.ranks[1].disk().image()};

@@ -88,7 +88,7 @@ TEST_P(RepeatedOutages, EachStepOfASlowRunHasTheWholeTimeout) {
 
 TEST_P(RepeatedOutages, SilenceIsForgottenOnceTheSolverIsHeard) {
   Solver& fitful = study.start_run(0, 1);
-  for (int spell = 0; spell < 3; ++spell) {
+  for (int term = 0; term < 3; ++term) {
     study.fabric.isolate(fitful.node().address());
     study.world.run_for(20s);
     study.fabric.heal();

@@ -50,7 +50,7 @@ void expect_block_in_order(Shuffle& shuffle, const std::vector<int64_t>& ids, ui
 void expect_shuffled(const study::Layout& layout, const Partition& partition, bool may_exchange) {
   synthetic::run_as_threads(partition.size(), [&](synthetic::Rank rank) {
     if (!may_exchange) rank.group.exchange = nullptr;
-    Group group(&rank.group);
+    SolverGroup group(&rank.group);
     const Blocks blocks(layout, group.size());
     const study::ShardRange block = blocks.of(group.rank());
     const std::vector<int64_t>& ids = partition[group.rank()];

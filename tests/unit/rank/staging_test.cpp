@@ -13,10 +13,10 @@ class StagingTest : public testing::Test {
     staging.receive(token, {shards, sequence, sequence},
                     Buffer::allocate(4 * layout.cells_in(shards)));
   }
-  std::vector<Token> tenants() const {
+  std::vector<Token> with_slots() const {
     std::vector<Token> tokens;
     for (Token token = 1; token < 10; ++token) {
-      if (staging.tenancy(token) != 0) tokens.push_back(token);
+      if (staging.slot_id(token) != 0) tokens.push_back(token);
     }
     return tokens;
   }
@@ -27,9 +27,9 @@ class StagingTest : public testing::Test {
 
 TEST_F(StagingTest, RunningAttemptsLeaveRoomForOneThatSeals) {
   staging.allot({0, 1}, {.streaming = {1, 2, 3, 4, 5}});
-  EXPECT_THAT(tenants(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(with_slots(), ElementsAre(1, 2, 3));
   staging.allot({0, 1}, {.sealed = {5}, .streaming = {1, 2, 3, 4, 5}});
-  EXPECT_THAT(tenants(), ElementsAre(1, 2, 3, 5));
+  EXPECT_THAT(with_slots(), ElementsAre(1, 2, 3, 5));
 }
 
 TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEviction) {
@@ -51,21 +51,21 @@ TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEvictio
 TEST_F(StagingTest, TheFirstSealedAttemptsEvictTheYoungestButNeverTheProposal) {
   staging.allot({0, 1}, {.streaming = {1, 2, 3}});
   staging.allot({0, 1}, {.proposed = {3}, .sealed = {7, 8, 9, 3}, .streaming = {1, 2, 3}});
-  EXPECT_THAT(tenants(), ElementsAre(1, 3, 7, 8));
+  EXPECT_THAT(with_slots(), ElementsAre(1, 3, 7, 8));
 }
 
 TEST_F(StagingTest, FoldedAttemptsMakeWayOnlyForSealedOnesAndNeverIfUnbuffered) {
   staging.allot({0, 1}, {.sealed = {1, 2, 3, 4}});
   staging.allot({0, 1}, {.streaming = {5, 6}, .folded = {1, 2, 3, 4}});
-  EXPECT_THAT(tenants(), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(with_slots(), ElementsAre(1, 2, 3, 4));
   staging.allot({0, 1}, {.unbuffered = {4}, .sealed = {5, 6, 7, 8}, .folded = {1, 2, 3, 4}});
-  EXPECT_THAT(tenants(), ElementsAre(4, 5, 6, 7));
+  EXPECT_THAT(with_slots(), ElementsAre(4, 5, 6, 7));
 }
 
 TEST_F(StagingTest, TheBudgetHoldsWhenARankInheritsShards) {
   staging.allot({0, 1}, {.streaming = {1, 2, 3}});
   staging.allot({0, 1, 2, 3}, {.streaming = {1, 2, 3}});
-  EXPECT_THAT(tenants(), ElementsAre(1, 2));
+  EXPECT_THAT(with_slots(), ElementsAre(1, 2));
 }
 
 TEST_F(StagingTest, AnAttemptIsWholeOnlyWithEverySlabOfEveryPrimaryShard) {

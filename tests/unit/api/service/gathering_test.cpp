@@ -1,7 +1,7 @@
 // What a viewer gets while ranks fail, and while other viewers hoard memory.
 #include <gmock/gmock.h>
 
-#include "api/service/answers.h"
+#include "api/service/answer_cache.h"
 #include "simulated/node.h"
 
 namespace quorra::api {
@@ -91,7 +91,7 @@ struct Gathering : testing::Test {
   Gatherer gatherer{context, context, [this] { gatherer.learn(placement); }};
   Epoch newest = 1;
   Task reclaim = [] {};
-  Answers answers{context, gatherer, kBudget, [this] { reclaim(); }};
+  AnswerCache answers{context, gatherer, kBudget, [this] { reclaim(); }};
   std::vector<http::Response> responses;
 };
 
@@ -133,7 +133,7 @@ TEST_F(Gathering, OldEpochIsFoundThoughItsShardMovesBackDuringTheSearch) {
 
 TEST_F(Gathering, RankWithAHungDiskHoldsUpNoViewerOnceItsShardsHaveMoved) {
   a.hung = true;
-  for (; newest <= Answers::kMostRecentEpochs; ++newest) ask();
+  for (; newest <= AnswerCache::kMostRecentEpochs; ++newest) ask();
   world.run_for(20s);
   move_every_shard_to_c();
   gatherer.learn(placement);
@@ -238,10 +238,10 @@ TEST_F(Gathering, ViewersOfASlowRankHoldFewOfItsStatesAndThenShareTheNewest) {
   a.node.pause();
   for (; newest <= 10; ++newest) ask();
   world.run_for(2s);
-  EXPECT_EQ(b.reads, Answers::kMostRecentEpochs);
+  EXPECT_EQ(b.reads, AnswerCache::kMostRecentEpochs);
   a.node.resume();
   EXPECT_EQ(outcomes_after(100ms), std::vector<std::string>(10, "01"));
-  EXPECT_EQ(b.reads, Answers::kMostRecentEpochs + 1);
+  EXPECT_EQ(b.reads, AnswerCache::kMostRecentEpochs + 1);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ using ::testing::UnorderedElementsAre;
 class RosterTest : public ::testing::Test {
  protected:
   void add_host(const HostConfig& host_config) {
-    settle(roster_, host_config);
+    configure_host(roster_, host_config);
     for (const Role role : {Role::kRank, Role::kCoordinator, Role::kEtcd}) {
       add_node(roster_, role, host_config, true);
     }

@@ -9,9 +9,9 @@
 namespace quorra::api {
 
 // What the study's file says, in the forms that answers need. Thread-safe.
-class Catalogue {
+class StudyInfo {
  public:
-  Catalogue(study::Study study, study::Layout layout, std::string study_id = {})
+  StudyInfo(study::Study study, study::Layout layout, std::string study_id = {})
       : study(std::move(study)), layout(std::move(layout)), study_id(std::move(study_id)) {}
 
   // Throws a 404 that lists the fields.

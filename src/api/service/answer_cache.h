@@ -8,7 +8,7 @@ namespace quorra::api {
 
 // Gathers each answer once, however many ask for it, and keeps it for those who ask soon after.
 // Answers that are being gathered, kept or sent share one budget of memory.
-class Answers {
+class AnswerCache {
  public:
   // Gets the response, or else an error.
   using Receiver = std::function<void(const http::Response&)>;
@@ -18,7 +18,7 @@ class Answers {
   static constexpr size_t kMostRecentEpochs = 2;
 
   // `reclaim` is called while memory is short, to take some back from viewers who are not reading.
-  Answers(Loop& loop, Gatherer& gatherer, size_t budget, Task reclaim);
+  AnswerCache(Loop& loop, Gatherer& gatherer, size_t budget, Task reclaim);
 
   // Queries with the same `question` and epoch must give the same body. Throws http::Error.
   //

@@ -1,10 +1,10 @@
-#include "client/schedule.h"
+#include "client/step_order.h"
 
 #include <fmt/format.h>
 
 namespace quorra::client {
 
-SlabIndex Schedule::check_next(std::string_view field, int64_t step) const {
+SlabIndex StepOrder::check_next(std::string_view field, int64_t step) const {
   const auto found = std::ranges::find(layout_.fields, field, &study::Field::name);
   if (found == layout_.fields.end()) {
     std::vector<std::string_view> names;
@@ -29,9 +29,9 @@ SlabIndex Schedule::check_next(std::string_view field, int64_t step) const {
   throw UserError(fact + ". Send each step of each field once, in order from 0");
 }
 
-bool Schedule::complete() const { return std::ranges::min(next_step_) == layout_.steps; }
+bool StepOrder::complete() const { return std::ranges::min(next_step_) == layout_.steps; }
 
-void Schedule::check_complete() const {
+void StepOrder::check_complete() const {
   for (size_t field = 0; field < next_step_.size(); ++field) {
     if (next_step_[field] == layout_.steps) continue;
     throw UserError(
@@ -41,7 +41,7 @@ void Schedule::check_complete() const {
   }
 }
 
-std::string Schedule::describe(SlabIndex slab) const {
+std::string StepOrder::describe(SlabIndex slab) const {
   return fmt::format("step {} of \"{}\"", slab % layout_.steps,
                      layout_.fields[layout_.field_of(slab)].name);
 }

@@ -1,4 +1,4 @@
-#include "api/service/catalogue.h"
+#include "api/service/study_info.h"
 
 #include <fmt/format.h>
 
@@ -43,7 +43,7 @@ Bytes frame_mesh(const study::Mesh& mesh, const std::string& units) {
 
 }  // namespace
 
-uint32_t Catalogue::field_named(const std::string& name) const {
+uint32_t StudyInfo::field_named(const std::string& name) const {
   std::vector<std::string> names;
   for (const study::Field& field : layout.fields) names.push_back(field.name);
   const auto found = std::ranges::find(names, name);
@@ -52,7 +52,7 @@ uint32_t Catalogue::field_named(const std::string& name) const {
                                      fmt::join(names, ", ")));
 }
 
-Json Catalogue::describe() const {
+Json StudyInfo::describe() const {
   Json description = {{"name", study.name},
                       {"study_id", study_id},
                       {"cells", layout.cells},
@@ -78,7 +78,7 @@ Json Catalogue::describe() const {
   return description;
 }
 
-std::shared_ptr<const study::ParameterTable> Catalogue::parameters(uint32_t runs) const {
+std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs) const {
   const std::lock_guard lock(parameters_mutex_);
   if (!parameters_ || parameters_->rows.size() < runs) {
     parameters_ = std::make_shared<study::ParameterTable>(
@@ -87,7 +87,7 @@ std::shared_ptr<const study::ParameterTable> Catalogue::parameters(uint32_t runs
   return parameters_;
 }
 
-std::shared_ptr<const std::vector<RunId>> Catalogue::order(uint32_t runs) const {
+std::shared_ptr<const std::vector<RunId>> StudyInfo::order(uint32_t runs) const {
   const std::lock_guard lock(order_mutex_);
   if (!order_ || order_->size() != runs) {
     order_ = std::make_shared<std::vector<RunId>>(study::launch_order(layout.estimator.seed, runs));
@@ -95,7 +95,7 @@ std::shared_ptr<const std::vector<RunId>> Catalogue::order(uint32_t runs) const 
   return order_;
 }
 
-std::shared_ptr<const Buffer> Catalogue::mesh() const {
+std::shared_ptr<const Buffer> StudyInfo::mesh() const {
   if (!study.mesh)
     throw http::Error(404, "the study has no geometry. Give its file a [mesh] table.");
   const std::lock_guard lock(mesh_mutex_);

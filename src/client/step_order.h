@@ -7,10 +7,10 @@
 namespace quorra::client {
 
 // Which slabs a run has sent, and which it may send next.
-class Schedule {
+class StepOrder {
  public:
   // `layout` must outlive this object.
-  explicit Schedule(const study::Layout& layout)
+  explicit StepOrder(const study::Layout& layout)
       : layout_(layout), next_step_(layout.fields.size()) {}
 
   // Throws UserError unless this is the next step of a field of the study.

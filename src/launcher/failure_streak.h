@@ -11,25 +11,25 @@ namespace quorra::launcher {
 // Failures tend to end sooner than successes, so the order in which runs end proves nothing. The
 // order in which they start is random. The evidence is therefore a streak in that order, longer
 // than the study's own failure rate could explain.
-class Trial {
+class FailureStreak {
  public:
   // For a run that has not failed before.
   void started(RunId run);
-  void review(const RunBook& book);
+  void update(const RunBook& book);
 
   // Empty, or a streak of runs that have all been failing. No others should start until one of
   // them succeeds, or any later run does.
-  const std::vector<RunId>& suspects() const { return suspects_; }
+  const std::vector<RunId>& failing_runs() const { return failing_runs_; }
   // Whether there are suspects, and all have used up their attempts.
-  bool convicted(const RunBook& book) const;
+  bool is_exhausted(const RunBook& book) const;
   // The runs that were started after the last one that has succeeded.
-  const std::vector<RunId>& unproven() const { return unproven_; }
+  const std::vector<RunId>& since_last_success() const { return since_last_success_; }
 
  private:
-  size_t telling_streak(const RunBook& book) const;
+  size_t significant_length(const RunBook& book) const;
 
-  std::vector<RunId> unproven_;
-  std::vector<RunId> suspects_;
+  std::vector<RunId> since_last_success_;
+  std::vector<RunId> failing_runs_;
 };
 
 }  // namespace quorra::launcher

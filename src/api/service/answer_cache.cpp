@@ -1,4 +1,4 @@
-#include "api/service/answers.h"
+#include "api/service/answer_cache.h"
 
 #include <set>
 
@@ -11,16 +11,16 @@ constexpr Duration kKeptFor = 3s;  // a few polls
 
 }  // namespace
 
-Answers::Answers(Loop& loop, Gatherer& gatherer, size_t budget, Task reclaim)
+AnswerCache::AnswerCache(Loop& loop, Gatherer& gatherer, size_t budget, Task reclaim)
     : loop_(loop),
       gatherer_(gatherer),
       budget_(budget),
       reclaim_(std::move(reclaim)),
-      recheck_(loop, std::bind_front(&Answers::wake_waiting, this), 10ms),
+      recheck_(loop, std::bind_front(&AnswerCache::wake_waiting, this), 10ms),
       ticker_(loop, 1s, [this] { tick(); }) {}
 
-void Answers::get(const std::string& question, Snapshot snapshot, std::unique_ptr<Query> query,
-                  Receiver receiver, Task ask_again) {
+void AnswerCache::get(const std::string& question, Snapshot snapshot, std::unique_ptr<Query> query,
+                      Receiver receiver, Task ask_again) {
   const Key key(snapshot.epoch, question);
   if (const auto found = kept_.find(key); found != kept_.end()) {
     ++counts_->shared;
@@ -40,7 +40,7 @@ void Answers::get(const std::string& question, Snapshot snapshot, std::unique_pt
       Work{key, std::move(snapshot), std::move(query), memory, {std::move(receiver)}}));
 }
 
-bool Answers::has_turn(bool recent, std::optional<Epoch> epoch) const {
+bool AnswerCache::has_turn(bool recent, std::optional<Epoch> epoch) const {
   std::set<Epoch> others;
   for (const auto& [key, work] : gathering_) {
     if (recent && work->snapshot.recent && key.first != epoch) others.insert(key.first);
@@ -48,14 +48,14 @@ bool Answers::has_turn(bool recent, std::optional<Epoch> epoch) const {
   return gathering_.size() < kMostGathering && others.size() < kMostRecentEpochs;
 }
 
-bool Answers::make_room(size_t bytes) {
+bool AnswerCache::make_room(size_t bytes) {
   while (!kept_.empty() && (counts_->bytes + bytes > budget_ || kept_.size() >= kMostKept)) {
     kept_.erase(std::ranges::min_element(kept_, {}, [](auto& kept) { return kept.second.used; }));
   }
   return counts_->bytes + bytes <= budget_;
 }
 
-void Answers::gather(const std::shared_ptr<Work>& work) {
+void AnswerCache::gather(const std::shared_ptr<Work>& work) {
   std::vector<wire::Read> reads = work->query->plan(work->snapshot);
   gathering_[work->key] = work;
   ++counts_->gathered;
@@ -78,7 +78,7 @@ void Answers::gather(const std::shared_ptr<Work>& work) {
   gatherer_.start({work->snapshot.epoch, work->snapshot.proposal, std::move(reads), take, done});
 }
 
-void Answers::finish(Work& work) {
+void AnswerCache::finish(Work& work) {
   gathering_.erase(work.key);
   counts_->bytes += work.body.size();
   counts_->bytes -= work.memory;
@@ -99,7 +99,7 @@ void Answers::finish(Work& work) {
 }
 
 // Memory comes back on the server's thread, without notice, so this polls.
-void Answers::wake_waiting() {
+void AnswerCache::wake_waiting() {
   bool short_of_memory = false;
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     const bool turn = has_turn(waiting.recent, std::nullopt);
@@ -115,7 +115,7 @@ void Answers::wake_waiting() {
   recheck_.request();
 }
 
-void Answers::tick() {
+void AnswerCache::tick() {
   std::erase_if(kept_, [&](const auto& kept) { return loop_.now() - kept.second.used > kKeptFor; });
   for (const Waiting& waiting : std::exchange(waiting_, {})) waiting.ask_again();
 }

@@ -11,10 +11,10 @@ namespace quorra::client {
 
 // A fixed way to copy some elements of one array to places in another, converting as it goes.
 // It always writes in order and reads out of order, which is the faster way round.
-class Moves {
+class CopyPlan {
  public:
   // Plans moves to places below `places`, each place at most once.
-  explicit Moves(size_t places = 0) : places_(places) {}
+  explicit CopyPlan(size_t places = 0) : places_(places) {}
 
   void add(uint32_t from, uint32_t to, uint32_t count) {
     if (count >= kShortestSpan) return spans_.push_back({from, to, count});
@@ -24,7 +24,7 @@ class Moves {
   }
 
   // Call once, after the last add().
-  void seal() {
+  void finish() {
     const auto first = sources_.begin();
     const auto is_set = [](uint32_t source) { return source != kNoSource; };
     for (auto row = first; (row = std::find_if(row, sources_.end(), is_set)) != sources_.end();) {

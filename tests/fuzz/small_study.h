@@ -1,14 +1,14 @@
 // What the targets of the HTTP API share.
 #pragma once
 
-#include "api/service/catalogue.h"
+#include "api/service/study_info.h"
 #include "study/config/study_file.h"
 
 namespace quorra {
 
 // A study on a grid, with shards that end in the middle of its rows.
-inline const api::Catalogue& small_catalogue() {
-  static const api::Catalogue catalogue = [] {
+inline const api::StudyInfo& small_study() {
+  static const api::StudyInfo study_info = [] {
     const study::Study study = study::parse_study(R"(
         name = "small"
         cells = 1050
@@ -20,9 +20,9 @@ inline const api::Catalogue& small_catalogue() {
         runs = {count = 6, concurrency = 3, max_attempts = 2}
         server.ranks = 3)",
                                                   "study.toml", "/");
-    return api::Catalogue(study, study.fresh_layout());
+    return api::StudyInfo(study, study.fresh_layout());
   }();
-  return catalogue;
+  return study_info;
 }
 
 }  // namespace quorra

@@ -1,4 +1,4 @@
-#include "client/group.h"
+#include "client/solver_group.h"
 
 #include <fmt/core.h>
 
@@ -22,7 +22,7 @@ void require(bool succeeded, std::string_view collective) {
 }  // namespace
 
 // Each member becomes its minimum over the ranks.
-struct Group::Notes {
+struct SolverGroup::Reduction {
   int64_t withdrawn_rank = kNobody;
   int64_t failed_rank = kNobody;
   int64_t call = 0;
@@ -30,14 +30,14 @@ struct Group::Notes {
   int64_t ready = 1;
 };
 
-Group::Group(const quorra_group* callbacks)
+SolverGroup::SolverGroup(const quorra_group* callbacks)
     : callbacks_(callbacks ? *callbacks : quorra_group{.rank = 0, .size = 1}) {}
 
-Group::~Group() {
+SolverGroup::~SolverGroup() {
   if (callbacks_.release) callbacks_.release(callbacks_.context);
 }
 
-void Group::check() const {
+void SolverGroup::check() const {
   const bool complete = callbacks_.minimum && callbacks_.broadcast && callbacks_.exchange;
   if (rank() >= 0 && rank() < size() && (size() == 1 || complete)) return;
   throw UserError(
@@ -46,46 +46,47 @@ void Group::check() const {
                   rank(), size()));
 }
 
-Group::Agreement Group::agree(const std::optional<Failure>& failure, int64_t call, bool ready) {
-  Notes notes{.failed_rank = failure ? rank() : kNobody,
-              .call = call,
-              .negated_call = -call,
-              .ready = ready};
-  require(compare(notes, kNoTimeout), "reduction");
-  if (notes.withdrawn_rank != kNobody) {
+SolverGroup::Agreement SolverGroup::agree(const std::optional<Failure>& failure, int64_t call,
+                                          bool ready) {
+  Reduction reduction{.failed_rank = failure ? rank() : kNobody,
+                      .call = call,
+                      .negated_call = -call,
+                      .ready = ready};
+  require(reduce(reduction, kNoTimeout), "reduction");
+  if (reduction.withdrawn_rank != kNobody) {
     throw SharedFailure{{QUORRA_ABANDONED, fmt::format("rank {} gave it up. See that rank's output",
-                                                       notes.withdrawn_rank)}};
+                                                       reduction.withdrawn_rank)}};
   }
-  if (notes.failed_rank != kNobody) {
+  if (reduction.failed_rank != kNobody) {
     Failure first = failure.value_or(Failure{});
-    broadcast(first, static_cast<int>(notes.failed_rank));
+    broadcast(first, static_cast<int>(reduction.failed_rank));
     throw SharedFailure{first};
   }
-  return {notes.call, -notes.negated_call, notes.ready != 0};
+  return {reduction.call, -reduction.negated_call, reduction.ready != 0};
 }
 
-void Group::withdraw() {
-  Notes notes{.withdrawn_rank = rank()};
-  compare(notes, kWithdrawalTimeoutSeconds);
+void SolverGroup::withdraw() {
+  Reduction reduction{.withdrawn_rank = rank()};
+  reduce(reduction, kWithdrawalTimeoutSeconds);
 }
 
-bool Group::compare(Notes& notes, double timeout_s) {
+bool SolverGroup::reduce(Reduction& reduction, double timeout_s) {
   if (size() == 1) return true;
-  auto values = std::bit_cast<std::array<int64_t, sizeof notes / sizeof(int64_t)>>(notes);
+  auto values = std::bit_cast<std::array<int64_t, sizeof reduction / sizeof(int64_t)>>(reduction);
   const int error = callbacks_.minimum(callbacks_.context, values.data(), values.size(), timeout_s);
-  notes = std::bit_cast<Notes>(values);
+  reduction = std::bit_cast<Reduction>(values);
   return error == 0;
 }
 
-void Group::broadcast_bytes(Bytes& bytes, int root) {
+void SolverGroup::broadcast_bytes(Bytes& bytes, int root) {
   uint64_t length = bytes.size();
   require(callbacks_.broadcast(callbacks_.context, &length, sizeof length, root) == 0, "broadcast");
   bytes.resize(length);
   require(callbacks_.broadcast(callbacks_.context, bytes.data(), length, root) == 0, "broadcast");
 }
 
-void Group::exchange(const void* out, std::span<const quorra_extent> out_extents, void* in,
-                     std::span<const quorra_extent> in_extents) {
+void SolverGroup::exchange(const void* out, std::span<const quorra_extent> out_extents, void* in,
+                           std::span<const quorra_extent> in_extents) {
   if (size() == 1) return;
   require(
       callbacks_.exchange(callbacks_.context, out, out_extents.data(), in, in_extents.data()) == 0,

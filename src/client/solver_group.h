@@ -9,7 +9,7 @@ namespace quorra::client {
 
 // The ranks of one run. Every method but the accessors is collective, and throws Failure if a
 // callback fails.
-class Group {
+class SolverGroup {
  public:
   // What the ranks found when they compared notes.
   struct Agreement {
@@ -19,9 +19,9 @@ class Group {
   };
 
   // Takes over the callbacks' context. Null means a run of one rank.
-  explicit Group(const quorra_group* callbacks);
-  Group(const Group&) = delete;
-  ~Group();
+  explicit SolverGroup(const quorra_group* callbacks);
+  SolverGroup(const SolverGroup&) = delete;
+  ~SolverGroup();
 
   // Throws UserError if the callbacks are incomplete.
   void check() const;
@@ -60,8 +60,8 @@ class Group {
                 std::span<const quorra_extent> in_extents);
 
  private:
-  struct Notes;
-  bool compare(Notes& notes, double timeout_s);
+  struct Reduction;
+  bool reduce(Reduction& reduction, double timeout_s);
   void broadcast_bytes(Bytes& bytes, int root);
 
   quorra_group callbacks_;
