@@ -23,9 +23,19 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ServerMode::Kind, {{ServerMode::Kind::kDown, "down"
                                                 {ServerMode::Kind::kUp, "up"},
                                                 {ServerMode::Kind::kRun, "run"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConfig, host, listen, base_port, data_dir)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSpec, name, role, host_config, port, queue, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerMode, kind, host)
+
+// Not by the macro, because on disk the host config is called "site".
+void to_json(nlohmann::json& json, const NodeSpec& spec) {
+  json = {{"name", spec.name}, {"role", spec.role},   {"site", spec.host_config},
+          {"port", spec.port}, {"queue", spec.queue}, {"state", spec.state}};
+}
+
+void from_json(const nlohmann::json& json, NodeSpec& spec) {
+  spec = {json.at("name"), json.at("role"),  json.at("site"),
+          json.at("port"), json.at("queue"), json.at("state")};
+}
 
 namespace {
 

@@ -48,6 +48,17 @@ TEST_F(RosterTest, EtcdGetsThreeMembersOnThreeHostsAndNoMore) {
   EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "c", "d"));
 }
 
+TEST_F(RosterTest, NodeSpecsKeepTheirFormOnDisk) {
+  const std::string text = R"({"name":"rank-7","port":7001,"queue":3,"role":"rank",)"
+                           R"("site":{"base_port":7000,"data_dir":"","host":"a","listen":""},)"
+                           R"("state":"leaving"})"
+                           "\n";
+  roster_.map().post("rank-7.duty", text);
+  ASSERT_TRUE(roster_.spec("rank-7"));
+  roster_.set(*roster_.spec("rank-7"));
+  EXPECT_EQ(roster_.map().items().at("rank-7.duty").text, text);
+}
+
 TEST_F(RosterTest, FixedPortsDoNotOverlap) {
   add_host({.host = "a", .base_port = 7000});
   add_node(roster_, Role::kRank, {.host = "a", .base_port = 7000}, false);
