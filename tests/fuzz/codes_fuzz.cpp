@@ -34,7 +34,7 @@ Buffer fold_noise(Case& batch) {
 }
 
 std::vector<Case> make_cases() {
-  using enum EstimatorKind;
+  using enum estimator::EstimatorKind;
   std::vector<Case> cases;
   for (const auto kind : {kBracketed, kBracketedWide, kCompact}) {
     for (const auto precision : {estimator::Precision::kFloat32, estimator::Precision::kFloat64}) {
