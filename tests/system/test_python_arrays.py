@@ -52,7 +52,7 @@ def test_what_is_not_data_is_refused_and_leaves_no_trace(make_cluster: MakeClust
             (IDS, file["unwritten"], NO_VALUE),
             (IDS, raw["dry"], NO_VALUE),
             (IDS, xarray.load_dataset(saved)["unwritten"], NO_VALUE),
-            (IDS, xarray.DataArray(DRY), "at cell 4 on rank 0, is NaN"),
+            (IDS, xarray.DataArray(DRY.copy()), "at cell 4 on rank 0, is NaN"),
             (IDS, raw["packed"], "scale_factor that was not applied"),
             (IDS, DEPTHS + 0j, "holds complex128"),
             (IDS, [*DEPTHS[:5], None], "holds object"),
