@@ -1,4 +1,4 @@
-"""One function for each promise, which yields its violations. docs/reference/guarantees.md lists
+"""One function for each promise, which yields its violations. docs/evidence/audit.md lists
 them."""
 
 import bisect
