@@ -2,12 +2,19 @@
 
 One entry for each design decision: the problem, what was tried and measured, and the wrong guesses.
 [docs/internals/architecture.md](../docs/internals/architecture.md) says what the system is; this says why. Read the first
-two, and then whichever part you mean to change.
+two, and then whichever part you mean to change. Entries keep the words of their day, and the glossary
+[translates the older ones](../docs/glossary.md#former-names).
 
 ## The design
 
 - [The four ideas](01-four-ideas.md) that everything else follows from.
 - [Why not in place](02-why-not-in-place.md): estimators updated at each timestep cannot keep the promises.
+- [The tree and the words](tree-and-words.md): from 28 folders to 11, and from a private language to the usual one.
+
+## The estimator
+
+- [The step size](step-size.md): Robbins-Monro gains, and the bracketed estimator that came of tuning them.
+- [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
 
 ## Committing a run
 

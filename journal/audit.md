@@ -4,7 +4,7 @@
 
 Tests written beside the code share its assumptions. The audit was written from the requirements and
 the documents alone, and sees only what a user sees: `libquorra`, HTTP, the `quorra` program, processes,
-packets and directories. [docs/reference/guarantees.md](../docs/reference/guarantees.md) says what it checks.
+packets and directories. [docs/evidence/audit.md](../docs/evidence/audit.md) says what it checks.
 
 ## Choices
 
@@ -137,7 +137,7 @@ The run did not reach 13 of the 43 kinds: `disk_full`, `etcd_amnesia`, `etcd_res
 
 The quorum rules had changed ([quorums-of-few.md](quorums-of-few.md)), and so had recovery, moves and pins.
 Nearly all of the audit ran on six ranks, where those rules have slack. So it gained four layouts, eight
-faults and two checks; [guarantees.md](../docs/reference/guarantees.md#the-faults) lists them.
+faults and two checks; [docs/evidence/audit.md](../docs/evidence/audit.md#the-faults) lists them.
 
 **Can the new story fail?** `majority_goes_back_in_time` was run with a spare, on the commit before the new
 rules. Acknowledged runs were lost, and the checker found 85 violations, of 12 promises. With the new rules
@@ -243,7 +243,7 @@ lost run, and `failover_p99_s` was 3.69, 3.96 and 3.60.
 Every earlier audit struck machines, and the commit protocol held. The defects that were found afterwards lay round
 it, in what people do: a backup that merged with its original, a stranger on a dead coordinator's port. So more of
 those two kinds were sought, again from the documents alone, first on ace7833 and then on 9d9f15e, which has the
-mends for copies, directories and HTTP clients. [guarantees.md](../docs/reference/guarantees.md#mistakes-and-strangers) lists what is tried.
+mends for copies, directories and HTTP clients. [docs/evidence/audit.md](../docs/evidence/audit.md#mistakes-and-strangers) lists what is tried.
 
 **A refusal passes.** The documents seldom say whether a mistake is refused or ridden out, so most tests accept
 either, and then require that the study still has exactly its runs and can count one more.
