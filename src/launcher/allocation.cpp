@@ -3,8 +3,8 @@
 #include <iterator>
 #include <sstream>
 
-#include "launcher/process.h"
 #include "platform/base/errors.h"
+#include "platform/os/process.h"
 
 namespace quorra::launcher {
 

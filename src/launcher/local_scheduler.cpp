@@ -1,6 +1,7 @@
 #include "launcher/local_scheduler.h"
 
 #include <dirent.h>
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,9 +10,10 @@
 #include <memory>
 #include <thread>
 
-#include "launcher/process.h"
+#include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "platform/os/process.h"
 
 namespace quorra::launcher {
 namespace {
@@ -78,13 +80,21 @@ LocalScheduler::LocalScheduler(const std::string& timeline) : tag_prefix_(timeli
 size_t LocalScheduler::room() const { return kMostStartsAtOnce; }
 
 void LocalScheduler::start(JobId id, const JobSpec& spec) {
-  JobSpec whole = spec;
-  whole.environment.merge(own_environment());
-  whole.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", tag_prefix_, id.run, id.attempt);
+  // In a session of its own, no signal that is meant for the launcher reaches it.
+  ProcessSpec process{.command = spec.command,
+                      .environment = spec.environment,
+                      .work_dir = spec.work_dir,
+                      .own_session = true,
+                      .default_signals = true};
+  process.environment.merge(own_environment());
+  process.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", tag_prefix_, id.run, id.attempt);
   // Each mpirun believes that it has the machine, and would bind its ranks to the same first cores.
-  whole.environment.emplace("OMPI_MCA_hwloc_base_binding_policy", "none");
+  process.environment.emplace("OMPI_MCA_hwloc_base_binding_policy", "none");
   try {
-    const pid_t root = spawn(whole);
+    const Descriptor log(open_file(spec.log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
+    if (!log) throw std::system_error(errno, std::generic_category(), spec.command.front());
+    process.output = log.get();
+    const pid_t root = start_process(process);
     trees_[id] = {.root = root, .sessions = {root}};
   } catch (const std::system_error& error) {
     throw refusal_for(error);

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/os/process.h"
 #include "study/ids.h"
 
 namespace quorra::launcher {
@@ -21,8 +22,6 @@ struct JobId {
   uint32_t attempt = 0;
   auto operator<=>(const JobId&) const = default;
 };
-
-using Environment = std::map<std::string, std::string>;
 
 struct JobSpec {
   std::vector<std::string> command;

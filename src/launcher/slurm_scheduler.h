@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "launcher/process.h"
 #include "launcher/scheduler.h"
+#include "platform/os/process.h"
 #include "study/study.h"
 
 namespace quorra::launcher {

@@ -6,10 +6,10 @@
 #include <fstream>
 #include <sstream>
 
-#include "launcher/process.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "platform/os/process.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {

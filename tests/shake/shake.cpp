@@ -1,7 +1,6 @@
 // Preloaded by scripts/shake. It stalls the `quorra` program at random, at the moments when its
 // processes meet each other, so that a race of microseconds becomes one of tenths of a second.
 #include <dlfcn.h>
-#include <spawn.h>
 #include <sys/random.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -52,9 +51,6 @@ int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
 int connect(int socket, const sockaddr* address, socklen_t size) {
   return shaken("connect", 2, socket, address, size);
 }
-int posix_spawnp(pid_t* pid, const char* program, const posix_spawn_file_actions_t* files,
-                 const posix_spawnattr_t* attributes, char* const words[], char* const settings[]) {
-  return shaken("posix_spawnp", 20, pid, program, files, attributes, words, settings);
-}
+pid_t fork() noexcept { return shaken("fork", 20); }
 }
 #pragma GCC visibility pop

@@ -1,5 +1,6 @@
 #include "cluster/etcd/member.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <netdb.h>
 
@@ -7,6 +8,7 @@
 
 #include "platform/etcd/client.h"
 #include "platform/os/certificates.h"
+#include "platform/os/descriptor_limit.h"
 #include "platform/os/os_disk.h"
 
 namespace quorra::cluster {
@@ -54,8 +56,15 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   process_.reset();
   write_certificates();
   note_alone(alone);
-  // Go would otherwise run a thread for every core of a large host.
-  process_.emplace(command(ticket, alone), std::vector<std::string>{"GOMAXPROCS=2"}, path(kLog));
+  const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
+  process_.emplace(
+      ProcessSpec{.command = command(ticket, alone),
+                  // Go would otherwise run a thread for every core of a large host.
+                  .environment = {{"GOMAXPROCS", "2"}},
+                  .output = log.get(),
+                  // etcd reserves 128 MB for its log, and has no option against it. Told that the
+                  // file system cannot preallocate, it uses sparse files.
+                  .forbid_preallocation = true});
 }
 
 void MemberProcess::wipe() {

@@ -3,10 +3,10 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/etcd/child_process.h"
 #include "cluster/etcd/member_manager.h"
 #include "platform/env/disk.h"
 #include "platform/os/address.h"
+#include "platform/os/process.h"
 
 namespace quorra::cluster {
 

@@ -2,18 +2,17 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <cstring>
 #include <thread>
 
-#include "platform/os/argv.h"
+#include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "platform/os/process.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cluster {
@@ -56,33 +55,18 @@ std::string shell_quoted(const std::vector<std::string>& words) {
 }
 
 // Returns the pid. Throws UserError.
-int spawn_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
+int start_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
   make_folder(log.parent_path());
-  int output = open_file(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644);
-  if (output < 0) output = open_file("/dev/null", O_WRONLY);  // a full disk stops no node
-
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&files, output, STDERR_FILENO);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
-
-  const std::vector<char*> argv = argv_of(words);
-  pid_t pid = 0;
-  int error = 0;
-  open_patiently([&] {
-    errno = error = posix_spawnp(&pid, argv[0], &files, &attributes, argv.data(), environ);
-    return error == 0;
-  });
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  ::close(output);
-  if (error) throw UserError(fmt::format("cannot start {}: {}.", words[0], std::strerror(error)));
-  return pid;
+  // If the log cannot be opened the output is discarded, so that a full disk stops no node.
+  const Descriptor output(open_file(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644));
+  try {
+    return start_process({.command = words,
+                          .environment = own_environment(),
+                          .output = output.get(),
+                          .own_session = true});
+  } catch (const std::system_error& error) {
+    throw UserError(fmt::format("cannot start {}.", error.what()));
+  }
 }
 
 // Each word ends with a zero byte. Empty if there is no such process.
@@ -181,7 +165,7 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
   }
   child.started = Clock::now();
   child.next_start = child.started + kLongestPause;  // stands only if it cannot be started
-  child.pid = spawn_detached(words, directory_.log_file(spec.name));
+  child.pid = start_detached(words, directory_.log_file(spec.name));
 }
 
 void Restarter::await_newborns() {
@@ -199,9 +183,7 @@ std::vector<std::string> Restarter::reap() {
   for (auto& [name, child] : children_) {
     int status = 0;
     if (child.pid == 0 || ::waitpid(child.pid, &status, WNOHANG) == 0) continue;
-    endings.push_back(WIFSIGNALED(status)
-                          ? fmt::format("{} ended: {}", name, strsignal(WTERMSIG(status)))
-                          : fmt::format("{} exited with {}", name, WEXITSTATUS(status)));
+    endings.push_back(name + " " + describe_exit(status));
     const auto now = Clock::now();
     child.pid = 0;
     child.pause = now - child.started > kSoundLife

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "launcher/process.h"
 #include "platform/os/files.h"
+#include "platform/os/process.h"
 #include "unit/scratch.h"
 
 namespace quorra::launcher {

@@ -5,7 +5,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "cluster/etcd/child_process.h"
+#include "platform/os/process.h"
 #include "unit/cluster/etcd/managers.h"
 
 namespace quorra::cluster {
@@ -67,8 +67,7 @@ TEST_F(SoleManager, AMemberDiesWithItsManager) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   const pid_t manager = fork();
   if (manager == 0) {
-    const ChildProcess member({"/bin/sh", "-c", "kill -KILL $PPID; exec sleep 30"}, {},
-                              scratch.path / "log");
+    const ChildProcess member({.command = {"/bin/sh", "-c", "kill -KILL $PPID; exec sleep 30"}});
     pause();
   }
   int status = 0;

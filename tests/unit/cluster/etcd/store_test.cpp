@@ -5,10 +5,10 @@
 #include <fstream>
 #include <sstream>
 
-#include "cluster/etcd/child_process.h"
 #include "platform/etcd/client.h"
 #include "platform/os/address.h"
 #include "platform/os/certificates.h"
+#include "platform/os/process.h"
 #include "unit/cluster/etcd/managers.h"
 
 namespace quorra::cluster {
@@ -119,7 +119,7 @@ TEST_F(ExternalStore, LogsInAndKeepsStudiesApart) {
                                          "--advertise-client-urls=" + url,
                                          "--listen-peer-urls=http://" + peer.text(),
                                          "--bcrypt-cost=4"};
-  const ChildProcess etcd(command, {}, scratch.path / "log");
+  const ChildProcess etcd({.command = command});
   const auto options = [&](std::string study, ExternalEtcd external) {
     return EtcdOptions{{study}, [&] { return std::vector{"nonsense"s, url}; }, external};
   };
