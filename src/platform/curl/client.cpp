@@ -2,8 +2,8 @@
 
 #include <curl/curl.h>
 
-#include <asio/io_context.hpp>
-#include <asio/posix/stream_descriptor.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "platform/base/errors.h"
 
@@ -80,7 +80,7 @@ void Client::await(int socket, int event) {
   watch.awaited |= event;
   watch.descriptor.async_wait(
       event == CURL_POLL_IN ? Descriptor::wait_read : Descriptor::wait_write,
-      watch.lifetime.guard([this, &watch, socket, event](std::error_code) {
+      watch.lifetime.guard([this, &watch, socket, event](boost::system::error_code) {
         watch.awaited &= ~event;
         if (watch.wanted & event) act(socket, event);
         await(socket, event);

@@ -94,7 +94,7 @@ class Server::Listener final : public Connection::Owner {
 
  private:
   void accept() {
-    acceptor_.async_accept([this](std::error_code error, tcp::socket tcp) {
+    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket tcp) {
       if (error == asio::error::operation_aborted) return;
       if (error || connections_.size() >= config_.most_connections) make_room();
       if (error) return loop_.after(10ms, [this] { accept(); });  // out of descriptors

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
-#include <asio/connect.hpp>
-#include <asio/ssl/stream.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <optional>
 
 #include "platform/os/address.h"
@@ -41,7 +41,7 @@ Socket::Socket(tcp::socket tcp, asio::ssl::context& tls)
 
 Socket::~Socket() {
   streams_->abandoned = true;
-  std::error_code ignored;
+  boost::system::error_code ignored;
   streams_->plain.close(ignored);
 }
 
@@ -50,7 +50,7 @@ void Socket::accept(bool or_plain, Opened opened) {
   if (!or_plain) return handshake(true, std::move(opened));
   streams_->plain.async_receive(
       asio::buffer(streams_->start), tcp::socket::message_peek,
-      [this, streams = streams_, opened](std::error_code error, size_t size) {
+      [this, streams = streams_, opened](boost::system::error_code error, size_t size) {
         if (streams->abandoned) return;
         begins_tls({streams->start, size}) ? handshake(true, opened) : opened(!error);
       });
@@ -58,7 +58,8 @@ void Socket::accept(bool or_plain, Opened opened) {
 
 void Socket::connect(const std::string& url, Opened opened) {
   const HostPort address = HostPort::parse(url.substr(url.rfind('/') + 1));
-  const auto connected = [this, streams = streams_, opened](std::error_code error, tcp::endpoint) {
+  const auto connected = [this, streams = streams_, opened](boost::system::error_code error,
+                                                            tcp::endpoint) {
     if (streams->abandoned) return;
     if (error) return opened(false);
     set_options();
@@ -68,14 +69,14 @@ void Socket::connect(const std::string& url, Opened opened) {
   resolver->async_resolve(address.host, std::to_string(address.port),
                           tcp::resolver::numeric_service,
                           [resolver, streams = streams_, connected](
-                              std::error_code, tcp::resolver::results_type found) {
+                              boost::system::error_code, tcp::resolver::results_type found) {
                             if (!streams->abandoned)
                               asio::async_connect(streams->plain, found, connected);
                           });
 }
 
 void Socket::set_options() {
-  std::error_code ignored;
+  boost::system::error_code ignored;
   streams_->plain.set_option(tcp::no_delay(true), ignored);
   fcntl(streams_->plain.native_handle(), F_SETFD, FD_CLOEXEC);
 }
@@ -84,7 +85,7 @@ void Socket::handshake(bool as_server, Opened opened) {
   streams_->tls.emplace(streams_->plain, tls_);
   streams_->tls->async_handshake(
       as_server ? asio::ssl::stream_base::server : asio::ssl::stream_base::client,
-      [streams = streams_, opened](std::error_code error) {
+      [streams = streams_, opened](boost::system::error_code error) {
         if (!streams->abandoned) opened(!error);
       });
 }
@@ -93,7 +94,7 @@ void Socket::read(size_t most, std::function<void(ByteView)> received) {
   if (streams_->inbox.size() != most) streams_->inbox = Buffer::allocate(most);
   streams_->on_top([&](auto& stream) {
     stream.async_read_some(asio::buffer(streams_->inbox.data(), most),
-                           [streams = streams_, received](std::error_code, size_t size) {
+                           [streams = streams_, received](boost::system::error_code, size_t size) {
                              if (!streams->abandoned) received(streams->inbox.view().first(size));
                            });
   });
@@ -106,15 +107,16 @@ void Socket::write(ByteView bytes, std::shared_ptr<const void> owner, Moved move
     setsockopt(streams_->plain.native_handle(), IPPROTO_TCP, TCP_CORK, &cork, sizeof cork);
   }
   streams_->on_top([&](auto& stream) {
-    stream.async_write_some(asio::buffer(bytes.data(), bytes.size()),
-                            [streams = streams_, owner, moved](std::error_code error, size_t size) {
-                              if (!streams->abandoned) moved(error ? 0 : size);
-                            });
+    stream.async_write_some(
+        asio::buffer(bytes.data(), bytes.size()),
+        [streams = streams_, owner, moved](boost::system::error_code error, size_t size) {
+          if (!streams->abandoned) moved(error ? 0 : size);
+        });
   });
 }
 
 void Socket::finish() {
-  std::error_code ignored;
+  boost::system::error_code ignored;
   streams_->plain.shutdown(tcp::socket::shutdown_send, ignored);
 }
 

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <asio/ip/tcp.hpp>
-#include <asio/ssl/context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
 #include <functional>
 #include <memory>
 #include <string>
 
 #include "platform/base/bytes.h"
+#include "platform/os/os_loop.h"
 
 namespace quorra::inline platform::http {
 

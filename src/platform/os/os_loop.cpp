@@ -2,10 +2,10 @@
 
 #include <sched.h>
 
-#include <asio/executor_work_guard.hpp>
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-#include <asio/steady_timer.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <map>
 
 #include "platform/os/credentials.h"
@@ -40,7 +40,7 @@ struct OsLoop::Parts {
 
   void set_alarm() {
     alarm.expires_at(timed_tasks.begin()->first);
-    alarm.async_wait([this](std::error_code cancelled) {
+    alarm.async_wait([this](boost::system::error_code cancelled) {
       if (!cancelled) release_due_tasks();
     });
   }

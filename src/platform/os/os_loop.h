@@ -5,11 +5,13 @@
 
 #include "platform/env/loop.h"
 
-namespace asio {
+namespace boost::asio {
 class io_context;
 }
 
 namespace quorra::inline platform {
+
+namespace asio = boost::asio;
 
 // The most threads in each lane. A thread starts only when work finds all the others busy.
 struct LaneSizes {

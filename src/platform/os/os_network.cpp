@@ -4,7 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <asio/io_context.hpp>
+#include <boost/asio/io_context.hpp>
 #include <list>
 
 #include "platform/base/errors.h"
@@ -43,7 +43,7 @@ class Listener {
 
   void await_callers() {
     socket_.async_wait(socket_.wait_read,
-                       lifetime_.guard([this](std::error_code) { accept_some(); }));
+                       lifetime_.guard([this](boost::system::error_code) { accept_some(); }));
   }
 
   void accept_some() {

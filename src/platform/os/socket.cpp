@@ -4,7 +4,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
-#include <asio/io_context.hpp>
+#include <boost/asio/io_context.hpp>
 
 namespace quorra::inline platform {
 namespace {
@@ -139,8 +139,8 @@ size_t Socket::unread_bytes() const {
 }
 
 void Socket::wait(Waitable::wait_type type, Task ready) {
-  waitable_.async_wait(type,
-                       lifetime_.guard([ready = std::move(ready)](std::error_code) { ready(); }));
+  waitable_.async_wait(
+      type, lifetime_.guard([ready = std::move(ready)](boost::system::error_code) { ready(); }));
 }
 
 }  // namespace quorra::inline platform

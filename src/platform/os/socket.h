@@ -2,7 +2,7 @@
 
 #include <sys/uio.h>
 
-#include <asio/posix/stream_descriptor.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <functional>
 #include <memory>
 

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include <asio/ip/tcp.hpp>
-#include <asio/read_until.hpp>
-#include <asio/write.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
 #include <thread>
 
 #include "platform/os/address.h"
@@ -40,7 +40,7 @@ TEST_F(CurlClient, NeverRepeatsARequestThatMayHaveTakenEffect) {
   const std::string url = "http://127.0.0.1:" + std::to_string(acceptor.local_endpoint().port());
   const auto read_request = [](tcp::socket& socket) {
     std::string request;
-    std::error_code ended;
+    boost::system::error_code ended;
     return asio::read_until(socket, asio::dynamic_buffer(request), "change.", ended) > 0;
   };
   const auto answer = [](tcp::socket& socket) {
