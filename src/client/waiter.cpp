@@ -4,11 +4,12 @@
 
 #include <cstdio>
 
+#include "study/timeouts.h"
+
 namespace quorra::client {
 namespace {
 
 constexpr Duration kCheckEvery = 100ms;
-constexpr Duration kMentionAfter = 15s;  // longer than a failover
 
 }  // namespace
 
@@ -43,7 +44,7 @@ void Waiter::check() {
                               "`quorra up`, or raise QUORRA_PATIENCE_S",
                               config_.dir, config_.patience_s, trouble)};
   }
-  if (silence > kMentionAfter && !std::exchange(mentioned_, true)) {
+  if (silence > study::kMentionOutageAfter && !std::exchange(mentioned_, true)) {
     std::fprintf(stderr, "quorra: run %u will wait up to %g s for the study in %s (%s)\n",
                  config_.attempt.run, config_.patience_s, config_.dir.c_str(), trouble.c_str());
   }

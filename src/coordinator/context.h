@@ -6,10 +6,6 @@
 
 namespace quorra::coordinator {
 
-// After an outage a solver or a rank has this long to find the leader, however little of its time
-// was left. It may lose 2.5 s on a coordinator that has gone before it tries the next.
-constexpr Duration kTimeToReconnect = 5s;
-
 // What the parts of one leader share, for one term. As in a rank, a part that learns something
 // calls `changed`, and soon afterwards every part takes its next step.
 struct LeaderContext {

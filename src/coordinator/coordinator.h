@@ -14,6 +14,7 @@
 #include "protocol/ledger/state.h"
 #include "protocol/wire/messages.h"
 #include "study/layout.h"
+#include "study/timeouts.h"
 
 namespace quorra::coordinator {
 
@@ -21,10 +22,10 @@ struct CoordinatorConfig {
   protocol::NodeCard card;
   study::Layout layout;
   uint32_t replicas = 2;
-  protocol::Settings settings;     // at founding; later changes are submitted
-  Duration rank_timeout = 3s;      // a rank that is silent for this long loses its shards
-  Duration silence_timeout = 30s;  // an attempt whose process is silent for this long is fenced
-  Duration step_timeout = 1h;      // as is one that is alive but sends nothing for this long
+  protocol::Settings settings;  // at founding; later changes are submitted
+  Duration rank_timeout = study::kDefaultRankTimeout;
+  Duration silence_timeout = study::kDefaultSilenceTimeout;
+  Duration step_timeout = 1h;  // an attempt that sends nothing for this long is fenced
   size_t descriptor_limit = SIZE_MAX;
   uint32_t earlier_timelines = 0;  // how many times the study has been restored
 };

@@ -6,16 +6,11 @@
 
 #include "coordinator/describe.h"
 #include "protocol/wire/routes.h"
+#include "study/timeouts.h"
 
 namespace quorra::coordinator {
 namespace {
 
-constexpr Duration kTick = 100ms;
-constexpr uint64_t kTicksPerHeartbeat = 8;
-constexpr Duration kPausedIfLater = 1s;
-// A leader that reaches etcd but few ranks lets another try.
-constexpr Duration kIsolation = 5s;
-constexpr Duration kAbstention = 6s;
 constexpr size_t kMostSealedListed = 1024;
 
 // A step looks at every shard, so in a big study it gathers more events first.
@@ -34,7 +29,7 @@ Leader::Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store,
       last_in_company_(loop.now()),
       step_(
           loop, [this] { step(); }, step_delay(config.layout)),
-      ticker_(loop, kTick, [this] { tick(); }) {}
+      ticker_(loop, study::kLeaderTick, [this] { tick(); }) {}
 
 void Leader::request_step() {
   step_.request(epochs_.ranks_are_waiting()
@@ -91,7 +86,7 @@ void Leader::submit(std::vector<protocol::Operation> operations, Coordinator::Re
 
 void Leader::tick() {
   const Duration elapsed = context_.now() - std::exchange(last_tick_, context_.now());
-  const bool was_paused = elapsed > kPausedIfLater;
+  const bool was_paused = elapsed > study::kLeaderPausedAfter;
   if (was_paused) sessions_.reset_silence();
   step();
   if (resigned_) return;
@@ -100,7 +95,7 @@ void Leader::tick() {
     attempts_.exclude_outage(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
-  if (++ticks_ % kTicksPerHeartbeat == 0) send_heartbeats();
+  if (++ticks_ % (study::kLeaderHeartbeat / study::kLeaderTick) == 0) send_heartbeats();
   yield_if_isolated();
 }
 
@@ -108,11 +103,11 @@ void Leader::step() {
   if (!election_.lease_is_fresh()) resign("its lease has not been renewed in time");
   if (resigned_) return;
   // Messages that arrived during a pause are read before anyone is judged silent.
-  if (context_.now() - last_tick_ > kPausedIfLater) sessions_.reset_silence();
+  if (context_.now() - last_tick_ > study::kLeaderPausedAfter) sessions_.reset_silence();
   sessions_.refresh();
   takeover_.step();
   if (takeover_.needs_founder() && election_.coordinators().size() > 1) {
-    resign("every rank is empty, and the study was not created on this host", kAbstention);
+    resign("every rank is empty, and the study was not created on this host", study::kAbstention);
   }
   if (takeover_.complete()) step_after_takeover();
   if (resigned_) return;
@@ -209,8 +204,8 @@ void Leader::yield_if_isolated() {
   if (std::ranges::all_of(context_.ledger.voter_sets(), hears_half) ||
       election_.coordinators().size() < 2) {
     last_in_company_ = context_.now();
-  } else if (context_.now() - last_in_company_ > kIsolation) {
-    resign("most ranks cannot be heard from here", kAbstention);
+  } else if (context_.now() - last_in_company_ > study::kIsolationTimeout) {
+    resign("most ranks cannot be heard from here", study::kAbstention);
   }
 }
 

@@ -4,12 +4,11 @@
 
 #include <algorithm>
 
+#include "study/timeouts.h"
+
 namespace quorra::coordinator {
 namespace {
 
-constexpr Duration kHeartbeat = 500ms;
-// A process that was killed is often back, with its files, within this time.
-constexpr Duration kRestartGrace = 1s;
 constexpr Duration kRecordingStep = 4s;
 
 }  // namespace
@@ -33,11 +32,12 @@ void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& he
   const auto [found, is_new] = views_.try_emplace(hello.rank.card.name);
   RankView& rank = found->second;
   const bool same_process = rank.hello.incarnation == hello.rank.incarnation;
-  if (rank.channel_id != 0 && !same_process && context_.now() - rank.last_heard < 3 * kHeartbeat) {
+  if (rank.channel_id != 0 && !same_process &&
+      context_.now() - rank.last_heard < study::kRecentReport) {
     spdlog::warn("turned away a second process named {}", found->first);
     return context_.inbound.dismiss(channel_id);
   }
-  if (is_new || rank.channel_id != 0) disconnect(rank, kRestartGrace);
+  if (is_new || rank.channel_id != 0) disconnect(rank, study::kRankRestartGrace);
   if (!same_process) {
     rank.report = {};
     rank.registered = false;
@@ -61,7 +61,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, wire::Report& report)
 }
 
 void RankSessions::forget(protocol::ChannelId channel_id) {
-  if (RankView* rank = rank_on(channel_id)) disconnect(*rank, kRestartGrace);
+  if (RankView* rank = rank_on(channel_id)) disconnect(*rank, study::kRankRestartGrace);
 }
 
 void RankSessions::disconnect(RankView& rank, Duration grace) {
@@ -104,12 +104,11 @@ void RankSessions::refresh() {
   note_the_quiet();
 }
 
-// At least half of its time is taken to have passed in the election, or under earlier leaders.
 void RankSessions::await_first_word(RankView& rank, const protocol::Member& member) {
   const Duration timeout = context_.config.rank_timeout;
   rank.earlier_silence = member.silent_ms * 1ms;
-  const Duration left = std::max(kTimeToReconnect, timeout - *rank.earlier_silence);
-  rank.give_up_at = since_ + std::min(left, timeout / 2);
+  const Duration left = std::max(study::kTimeToReconnect, timeout - *rank.earlier_silence);
+  rank.give_up_at = since_ + std::min(left, study::first_word_within(timeout));
 }
 
 std::vector<protocol::SilenceTimer> RankSessions::timers_to_record() const {
@@ -125,7 +124,7 @@ std::vector<protocol::SilenceTimer> RankSessions::timers_to_record() const {
 }
 
 void RankSessions::note_the_quiet() {
-  const Duration limit = std::max(3 * kHeartbeat, context_.config.rank_timeout / 3);
+  const Duration limit = study::quiet_after(context_.config.rank_timeout);
   size_t quiet = 0;
   for (auto& [name, rank] : views_) {
     // It stays quiet while it is absent on its way down, or the work done meanwhile would be lost.
@@ -158,7 +157,7 @@ void RankSessions::direct(RankView& rank, wire::Directive directive, bool always
   const uint64_t sequence = std::exchange(directive.sequence, 0);
   Bytes news = encode(directive);
   if (!always && news == rank.directive_sent &&
-      context_.now() - rank.directive_sent_at < kHeartbeat) {
+      context_.now() - rank.directive_sent_at < study::kDirectivePeriod) {
     return;
   }
   rank.directive_sent = std::move(news);

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "study/timeouts.h"
+
 namespace quorra::launcher {
 namespace {
 
@@ -22,7 +24,6 @@ constexpr auto kOutageRetryInterval = 200ms;
 constexpr auto kTimeToReportItself = 500ms;
 // A solver that has been fenced is usually busy printing why.
 constexpr auto kTimeForLastWords = 2s;
-constexpr auto kTimeToReconnect = 5s;
 constexpr LauncherClock::duration kShortestBackoff = 1s;
 constexpr LauncherClock::duration kLongestBackoff = 2min;
 constexpr size_t kLogLinesInReason = 4;
@@ -162,7 +163,9 @@ std::optional<protocol::Fence> Launcher::fence_for(const protocol::Attempt& atte
 
 // No solver can attach during an outage, nor in the first moments after one.
 bool Launcher::late_to_attach(const Watch& seen) const {
-  if (!seen.running || (last_outage_ && now_ - *last_outage_ < kTimeToReconnect)) return false;
+  if (!seen.running || (last_outage_ && now_ - *last_outage_ < study::kTimeToReconnect)) {
+    return false;
+  }
   return now_ - *seen.running - seen.outages > config_.runs.step_timeout;
 }
 

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "study/timeouts.h"
+
 namespace quorra::rank {
 namespace {
 
-constexpr Duration kSilence = 3s;
 constexpr Duration kRetryPause = 200ms;
 // A backup that is current takes new checkpoints this many at a time, leaving its disk to commits.
 constexpr ptrdiff_t kMostRoutineDownloads = 2;
@@ -73,7 +74,8 @@ protocol::Channel* Fetcher::channel_to(const RankName& rank) {
   Peer& peer = peers_[rank];
   const Address& address = context_.appended().members().at(rank).card.address;
   const Time now = context_.loop.now();
-  if (peer.channel && (peer.address != address || now - peer.channel->last_heard() > kSilence)) {
+  if (peer.channel &&
+      (peer.address != address || now - peer.channel->last_heard() > study::kRankSilence)) {
     hang_up(rank);
   }
   if (!peer.channel && now >= peer.redial_at) {
@@ -103,7 +105,7 @@ void Fetcher::hang_up(const RankName& rank) {
 std::vector<RankName> Fetcher::unreachable() const {
   std::vector<RankName> names;
   for (const auto& [name, peer] : peers_) {
-    if (peer.failing_since && context_.loop.now() - *peer.failing_since > kSilence) {
+    if (peer.failing_since && context_.loop.now() - *peer.failing_since > study::kRankSilence) {
       names.push_back(name);
     }
   }

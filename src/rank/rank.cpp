@@ -11,11 +11,11 @@
 #include "rank/supplier.h"
 #include "rank/upkeep.h"
 #include "study/descriptors.h"
+#include "study/timeouts.h"
 
 namespace quorra::rank {
 namespace {
 
-constexpr Duration kTick = 250ms;
 // Gathers the events of a moment into one pass and one report.
 constexpr Duration kReconcileDelay = 1ms;
 // A rank that has failed stays for this long, to tell the leader why.
@@ -136,11 +136,13 @@ class RankNode : public Rank {
 
   void tick() {
     ++ticks_;
-    if (ticks_ % 2 == 0) last_report_.clear();  // the report is also the heartbeat
+    if (ticks_ % (study::kReportPeriod / study::kRankTick) == 0) {
+      last_report_.clear();  // the report is also the heartbeat
+    }
     reconcile();
     if (!problem_.empty()) return;
     upkeep_.start_due_work();
-    if (ticks_ % 4 == 0) {
+    if (ticks_ % (study::kRankHeartbeat / study::kRankTick) == 0) {
       intake_.heartbeat();
       supplier_.heartbeat();
       replica_.check_disk();
@@ -330,7 +332,7 @@ class RankNode : public Rank {
   Bytes last_report_;  // without its statistics
   uint64_t ticks_ = 0;
   Deferred reconcile_{context_.loop, [this] { reconcile(); }, kReconcileDelay};
-  Ticker ticker_{context_.loop, kTick, [this] { tick(); }};
+  Ticker ticker_{context_.loop, study::kRankTick, [this] { tick(); }};
 };
 
 }  // namespace

@@ -11,6 +11,7 @@
 
 #include "study/layout.h"
 #include "study/sampling/design.h"
+#include "study/timeouts.h"
 
 namespace quorra::study {
 
@@ -42,7 +43,7 @@ struct RunsSpec {
   bool stop_early = true;  // when the solver fails on every run
   std::chrono::nanoseconds exit_timeout = std::chrono::minutes(1);  // after the acknowledgment
   uint32_t max_attempts = 5;
-  std::chrono::nanoseconds silence_timeout = std::chrono::seconds(30);
+  std::chrono::nanoseconds silence_timeout = kDefaultSilenceTimeout;
   std::chrono::nanoseconds step_timeout = std::chrono::hours(1);
   uint64_t client_memory = uint64_t{1} << 30;  // the most that one solver process keeps
 };
@@ -60,7 +61,7 @@ struct ServerSpec {
   uint32_t threads = 0;         // folding threads of each rank; 0: a share of the host's cores
   uint64_t staging_memory = 0;  // of each rank; 0: a share of the host's memory
   double checkpoint_log_ratio = 2;
-  std::chrono::nanoseconds rank_timeout = std::chrono::seconds(3);
+  std::chrono::nanoseconds rank_timeout = kDefaultRankTimeout;
   std::chrono::nanoseconds pin_lifetime = std::chrono::minutes(10);
 };
 

@@ -9,6 +9,7 @@
 #include "platform/base/errors.h"
 #include "platform/http/message.h"
 #include "platform/http/text.h"
+#include "study/timeouts.h"
 
 namespace quorra::api {
 namespace {
@@ -17,8 +18,6 @@ using namespace std::chrono_literals;
 
 // A coordinator says who leads at once, so one that does not is frozen or cut off.
 constexpr auto kGreetingTimeout = 2s;
-// Longer than a leader holds back an answer, unless it is gathering one from the ranks.
-constexpr auto kAnswerTimeout = 15s;
 constexpr auto kTimeoutInAHurry = 2s;
 
 bool gathers_from_ranks(std::string_view target) {
@@ -83,12 +82,12 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
     const Clock::time_point asked = Clock::now();
     try {
       if (!leads_) find_leader();
-      return ask(url_, with_bookmark(target, bookmark_), body, kAnswerTimeout);
+      return ask(url_, with_bookmark(target, bookmark_), body, study::kAnswerTimeout);
     } catch (const ApiError& error) {
       if (!error.temporary()) throw;
       // Either it has frozen, which greeting it will show, or asking again joins its work.
       if (leads_ && error.status == 0 && gathers_from_ranks(target) &&
-          Clock::now() - asked >= kAnswerTimeout) {
+          Clock::now() - asked >= study::kAnswerTimeout) {
         deadline = Clock::now() + timeout_;
       }
       leads_ = false;

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <set>
 
+#include "study/timeouts.h"
+
 namespace quorra::api {
 namespace {
 
@@ -15,8 +17,6 @@ using Status = wire::Answer::Status;
 constexpr size_t kMostReads = 4096;
 // Ranks that are drained one by one may hand a shard on many times during one pin.
 constexpr size_t kMostFormerHolders = 64;
-// A rank without shards may have lost them to a hung disk, so its heartbeats are not enough.
-constexpr Duration kHung = 20s;
 
 void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer, ByteView payload) {
   if (answer.sizes.size() != job.parts[part].steps.size() ||
@@ -160,7 +160,7 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
   if (tries.gone == tries.holders && tries.placement_version == placement_->version) {
     end(job, http::Error(410, fmt::format("epoch {} is no longer kept. Take a new snapshot.",
                                           running.job.epoch)));
-  } else if (loop_.now() - *tries.first_failure > kTimeout) {
+  } else if (loop_.now() - *tries.first_failure > study::kGatherTimeout) {
     end(job, http::Error(503, fmt::format("no current copy of shard {} can be reached ({}). Ask "
                                           "again; `quorra status` shows the ranks.",
                                           shard, reason)));
@@ -195,8 +195,9 @@ void Gatherer::tick() {
   std::vector<Address> silent;
   for (const auto& [address, peer] : peers_) {
     const Duration silence = loop_.now() - std::max(peer.busy_since, peer.channel->last_heard());
-    const bool hung = !holding_.contains(address) && loop_.now() - peer.busy_since > kHung;
-    if (!peer.sent.empty() && (silence > kSilence || hung)) silent.push_back(address);
+    const bool hung =
+        !holding_.contains(address) && loop_.now() - peer.busy_since > study::kGatherHungAfter;
+    if (!peer.sent.empty() && (silence > study::kRankSilence || hung)) silent.push_back(address);
   }
   for (const Address& address : silent) {
     lose(address, "it has gone silent");

@@ -30,9 +30,6 @@ class Gatherer {
     std::function<void(std::optional<http::Error>)> done;
   };
 
-  static constexpr Duration kTimeout = 8s;  // from a part's first failure
-  static constexpr Duration kSilence = 3s;  // a rank that is still working says so each second
-
   // `refresh` asks for a call to learn(), if the placement can be had.
   Gatherer(Loop& loop, Network& network, Task refresh);
 

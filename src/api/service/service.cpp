@@ -12,14 +12,12 @@
 #include "platform/http/text.h"
 #include "platform/os/descriptor_limit.h"
 #include "study/descriptors.h"
+#include "study/timeouts.h"
 
 namespace quorra::api {
 namespace {
 
 constexpr std::string_view kViewPrefix = "/view/";
-// How long a standby waits for the leader to begin its answer.
-constexpr Duration kStatusTimeout = 5s;
-constexpr Duration kRelayTimeout = 30s;
 
 struct Route {
   std::string method;
@@ -197,7 +195,7 @@ class QueryService::Router {
     if (call.request.may_relay) {
       response.upstream = {health.leader->url,
                            route.method == "GET" ? viewer_token_ : credentials_.secret,
-                           is_status ? kStatusTimeout : kRelayTimeout,
+                           is_status ? study::kRelayedStatusTimeout : study::kRelayTimeout,
                            fmt::format("{}={}", kStandbysParameter, health.published)};
     }
     call.reply(std::move(response));

@@ -1,5 +1,7 @@
 #include "client/transport/attempt_link.h"
 
+#include "study/timeouts.h"
+
 namespace quorra::client {
 
 AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire::Attach attach,
@@ -9,7 +11,7 @@ AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire:
       contacts_(contacts),
       attach_(attach),
       handlers_(std::move(handlers)),
-      heartbeat_(loop, 1s, [this] { report(); }) {
+      heartbeat_(loop, study::kSolverHeartbeat, [this] { report(); }) {
   call();
 }
 

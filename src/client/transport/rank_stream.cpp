@@ -2,15 +2,14 @@
 
 #include <algorithm>
 
+#include "study/timeouts.h"
+
 namespace quorra::client {
 namespace {
 
 constexpr size_t kQueueBytes = 1 << 20;
 constexpr size_t kFrameBytes = 4 << 20;  // unless one shard's slab is larger
-constexpr Duration kSuspectAfter = 3s;   // a rank speaks once a second
-constexpr Duration kRedialAfter = 6s;
 constexpr Duration kFirstPause = 20ms;
-constexpr Duration kLongestPause = 1s;
 
 }  // namespace
 
@@ -26,11 +25,11 @@ RankStream::RankStream(Loop& loop, Network& network, Address primary, const Rete
 }
 
 bool RankStream::healthy() const {
-  return channel_ && failures_ == 0 && loop_.now() - channel_->last_heard() < kSuspectAfter;
+  return channel_ && failures_ == 0 && loop_.now() - channel_->last_heard() < study::kRankSilence;
 }
 
 void RankStream::check_pulse() {
-  if (channel_ && loop_.now() - channel_->last_heard() > kRedialAfter) hang_up();
+  if (channel_ && loop_.now() - channel_->last_heard() > study::kRankRedialAfter) hang_up();
 }
 
 void RankStream::dial() {
@@ -44,7 +43,8 @@ void RankStream::dial() {
 void RankStream::hang_up() {
   channel_.reset();
   cursors_.clear();
-  const Duration pause = std::min(kLongestPause, kFirstPause * (1 << std::min(failures_++, 10u)));
+  const Duration pause =
+      std::min(study::kLongestRankRedialPause, kFirstPause * (1 << std::min(failures_++, 10u)));
   loop_.after(jittered(loop_, pause), lifetime_.guard([this] { dial(); }));
   handlers_.on_closed();
 }

@@ -6,6 +6,7 @@
 
 #include "protocol/wire/routes.h"
 #include "study/descriptors.h"
+#include "study/timeouts.h"
 
 namespace quorra::coordinator {
 namespace {
@@ -13,8 +14,6 @@ namespace {
 constexpr uint32_t kRetryMilliseconds = 250;
 constexpr uint32_t kCallAgainMilliseconds = 1000;
 constexpr Duration kBetweenWarnings = 10min;
-// Solvers speak once a second.
-constexpr Duration kOutOfTouch = 3s;
 constexpr Duration kTimerPeriod = 1s;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;
@@ -112,7 +111,9 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
 
 void Attempts::receive(const wire::GetRoutes& request) {
   const auto found = watches_.find(request.token);
-  if (found != watches_.end()) found->second.complaining_until = context_.now() + 2 * kOutOfTouch;
+  if (found != watches_.end()) {
+    found->second.complaining_until = context_.now() + 2 * study::kSolverSilence;
+  }
 }
 
 bool Attempts::complaining(Token token) const {
@@ -125,7 +126,7 @@ void Attempts::forget(protocol::ChannelId channel_id) { callers_.erase(channel_i
 bool Attempts::in_touch(Token token) const {
   const auto found = watches_.find(token);
   return found != watches_.end() && callers_.contains(found->second.channel_id) &&
-         found->second.last_heard > context_.now() - kOutOfTouch;
+         found->second.last_heard > context_.now() - study::kSolverSilence;
 }
 
 void Attempts::follow_ledger() {
@@ -248,8 +249,8 @@ std::string Attempts::why_wait(const Caller& caller) {
   // retry.
   if (rival != watches_.end() && request.claim == 0 &&
       rival->second.last_heard <= caller.first_asked) {
-    if (!callers_.contains(rival->second.channel_id) && in_order_for(kOutOfTouch) &&
-        context_.now() - rival->second.silent_since > kOutOfTouch) {
+    if (!callers_.contains(rival->second.channel_id) && in_order_for(study::kSolverSilence) &&
+        context_.now() - rival->second.silent_since > study::kSolverSilence) {
       fence(rival->first, "its solver went away, and another has taken up the run", true);
     }
     return "an earlier attempt at this run may still be alive";
@@ -279,7 +280,7 @@ void Attempts::fence(Token token, std::string reason, bool counts) {
 void Attempts::fence_the_dead() {
   follow_ledger();
   fit_unbuffered_to_staging();
-  if (in_order_for(std::min(kTimeToReconnect, context_.config.silence_timeout))) {
+  if (in_order_for(std::min(study::kTimeToReconnect, context_.config.silence_timeout))) {
     for (const auto& [token, watch] : watches_) fence_if_overdue(token, watch);
   }
   record_timers();
@@ -313,7 +314,7 @@ void Attempts::record_timers() {
   if (now - timers_recorded_at_ < kTimerPeriod || !sequencer_.is_appended(timers_ticket_)) return;
   timers_recorded_at_ = now;
   const auto reading = [&](Time since) {
-    return now - since < kOutOfTouch ? 0 : whole_milliseconds(now - since);
+    return now - since < study::kSolverSilence ? 0 : whole_milliseconds(now - since);
   };
   const auto is_off = [&](uint32_t recorded, uint32_t actual, Duration timeout) {
     const Duration error = std::chrono::milliseconds(std::abs(int64_t{actual} - recorded));

@@ -3,22 +3,10 @@
 #include <algorithm>
 
 #include "coordinator/log/etcd_value.h"
+#include "study/timeouts.h"
 
 namespace quorra::coordinator {
 namespace {
-
-constexpr Duration kLeaseLifetime = 3s;
-constexpr Duration kRenewalPeriod = 700ms;
-constexpr Duration kPollPeriod = 300ms;
-// The leader's own writes tell it if it has been deposed, so it polls only for news of the others.
-constexpr Duration kLeadersPollPeriod = 1s;
-constexpr Duration kOutOfTouch = kLeaseLifetime + 1s;
-
-// A solver complains a few times a second, and stops as soon as it hears the leader. One alone may
-// well be at fault itself.
-constexpr Duration kComplaintsToDepose = 1500ms;
-constexpr Duration kLoneComplaintsToDepose = 5s;
-constexpr Duration kComplaintsForgotten = 1s;
 
 struct Bid {
   protocol::NodeCard card;
@@ -33,17 +21,17 @@ Election::Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task c
       store_(store),
       card_(std::move(card)),
       changed_(std::move(changed)),
-      lease_ticker_(loop, kRenewalPeriod, [this] { keep_lease(); }),
-      poll_ticker_(loop, kPollPeriod, [this] {
+      lease_ticker_(loop, study::kLeaseRenewalPeriod, [this] { keep_lease(); }),
+      poll_ticker_(loop, study::kStandbyPollPeriod, [this] {
         if (!in_touch()) leader_.reset();
         if (!lease_is_fresh()) keep_lease();
-        if (!leadership_ || loop_.now() - *last_answer_ >= kLeadersPollPeriod) poll();
+        if (!leadership_ || loop_.now() - *last_answer_ >= study::kLeaderPollPeriod) poll();
       }) {
   loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
 }
 
 bool Election::in_touch() const {
-  return last_answer_ && loop_.now() - *last_answer_ < kOutOfTouch;
+  return last_answer_ && loop_.now() - *last_answer_ < study::kEtcdSilence;
 }
 
 void Election::resign(Duration pause) {
@@ -62,7 +50,7 @@ void Election::resign(Duration pause) {
 void Election::hear_complaint(const Address& leader, uint64_t solver) {
   if (!leader_ || leader_->address != leader) return;
   const Time now = loop_.now();
-  if (complaints_.about != leader || now - complaints_.last > kComplaintsForgotten) {
+  if (complaints_.about != leader || now - complaints_.last > study::kComplaintsForgotten) {
     complaints_ = {.about = leader, .first = now, .first_solver = solver};
   }
   complaints_.last = now;
@@ -71,16 +59,17 @@ void Election::hear_complaint(const Address& leader, uint64_t solver) {
 
 bool Election::leader_is_cut_off() const {
   return leader_->address == complaints_.about &&
-         loop_.now() - complaints_.last < kComplaintsForgotten &&
-         complaints_.last - complaints_.first >=
-             (complaints_.from_several ? kComplaintsToDepose : kLoneComplaintsToDepose);
+         loop_.now() - complaints_.last < study::kComplaintsForgotten &&
+         complaints_.last - complaints_.first >= (complaints_.from_several
+                                                      ? study::kComplaintsToDepose
+                                                      : study::kLoneComplaintsToDepose);
 }
 
 void Election::keep_lease() {
   if (std::exchange(leasing_, true)) return;
-  const Time until = loop_.now() + kLeaseLifetime;
+  const Time until = loop_.now() + study::kLeaseLifetime;
   if (lease_ == 0) {
-    store_.grant_lease(kLeaseLifetime,
+    store_.grant_lease(study::kLeaseLifetime,
                        lifetime_.guard([this, until](std::optional<MetaStore::Lease> lease) {
                          leasing_ = false;
                          lease_fresh_until_ = until;

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "study/timeouts.h"
+
 namespace quorra::coordinator {
 namespace {
 
-constexpr Duration kTimeout = 4s;
 constexpr size_t kMostPins = 256;
 
 }  // namespace
@@ -17,8 +18,8 @@ Readers::~Readers() {
 }
 
 void Readers::add(Coordinator::Reader reader, Sequencer::Ticket ticket) {
-  waiting_.push_back(
-      {std::move(reader), ticket, rounds_done_ + (round_ ? 2 : 1), context_.now() + kTimeout});
+  waiting_.push_back({std::move(reader), ticket, rounds_done_ + (round_ ? 2 : 1),
+                      context_.now() + study::kConfirmationTimeout});
   context_.changed();
 }
 

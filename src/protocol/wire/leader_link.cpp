@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "study/timeouts.h"
+
 namespace quorra::protocol {
 namespace {
 
-constexpr Duration kSilence = 2500ms;  // the leader speaks at least once a second
 constexpr Duration kFirstPause = 10ms;
-constexpr Duration kLongestPause = 200ms;
-constexpr Duration kTick = 250ms;
-constexpr uint32_t kTicksBeforeSearch = 5;
 
 }  // namespace
 
@@ -20,7 +18,7 @@ LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handler
       contacts_(contacts),
       handlers_(std::move(handlers)),
       if_unreachable_(if_unreachable),
-      watchdog_(loop, kTick, [this] { watch(); }) {
+      watchdog_(loop, study::kLeaderLinkTick, [this] { watch(); }) {
   loop_.after({}, lifetime_.guard([this] { dial(); }));
 }
 
@@ -29,8 +27,10 @@ void LeaderLink::send(const wire::Message& message) {
 }
 
 void LeaderLink::watch() {
-  if (channel_ && loop_.now() - channel_->last_heard() > kSilence) hang_up("no answer");
-  if (++ticks_without_leader_ < kTicksBeforeSearch) return;
+  if (channel_ && loop_.now() - channel_->last_heard() > study::kLeaderSilence) {
+    hang_up("no answer");
+  }
+  if (++ticks_without_leader_ < study::kLeaderSearchAfter / study::kLeaderLinkTick) return;
   if (!finder_) finder_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this));
   const auto others = [this] {
     std::vector<Address> known = contacts_.coordinators();
@@ -91,7 +91,8 @@ void LeaderLink::receive(wire::Message& message) {
 void LeaderLink::hang_up(const std::string& reason) {
   trouble_ = "coordinator " + address_ + ": " + reason;
   channel_.reset();
-  const Duration pause = std::min(kLongestPause, kFirstPause * (1 << std::min(failures_++, 10u)));
+  const Duration pause =
+      std::min(study::kLongestLeaderRedialPause, kFirstPause * (1 << std::min(failures_++, 10u)));
   const bool follow_at_once = !suggested_.empty() && failures_ == 1;
   loop_.after(follow_at_once ? Duration{} : pause, lifetime_.guard([this] { dial(); }));
 }

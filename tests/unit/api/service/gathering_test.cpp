@@ -3,6 +3,7 @@
 
 #include "api/service/answer_cache.h"
 #include "simulated/node.h"
+#include "study/timeouts.h"
 
 namespace quorra::api {
 namespace {
@@ -104,13 +105,13 @@ TEST_F(Gathering, BackupAnswersAtOnceForADeadPrimary) {
 TEST_F(Gathering, BackupAnswersForAFrozenPrimary) {
   a.node.pause();
   ask();
-  EXPECT_THAT(outcomes_after(Gatherer::kSilence + 1s), ElementsAre("01"));
+  EXPECT_THAT(outcomes_after(study::kRankSilence + 1s), ElementsAre("01"));
 }
 
 TEST_F(Gathering, OnlyTheFirstViewerWaitsForAFrozenPrimary) {
   a.node.pause();
   ask();
-  world.run_for(Gatherer::kSilence + 1s);
+  world.run_for(study::kRankSilence + 1s);
   ask("another map");
   EXPECT_THAT(outcomes_after(100ms), SizeIs(2));
 
@@ -145,7 +146,7 @@ TEST_F(Gathering, RequestOutlastsAFailover) {
   a.node.kill();
   b.status = Status::kUnavailable;
   ask();
-  world.run_for(Gatherer::kTimeout / 2);
+  world.run_for(study::kGatherTimeout / 2);
   move_every_shard_to_c();
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
 }
@@ -154,7 +155,7 @@ TEST_F(Gathering, ShardWithNoCopyGivesNoPartOfTheMap) {
   gatherer.learn(std::make_shared<Placement>(Placement{2, {{"a"}, {"b"}}}));
   b.node.kill();
   ask();
-  ASSERT_THAT(outcomes_after(Gatherer::kTimeout + 1s), ElementsAre("503"));
+  ASSERT_THAT(outcomes_after(study::kGatherTimeout + 1s), ElementsAre("503"));
   EXPECT_THAT(responses[0].text, HasSubstr("shard 1"));
 }
 

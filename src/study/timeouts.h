@@ -1,0 +1,180 @@
+// The periods and timeouts on which failover depends, and the order that they must keep. They
+// decide how soon a failure is noticed, and never whether a map is right. They are in this folder
+// because the study file can replace two of them, and every role may use it.
+#pragma once
+
+#include <algorithm>
+
+#include "platform/env/loop.h"
+
+namespace quorra::study {
+
+// Heartbeats: how often a process speaks when it has nothing to say.
+
+constexpr Duration kLeaderTick = 100ms;
+constexpr Duration kLeaderHeartbeat = 800ms;  // to solvers and ranks
+constexpr Duration kDirectivePeriod = 500ms;  // the leader repeats its directive to each rank
+constexpr Duration kRankTick = 250ms;
+constexpr Duration kReportPeriod = 500ms;  // a rank to the leader
+constexpr Duration kRankHeartbeat = 1s;    // a rank to senders, readers and other ranks
+constexpr Duration kSolverHeartbeat = 1s;  // a solver to the leader
+
+static_assert(kLeaderHeartbeat % kLeaderTick == 0s && kReportPeriod % kRankTick == 0s &&
+                  kRankHeartbeat % kRankTick == 0s,
+              "Heartbeats are counted in ticks, so any other period would be rounded down.");
+
+// The leader's lease in etcd.
+
+constexpr Duration kLeaseLifetime = 3s;
+constexpr Duration kLeaseRenewalPeriod = 700ms;
+constexpr Duration kStandbyPollPeriod = 300ms;
+// The leader's own writes tell it if it has been deposed, so it polls only for news of the others.
+constexpr Duration kLeaderPollPeriod = 1s;
+// A coordinator that etcd has not answered for this long no longer says who leads.
+constexpr Duration kEtcdSilence = kLeaseLifetime + 1s;
+// A leader whose tick is this late was itself paused, and blames nobody for the silence.
+constexpr Duration kLeaderPausedAfter = 1s;
+// A leader that reaches etcd but few ranks for this long resigns, and then abstains for a while.
+constexpr Duration kIsolationTimeout = 5s;
+constexpr Duration kAbstention = 6s;
+
+static_assert(4 * kLeaseRenewalPeriod <= kLeaseLifetime,
+              "A leader must keep its lease although three renewals in a row fail.");
+static_assert(kLeaderPollPeriod < kEtcdSilence && kStandbyPollPeriod < kEtcdSilence,
+              "A coordinator must not think etcd silent merely because it has not asked.");
+static_assert(kLeaderTick < kLeaderPausedAfter,
+              "If every tick looked like a pause, no rank would ever be found silent.");
+static_assert(kLeaseLifetime + kStandbyPollPeriod < kAbstention,
+              "A standby must see the post vacant before the leader that resigned stands again, "
+              "even if etcd missed the resignation and the lease has to run out.");
+
+// How solvers and ranks find the leader.
+
+constexpr Duration kLeaderLinkTick = 250ms;
+// After this long without the leader they ask the other coordinators who leads, at every tick.
+constexpr Duration kLeaderSearchAfter = 1250ms;
+// After this long they hang up, and dial the next coordinator.
+constexpr Duration kLeaderSilence = 2500ms;
+constexpr Duration kLongestLeaderRedialPause = 200ms;
+
+static_assert(kLeaderSearchAfter % kLeaderLinkTick == 0s, "The wait is counted in ticks.");
+static_assert(kLeaderHeartbeat < kLeaderSearchAfter - kLeaderLinkTick,
+              "A healthy leader must speak before anyone searches, for a search is a complaint.");
+static_assert(
+    kLeaderSearchAfter < kLeaderSilence,
+    "The search must begin first, so that a new leader is followed as soon as it exists.");
+static_assert(3 * kLeaderHeartbeat < kLeaderSilence,
+              "Two late heartbeats must not make everyone hang up on the leader at once.");
+
+// Complaints: a solver that searches tells the standbys that it cannot hear the leader. If that
+// goes on for long enough, a standby takes over although the leader still has its lease.
+
+constexpr Duration kComplaintsToDepose = 1500ms;
+constexpr Duration kLoneComplaintsToDepose = 5s;
+constexpr Duration kComplaintsForgotten = 1s;
+
+static_assert(2 * kLeaderLinkTick < kComplaintsForgotten,
+              "A solver complains once a tick, and one late complaint must not restart the count.");
+static_assert(kComplaintsForgotten < kComplaintsToDepose,
+              "Two stray complaints must not be enough to depose a leader.");
+static_assert(kComplaintsToDepose < kLoneComplaintsToDepose,
+              "A solver that complains alone may well be at fault itself, so it must wait longer.");
+static_assert(kLeaderSilence + kLongestLeaderRedialPause < kLeaderSearchAfter + kComplaintsToDepose,
+              "Solvers must have tried a new connection before their complaints depose a leader.");
+
+// How the leader judges a rank.
+
+// The default of server.rank_timeout: a rank that is silent for this long loses its shards.
+constexpr Duration kDefaultRankTimeout = 3s;
+// A rank that has reported within this time is taken to be alive.
+constexpr Duration kRecentReport = 3 * kReportPeriod;
+// A rank whose connection has closed is awaited for this long. One that was killed is often back by
+// then, with its files.
+constexpr Duration kRankRestartGrace = 1s;
+
+// A rank that is silent for this long is quiet: the leader prepares for its loss.
+constexpr Duration quiet_after(Duration rank_timeout) {
+  return std::max(kRecentReport, rank_timeout / 3);
+}
+// The longest that a new leader awaits a rank's first word. At least half of the rank's time is
+// taken to have passed in the election, or under earlier leaders.
+constexpr Duration first_word_within(Duration rank_timeout) { return rank_timeout / 2; }
+
+static_assert(quiet_after(kDefaultRankTimeout) < kDefaultRankTimeout,
+              "A rank must become quiet before it is given up, or nothing is prepared.");
+static_assert(
+    kLeaderPausedAfter + kReportPeriod < kDefaultRankTimeout,
+    "A pause of the leader that is too short to be noticed must not cost a rank its shards.");
+static_assert(
+    kRankRestartGrace < kDefaultRankTimeout,
+    "A closed connection is better evidence than silence, so it must be acted on sooner.");
+static_assert(kLeaderSearchAfter < first_word_within(kDefaultRankTimeout),
+              "A rank that heard the old leader to the last must have begun to search before the "
+              "new one gives it up.");
+static_assert(kLeaderSilence + kLongestLeaderRedialPause < kIsolationTimeout,
+              "Ranks must have time to redial a leader before it takes itself to be cut off.");
+
+// How senders, readers and other ranks judge a rank.
+
+// After this long a sender asks for new routes, and the others turn to another copy.
+constexpr Duration kRankSilence = 3s;
+// After this long a sender hangs up, and dials the same rank again.
+constexpr Duration kRankRedialAfter = 6s;
+constexpr Duration kLongestRankRedialPause = 1s;
+
+static_assert(2 * kRankHeartbeat < kRankSilence, "One late heartbeat must not count as silence.");
+static_assert(std::max(kRankSilence, kDefaultRankTimeout) < kRankRedialAfter,
+              "A sender should learn that a dead rank's shards have moved before it redials.");
+
+// How the leader judges a solver.
+
+// An attempt that is silent for this long is out of touch, and another may take up its run.
+constexpr Duration kSolverSilence = 3s;
+// The default of runs.silence_timeout: an attempt that is silent for this long is fenced.
+constexpr Duration kDefaultSilenceTimeout = 30s;
+// After an outage a solver has this long to find the leader, however little of its time was left.
+// So has a rank, within first_word_within.
+constexpr Duration kTimeToReconnect = 5s;
+
+static_assert(2 * kSolverHeartbeat < kSolverSilence,
+              "One late heartbeat must not cost a solver its run.");
+static_assert(
+    kLeaderSilence + kLeaderLinkTick + kLongestLeaderRedialPause < kTimeToReconnect,
+    "A solver may lose this long on a coordinator that has gone, before it tries the next.");
+static_assert(std::max(kSolverSilence, kTimeToReconnect) < kDefaultSilenceTimeout,
+              "Fencing throws a solver's work away, so it must be the last resort.");
+
+// Readers' deadlines, from the innermost outwards.
+
+// The leader must confirm within this time that it still leads, or it refuses the request.
+constexpr Duration kConfirmationTimeout = 4s;
+// How long a standby waits for the leader to begin its answer: to a status, and to anything else.
+constexpr Duration kRelayedStatusTimeout = 5s;
+constexpr Duration kRelayTimeout = 30s;
+// How long the gatherer tries for a shard, from its first failure.
+constexpr Duration kGatherTimeout = 8s;
+// A rank without shards may have lost them to a hung disk, so its heartbeats are not enough: the
+// gatherer waits this long for its answer.
+constexpr Duration kGatherHungAfter = 20s;
+// How long a command waits for one answer, before it checks that the leader is alive.
+constexpr std::chrono::seconds kAnswerTimeout = 15s;
+
+static_assert(kDefaultRankTimeout < kConfirmationTimeout,
+              "A request should outlast the wait for a dead rank.");
+static_assert(kConfirmationTimeout < kRelayedStatusTimeout,
+              "A standby should pass on the leader's own refusal, which says more than a timeout.");
+static_assert(kRankSilence + kDefaultRankTimeout < kGatherTimeout,
+              "The gatherer must outlast a second silent copy, and the moving of its shards.");
+static_assert(kConfirmationTimeout + kRankSilence + kGatherTimeout <= kAnswerTimeout &&
+                  kAnswerTimeout < kRelayTimeout,
+              "Each caller must wait longer than the one that it calls, or it never learns why.");
+static_assert(kRankSilence < kGatherHungAfter,
+              "A rank that still speaks deserves more time than one that does not.");
+
+// A solver that has waited this long for the study says so on its standard error.
+constexpr Duration kMentionOutageAfter = 15s;
+
+static_assert(kLeaseLifetime + kTimeToReconnect + kDefaultRankTimeout < kMentionOutageAfter,
+              "An ordinary failover should leave nothing in the solvers' logs.");
+
+}  // namespace quorra::study
