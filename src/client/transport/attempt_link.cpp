@@ -1,5 +1,7 @@
 #include "client/transport/attempt_link.h"
 
+#include <algorithm>
+
 #include "study/timeouts.h"
 
 namespace quorra::client {
@@ -21,6 +23,10 @@ void AttemptLink::call() {
       protocol::LeaderLink::Handlers{[this] { introduce(); },
                                      [this](wire::Message& message) { receive(message); }},
       protocol::LeaderLink::IfUnreachable::kComplain);
+}
+
+void AttemptLink::advance(uint32_t slabs_sent) {
+  if (std::exchange(progress_.slabs_sent, slabs_sent) != slabs_sent) progress_.idle_ms = 0;
 }
 
 void AttemptLink::seal(std::vector<uint32_t> rounded_fields) {
@@ -67,6 +73,9 @@ void AttemptLink::receive(wire::Message& message) {
     first ? handlers.on_admitted(*admitted) : handlers.on_routes(admitted->routes);
   } else if (const auto* routes = std::get_if<wire::Routes>(&message)) {
     if (admitted_) handlers.on_routes(*routes);
+  } else if (const auto* timer = std::get_if<wire::StepTimer>(&message)) {
+    if (timer->slabs_sent == progress_.slabs_sent)
+      progress_.idle_ms = std::max(progress_.idle_ms, timer->idle_ms);
   } else if (const auto* retry = std::get_if<wire::RetryLater>(&message)) {
     wait(*retry);
   } else if (const auto* outcome = std::get_if<wire::Outcome>(&message)) {

@@ -23,7 +23,7 @@ class AttemptLink {
               Handlers handlers);
 
   // Every rank of the run has handed over this many slabs.
-  void advance(uint32_t slabs_sent) { progress_.slabs_sent = slabs_sent; }
+  void advance(uint32_t slabs_sent);
   // Every rank has handed over every slab: the attempt may be committed.
   void seal(std::vector<uint32_t> rounded_fields = {});
   // Asks for a fence, even before admission. The outcome still decides.

@@ -100,6 +100,10 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
     watch.slabs_sent = progress.slabs_sent;
     watch.last_progress = context_.now();
   }
+  if (!watch.sealed_at && progress.slabs_sent == watch.slabs_sent) {
+    // Earlier leaders may have counted more of this step than this one has.
+    watch.last_progress = std::min(watch.last_progress, context_.now() - progress.idle_ms * 1ms);
+  }
   if (progress.sealed && !watch.sealed_at) {
     watch.sealed_at = watch.last_progress = context_.now();
     watch.rounded_fields = progress.rounded_fields;
@@ -135,10 +139,10 @@ void Attempts::follow_ledger() {
   const Time now = context_.now();
   for (RunId run : ledger.running()) {
     if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
-      const protocol::AttemptTimers timers = ledger.timers_of(token);
-      watches_.try_emplace(token, Watch{.silent_since = now - timers.silent_ms * 1ms,
-                                        .last_progress = now - timers.idle_ms * 1ms,
-                                        .slabs_sent = timers.slabs_sent});
+      const protocol::AttemptTimer timer = ledger.timer_of(token);
+      watches_.try_emplace(token, Watch{.silent_since = now - timer.silent_ms * 1ms,
+                                        .last_progress = now,
+                                        .slabs_sent = timer.slabs_sent});
     }
   }
   std::erase_if(watches_, [&](const auto& watch) { return !ledger.find(watch.first)->open(); });
@@ -283,7 +287,11 @@ void Attempts::fence_the_dead() {
   if (in_order_for(std::min(study::kTimeToReconnect, context_.config.silence_timeout))) {
     for (const auto& [token, watch] : watches_) fence_if_overdue(token, watch);
   }
-  record_timers();
+  if (context_.now() - timers_saved_at_ >= kTimerPeriod) {
+    timers_saved_at_ = context_.now();
+    send_step_timers();
+    record_silences();
+  }
   std::ranges::stable_partition(sealed_, [this](Token token) { return in_touch(token); });
 }
 
@@ -307,26 +315,29 @@ void Attempts::fence_if_overdue(Token token, const Watch& watch) {
   }
 }
 
-// A timer is recorded when the ledger's figure is off by a quarter of this leader's age, or by a
-// thirtieth of the timeout. So the end of a leader loses little, and one that lasts writes little.
-void Attempts::record_timers() {
-  const Time now = context_.now();
-  if (now - timers_recorded_at_ < kTimerPeriod || !sequencer_.is_appended(timers_ticket_)) return;
-  timers_recorded_at_ = now;
-  const auto reading = [&](Time since) {
-    return now - since < study::kSolverSilence ? 0 : whole_milliseconds(now - since);
-  };
-  const auto is_off = [&](uint32_t recorded, uint32_t actual, Duration timeout) {
-    const Duration error = std::chrono::milliseconds(std::abs(int64_t{actual} - recorded));
-    return error >= std::max(kTimerPeriod / 2, std::min((now - began_) / 4, timeout / 30));
-  };
+// Only a live solver can be fenced for its lack of progress, so it can keep that timer itself.
+void Attempts::send_step_timers() {
   for (const auto& [token, watch] : watches_) {
-    const protocol::AttemptTimers recorded = context_.appended().timers_of(token);
-    const protocol::AttemptTimers actual{token, watch.slabs_sent, reading(watch.silent_since),
-                                         watch.sealed_at ? 0 : reading(watch.last_progress)};
-    if (is_off(recorded.silent_ms, actual.silent_ms, context_.config.silence_timeout) ||
-        is_off(recorded.idle_ms, actual.idle_ms, context_.config.step_timeout)) {
-      timers_ticket_ = sequencer_.submit(actual);
+    const Duration idle = context_.now() - watch.last_progress;
+    if (watch.sealed_at || idle < kTimerPeriod) continue;
+    context_.inbound.send_if_idle(watch.channel_id,
+                                  wire::StepTimer{watch.slabs_sent, whole_milliseconds(idle)});
+  }
+}
+
+// A silence is recorded when the ledger's figure is off by a quarter of this leader's age, or by a
+// thirtieth of the timeout. So the end of a leader loses little, and one that lasts writes little.
+void Attempts::record_silences() {
+  if (!sequencer_.is_appended(timers_ticket_)) return;
+  const Time now = context_.now();
+  const Duration tolerance = std::max(
+      kTimerPeriod / 2, std::min((now - began_) / 4, context_.config.silence_timeout / 30));
+  for (const auto& [token, watch] : watches_) {
+    const Duration silence = now - watch.silent_since;
+    const uint32_t actual = silence < study::kSolverSilence ? 0 : whole_milliseconds(silence);
+    const uint32_t recorded = context_.appended().timer_of(token).silent_ms;
+    if (std::abs(int64_t{actual} - recorded) * 1ms >= tolerance) {
+      timers_ticket_ = sequencer_.submit(protocol::AttemptTimer{token, watch.slabs_sent, actual});
     }
   }
 }

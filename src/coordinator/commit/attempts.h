@@ -80,7 +80,8 @@ class Attempts {
   // Whether a live solver has had this long to reach this leader, with nothing out of order.
   bool in_order_for(Duration span) const { return context_.now() - in_order_since_ > span; }
   void fence_if_overdue(Token token, const Watch& watch);
-  void record_timers();
+  void send_step_timers();
+  void record_silences();
   void fence(Token token, std::string reason, bool counts);
 
   LeaderContext& context_;
@@ -93,7 +94,7 @@ class Attempts {
   Time last_unbuffered_at_;  // when an unbuffered attempt was last seen to be live
   const Time began_ = context_.now();
   Time in_order_since_ = began_;
-  Time timers_recorded_at_;
+  Time timers_saved_at_;
   Sequencer::Ticket timers_ticket_ = 0;
   std::optional<LinkRoom> link_room_;  // in this step
   Time next_warning_;

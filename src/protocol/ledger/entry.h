@@ -114,14 +114,13 @@ struct Appoint {
   QUORRA_FIELDS(arbiters)
 };
 
-// How long a live attempt has been silent, and how long it has made no progress, while the study
-// was in order. It is there for the next leader, which goes on counting from it.
-struct AttemptTimers {
+// How long a live attempt has been silent while the study was in order. It is there for the next
+// leader, which goes on counting from it. A solver that is heard from never needs one.
+struct AttemptTimer {
   Token token = 0;
   uint32_t slabs_sent = 0;
   uint32_t silent_ms = 0;
-  uint32_t idle_ms = 0;
-  QUORRA_FIELDS(token, slabs_sent, silent_ms, idle_ms)
+  QUORRA_FIELDS(token, slabs_sent, silent_ms)
 };
 
 // Likewise, how long a rank's copying and loading have made no progress.
@@ -143,7 +142,7 @@ struct SilenceTimer {
 
 using Operation =
     std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
-                 Amend, Appoint, AttemptTimers, CopyTimer, SilenceTimer>;
+                 Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer>;
 
 struct Entry {
   Term term = 0;

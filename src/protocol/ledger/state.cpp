@@ -35,9 +35,9 @@ const Attempt* LedgerState::find(Token token) const {
   return found == refused_.end() ? nullptr : &found->second;
 }
 
-AttemptTimers LedgerState::timers_of(Token token) const {
+AttemptTimer LedgerState::timer_of(Token token) const {
   const auto found = timers_.find(token);
-  return found == timers_.end() ? AttemptTimers{token} : found->second;
+  return found == timers_.end() ? AttemptTimer{token} : found->second;
 }
 
 bool LedgerState::holds(const RankName& rank, ShardId shard) const {
@@ -214,9 +214,9 @@ void LedgerState::apply(const Appoint& appoint) {
   placement_version_ = index_;
 }
 
-void LedgerState::apply(const AttemptTimers& timers) {
-  const Attempt* attempt = find(timers.token);
-  if (attempt && attempt->open()) timers_[timers.token] = timers;
+void LedgerState::apply(const AttemptTimer& timer) {
+  const Attempt* attempt = find(timer.token);
+  if (attempt && attempt->open()) timers_[timer.token] = timer;
 }
 
 void LedgerState::apply(const CopyTimer& timer) {

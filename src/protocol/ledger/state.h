@@ -69,8 +69,8 @@ class LedgerState {
   std::span<const Attempt> attempts_at(RunId run) const;
   // The attempt with this token, or null.
   const Attempt* find(Token token) const;
-  // The last that were recorded for a live attempt; zeros if there are none.
-  AttemptTimers timers_of(Token token) const;
+  // The last that was recorded for a live attempt; zeros if there is none.
+  AttemptTimer timer_of(Token token) const;
   // The runs whose last attempt is open.
   const std::set<RunId>& running() const { return running_; }
   // Every (run, attempt number) that has been committed or fenced, in order. Only ever grows.
@@ -105,7 +105,7 @@ class LedgerState {
   void apply(const Commit& commit);
   void apply(const ResetFailures& reset);
   void apply(const Appoint& appoint);
-  void apply(const AttemptTimers& timers);
+  void apply(const AttemptTimer& timer);
   void apply(const CopyTimer& timer);
   void apply(const SilenceTimer& timer);
 
@@ -123,7 +123,7 @@ class LedgerState {
   std::map<Token, std::pair<RunId, uint32_t>> admitted_;
   std::map<Token, Attempt> refused_;
   std::set<RunId> running_;
-  std::map<Token, AttemptTimers> timers_;
+  std::map<Token, AttemptTimer> timers_;
   std::vector<std::pair<RunId, uint32_t>> ended_;
   // The runs, live or committed, that gave a fingerprint, and the one that they all match.
   std::set<RunId> runs_on_mesh_;

@@ -85,7 +85,16 @@ struct Progress {
   bool sealed = false;  // every rank of the run has handed over every step of every field
   // Once sealed: the float32 fields to which the run sent a value that is not a float.
   std::vector<uint32_t> rounded_fields;
-  QUORRA_FIELDS(slabs_sent, sealed, rounded_fields)
+  uint32_t idle_ms = 0;  // from the last StepTimer, if it was for this `slabs_sent`
+  QUORRA_FIELDS(slabs_sent, sealed, rounded_fields, idle_ms)
+};
+
+// From the leader, once a second during a long step: how long the attempt has stood at `slabs_sent`
+// while the study was in order. The solver keeps the figure for the next leader.
+struct StepTimer {
+  uint32_t slabs_sent = 0;
+  uint32_t idle_ms = 0;
+  QUORRA_FIELDS(slabs_sent, idle_ms)
 };
 
 // Asks for the attempt to be fenced. May follow Attach at once. The Outcome still decides.
@@ -348,7 +357,7 @@ using Message =
     std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress, Abandon,
                  Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello, Lead, GetEntries,
                  Entries, Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart,
-                 NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind>;
+                 NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind, StepTimer>;
 
 }  // namespace quorra::protocol::wire
 

@@ -150,5 +150,33 @@ TEST(Timers, SlowRunsAddLittleToTheLedger) {
   EXPECT_LT(entries() - before, 250);
 }
 
+TEST(Timers, LedgerOfAHealthyStudyDoesNotGrowWithItsSteps) {
+  for (const Duration step_time : {5s, 150s}) {
+    SimulatedStudy study({.shards = 3, .steps = 20});
+    const auto entries = [&] { return study.leader()->health().published; };
+    for (RunId run = 0; run < 2; ++run) study.start_run(run, 0);
+    study.world.run_for(2s);
+    const uint64_t before = entries();
+    for (uint32_t step = 1; step < study.shape.steps; ++step) {
+      for (Solver& solver : study.solvers) solver.go_on(1);
+      study.world.run_for(step_time);
+    }
+    EXPECT_EQ(entries(), before) << "with steps of " << seconds(step_time) << " s";
+    for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
+  }
+}
+
+// A solver whose buffer is full cannot go on without the servers.
+TEST(Timers, OutageLongerThanTheStepTimeoutIsNotHeldAgainstASolver) {
+  SimulatedStudy study({.step_timeout = 60s});
+  Solver& waiting = study.start_run(0, 1);
+  study.world.run_for(30s);
+  study.cut_all_power();
+  study.world.run_for(5min);
+  study.start_all();
+  study.world.run_for(25s);
+  EXPECT_TRUE(study.finish(waiting).counted);
+}
+
 }  // namespace
 }  // namespace quorra::simulated
