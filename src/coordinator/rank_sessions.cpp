@@ -33,7 +33,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& he
   RankView& rank = found->second;
   const bool same_process = rank.hello.incarnation == hello.rank.incarnation;
   if (rank.channel_id != 0 && !same_process &&
-      context_.now() - rank.last_heard < study::kRecentReport) {
+      context_.now() - rank.silent_since < study::kRecentReport) {
     spdlog::warn("turned away a second process named {}", found->first);
     return context_.inbound.dismiss(channel_id);
   }
@@ -45,7 +45,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& he
   rank.hello = hello.rank;
   rank.channel_id = channel_id;
   rank.earlier_silence.reset();
-  rank.last_heard = context_.now();
+  rank.silent_since = context_.now();
   rank.ledger_sent.reset();
   rank.directive_sent.clear();
   names_[channel_id] = found->first;
@@ -55,7 +55,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& he
 void RankSessions::receive(protocol::ChannelId channel_id, wire::Report& report) {
   RankView* rank = rank_on(channel_id);
   if (!rank) throw CorruptData("a report without a greeting");
-  rank->last_heard = context_.now();
+  rank->last_report = rank->silent_since = context_.now();
   rank->report = std::move(report);
   if (!rank->ledger_sent && promised(*rank)) rank->ledger_sent = rank->report.head;
 }
@@ -72,7 +72,7 @@ void RankSessions::disconnect(RankView& rank, Duration grace) {
 }
 
 void RankSessions::reset_silence() {
-  for (auto& [name, rank] : views_) rank.last_heard = context_.now();
+  for (auto& [name, rank] : views_) rank.silent_since = context_.now();
 }
 
 void RankSessions::refresh() {
@@ -84,7 +84,7 @@ void RankSessions::refresh() {
       await_first_word(found->second, member);
   }
   for (auto& [name, rank] : views_) {
-    if (rank.channel_id != 0 && now - rank.last_heard > context_.config.rank_timeout) {
+    if (rank.channel_id != 0 && now - rank.silent_since > context_.config.rank_timeout) {
       disconnect(rank, {});
     }
     const bool faulty = !rank.report.problem.empty() || now < rank.suspected_until;
@@ -116,7 +116,7 @@ std::vector<protocol::SilenceTimer> RankSessions::timers_to_record() const {
   for (const auto& [name, member] : context_.appended().members()) {
     const RankView& rank = at(name);
     if (rank.down()) continue;
-    const Time since = rank.earlier_silence ? since_ - *rank.earlier_silence : rank.last_heard;
+    const Time since = rank.earlier_silence ? since_ - *rank.earlier_silence : rank.silent_since;
     const uint32_t silent_ms = (context_.now() - since) / kRecordingStep * (kRecordingStep / 1ms);
     if (silent_ms != member.silent_ms) timers.push_back({name, silent_ms});
   }
@@ -129,7 +129,7 @@ void RankSessions::note_the_quiet() {
   for (auto& [name, rank] : views_) {
     // It stays quiet while it is absent on its way down, or the work done meanwhile would be lost.
     const bool awaited = rank.up() || (rank.quiet && !rank.down());
-    quiet += rank.quiet = awaited && context_.now() - rank.last_heard > limit;
+    quiet += rank.quiet = awaited && context_.now() - rank.silent_since > limit;
   }
   if (3 * quiet <= views_.size()) return;
   for (auto& [name, rank] : views_) rank.quiet = false;  // more likely, this process hears badly
@@ -154,7 +154,7 @@ void RankSessions::send_entries() {
 
 void RankSessions::direct(RankView& rank, wire::Directive directive, bool always) {
   if (!rank.ledger_sent) return;
-  const uint64_t sequence = std::exchange(directive.sequence, 0);
+  const uint64_t sequence = last_sequence_ = std::exchange(directive.sequence, 0);
   Bytes news = encode(directive);
   if (!always && news == rank.directive_sent &&
       context_.now() - rank.directive_sent_at < study::kDirectivePeriod) {

@@ -20,7 +20,8 @@ struct RankView {
   protocol::ChannelId channel_id = 0;  // 0 when not connected
   wire::Report report;                 // the last one
   State state = State::kAbsent;
-  Time last_heard;
+  Time last_report;
+  Time silent_since;  // moved on by each pause of this process, so it is no sign of life
   std::optional<Duration> earlier_silence;  // under earlier leaders, until this one hears it
   Time give_up_at;                          // when absent becomes down
   Time suspected_until;                     // treated as down until then, although it answers
@@ -61,6 +62,8 @@ class RankSessions {
   void send_entries();
   // Sends it if it is news, if a heartbeat is due, or if `always`.
   void direct(RankView& rank, wire::Directive directive, bool always);
+  // A report that echoes a higher sequence number was made after this moment.
+  uint64_t last_sequence() const { return last_sequence_; }
 
   std::map<RankName, RankView>& views() { return views_; }
   const std::map<RankName, RankView>& views() const { return views_; }
@@ -92,6 +95,7 @@ class RankSessions {
 
   LeaderContext& context_;
   const Time since_;
+  uint64_t last_sequence_ = 0;
   std::map<RankName, RankView> views_;
   std::map<protocol::ChannelId, RankName> names_;
 };

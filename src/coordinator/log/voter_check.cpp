@@ -18,10 +18,14 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
   if (!sequencer_.missing_voters().empty()) return false;
 
   const Time now = context_.now();
-  std::erase_if(asked_, [&](const auto& change) { return now - change.second > kSignsExpire; });
-  const auto [change, is_new] = asked_.try_emplace(voters, now);
-  wants_reports_ |= is_new;
-  const Time asked = change->second;
+  std::erase_if(asked_, [&](const auto& change) { return now - change.second.last_wanted > kSignsExpire; });
+  const auto [change, is_new] = asked_.try_emplace(voters, Question{sessions_.last_sequence()});
+  Question& asked = change->second;
+  asked.last_wanted = now;
+  if (is_new || now - asked.last_asked > kSignsExpire) {
+    asked.last_asked = now;
+    wants_reports_ = true;
+  }
   const auto may_vote = [&](const RankName& name) {
     return std::ranges::binary_search(present, name) || heard_since(name, asked);
   };
@@ -36,12 +40,12 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
   return true;
 }
 
-bool VoterCheck::heard_since(const RankName& name, Time asked) const {
+bool VoterCheck::heard_since(const RankName& name, const Question& asked) const {
   const RankView& rank = sessions_.at(name);
-  return rank.last_heard > asked && sessions_.follows(rank) && rank.report.problem.empty();
+  return rank.report.sequence > asked.after_sequence && rank.last_report > asked.last_asked && sessions_.follows(rank) && rank.report.problem.empty();
 }
 
-bool VoterCheck::is_safe_quorum_since(const protocol::VoterSet& voter_set, Time asked) const {
+bool VoterCheck::is_safe_quorum_since(const protocol::VoterSet& voter_set, const Question& asked) const {
   size_t heard = 0, not_caught_up = 0;
   for (const RankName& voter : voter_set.voters) {
     if (!heard_since(voter, asked)) continue;

@@ -22,13 +22,21 @@ class VoterCheck {
   bool wants_reports() { return std::exchange(wants_reports_, false); }
 
  private:
-  bool heard_since(const RankName& name, Time asked) const;
-  bool is_safe_quorum_since(const protocol::VoterSet& voter_set, Time asked) const;
+  // A sign of life is a report that was made after the first asking, and read after the last. The
+  // time alone would not do, since a report may have waited for this process through a pause.
+  struct Question {
+    uint64_t after_sequence = 0;
+    Time last_asked;
+    Time last_wanted;
+  };
+
+  bool heard_since(const RankName& name, const Question& asked) const;
+  bool is_safe_quorum_since(const protocol::VoterSet& voter_set, const Question& asked) const;
 
   const LeaderContext& context_;
   const RankSessions& sessions_;
   const Sequencer& sequencer_;
-  std::map<std::set<RankName>, Time> asked_;  // about each change that is wanted
+  std::map<std::set<RankName>, Question> asked_;  // about each change that is wanted
   bool wants_reports_ = false;
 };
 

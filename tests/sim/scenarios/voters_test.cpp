@@ -1,6 +1,7 @@
 // The leader never makes the study depend on a rank that has already gone.
 #include <gmock/gmock.h>
 
+#include "sim/autopsy.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -43,6 +44,32 @@ TEST(Voters, ArbiterIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
 
   study.fabric.rejoin(away);
   study.complete_runs(2, 4);
+}
+
+// The pause is long enough for the ranks' silence to be forgiven, if it begins some time after a
+// tick, and too short for the leader to ask them afresh.
+TEST(Voters, LeadersPauseIsNoSignOfLifeFromARank) {
+  for (const Duration phase : {0ms, 30ms, 60ms}) {
+    SimulatedStudy study({.ranks = 3, .coordinators = 1, .shards = 1, .rank_timeout = 30s});
+    study.complete_runs(0, 2);
+    study.world.run_for(2s + phase);
+    const auto ledger = [&] { return Autopsy(study).ledger().appended(); };
+    const std::vector<RankName> holders = ledger().holders(0);
+    RankName arbiter;
+    for (RankMachine& rank : study.ranks) {
+      if (rank.name() == holders.back()) rank.cut_power();
+      if (std::ranges::count(holders, rank.name()) == 0) arbiter = rank.name();
+    }
+    study.viewer.submit({protocol::Drain{arbiter}}, [](const auto&, auto&) {});
+    study.await("the drain to begin", [&] { return ledger().members().at(arbiter).draining; });
+
+    Node& leader = study.leader()->node();
+    leader.pause();
+    study.world.run_for(980ms);
+    leader.resume();
+    study.world.run_for(2s);
+    EXPECT_TRUE(ledger().arbiters().contains(arbiter)) << "the dead backup's vote is now needed";
+  }
 }
 
 // Seed 730014722 of ace7833. The simulation's last fault struck while an earlier one still held a
