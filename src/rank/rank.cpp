@@ -300,6 +300,7 @@ class RankNode : public Rank {
         ledger.entry(published.index()).published < published.placement_version()) {
       return;
     }
+    if (context_.jobs_running[Lane::kBackground] > 0) return;  // its shards are being deleted
     problem_ = "it has been drained";
     context_.config.on_exit({});
   }

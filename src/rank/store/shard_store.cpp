@@ -294,6 +294,7 @@ void ShardStore::destroy() {
     records_.clear();
   }
   for (const auto& [name, stored] : files) volume_.disk.remove(name);
+  volume_.disk.sync_names();
 }
 
 }  // namespace quorra::rank

@@ -262,5 +262,20 @@ TEST_F(CutFromSolvers, LeaderStaysThroughHiccups) {
   EXPECT_EQ(study.leader()->health().term, term);
 }
 
+// Nothing will run there again to finish the job.
+TEST(Recovery, RankRetiresOnlyOnceItsShardsAreDeletedForGood) {
+  for (const Duration delay : {0s, 2s}) {
+    SimulatedStudy study({});
+    study.complete_runs(0, 2);
+    RankMachine& drained = study.ranks[0];
+    drained.node().background_delay = delay;
+    study.submit({protocol::Drain{drained.name()}});
+    study.await("it to retire", [&] { return drained.retired(); });
+    for (const auto& [name, contents] : drained.disk().durable_image()) {
+      EXPECT_FALSE(name.starts_with("shard-")) << name;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace quorra::simulated
