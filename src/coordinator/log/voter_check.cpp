@@ -18,7 +18,8 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
   if (!sequencer_.missing_voters().empty()) return false;
 
   const Time now = context_.now();
-  std::erase_if(asked_, [&](const auto& change) { return now - change.second.last_wanted > kSignsExpire; });
+  std::erase_if(asked_,
+                [&](const auto& change) { return now - change.second.last_wanted > kSignsExpire; });
   const auto [change, is_new] = asked_.try_emplace(voters, Question{sessions_.last_sequence()});
   Question& asked = change->second;
   asked.last_wanted = now;
@@ -42,10 +43,12 @@ bool VoterCheck::allows(const std::set<RankName>& voters) {
 
 bool VoterCheck::heard_since(const RankName& name, const Question& asked) const {
   const RankView& rank = sessions_.at(name);
-  return rank.report.sequence > asked.after_sequence && rank.last_report > asked.last_asked && sessions_.follows(rank) && rank.report.problem.empty();
+  return rank.report.sequence > asked.after_sequence && rank.last_report > asked.last_asked &&
+         sessions_.follows(rank) && rank.report.problem.empty();
 }
 
-bool VoterCheck::is_safe_quorum_since(const protocol::VoterSet& voter_set, const Question& asked) const {
+bool VoterCheck::is_safe_quorum_since(const protocol::VoterSet& voter_set,
+                                      const Question& asked) const {
   size_t heard = 0, not_caught_up = 0;
   for (const RankName& voter : voter_set.voters) {
     if (!heard_since(voter, asked)) continue;
