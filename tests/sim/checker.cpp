@@ -82,12 +82,23 @@ void Checker::check_durable(Epoch epoch) {
 }
 
 // A launcher that acts on a late answer may start a run that was already counted.
-void Checker::started(Token token, RunId run) {
+void Checker::started(Token token, RunId run, std::optional<MeshId> mesh) {
   Epoch counted_in = 0;
   for (const auto& [other, record] : attempts_) {
     if (record.run == run) counted_in = std::max(counted_in, record.fate.value_or(0));
   }
-  attempts_[token] = {.run = run, .run_counted_in = counted_in};
+  attempts_[token] = {.run = run,
+                      .run_counted_in = counted_in,
+                      .mesh = mesh,
+                      .mesh_was_counted = mesh && mesh == mesh_};
+}
+
+// Until a mesh is counted, whichever is live keeps out the others.
+bool Checker::may_meet_another_mesh(const AttemptRecord& attempt) const {
+  return attempt.mesh && !attempt.mesh_was_counted &&
+         std::ranges::any_of(attempts_, [&](const auto& other) {
+           return other.second.mesh && other.second.mesh != attempt.mesh;
+         });
 }
 
 void Checker::settle(Token token, Epoch fate) {
@@ -99,6 +110,10 @@ void Checker::settle(Token token, Epoch fate) {
   attempt.fate = fate;
   require(fate == 0 || attempt.sealed, "only whole runs count", "run {} was never sealed",
           attempt.run);
+  if (fate == 0 || !attempt.mesh) return;
+  require(mesh_.value_or(*attempt.mesh) == attempt.mesh, "one mesh",
+          "run {} was counted on another mesh", attempt.run);
+  mesh_ = attempt.mesh;
 }
 
 void Checker::told(Token token, const wire::Outcome& outcome) {
@@ -110,6 +125,10 @@ void Checker::told(Token token, const wire::Outcome& outcome) {
     return require(!outcome.counted && outcome.reason.starts_with(reason), "a duplicate is told so",
                    "run {} was counted in epoch {}, and then told: {}", attempt.run,
                    attempt.run_counted_in, outcome.counted ? "counted" : outcome.reason);
+  }
+  if (is_for_mesh(outcome)) {
+    return require(may_meet_another_mesh(attempt), "one mesh",
+                   "run {} was refused on the right mesh", attempt.run);
   }
   require(outcome.counted || !attempt.admitted || attempt.excused, "no run is lost to a server",
           "run {} was refused: {}", attempt.run, outcome.reason);

@@ -18,6 +18,10 @@ class Violation : public std::runtime_error {
       : std::runtime_error(promise + ": " + evidence) {}
 };
 
+inline bool is_for_mesh(const wire::Outcome& refusal) {
+  return refusal.reason.starts_with("its mesh is not");
+}
+
 class Checker {
  public:
   // How much had been shown to anyone, when a request was made.
@@ -30,7 +34,7 @@ class Checker {
   // Watches everything that is sent in the cluster.
   explicit Checker(Cluster& cluster);
 
-  void started(Token token, RunId run);
+  void started(Token token, RunId run, std::optional<MeshId> mesh = {});
   void sealed(Token token) { attempts_.at(token).sealed = true; }
   // The attempt is unbuffered, or its own machine was at fault, so it may be fenced.
   void excuse(Token token) { attempts_.at(token).excused = true; }
@@ -53,6 +57,8 @@ class Checker {
 
   // The latest that has been shown.
   std::vector<RunId> manifest() const;
+  // That of the counted attempts, once any that gave a fingerprint is known to be counted.
+  std::optional<MeshId> mesh() const { return mesh_; }
   // The first way in which a cluster at rest holds too little or too much on its disks, or "".
   std::string untidiness() const;
 
@@ -60,6 +66,8 @@ class Checker {
   struct AttemptRecord {
     RunId run = 0;
     Epoch run_counted_in = 0;  // before this attempt started; or 0
+    std::optional<MeshId> mesh;
+    bool mesh_was_counted = false;  // before this attempt started
     bool admitted = false;
     bool sealed = false;
     bool excused = false;
@@ -70,6 +78,7 @@ class Checker {
   void check_report(const Node& from, const wire::Report& report);
   void check_durable(Epoch epoch);
   void check_manifest(const protocol::LedgerState& ledger);
+  bool may_meet_another_mesh(const AttemptRecord& attempt) const;
   void settle(Token token, Epoch fate);
   const Bytes& expected(Epoch epoch, ShardId shard, SlabIndex slab);
 
@@ -77,6 +86,7 @@ class Checker {
   std::map<Token, AttemptRecord> attempts_;
   std::vector<Token> told_;  // those with a fate, in the order in which it was first seen
   std::vector<Token> manifest_;
+  std::optional<MeshId> mesh_;
   std::vector<protocol::EpochRecord> epochs_{1};
   uint64_t index_ = 0;
   uint64_t published_ = 0;

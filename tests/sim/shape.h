@@ -7,6 +7,9 @@ namespace quorra::simulated {
 
 constexpr uint64_t kStudyId = 0x5717d1;
 
+// Which numbering of the cells a solver uses. Runs on different ones must not be mixed.
+using MeshId = uint32_t;
+
 // A study small enough to simulate in milliseconds, and the cluster that it starts on.
 struct Shape {
   uint64_t seed = 1;
@@ -32,6 +35,9 @@ struct Shape {
 
   study::Layout layout() const;
   uint64_t staging_bytes() const;
+  bool limits_descriptors() const {
+    return rank_descriptors != SIZE_MAX || coordinator_descriptors != SIZE_MAX;
+  }
 };
 
 // What the attempt sends. No two attempts send the same, even at one run.

@@ -5,6 +5,7 @@
 #include "sim/autopsy.h"
 #include "sim/nemesis.h"
 #include "sim/trace.h"
+#include "study/descriptors.h"
 
 namespace quorra::simulated {
 namespace {
@@ -27,6 +28,15 @@ Shape random_shape(uint64_t seed) {
   shape.staged_runs = dice.pick(staged_runs);
   shape.checkpoint_log_ratio = dice.pick(ratios);
   shape.high_water_mark_rises = dice.chance(0.5);
+  // Room for a few links or attempts. There is less, or none, once ranks join or inherit shards.
+  const size_t reserved = study::kReservedDescriptors + 2 * shape.ranks;
+  if (dice.chance(0.2)) {
+    const size_t held = (shape.shards * shape.replicas + shape.ranks - 1) / shape.ranks;
+    shape.rank_descriptors = reserved + held * study::kFilesPerShard + dice.between(0, 12);
+  }
+  if (dice.chance(0.1)) {
+    shape.coordinator_descriptors = (reserved + dice.between(0, 6)) * 4 / 3;  // HTTP has a quarter
+  }
   return shape;
 }
 
@@ -47,7 +57,8 @@ Workload::Options random_load(SimulatedStudy& study, Duration stormy) {
   return {.concurrency = concurrency,
           .step_time = stormy * concurrency / (shape.runs * shape.steps * 3),
           .claims = world.chance(0.5),
-          .unbuffered_share = world.chance(0.2) ? 0.4 : 0};
+          .unbuffered_share = world.chance(0.2) ? 0.4 : 0,
+          .fingerprinted_share = world.chance(0.3) ? 0.8 : 0};
 }
 
 Nemesis::Temper random_temper(SimulatedStudy& study) {
@@ -85,8 +96,7 @@ void fail_one_node_for_good(SimulatedStudy& study) {
 }
 
 void see_it_through(SimulatedStudy& study, Workload& workload) {
-  study.await(
-      "the study to end", [&] { return workload.complete(); }, 240s);
+  workload.await_end(240s);
   study.await("every solver to hear its outcome",
               [&] { return workload.running_solvers().empty(); });
   study.await_rest();
@@ -141,6 +151,11 @@ Verdict simulate(uint64_t seed, bool trace) {
   verdict.elapsed = study.world.elapsed();
   verdict.tally = nemesis.tally();
   verdict.tally["(studies that rightly stopped)"] = stopped;
+  verdict.tally["(studies short of descriptors)"] = shape.limits_descriptors();
+  verdict.tally["(runs refused for their mesh)"] =
+      static_cast<uint32_t>(std::ranges::count_if(study.solvers, [](const Solver& solver) {
+        return solver.outcome() && is_for_mesh(*solver.outcome());
+      }));
   verdict.tally["(runs committed)"] = static_cast<uint32_t>(study.checker.manifest().size());
   return verdict;
 }

@@ -18,6 +18,16 @@ Buffer values_of(const study::Layout& layout, Token token, SlabIndex slab,
   return Buffer::copy_of(bytes);
 }
 
+// The cells lie in a row. Each mesh begins its numbering one cell further along.
+study::MeshFingerprint fingerprint_of(const study::Layout& layout, MeshId mesh) {
+  study::Fingerprinter fingerprinter;
+  for (uint64_t cell = 0; cell < layout.cells; ++cell) {
+    const double centre[] = {static_cast<double>((cell + mesh) % layout.cells)};
+    fingerprinter.add(cell, centre);
+  }
+  return fingerprinter.finish(1);
+}
+
 }  // namespace
 
 Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
@@ -28,10 +38,11 @@ Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
       node_(cluster.add_node(fmt::format("run-{}", run))),
       token_(cluster.world.random() | 1) {
   options_.senders = std::min(options.senders, cluster.layout.shards());
-  checker.started(token_, run);
+  checker.started(token_, run, options.mesh);
   if (options.unbuffered) checker.excuse(token_);
-  link_.emplace(node_, node_, cluster.contacts,
-                wire::Attach{{run, token_, options.claim, options.unbuffered}, options_.senders},
+  protocol::Admit admit{run, token_, options.claim, options.unbuffered};
+  if (options.mesh) admit.mesh = fingerprint_of(cluster.layout, *options.mesh);
+  link_.emplace(node_, node_, cluster.contacts, wire::Attach{admit, options_.senders},
                 client::AttemptLink::Handlers{
                     [this](const wire::Admitted& admitted) { begin(admitted.routes); },
                     [this](const wire::Routes& routes) { senders_.front().follow(routes); },

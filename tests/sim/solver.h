@@ -11,7 +11,8 @@ class Solver {
  public:
   struct Options {
     uint32_t claim = 0;
-    bool unbuffered = false;  // keeps only about one slab
+    bool unbuffered = false;     // keeps only about one slab
+    std::optional<MeshId> mesh;  // if it gives a fingerprint
     uint32_t senders = 2;
     Duration step_time = 10ms;
     uint32_t stop_after_steps = UINT32_MAX;  // then it waits for go_on()
@@ -29,6 +30,8 @@ class Solver {
   uint32_t claim() const { return options_.claim; }
   Node& node() const { return node_; }
   bool admitted() const { return !senders_.empty(); }
+  // It is at work on a step, which will end whatever the servers do.
+  bool computing() const { return computing_ && node_.running() && !node_.paused(); }
   uint32_t steps_sent() const { return steps_sent_; }
   const std::optional<wire::Outcome>& outcome() const { return outcome_; }
   bool counted() const { return outcome_ && outcome_->counted; }

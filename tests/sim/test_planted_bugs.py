@@ -63,6 +63,12 @@ BUGS = {
            }""",
         "bit for bit",
     ),
+    "counting a run on another mesh": Bug(
+        "protocol/ledger/state.cpp",
+        "if (admit.mesh) hold_to_one_mesh(attempt, *admit.mesh);",
+        "",
+        "one mesh",
+    ),
     "trusting an old disk's shards": Bug(
         "rank/store/shard_store.cpp",
         "if (base + recipe.records.size() < epoch) return std::nullopt;",

@@ -19,7 +19,48 @@ std::vector<Solver*> Workload::running_solvers() {
   return running;
 }
 
+void Workload::await_end(Duration limit) {
+  constexpr Duration kSlice = 100ms;
+  const auto ended = [this] { return complete_; };
+  while (limit > kSlice && !complete_) {
+    const Solver* in_the_way = solver_in_the_way();
+    study_.world.run_until(ended, kSlice);
+    if (!in_the_way || in_the_way != solver_in_the_way()) limit -= kSlice;
+  }
+  study_.await("the study to end", ended, limit);
+}
+
+const Solver* Workload::solver_in_the_way() const {
+  if (in_only_slot_ && in_only_slot_->computing()) return in_only_slot_;
+  const auto waits = [](const auto& latest) {
+    return latest.second->node().running() && !latest.second->admitted();
+  };
+  if (!study_.shape.limits_descriptors() || std::ranges::none_of(latest_, waits)) return nullptr;
+  const auto found = std::ranges::find_if(live_, &Solver::computing);
+  return found == live_.end() ? nullptr : *found;
+}
+
+bool Workload::has_one_slot(const protocol::LedgerState& ledger) const {
+  return std::ranges::any_of(ledger.primaries(), [this](const auto& primary) {
+    uint64_t bytes = 0;
+    for (ShardId shard : primary.second) bytes += study_.layout.run_bytes({shard, shard + 1});
+    return 2 * bytes > study_.shape.staging_bytes();
+  });
+}
+
+void Workload::note_live_solvers(const protocol::LedgerState& ledger) {
+  live_.clear();
+  in_only_slot_ = nullptr;
+  for (const auto& [run, solver] : latest_) {
+    const protocol::Attempt* attempt = ledger.find(solver->token());
+    if (!attempt || !attempt->open()) continue;
+    live_.push_back(solver);
+    if (attempt->unbuffered && has_one_slot(ledger)) in_only_slot_ = solver;
+  }
+}
+
 void Workload::follow(const protocol::LedgerState& ledger) {
+  note_live_solvers(ledger);
   complete_ = complete_ || ledger.manifest(ledger.epoch()).size() == study_.shape.runs;
   size_t active = running_solvers().size();
   std::vector<protocol::Operation> operations;
@@ -43,10 +84,19 @@ void Workload::follow(const protocol::LedgerState& ledger) {
   if (!operations.empty()) study_.viewer.submit(operations, [](const auto&, auto&) {});
 }
 
+// Whichever mesh is counted first is the study's, and most solvers then use it.
+std::optional<MeshId> Workload::pick_mesh() {
+  World& world = study_.world;
+  if (options_.fingerprinted_share == 0 || !world.chance(options_.fingerprinted_share))
+    return std::nullopt;
+  return study_.checker.mesh().value_or(0) ^ MeshId { world.chance(0.25) };
+}
+
 void Workload::launch(RunId run, uint32_t claim) {
   World& world = study_.world;
   latest_[run] = &study_.launch(run, {.claim = claim,
                                       .unbuffered = world.chance(options_.unbuffered_share),
+                                      .mesh = pick_mesh(),
                                       .senders = world.between(1, 3),
                                       .step_time = options_.step_time});
 }

@@ -13,21 +13,32 @@ class Workload {
     Duration step_time = 300ms;
     bool claims = true;  // or else solvers just attach, as when they are started elsewhere
     double unbuffered_share = 0;
+    double fingerprinted_share = 0;  // of which some are on the wrong mesh
   };
 
   Workload(SimulatedStudy& study, Options options);
 
-  bool complete() const { return complete_; }
+  // Until the ledger has every run. `limit` is for the servers, so it leaves out the time in which
+  // they can only wait for a solver that has the room which others need.
+  void await_end(Duration limit);
   std::vector<Solver*> running_solvers();
 
  private:
   void follow(const protocol::LedgerState& ledger);
+  void note_live_solvers(const protocol::LedgerState& ledger);
+  bool has_one_slot(const protocol::LedgerState& ledger) const;
+  // A live solver that computes in the only staging slot, or while another waits for descriptors.
+  const Solver* solver_in_the_way() const;
+  std::optional<MeshId> pick_mesh();
   void launch(RunId run, uint32_t claim);
   void browse(const View& view);
 
   SimulatedStudy& study_;
   const Options options_;
   std::map<RunId, Solver*> latest_;
+  // As of the last ledger that was shown.
+  std::vector<const Solver*> live_;
+  const Solver* in_only_slot_ = nullptr;
   std::vector<View> views_;
   bool complete_ = false;
   Ticker ticker_;

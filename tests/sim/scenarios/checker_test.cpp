@@ -3,6 +3,8 @@
 
 #include "sim/autopsy.h"
 #include "sim/simulation.h"
+#include "sim/workload.h"
+#include "study/descriptors.h"
 
 namespace quorra::simulated {
 namespace {
@@ -127,6 +129,85 @@ TEST(Checker, LateDuplicateMustBeToldInWhichEpochItsRunWasCounted) {
                 ThrowsMessage<Violation>(HasSubstr("a duplicate is told so")));
   }
   study.checker.told(duplicate, right);
+}
+
+TEST(Checker, RunMustBeCountedOnTheStudysMeshAndRefusedOnlyOnAnother) {
+  SimulatedStudy study({});
+  ASSERT_TRUE(study.finish(study.launch(0, {.mesh = 0})).counted);
+  const wire::Outcome refusal = study.finish(study.launch(1, {.mesh = 1}));
+  ASSERT_TRUE(is_for_mesh(refusal));
+
+  const Token on_another = 2, on_the_same = 4;
+  study.checker.started(on_another, 2, 1);
+  study.checker.sealed(on_another);
+  EXPECT_THAT(
+      [&] {
+        study.checker.told(on_another, {true, 2});
+      },
+      ThrowsMessage<Violation>(HasSubstr("one mesh")));
+  study.checker.started(on_the_same, 3, 0);
+  EXPECT_THAT([&] { study.checker.told(on_the_same, refusal); },
+              ThrowsMessage<Violation>(HasSubstr("one mesh")));
+}
+
+// Eight runs of about a minute each, which must take turns.
+struct Queue {
+  const char* name;
+  Shape shape;
+  Workload::Options load;
+};
+
+const Queue kQueues[] = {
+    {"ForTheOnlySlot", {.runs = 8, .staged_runs = 1}, {.step_time = 20s, .unbuffered_share = 1}},
+    {"ForDescriptors",
+     {.runs = 8, .rank_descriptors = study::kReservedDescriptors},
+     {.step_time = 20s}}};
+
+void expect_overrun(Workload& workload) {
+  EXPECT_THAT([&] { workload.await_end(240s); }, ThrowsMessage<Violation>(HasSubstr("progress")));
+}
+
+class SolversThatQueue : public testing::TestWithParam<Queue> {
+ protected:
+  SimulatedStudy study{GetParam().shape};
+  Workload workload{study, GetParam().load};
+};
+
+// Seed 31519 of ace7833.
+TEST_P(SolversThatQueue, AreNoHang) {
+  workload.await_end(240s);
+  EXPECT_GT(study.world.elapsed(), 240s);
+}
+
+TEST_P(SolversThatQueue, HideNoHangOfTheServers) {
+  study.world.run_for(5s);
+  const auto at_work = std::ranges::find_if(study.solvers, &Solver::computing);
+  ASSERT_NE(at_work, study.solvers.end());
+  const Solver& solver = *at_work;
+  for (RankMachine& rank : study.ranks) rank.node().pause();
+  Duration computed{};
+  const Ticker clock(study.add_node("clock"), 100ms, [&] {
+    if (solver.computing()) computed += 100ms;
+  });
+  const Time began = study.world.now();
+  expect_overrun(workload);
+  EXPECT_LT(study.world.now() - began, 241s + computed);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SolversThatQueue, testing::ValuesIn(kQueues),
+                         [](const auto& info) { return info.param.name; });
+
+TEST(Checker, SolversTimeCountsUnlessItHasTheRoomThatOthersNeed) {
+  const Queue with_room[] = {
+      {"unbuffered", {.runs = 8}, {.concurrency = 1, .step_time = 20s, .unbuffered_share = 1}},
+      {"one slot", {.runs = 8, .staged_runs = 1}, {.concurrency = 1, .step_time = 20s}},
+      {"few descriptors", kQueues[1].shape, {.concurrency = 1, .step_time = 20s}}};
+  for (const auto& [name, shape, load] : with_room) {
+    SimulatedStudy study(shape);
+    Workload workload(study, load);
+    expect_overrun(workload);
+    EXPECT_EQ(study.world.elapsed(), 240s) << name;
+  }
 }
 
 }  // namespace
