@@ -25,6 +25,26 @@ A scenario written from that reasoning failed on the old code.
 A rank that dies between its answer and the publication is still needed, if the voters have no slack. That is
 the same as dying just after, and is the limit that [protocol.md](../docs/internals/protocol.md) states.
 
+## A pause passed for a sign of life
+
+A leader that has been paused forgives the ranks' silence. It did so by moving on the time at which each was last heard,
+which is also what `VoterCheck` read. No seed had shown it, since the pause must be over a second from the last tick, and
+under a second from the question. A scenario with a pause of 980 ms did, at two of three phases of the tick: an arbiter
+was dismissed in favour of a holder that had no power.
+
+Keeping the two times apart mends that case. But a report can also wait in the socket through a pause, and be read after the
+question. So the report must now echo a directive that was sent after the question was first put. The question is still
+repeated each second, but the echo may be of any repetition, so that a round trip of over a second does not bar every change.
+
+## Left as it is: one replica, and a new holder that is lost at once
+
+With one replica, we destroyed a shard's new holder just as its `Place` reached etcd. The old holder still had all the data,
+but the study stopped. Under the same leader it went on once the lost rank was started empty. After a change of leader it did not.
+
+The new leader cannot tell this from a study in which the `Place` was published, the new holder alone acknowledged
+more runs, and etcd forgot them. To go on would risk those runs. A mend needs a way to take back an appended entry, which is the option
+that was turned down above. One replica tolerates no lost disk, so the limit is now stated in the protocol instead.
+
 ## The other seed was the test's fault
 
 In 730014722 the simulation's last fault, which must be borne within 10 s, killed one rank of three. Another was

@@ -7,7 +7,7 @@ deadline of a shard's move had the same fault, as had a long `rank_timeout`. The
 outage, and gave up solvers that could not have attached.
 
 **The rule.** An outage stops a timer, and does not restart it. The question was who remembers the time when the
-leader dies. These were weighed, and only the last was built.
+leader dies. These were weighed, and at first only the last was built.
 
 | Kept by | Why not |
 |---|---|
@@ -16,8 +16,24 @@ leader dies. These were weighed, and only the last was built.
 | One etcd key, overwritten | Lost with each new generation of etcd. |
 | The ledger | It only grows, so writes must be rationed. |
 
-A timer is written when the ledger's figure is off by a quarter of the leader's age, or a thirtieth of the timeout. A
+A silence is written when the ledger's figure is off by a quarter of the leader's age, or a thirtieth of the timeout. A
 leader that dies young has therefore written often, and one that lasts writes seldom. Times under 3 s are not written.
+
+**What failed: both timers in the ledger.** We had turned down the solver because it would need a second mechanism, and
+trusted the rationing. But a solver in a long step is making no progress too, so each step was written down, and then
+cleared. A review counted 412 entries for 200 steps of 150 s, against 24 before, in a ledger that is never compacted. Our
+test of the ledger's size had allowed 250 entries for a single step.
+
+The two timers differ in a way that we had missed. Silence concerns only solvers that are in trouble, so it costs a healthy
+study nothing. Lack of progress is held only against a solver that is alive, so that solver can remember it.
+
+| Time without progress | Verdict |
+|---|---|
+| Written to the ledger more seldom | Not built. It would still grow with the steps. |
+| Measured by the solver | Not built. Its clock would run on through an outage, in which a full buffer may have held it up. |
+| Measured by the leader, and sent to the solver once a second to be repeated | Built. |
+
+Two runs, of 19 steps each, had added 18 entries with steps of 5 s and 62 with steps of 150 s. They now add none.
 
 **Live solvers.** A solver may now meet a new leader with little of its time left, so nobody is fenced in the first 5 s
 of order. A sealed attempt's timer for progress still restarts, since that attempt waits only for the servers. The price

@@ -22,13 +22,17 @@ reverted, and the disks must now show what is missing. We sorted the 123 stops t
   better, but using that would need a way to take back a decided entry. We did not build one.
 - **Wrong guess: that the synced bytes are the ones to look at.** In seed 6650 a drained rank had rightly deleted
   its copy before the new holder was destroyed. The deletion was not synced, so the copy seemed to be there. This
-  check now looks at the files that a restart would find.
+  check now looks at the files that a restart would find. The missing sync was a small defect too: it risked no answer,
+  but nothing runs in a retired rank's directory to delete what a power cut brings back. A rank now syncs its deletions before it retires.
 - **Wrong guess: that any `replicas` blank voters are too many.** Two of five cannot have been all who marked an
   entry, and the study does go on without them. The blank voters must now be a quorum. No seed had needed more.
 
 With the new rule, 32,399 of the first 32,400 seeds pass. Seed 31519 fails with the old rule too, and no disk is lost
 in it. Two of its solvers each happen to compute for over 100 s, and take turns at one staging slot, so the study
-is still at work when its 240 s are up. We left the limit as it is.
+is still at work when its 240 s are up. The limit stays, and so does the workload. But the time in which a live
+unbuffered solver computes in the only slot no longer counts, since the servers can do nothing then. Seeds that are short of
+descriptors, which came later, make runs take turns too, and have the same allowance while a solver waits to be admitted.
+Scenarios show that servers which hang behind such a solver are still caught, and that no other computing is left out.
 
 ## A late duplicate
 
