@@ -31,3 +31,8 @@ The change also disturbed a scenario of hung copying, which then failed. The fir
 cleared the copy's timer before it had handed out work. Guarding against that changed nothing, and was taken out again.
 A trace showed the true cause: the download began again under the new leader, which measured from zero and took the
 same 6,240 bytes for progress. `CopyTimer` now carries how far the download had come.
+
+**Found later, by the seeds.** Once seeds could pick low limits, one of the first 32,400 hung. The leader had a
+descriptor for one solver, and the one that was waiting on it had died without closing its link. It had no attempt, so no timer
+watched it, and all the others were told to call again for ever. TCP would end such a link after a minute, but not that of a
+suspended job. The leader now hangs up on a waiting solver that has not asked again for 3 s.

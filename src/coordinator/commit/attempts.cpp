@@ -39,6 +39,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attac
     caller = {.token = attach.attempt.token, .first_asked = context_.now()};
   }
   caller.request = attach.attempt;
+  caller.told_to_wait.reset();
   caller.senders = attach.senders;
   caller.seen = attach.seen;
   context_.changed();
@@ -59,6 +60,17 @@ bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) c
   const size_t waiting = std::ranges::count_if(
       callers_, [&](const auto& caller) { return !ledger.find(caller.second.token); });
   return live + waiting < most;
+}
+
+// A solver that waits has no attempt to be fenced, so nothing else would free its descriptor.
+void Attempts::hang_up_on_silent_callers() {
+  std::erase_if(callers_, [this](const auto& entry) {
+    const auto& [channel_id, caller] = entry;
+    const bool silent =
+        caller.told_to_wait && context_.now() - *caller.told_to_wait > study::kSolverSilence;
+    if (silent) context_.inbound.dismiss(channel_id);
+    return silent;
+  });
 }
 
 LinkRoom& Attempts::link_room() {
@@ -194,6 +206,7 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
 void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
   if (std::string reason = why_wait(caller); !reason.empty()) {
     caller.request.reset();
+    caller.told_to_wait = context_.now();
     context_.inbound.send(channel_id, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
     return;
   }
@@ -284,6 +297,7 @@ void Attempts::fence(Token token, std::string reason, bool counts) {
 void Attempts::fence_the_dead() {
   follow_ledger();
   fit_unbuffered_to_staging();
+  hang_up_on_silent_callers();
   if (in_order_for(std::min(study::kTimeToReconnect, context_.config.silence_timeout))) {
     for (const auto& [token, watch] : watches_) fence_if_overdue(token, watch);
   }

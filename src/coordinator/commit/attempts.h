@@ -50,6 +50,7 @@ class Attempts {
     std::optional<protocol::Admit> request;  // until it has been answered
     uint32_t senders = 0;
     Time first_asked;
+    std::optional<Time> told_to_wait;      // until it asks again
     std::optional<wire::Abandon> abandon;  // until it has been submitted
   };
   // One live attempt.
@@ -66,6 +67,7 @@ class Attempts {
   };
 
   bool has_descriptor_for(protocol::ChannelId channel_id, Token token) const;
+  void hang_up_on_silent_callers();
   LinkRoom& link_room();
   void warn_of_descriptors(const std::string& node);
   void follow_ledger();

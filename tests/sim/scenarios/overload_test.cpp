@@ -98,6 +98,26 @@ TEST(Overload, SolversThatTheLeaderHasNoDescriptorsForCallAgainLater) {
   finish_all(study);
 }
 
+// A seed found this with a machine that had lost its power. A suspended job keeps its link for
+// good.
+TEST(Overload, WaitingSolversThatFallSilentGiveUpTheLeadersDescriptors) {
+  SimulatedStudy study({.runs = 50, .coordinator_descriptors = study::kFewestDescriptors});
+  study.await_rest();
+  for (RunId run = 0; run < 40; ++run)
+    study.launch(run, {.unbuffered = true, .stop_after_steps = 1});
+  study.world.run_for(5s);
+  for (Solver& solver : study.solvers) {
+    if (!solver.admitted()) solver.node().pause();
+  }
+  study.complete_runs(40, 41);
+
+  for (Solver& solver : study.solvers) {
+    solver.node().resume();
+    if (!solver.outcome()) solver.go_on();
+  }
+  finish_all(study);
+}
+
 TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAnUnbufferedOne) {
   SimulatedStudy study({.steps = 6, .staged_runs = 1, .step_timeout = 80s});
   Solver& big = study.start_run(0, 0, {.unbuffered = true, .step_time = 30s});
