@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from support.cluster import TIMEOUT_S, ROOT, send_signal, wait_until
+from support.cluster import QUORRA, TIMEOUT_S, ROOT, send_signal, wait_until
 from support.studies import attempts_started, check_file, check_live, solver, synthetic_study
 
 
@@ -195,3 +195,12 @@ def test_the_tutorial_runs(make_cluster):
     study = (ROOT / "examples/tutorial/study.toml").read_text()
     cluster.study_file.write_text(study.replace("count = 200", "count = 4"))
     assert "4 of 4 runs counted" in cluster.run().stdout
+
+
+def test_the_tutorial_plans_the_cluster_study_that_it_shows():
+    command = "quorra plan lockgate.toml --solver-ranks 64 --run-time 300"
+    printed = subprocess.check_output(
+        [QUORRA, *command.split()[1:]], cwd=ROOT / "examples/tutorial", text=True
+    )
+    summary = printed.split("\n\n")[0]  # the rest depends on this machine's cores
+    assert f"$ {command}\n{summary}\n" in (ROOT / "docs/guide/tutorial.md").read_text()
