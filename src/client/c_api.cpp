@@ -7,6 +7,9 @@ struct quorra_run : quorra::client::RunWriter {
   using RunWriter::RunWriter;
 };
 
+#include "platform/base/errors.h"
+#include "study/directory/origin.h"
+
 namespace {
 
 thread_local std::string last_message;
@@ -36,6 +39,16 @@ quorra_status answer(quorra_run* run, Call call) noexcept {
     last_error = "the solver is out of memory.";
     return QUORRA_FAILED;
   }
+}
+
+template <class Call>
+quorra_status answer_about_directory(Call call) try {
+  call();
+  return QUORRA_OK;
+} catch (const std::exception& error) {
+  last_message = error.what();
+  last_error = last_message.c_str();
+  return QUORRA_BAD_INPUT;
 }
 
 }  // namespace
@@ -81,14 +94,19 @@ void quorra_detach(quorra_run* run) {
   Free()(run);
 }
 
-quorra_status quorra_check_directory(const char* dir) try {
-  if (dir && quorra::study::check_study_directory(dir)) return QUORRA_OK;
-  last_error = "there is no such directory.";
-  return QUORRA_BAD_INPUT;
-} catch (const std::exception& error) {
-  last_message = error.what();
-  last_error = last_message.c_str();
-  return QUORRA_BAD_INPUT;
+quorra_status quorra_check_directory(const char* dir) {
+  return answer_about_directory([&] {
+    if (!dir || !quorra::study::check_study_directory(dir)) {
+      throw quorra::UserError("there is no such directory.");
+    }
+  });
+}
+
+quorra_status quorra_directory_is_copy(const char* dir, int* is_copy) {
+  return answer_about_directory([&] {
+    if (!dir || !is_copy) throw quorra::UserError("an argument is NULL.");
+    *is_copy = !quorra::study::is_original(dir);
+  });
 }
 
 const char* quorra_error(void) { return last_error; }

@@ -99,6 +99,24 @@ def test_a_copy_cannot_reach_its_running_original_and_then_serves_apart(make_clu
     assert sorted(live.processes()) == pids
 
 
+def test_python_knows_a_copy_that_happens_to_get_its_originals_inode_numbers(make_cluster):
+    import quorra
+
+    live, other = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    play(live.up(), [0])
+    subprocess.run(["sh", "-c", COPIERS["cp"], "sh", live.dir, other.dir])  # files may vanish
+    play(live, [1])
+    origin = other.dir / "origin"
+    _, birth, _, file_system, _ = origin.read_text().split(maxsplit=4)
+    if birth == "0":
+        pytest.skip("this file system keeps no birth times")
+    inode, folder_inode = origin.stat().st_ino, other.dir.stat().st_ino
+    origin.write_text(f'{inode} {birth} {folder_inode} {file_system} "{other.dir}"\n')
+
+    assert quorra.open(other.dir)["run"].values.tolist() == [0]
+    assert quorra.open(live.dir)["run"].values.tolist() == [0, 1]
+
+
 def test_a_stopped_study_may_be_renamed_and_keeps_its_secret_and_its_data_dir(make_cluster):
     old, new = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
     secret = stopped_after(old, [0], "--data-dir", old.home / "data").secret

@@ -53,6 +53,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "abandon": (None, [c_void_p, c_char_p]),
     "detach": (None, [c_void_p]),
     "check_directory": (c_int, [c_char_p]),
+    "directory_is_copy": (c_int, [c_char_p, POINTER(c_int)]),
     "error": (c_char_p, []),
     "run_id": (c_int64, [c_void_p]),
     "attempt": (c_int64, [c_void_p]),

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import os
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -54,8 +55,7 @@ def open(
                 f"{directory} holds no study that you may read.\n"
                 "  Give the --dir of one of yours. For an exported file, use xarray.open_dataset."
             )
-        if library().quorra_check_directory(bytes(directory)):
-            raise QuorraError(library().quorra_error().decode(errors="replace"))
+        _check(library().quorra_check_directory(bytes(directory)))
         api = Api.of_directory(directory, patience)
         if _is_copy(directory) or not api.is_running():
             return current_maps(directory)
@@ -67,18 +67,16 @@ def open(
         return current_maps(api.directory)
 
 
+def _check(status: int) -> None:
+    if status:
+        raise QuorraError(library().quorra_error().decode(errors="replace"))
+
+
 def _is_copy(directory: Path) -> bool:
-    """A copy's files would let us in to its original. The `quorra` program has the whole rule."""
-    try:
-        with (directory / "origin").open() as origin:
-            inode, _, folder_inode, _, path = origin.read().split(maxsplit=4)
-            recorded = int(inode), int(folder_inode)
-            if recorded != (os.fstat(origin.fileno()).st_ino, directory.stat().st_ino):
-                return True
-    except (FileNotFoundError, ValueError):
-        return True
-    then = Path(path.strip().strip('"'))
-    return then.exists() and not then.samefile(directory)
+    """A copy's files would let us in to its original."""
+    is_copy = ctypes.c_int()
+    _check(library().quorra_directory_is_copy(bytes(directory), ctypes.byref(is_copy)))
+    return bool(is_copy.value)
 
 
 def at_resolution(maps: xarray.Dataset, field: str) -> xarray.DataArray:
