@@ -1,4 +1,4 @@
-quorra_module(quorra_platform_base fmt::fmt PkgConfig::highway)
+quorra_module(quorra_platform_base fmt::fmt PkgConfig::hwy)
 
 # The kernel's scalar loops are scalar on purpose: see look_up() in kernel/pack-inl.h.
 set(kernel_options -fno-tree-vectorize)

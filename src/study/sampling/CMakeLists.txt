@@ -1,2 +1,1 @@
-find_package(Boost REQUIRED)
 quorra_module(quorra_platform_base fmt::fmt Boost::headers)
