@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <sys/random.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -13,6 +14,8 @@
 namespace {
 
 constexpr unsigned kLongestStallUs = 300'000;
+
+thread_local int last_pipe = -1;
 
 void stall(unsigned percent) {
   if (std::string_view(program_invocation_short_name) != "quorra") return;
@@ -51,6 +54,21 @@ int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
 int connect(int socket, const sockaddr* address, socklen_t size) {
   return shaken("connect", 2, socket, address, size);
 }
-pid_t fork() noexcept { return shaken("fork", 20); }
+// vfork cannot be wrapped. start_process opens a pipe just before it, and closes it just after
+// exec.
+int pipe2(int ends[2], int flags) noexcept {
+  stall(20);
+  const int result = syscall(SYS_pipe2, ends, flags);
+  if (result == 0) last_pipe = ends[0];
+  return result;
+}
+int close(int file) {
+  if (file == last_pipe) {
+    last_pipe = -1;
+    stall(20);
+  }
+  static const auto next = reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, "close"));
+  return next(file);
+}
 }
 #pragma GCC visibility pop

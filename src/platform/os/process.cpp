@@ -49,7 +49,8 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
 
 void reap(pid_t child) { TEMP_FAILURE_RETRY(::waitpid(child, nullptr, 0)); }
 
-// From here to `become`, the functions run between fork and exec, so they may not allocate or lock.
+// From here to `become`, the functions run between vfork and exec, in our memory. They may not
+// allocate, lock, or change anything but their own variables.
 
 // If the kernel refuses the filter, the program can preallocate after all.
 void forbid_preallocation() {
@@ -122,7 +123,8 @@ int execute(const std::vector<std::string>& candidates, char** words, char** var
 }
 
 // Returns the pid, or sets errno and returns -1. posix_spawn would not do, because it can neither
-// tie a child's life to its parent's nor filter its system calls.
+// tie a child's life to its parent's nor filter its system calls. fork takes longer the more memory
+// we have.
 pid_t try_to_start(const ProcessSpec& spec) {
   std::vector<std::string> settings;
   for (const auto& [name, value] : spec.environment) settings.push_back(name + '=' + value);
@@ -137,7 +139,7 @@ pid_t try_to_start(const ProcessSpec& spec) {
   {
     const Descriptor report(ends[1]);
     const SignalsBlocked blocked;  // so that none of our handlers runs in the child
-    child = ::fork();
+    child = ::vfork();
     if (child == 0) become(spec, candidates, words.data(), variables.data(), parent, report.get());
   }
   int error = 0;
