@@ -102,7 +102,7 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
   ask_to_leave(api, ranks);
 }
 
-// `nodes` may include some that are still on node spec.
+// `nodes` may include some that are still wanted.
 void await_handover(const study::StudyDirectory& directory, cluster::Roster& roster,
                     const std::vector<cluster::NodeSpec>& nodes, bool was_serving) {
   if (const auto alive = await_departure(directory, roster, nodes, kTimeout); !alive.empty()) {
@@ -153,7 +153,7 @@ int drain(const std::string& path, const std::vector<std::string>& names) {
 
   drain_ranks(directory, roster, leaving);
   const bool was_serving = !await_service(directory, roster, 0s);
-  // With fewer hosts, nodes that were not named may go off node spec too.
+  // With fewer hosts, nodes that were not named may stop being wanted too.
   std::vector<cluster::NodeSpec> watched = roster.wanted_nodes(server);
   watched.insert(watched.end(), named.begin(), named.end());
   for (const cluster::NodeSpec& spec : leaving)

@@ -9,8 +9,8 @@
 
 namespace quorra::client {
 
-// Does one rank's talking to the cluster, on a background thread, so that the solver's thread only
-// leaves orders and reads news. Nothing but wait() and the destructor ever blocks.
+// Does one MPI rank's talking to the servers, on a background thread. The solver's thread only
+// queues requests, and reads the News. Nothing but wait() and the destructor ever blocks.
 class AsyncTransport {
  public:
   struct News {
@@ -25,7 +25,7 @@ class AsyncTransport {
   // Closes every link, and frees what was kept.
   ~AsyncTransport();
 
-  // For the first rank. Attaching again does nothing.
+  // For the run's first MPI rank. Attaching again does nothing.
   void attach(const wire::Attach& attempt);
   void seal(std::vector<uint32_t> rounded_fields);
 
@@ -34,7 +34,7 @@ class AsyncTransport {
   void start_sending(const wire::Routes& routes, Sender::Options options);
   void add(SlabValues slab, bool urgent);
 
-  // For any rank. The answer is the outcome.
+  // For any MPI rank. The leader's answer arrives as News::outcome.
   void abandon(const wire::Abandon& abandon);
 
   // Returns whether `wanted` came true within `timeout`. It is called under a lock, and may copy

@@ -8,7 +8,8 @@
 
 namespace quorra::client {
 
-// What the first rank makes of its options, its environment and the study, and tells the others.
+// The settings of one attempt. The first MPI rank works them out from its options, its environment
+// and the study, and broadcasts them to the others.
 struct AttachConfig {
   std::string dir;
   study::Layout layout;

@@ -20,8 +20,8 @@ bool fits(double value) {
 // memory that they replace.
 enum class Stores { kCached, kStreamed };
 
-// Returns false, having written anything, unless every value fits. Into a float, the result is that
-// of narrow(). Call it under a DefaultArithmetic.
+// Returns false if any value does not fit, and `out` is then undefined. Into a float, the result is
+// that of narrow(). Call it under a DefaultArithmetic.
 bool convert(const double* in, float* out, size_t count, Stores stores = Stores::kCached);
 bool convert(const float* in, float* out, size_t count, Stores stores = Stores::kCached);
 bool convert(const double* in, double* out, size_t count, Stores stores = Stores::kCached);

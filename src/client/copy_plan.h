@@ -9,11 +9,12 @@
 
 namespace quorra::client {
 
-// A fixed way to copy some elements of one array to places in another, converting as it goes.
-// It always writes in order and reads out of order, which is the faster way round.
+// A plan for copying some elements of one array to given places in another, converting them on the
+// way. It is made once, and applied at every step. It writes in order and reads out of order, which
+// is faster than the reverse.
 class CopyPlan {
  public:
-  // Plans moves to places below `places`, each place at most once.
+  // `places` is the length of the destination. Each place may be written at most once.
   explicit CopyPlan(size_t places = 0) : places_(places) {}
 
   void add(uint32_t from, uint32_t to, uint32_t count) {

@@ -10,7 +10,8 @@
 
 namespace quorra::client {
 
-// Why an attempt ends uncounted, or unheard. Thrown inside libquorra, and caught at its surface.
+// Why an attempt was not counted, or why its outcome is unknown. It is thrown inside libquorra, and
+// caught before it reaches the C interface.
 struct Failure {
   quorra_status status = QUORRA_FAILED;
   std::string reason;  // the fact and the remedy, written to follow "run N was refused: "

@@ -77,7 +77,7 @@ class Threads {
     mutex_.unlock();
   }
 
-  // The pauses are leaked, because to destroy a IoThread is to wait for its thread.
+  // The pauses are leaked, because to destroy an IoThread is to wait for its thread.
   void in_child() {
     for (std::unique_ptr<Pause>& pause : pauses_) {
       if (pause) pause.release()->io_thread().disown();

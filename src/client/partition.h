@@ -1,4 +1,5 @@
-// How a solver's ranks share the mesh, and how that relates to the blocks that its senders keep.
+// How a solver's own partition of the mesh maps onto blocks. A block is a range of consecutive
+// shards, which one MPI rank, its sender, collects and sends to the servers.
 #pragma once
 
 #include <span>
@@ -28,7 +29,7 @@ struct Piece {
   uint32_t count;
 };
 
-// Consecutive values of one rank that make a piece.
+// A piece, and where its values lie in one MPI rank's array.
 struct Stretch {
   uint32_t index;  // of the first, among the rank's values
   int sender;

@@ -9,7 +9,7 @@
 
 namespace quorra::client {
 
-// One solver rank's part in one attempt: what quorra.h promises, with the same contracts. A method
+// One MPI rank's part in one attempt: what quorra.h promises, with the same contracts. A method
 // that returns a Failure has ended the attempt, and freed its thread and memory.
 class RunWriter {
  public:

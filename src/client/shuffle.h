@@ -11,7 +11,8 @@ T* values_in(const Buffer& buffer) {
   return reinterpret_cast<T*>(buffer.data());
 }
 
-// One rank's part in turning the solver's partition into blocks in global cell order.
+// One MPI rank's part in rearranging a step's values, from the solver's partition into the senders'
+// blocks, which are in global cell order.
 //
 // Values are converted first, so that doubles bound for a float32 field cross at half the size.
 // There is no exchange if every rank holds its own block. If what each other rank sends is in one

@@ -8,14 +8,15 @@
 
 namespace quorra::client {
 
-// Finds the memory for a sender's block of each slab, and keeps count of it.
+// Allocates the memory for a sender's block of each slab, and counts it against the budget.
 class SlabStore {
  public:
   // `budget` is set for an unbuffered attempt only.
   SlabStore(const study::Layout& layout, study::ShardRange block, std::optional<uint64_t> budget);
   SlabStore(const SlabStore&) = delete;
-  // The kernel may still be sending from the slabs of an attempt that is buffered, which may yet
-  // be counted. So their pages are left to it, and what reuses the memory gets fresh ones.
+  // A buffered attempt lends its pages to the kernel, which may still be sending from them, and the
+  // attempt may yet be counted. So those pages are given up, not reused: whatever gets this memory
+  // next gets fresh ones.
   ~SlabStore();
 
   // What the Sender may keep, so that one more slab stays within the budget.

@@ -7,11 +7,11 @@
 
 namespace quorra::client {
 
-// The ranks of one run. Every method but the accessors is collective, and throws Failure if a
-// callback fails.
+// The MPI ranks of one run, reached through the callbacks of a quorra_group. Every method but the
+// accessors is collective, and throws Failure if a callback fails.
 class SolverGroup {
  public:
-  // What the ranks found when they compared notes.
+  // What agree() found: the range of the ranks' `call` arguments, and whether all were `ready`.
   struct Agreement {
     int64_t lowest_call;
     int64_t highest_call;
@@ -28,8 +28,9 @@ class SolverGroup {
   int rank() const { return callbacks_.rank; }
   int size() const { return callbacks_.size; }
 
-  // Every one of the solver's calls begins here, so ranks that have strayed into different calls
-  // still meet. Throws SharedFailure if any rank has a failure or has withdrawn.
+  // One reduction over the ranks. Each of the solver's calls begins with it, so ranks that have
+  // strayed into different calls still meet, and can tell by `call`. Throws SharedFailure if any
+  // rank has a failure or has withdrawn.
   Agreement agree(const std::optional<Failure>& failure, int64_t call = 0, bool ready = true);
   // Makes the other ranks' next agree() throw. Gives up on them after a few seconds, because they
   // may be waiting for this rank in a collective of the solver's. No other call may follow.

@@ -6,7 +6,8 @@
 
 namespace quorra::client {
 
-// One of the first rank's waits for the study. It may last for ever while a leader answers.
+// How a run's first MPI rank waits for the study, as for admission or for the outcome. There is no
+// time limit for as long as a leader answers.
 class Waiter {
  public:
   // All three must outlive this object.

@@ -6,8 +6,8 @@
 
 namespace quorra::coordinator {
 
-// What the parts of one leader share, for one term. As in a rank, a part that learns something
-// calls `changed`, and soon afterwards every part takes its next step.
+// What the parts of one leader share, for one term. The parts never call each other back: one that
+// learns something calls `changed`, and soon afterwards every part takes its next step.
 struct LeaderContext {
   Loop& loop;
   protocol::InboundChannels& inbound;
@@ -21,7 +21,8 @@ struct LeaderContext {
   const protocol::LedgerState& appended() const { return ledger.appended(); }
   const protocol::LedgerState& published() const { return ledger.published(); }
   const protocol::Head& published_head() const { return ledger.head_at(published().index()); }
-  // Once an entry of this term is published, so is all that any earlier leader published.
+  // A leader serves once an entry of its own term is published, because that also publishes
+  // everything that earlier leaders may have shown.
   bool serving() const { return term != 0 && published_head().term == term; }
 };
 

@@ -70,15 +70,16 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual void read(Reader reader) = 0;
-  // Appends Claims, Fences, Pardons, Drains or Amends, and then reads. After null they may yet
-  // take effect; repeating them is harmless.
+  // Appends the operations (Claim, Fence, ResetFailures, Drain or Amend), and then does a read().
+  // If the reader gets null they may yet take effect; repeating them is harmless.
   virtual void submit(std::vector<protocol::Operation> operations, Reader reader) = 0;
-  // Asks the ranks to keep a published epoch readable for `lifetime` from now. Sure to work from
-  // inside a Reader, for its epoch, and when renewed in time. Pins are bounded in number and in
-  // the disk that they hold; reads of an epoch that has been let go fail with Answer::kGone.
-  // Those that would last longest are let go last.
+  // Asks the ranks to keep a published epoch readable for `lifetime` from now. That is sure to
+  // succeed for a Reader's own epoch, from inside the Reader, and for a pin that is renewed in
+  // time. Pins are bounded in number and in the disk that they hold: those that end soonest are
+  // dropped first, and reads of their epochs then fail with Answer::kGone.
   virtual void pin(Epoch epoch, Duration lifetime) = 0;
-  // Names the published ledger up to that index. Nothing if it is shorter, or if another leads.
+  // The head of the published ledger as it was at that index. Nothing if it is not yet that long,
+  // or if another coordinator leads.
   virtual std::optional<protocol::Head> published_head(uint64_t index) const = 0;
   // Before a planned stop: lets another lead without waiting for the lease to lapse, if the loop
   // runs for a moment longer.

@@ -13,7 +13,8 @@
 
 namespace quorra::coordinator {
 
-// One term as leader: a takeover, and then the study's business until the leadership ends.
+// One term as leader. It begins with a takeover, and then admits, commits and places until the
+// leadership ends. Each of those jobs is one of the parts below, and step() calls them in turn.
 class Leader {
  public:
   // The leader does nothing more once it has called election.resign().

@@ -175,8 +175,8 @@ bool RankSessions::follows(const RankView& rank) const {
 }
 
 uint64_t RankSessions::persisted(const RankView& rank) const {
-  // A new process may have forgotten a promise to a later leader. Enlisting it proves there is
-  // none.
+  // A new process may have forgotten a promise to a later leader. Once this leader has appended its
+  // Register, etcd has shown that there is no later one.
   const auto& members = context_.appended().members();
   const auto member = members.find(rank.hello.card.name);
   const bool registered =

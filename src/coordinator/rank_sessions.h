@@ -52,15 +52,17 @@ class RankSessions {
   void forget(protocol::ChannelId channel_id);
   // Brings each rank's state up to date, and adds views for members that have not been heard.
   void refresh();
-  // Silence does not count while this process was not running.
+  // Takes every rank to have just been heard. For after a pause of this process, when their silence
+  // proves nothing.
   void reset_silence();
 
-  // What the ledger should now be told of silent ranks, for the next leader's sake.
+  // The timers of silent ranks that should now go in the ledger, so that the next leader need not
+  // begin counting again.
   std::vector<protocol::SilenceTimer> timers_to_record() const;
 
   void announce_term();
   void send_entries();
-  // Sends it if it is news, if a heartbeat is due, or if `always`.
+  // Sends the directive if it has changed, if a heartbeat is due, or if `always`.
   void direct(RankView& rank, wire::Directive directive, bool always);
   // A report that echoes a higher sequence number was made after this moment.
   uint64_t last_sequence() const { return last_sequence_; }
@@ -72,16 +74,17 @@ class RankSessions {
   RankView* rank_on(protocol::ChannelId channel_id);
   size_t count_up() const;
 
-  // Its last report came after its promise to this leader.
+  // Its last report says that it has synced a promise to follow this leader's term.
   bool promised(const RankView& rank) const;
   // It is connected, has promised, and has a ledger that agrees.
   bool follows(const RankView& rank) const;
-  // How much of this leader's ledger it has synced.
+  // The index up to which it has synced this leader's ledger; 0 if its vote does not count yet.
   uint64_t persisted(const RankView& rank) const;
   // Its last report knows of the newest epoch and placement.
   bool informed(const RankView& rank) const;
   // It is up, and its files rebuild the shard at the newest appended epoch.
   bool current(const RankView& rank, ShardId shard) const;
+  // It is current, and also has that epoch in memory.
   bool loaded(const RankView& rank, ShardId shard) const;
   // How many whole attempts fit in the staging of the fullest rank, once every primary has said.
   std::optional<uint32_t> staging_slots() const;

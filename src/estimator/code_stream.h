@@ -1,5 +1,5 @@
-// The log's form of a batch of runs for one slab: for each tile and each run, sixteen codes and
-// the values that escaped. docs/internals/formats.md has the bytes.
+// How a batch of runs is written in the log, for one slab: for each tile and each run, sixteen
+// codes and the values that escaped (see observation.h). docs/internals/formats.md has the bytes.
 #pragma once
 
 #include <array>

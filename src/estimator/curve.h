@@ -8,15 +8,17 @@
 
 namespace quorra::estimator {
 
-// Invariant: low <= #(values <= key) <= high. `rank` is the best guess at that count.
+// A point on the value axis at which a series counts its values. It is certain that low <= #(values
+// <= key) <= high, and `rank` is the best guess at that count. high - low is its slack.
 template <class Real>
 struct Marker {
   KeyOf<Real> key;
   Real low, rank, high;
 };
 
-// A gap holds the keys above one marker, up to and including the next. Only an open one, with
-// room for two different values, leaves anything unknown.
+// A gap holds the keys above one marker, up to and including the next. Its mass is the difference
+// of their ranks. It is open if it has room for two different values; only then is anything in it
+// unknown.
 template <class Real>
 bool is_open(const Marker<Real>& a, const Marker<Real>& b) {
   return b.key > a.key + 1;

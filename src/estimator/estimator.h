@@ -1,4 +1,5 @@
-// The per-cell quantile estimators, behind one interface. Pure arithmetic: no I/O, no clock.
+// The per-cell quantile estimators, behind one interface. Pure arithmetic: no I/O, no clock. In
+// this folder a rank is always a position in sorted order, never a process.
 #pragma once
 
 #include <cstdint>
@@ -56,6 +57,8 @@ struct Statistic {
   QUORRA_FIELDS(kind, argument)
 };
 
+// The four figures that can be read for any statistic: its estimate, the interval that holds the
+// exact value, and a bound on the rank error.
 enum class Plane : uint8_t { kEstimate, kLower, kUpper, kRankErrorBound };
 
 // Answered with values in the field's precision, laid out as [statistic][plane][cell], for the

@@ -1,5 +1,5 @@
 // The markers of one bracketed series while they are being rearranged, in scalar code.
-// kernel/lineup-inl.h does the same for a vector of series.
+// kernel/marker_editor-inl.h does the same for a vector of series.
 #pragma once
 
 #include <array>
@@ -103,8 +103,8 @@ class MarkerEditor {
     }
   }
 
-  // The watching marker `i` moves onto `x`. If x ties with the marker above, that is an atom, and
-  // the place that matters is just below it.
+  // The watching marker `i` moves onto the observed value `x`. If x ties with the marker above,
+  // that is an atom (a value that many runs share), and the place that matters is just below it.
   void move_onto(int i, Key x) {
     const Marker<Real> a = markers_[i], b = markers_[i + 1];
     const bool tie = x == b.key;
@@ -247,7 +247,8 @@ class MarkerEditor {
     return gap;
   }
 
-  // Copies go first. Markers that fence off an atom at an extreme stay, as do those beside `watch`.
+  // The marker to drop. Duplicates go first. Markers that isolate an atom at an extreme stay, as do
+  // those beside `watch`.
   int least_useful(int watch) const {
     const Key min = markers_[0].key + 1, max = markers_[size_ - 1].key;
     int victim = 0;

@@ -70,8 +70,8 @@ class BracketedSeries {
     state_[runs - 1] = x;
   }
 
-  // Every other value becomes an exact marker. The first of several equal ones moves just below
-  // its value, so that the atom is fenced off on both sides.
+  // Every other value becomes an exact marker. The first of several equal ones moves just below its
+  // value, so that the atom is isolated by a marker on each side.
   void end_warm_up() {
     const std::vector<Key> sorted(state_.begin(), state_.end());
     state_[1] = sorted.back();

@@ -44,7 +44,7 @@ class Sketch {
   virtual void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const = 0;
   virtual void replay(const Advance& advance, std::span<const CodedBatch> batches) const = 0;
 
-  // Fills one reading for each probe. `runs` is at least 1.
+  // Fills one reading for each plan. `runs` is at least 1.
   virtual void read(const std::byte* tile, uint32_t runs,
                     std::span<const StatisticPlan<Real>> plans,
                     TileReading<Real>* readings) const = 0;

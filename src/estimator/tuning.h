@@ -4,9 +4,9 @@
 
 namespace quorra::estimator::tuning {
 
-// Demand: about each percentile, a core and a broader skirt. Widths add up a multiple of the
-// percentile's own standard error, a drift in ranks (long runs finish late) and a share of the
-// runs.
+// Demand says where markers are wanted: about each percentile, in a narrow core and a broader
+// skirt. Widths add up a multiple of the percentile's own standard error, a drift in ranks (long
+// runs finish late) and a share of the runs.
 constexpr double kCoreErrors = 1;
 constexpr double kCoreDrift = 60;
 constexpr double kCoreWeightAtEnds = 0.6;
@@ -31,7 +31,7 @@ constexpr double kLargestDensityRatio = 1e6;
 constexpr double kTailReach = 0.75;
 constexpr double kTailOnset = 0.5;
 
-// When a move waits for an observed value, a witness, instead of stepping. In doublings of density.
+// When a move waits for an observed value instead of stepping. In doublings of density.
 constexpr double kDenseGap = 2.5;
 constexpr double kSparseGap = 6.5;
 constexpr double kSlackDoubt = 0.8;

@@ -1,4 +1,5 @@
-// How the launcher tells `quorra run` what it has to say: two files in the study's directory.
+// The launcher reports to `quorra run` through two files in the study's directory: how the study
+// ended, and why it is waiting.
 #pragma once
 
 #include <filesystem>

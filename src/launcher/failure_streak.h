@@ -17,10 +17,10 @@ class FailureStreak {
   void started(RunId run);
   void update(const RunBook& book);
 
-  // Empty, or a streak of runs that have all been failing. No others should start until one of
-  // them succeeds, or any later run does.
+  // Empty, or a streak of runs that have all been failing. No other run should start until one of
+  // these succeeds, or any later one does.
   const std::vector<RunId>& failing_runs() const { return failing_runs_; }
-  // Whether there are suspects, and all have used up their attempts.
+  // Whether there is such a streak, and all its runs have used up their attempts.
   bool is_exhausted(const RunBook& book) const;
   // The runs that were started after the last one that has succeeded.
   const std::vector<RunId>& since_last_success() const { return since_last_success_; }

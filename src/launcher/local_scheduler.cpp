@@ -176,7 +176,7 @@ std::map<JobId, std::vector<pid_t>> LocalScheduler::find_members() {
       strangers.insert(process);
     } else if (const std::string environment = proc_file(pid, "environ");
                const std::optional<JobId> id = tag_in(environment)) {
-      // Root can read, and signal, the processes of a stranger who has copied the mark.
+      // Root can read, and signal, the processes of a stranger who has copied the tag.
       if (!is_this_users(pid)) continue;
       members[*id].push_back(pid);
     } else if (!environment.empty() || session == 0) {  // it is empty for a moment during exec

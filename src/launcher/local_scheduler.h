@@ -11,9 +11,9 @@ namespace quorra::launcher {
 
 // Runs jobs as processes on this machine.
 //
-// A job is every process in its session or with its mark, QUORRA_JOB, in the environment: MPI
-// launchers put ranks in groups or sessions of their own, but pass the environment on. So /proc
-// is the only record, and a new launcher finds there the jobs of the last.
+// A job is every process in its session or with its tag, QUORRA_JOB, in the environment: MPI
+// launchers put ranks in groups or sessions of their own, but pass the environment on. So /proc is
+// the only record, and a new launcher finds there the jobs of the last.
 class LocalScheduler : public Scheduler {
  public:
   explicit LocalScheduler(const std::string& timeline);
@@ -46,7 +46,7 @@ class LocalScheduler : public Scheduler {
   std::string tag_prefix_;
   std::map<JobId, JobStatus> jobs_;
   std::map<JobId, Tree> trees_;  // of the jobs that have not ended
-  std::set<Process> strangers_;  // known to have no mark
+  std::set<Process> strangers_;  // known to have no tag
   LauncherClock::time_point swept_;
 };
 

@@ -17,7 +17,7 @@ void RunBook::follow(Servers& servers) {
   const AttemptNews news = servers.follow(cursor_);
   check(news);
   apply(news);
-  if (waiting_.size() != news.waiting) reread(servers);  // someone has pardoned failed runs
+  if (waiting_.size() != news.waiting) reread(servers);  // someone has reset failures
 }
 
 void RunBook::reread(Servers& servers) {

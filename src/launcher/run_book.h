@@ -20,7 +20,8 @@ class RunBook {
     std::string last_reason;           // why that one was lost
     uint32_t position = 0;             // in the launch order
   };
-  // Runs that have failed come first, so that a hopeless one is known early. Then the launch order.
+  // A waiting run's place in the queue. Runs that have lost an attempt come first, so that a
+  // hopeless one is known early. The rest follow in launch order.
   struct Turn {
     bool untroubled;
     uint32_t position;
@@ -33,7 +34,8 @@ class RunBook {
   // Brings the book up to date. Throws ApiError, and believes none of the news, if it cannot be
   // true.
   void follow(Servers& servers);
-  // Likewise, after a pardon, which changes attempts that have been read already.
+  // The same, but reads everything again. A reset of failures changes attempts that have been read
+  // already.
   void reread(Servers& servers);
   void claimed(const protocol::Attempt& attempt);
 

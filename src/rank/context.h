@@ -37,8 +37,9 @@ struct RankContext {
   // The leader's order to copy this shard, if any.
   const wire::Copy* copy_order(ShardId shard) const;
 
-  // Runs work(0) to work(parts - 1) on other threads, then `done` and `changed`. `sound` is false
-  // if any threw CorruptData. If any threw DiskError the rank fails, and `done` is never called.
+  // Runs work(0) to work(parts - 1) on other threads, and then `done` and `changed` on the loop.
+  // `sound` is false if any part threw CorruptData. If any threw DiskError the rank fails, and
+  // `done` is never called.
   using Done = std::function<void(bool sound)>;
   void run_parts(Lane lane, size_t parts, std::function<void(size_t)> work, Done done);
   void run(Lane lane, Task work, Done done);

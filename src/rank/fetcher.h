@@ -17,7 +17,7 @@ class Fetcher {
   void reconcile();
   // The ranks that this one has been unable to fetch from for some seconds.
   std::vector<RankName> unreachable() const;
-  // How much has come of a checkpoint without which the shard cannot catch up.
+  // The bytes that have arrived of a checkpoint that the shard needs in order to catch up; or 0.
   uint64_t downloaded(const Shard& shard) const;
 
  private:

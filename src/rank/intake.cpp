@@ -14,7 +14,7 @@ void Intake::receive(protocol::ChannelId channel_id, const wire::OpenStream& ope
 void Intake::receive(protocol::ChannelId channel_id, const wire::Values& values,
                      const Buffer& payload) {
   const auto sender = senders_.find(channel_id);
-  if (sender == senders_.end()) throw CorruptData("values without an offer");
+  if (sender == senders_.end()) throw CorruptData("values before the stream was opened");
   context_.stats.bytes_received += payload.size();
   if (staging_.receive(sender->second.opening.token, values, payload)) context_.changed();
 }

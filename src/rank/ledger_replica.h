@@ -5,7 +5,8 @@
 
 namespace quorra::rank {
 
-// The rank as a voter: it keeps its promise and its ledger, in memory at once and on disk soon.
+// The rank's part as a voter. It keeps a copy of the ledger, and its promise to follow no term
+// below a given one. Both change in memory at once, and are synced to the LedgerFile soon after.
 class LedgerReplica {
  public:
   // Recovers the context's ledger from the disk.
@@ -15,7 +16,7 @@ class LedgerReplica {
   bool follows(Term term) const { return term == promised_; }
   void promise(Term term);
   void receive(const protocol::Excerpt& excerpt);
-  // Makes sure, in the background, that the marks are still as a restart should find them.
+  // Checks, in the background, that the ledger file is still there and undamaged.
   void check_disk();
 
   Term synced_promise() const { return synced_promise_; }

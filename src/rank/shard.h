@@ -21,13 +21,16 @@ class Shard {
   Shard(RankContext& context, ShardId id, std::shared_ptr<ShardStore> store)
       : context_(context), id_(id), store_(std::move(store)) {}
 
-  // Follows the ledger: takes up a prepared state once it is appended, and loads or unloads.
+  // Follows the ledger. A prepared state becomes the current one once its epoch is appended. The
+  // state is loaded into memory if this rank is, or is about to be, the primary, and is freed
+  // otherwise.
   void reconcile();
   // Whether prepare() may be called for this proposal, and has not been yet. A shard whose log is
   // overgrown waits for its checkpoint.
   bool can_prepare(const protocol::Commit& proposal) const;
-  // Builds the proposal's state beside the present one, and logs its record. If there are several
-  // runs and the record would be too large, it keeps neither, and has overflowed().
+  // Folds the proposal's runs into a new state beside the present one, and logs the record. If
+  // there are several runs and the record would be too large, it keeps neither, and overflowed() is
+  // true.
   void prepare(const protocol::Commit& proposal, std::vector<RunValues> runs,
                uint64_t most_record_bytes);
   bool overflowed(const protocol::Commit& proposal) const {
@@ -39,7 +42,8 @@ class Shard {
   void append(Buffer records, RankContext::Done done);
 
   bool checkpoint_due() const;
-  // By how many times the state's size the log is longer than when a checkpoint falls due.
+  // How far the log has grown beyond the size at which a checkpoint falls due, in multiples of the
+  // state's size. Negative before then.
   double log_excess() const;
   // Whether the log should take no more records while a checkpoint that shortens it is on its way.
   bool log_overgrown() const;
@@ -49,7 +53,7 @@ class Shard {
 
   ShardId id() const { return id_; }
   const std::shared_ptr<ShardStore>& store() const { return store_; }
-  // As of the last reconcile().
+  // The last appended epoch that the files can rebuild, as of the last reconcile().
   Epoch stored() const { return stored_; }
   wire::Holding holding() const;
   Epoch checkpoint_epoch() const;
@@ -76,7 +80,8 @@ class Shard {
   const ShardId id_;
   std::shared_ptr<ShardStore> store_;
   Epoch stored_ = 0;
-  // At most two of these are set at once.
+  // The states of the last epoch but one, of the last, and of the proposal. At most two are set at
+  // once.
   StatePtr previous_;
   StatePtr current_;
   StatePtr prepared_;

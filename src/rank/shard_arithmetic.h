@@ -52,7 +52,7 @@ class ShardArithmetic {
 };
 
 // Rebuilds single slabs from the disk, or from a state in memory and the records after it.
-// Blocking. Throws CorruptData, having condemned the segment at fault.
+// Blocking. Throws CorruptData, having set the segment at fault as damaged.
 class SlabRebuilder {
  public:
   // Starts from `base` if there is one, and otherwise from the recipe's checkpoint.

@@ -9,26 +9,29 @@
 
 namespace quorra::rank {
 
-// The values of unacknowledged attempts, for one rank's primary shards. It is a bounded cache:
-// solvers keep their own copy. Room is given out in slots, each for one whole attempt, so that
-// half-staged attempts can never fill it and wait on each other.
+// Holds the values of unacknowledged attempts, for one rank's primary shards. It is a bounded
+// cache: solvers keep their own copy, and send it again after an eviction. Room is given out in
+// slots, each big enough for one whole attempt, so that half-staged attempts can never fill it and
+// wait on each other.
 class Staging {
  public:
-  // Who would like a slot. Every rank sees the first three lists in the same order, so the attempt
-  // at their head gets a slot everywhere.
+  // The attempts that want a slot, by priority. Every rank sees the first three lists in the same
+  // order, so the attempt at their head gets a slot everywhere.
   struct Demand {
     std::vector<Token> proposed;
     std::vector<Token> unbuffered;
     std::vector<Token> sealed;
     std::vector<Token> streaming;  // oldest first
-    // The proposal's, in place of `proposed`, once they have been folded. They are needed again
-    // only if it fails, so they make way for sealed attempts. They are not in the two lists above.
+    // The proposal's attempts move from `proposed` to here once they have been folded. They are
+    // needed again only if it fails, so they make way for sealed attempts. They are in neither
+    // `sealed` nor `streaming`.
     std::vector<Token> folded;
   };
 
   Staging(const study::Layout& layout, uint64_t budget) : layout_(layout), budget_(budget) {}
 
-  // Drops what belongs to other shards, and evicts attempts that are in no list or have lost out.
+  // Gives out the slots afresh. It drops the values of shards that are not in `primaries`, and
+  // evicts attempts that are in no list or whose slots are needed for others.
   void allot(std::vector<ShardId> primaries, const Demand& demand);
   // Throws CorruptData if the values do not fit their description. Ignores what was not granted.
   // Returns whether the attempt has just become whole.
@@ -52,7 +55,7 @@ class Staging {
     bool chosen = false;             // only during allot()
   };
 
-  // Marks the slots that stay, and makes the new ones.
+  // Sets `chosen` on the slots that stay, and makes the new ones.
   void choose(const Demand& demand, size_t capacity);
   void change_primaries(std::vector<ShardId> primaries);
 

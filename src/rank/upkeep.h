@@ -11,7 +11,8 @@ class Upkeep {
 
   // Starts whatever is due. Call it a few times a second.
   void start_due_work();
-  // Tends as soon as an epoch is published, since that is when checkpoints fall due.
+  // Calls start_due_work() as soon as an epoch is published, since that is when checkpoints fall
+  // due.
   void reconcile();
   // Does the work of a wire::SpeedTest, unless it is still at the last one.
   void speed_test(Bytes test_payload, Task done);

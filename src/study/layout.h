@@ -47,9 +47,11 @@ struct Layout {
   }
   ShardId shard_of(uint64_t cell) const { return static_cast<ShardId>(cell / shard_cells); }
 
-  // The index-th of `parts` nearly equal runs of shards. Part r of home_ranks starts on rank r.
+  // The shards, cut into `parts` nearly equal ranges: this is the index-th. With home_ranks parts,
+  // part r starts on server rank r.
   ShardRange block(uint32_t index, uint32_t parts) const;
-  // How many of a run's ranks should each send one block, so that blocks straddle no server ranks.
+  // How many of a run's MPI ranks should each send one block. If there are enough, it is a multiple
+  // of the number of server ranks, so that no block straddles two of those.
   uint32_t senders(uint32_t solver_ranks) const;
 
   uint32_t slabs() const { return static_cast<uint32_t>(fields.size()) * steps; }

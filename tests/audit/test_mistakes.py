@@ -560,12 +560,12 @@ def test_a_renamed_host_keeps_its_runs(
 def test_an_invitation_to_a_study_that_is_gone_does_not_join_its_successor(
     make_cluster: MakeCluster,
 ) -> None:
-    site = ("--host", "127.0.0.2", "--base-port", free_ports(1)[0])
-    old, late = make_cluster().up(*site), make_cluster()
+    host_options = ("--host", "127.0.0.2", "--base-port", free_ports(1)[0])
+    old, late = make_cluster().up(*host_options), make_cluster()
     invitation = old.home / "invitation"
     old.quorra("invite", invitation)
     old.down()
-    new = make_cluster().up(*site)
+    new = make_cluster().up(*host_options)
     assert not accepts(late, "server", "--invitation", invitation, "--host", "127.0.0.3")
     assert len(new.nodes("rank")) == 2
 

@@ -340,8 +340,8 @@ def test_a_process_that_imitates_a_job_is_neither_adopted_nor_killed(
     wait_until_holding(study, 1)
     (job,) = job_processes(study)
     words = Path(f"/proc/{job}/environ").read_text().split("\0")
-    mark = dict(word.split("=", 1) for word in words if word.startswith("QUORRA"))
-    with subprocess.Popen([*AS_STRANGER, "sleep", "600"], env=mark, process_group=0) as imitation:
+    tag = dict(word.split("=", 1) for word in words if word.startswith("QUORRA"))
+    with subprocess.Popen([*AS_STRANGER, "sleep", "600"], env=tag, process_group=0) as imitation:
         try:
             study.kill("launcher")
             os.kill(job, 9)

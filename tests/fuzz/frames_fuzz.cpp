@@ -41,7 +41,7 @@ void fuzz(ByteView input) {
 std::vector<Bytes> fuzz_seeds() {
   FrameQueue queue;
   queue.push({}, {});
-  queue.push(encode(1.5), {Buffer::copy_of(bytes_of("some bulk"))});
+  queue.push(encode(1.5), {Buffer::copy_of(bytes_of("a payload"))});
   queue.push({}, {Buffer::copy_of(bytes_of("more"))});
   return {joined({encode(uint8_t{2}), drain(queue, 99)})};
 }

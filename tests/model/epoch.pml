@@ -1,11 +1,11 @@
-/* One shard's epochs, as in docs/internals/protocol.md: proposing, preparing, deciding and publishing, with
- * checkpoints, truncation, moves, and old or empty disks.
+/* One shard's epochs, as in docs/internals/protocol.md: proposing, preparing, appending and
+ * publishing, with checkpoints, truncation, moves, and old or empty disks.
  *
  * The promises: an epoch is acknowledged only while all its holders can rebuild it from synced
  * files; an acknowledged epoch is never lost; and an answer is the state that the ledger names.
  *
- * ledger.pml shows that a takeover can replace decided entries but never published ones. This model
- * takes that as given. Defining WITHOUT_X drops rule X. */
+ * ledger.pml shows that a takeover can replace appended entries but never published ones. This
+ * model takes that as given. Defining WITHOUT_X drops rule X. */
 
 #define RANKS 3
 #ifndef EPOCHS
@@ -25,7 +25,7 @@
 byte epoch_of[PROPOSALS + 1], proposals, proposal;
 
 /* The leader's ledger. */
-byte named[EPOCHS + 1], decided, published;
+byte named[EPOCHS + 1], appended, published;
 byte primary = 0, backup = 1, published_primary = 0, published_backup = 1;
 byte prepared; /* the ranks that have reported the present proposal */
 
@@ -69,8 +69,8 @@ active proctype leader() {
 end:
   do
   :: d_step {
-       proposals < PROPOSALS && decided == published && decided < EPOCHS ->
-       proposals++; proposal = proposals; epoch_of[proposal] = decided + 1; prepared = 0
+       proposals < PROPOSALS && appended == published && appended < EPOCHS ->
+       proposals++; proposal = proposals; epoch_of[proposal] = appended + 1; prepared = 0
      }
   :: d_step {
 #ifdef WITHOUT_WAITING_FOR_BACKUPS
@@ -78,21 +78,21 @@ end:
 #else
        HAS(prepared, primary) && HAS(prepared, backup) ->
 #endif
-       decided++; named[decided] = proposal; forget_proposal()
+       appended++; named[appended] = proposal; forget_proposal()
      }
   :: d_step { /* publishes */
-       decided > published || primary != published_primary || backup != published_backup ->
+       appended > published || primary != published_primary || backup != published_backup ->
        if
-       :: decided > published ->
-          rebuild(primary, decided); assert(sound || lost == primary);
-          rebuild(backup, decided); assert(sound || lost == backup)
+       :: appended > published ->
+          rebuild(primary, appended); assert(sound || lost == primary);
+          rebuild(backup, appended); assert(sound || lost == backup)
        :: else
        fi;
-       published = decided; published_primary = primary; published_backup = backup
+       published = appended; published_primary = primary; published_backup = backup
      }
   :: d_step { /* a takeover loses what was not published */
-       named[decided] = (decided > published -> 0 : named[decided]);
-       decided = published;
+       named[appended] = (appended > published -> 0 : named[appended]);
+       appended = published;
        primary = published_primary; backup = published_backup;
        forget_proposal()
      }
@@ -101,7 +101,7 @@ end:
 
 /* A rank takes a holder's place, once it has synced the last epoch. */
 inline replace(place) {
-  rebuild(r, decided);
+  rebuild(r, appended);
 #ifdef WITHOUT_CATCHING_UP
   believed = true;
 #endif
@@ -120,12 +120,12 @@ end:
 #ifndef WITHOUT_SYNCING
        synced[r] = synced[r] | ONLY(proposal);
 #endif
-       rebuild(r, decided);
+       rebuild(r, appended);
        prepared = prepared | (believed << r)
      }
   :: d_step { /* checkpoints, and truncates the log behind the checkpoint */
 #ifdef WITHOUT_CHECKPOINTING_ONLY_THE_PUBLISHED
-#define BEHIND decided
+#define BEHIND appended
 #else
 #define BEHIND published
 #endif

@@ -1,5 +1,5 @@
-/* The ledger of docs/internals/protocol.md: deciding, marking, publishing, reading and takeover, while the
- * voters change, etcd forgets and ranks come back on old or empty disks.
+/* The ledger of docs/internals/protocol.md: appending, persisting, publishing, reading and
+ * takeover, while the voters change, etcd forgets and ranks come back on old or empty disks.
  *
  * The promise: whatever has been published is part of everything published or shown later.
  *
@@ -36,7 +36,7 @@
 #define DISK_LOSSES 0
 #endif
 #ifndef LOST_AT_ONCE
-#define LOST_AT_ONCE (REPLICAS - 1) /* a disk is lost until its rank is vouched again */
+#define LOST_AT_ONCE (REPLICAS - 1) /* a disk is lost until its rank has caught up */
 #endif
 
 /* Sets of ranks are bit masks. */
@@ -62,8 +62,8 @@ byte parent[APPENDS + 1], term_of[APPENDS + 1], voters[APPENDS + 1];
 byte last_entry;
 #define NEWER(a, b) (term_of[a] > term_of[b] || (term_of[a] == term_of[b] && (a) > (b)))
 
-byte promised[RANKS], mark[RANKS]; /* on each rank's disk */
-byte unvouched;                    /* the ranks that really have lost something */
+byte promised[RANKS], persisted[RANKS]; /* on each rank's disk */
+byte not_caught_up;                    /* the ranks that really have lost something */
 
 #define NOBODY 2
 byte etcd_leader, etcd_head;
@@ -74,9 +74,9 @@ typedef Coordinator {
   mtype role = standby;
   byte term, head;
   byte known;    /* the last entry that it knows to be published */
-  byte answered; /* the ranks that have promised; once it leads, those that have marked `head` */
-  byte doubted;  /* those that were unvouched when they answered */
-  byte enlisted; /* those whose present process began before its last append */
+  byte answered; /* the ranks that have promised; once it leads, those that persisted `head` */
+  byte doubted;  /* those that were not caught up when they answered */
+  byte registered; /* those whose present process began before its last append */
 };
 Coordinator co[2];
 
@@ -98,7 +98,7 @@ inline choose_up_to(most) {
 
 inline resign(who) {
   co[who].role = standby; co[who].term = 0; co[who].head = 0; co[who].known = 0;
-  co[who].answered = 0; co[who].doubted = 0; co[who].enlisted = 0
+  co[who].answered = 0; co[who].doubted = 0; co[who].registered = 0
 }
 
 inline maybe_forget() {
@@ -127,8 +127,8 @@ inline collect_promise(c, r) {
   promised[r] = co[c].term;
 #endif
   co[c].answered = co[c].answered | ONLY(r);
-  co[c].doubted = co[c].doubted | (unvouched & ONLY(r));
-  if :: NEWER(mark[r], co[c].head) -> co[c].head = mark[r] :: else fi
+  co[c].doubted = co[c].doubted | (not_caught_up & ONLY(r));
+  if :: NEWER(persisted[r], co[c].head) -> co[c].head = persisted[r] :: else fi
 }
 
 /* Step 4. It is given the most knowledge that it could have, and so makes the fewest checks. */
@@ -170,26 +170,26 @@ inline append(c) {
      fi
   fi;
   etcd_head = last_entry;
-  co[c].head = last_entry; co[c].answered = 0; co[c].doubted = 0; co[c].enlisted = EVERYONE
+  co[c].head = last_entry; co[c].answered = 0; co[c].doubted = 0; co[c].registered = EVERYONE
 }
 
-#ifdef WITHOUT_DOUBTING_MARKS
-#define DECISIVE(set, c) QUORUM_OF(set, co[c].answered)
+#ifdef WITHOUT_DOUBTING_VOTES
+#define SAFE_QUORUM(set, c) QUORUM_OF(set, co[c].answered)
 #else
-#define DECISIVE(set, c) \
+#define SAFE_QUORUM(set, c) \
   (QUORUM_OF(set, co[c].answered) && HIDING(set, co[c].answered, co[c].doubted) < QUORUM(set))
 #endif
 
-/* That every holder has marked the entry too is left out, so any voter may be an arbiter. */
-inline publish_if_marked(c) {
+/* That every holder has persisted the entry too is left out, so any voter may be an arbiter. */
+inline publish_if_persisted(c) {
   at = co[c].head;
-#ifdef WITHOUT_MARKS
-  found = true; /* one mark is enough */
+#ifdef WITHOUT_QUORUM_OF_VOTES
+  found = true; /* one rank is enough */
 #else
-  found = DECISIVE(voters[at], c);
-#ifndef WITHOUT_MARKS_OF_EARLIER_VOTERS
+  found = SAFE_QUORUM(voters[at], c);
+#ifndef WITHOUT_VOTES_OF_EARLIER_VOTERS
   do
-  :: at != co[c].known -> at = parent[at]; found = found && DECISIVE(voters[at], c)
+  :: at != co[c].known -> at = parent[at]; found = found && SAFE_QUORUM(voters[at], c)
   :: else -> break
   od;
 #endif
@@ -198,7 +198,7 @@ inline publish_if_marked(c) {
   :: found ->
      co[c].known = co[c].head;
      ever_published = ever_published | ONLY(co[c].head);
-     unvouched = unvouched & ~(co[c].answered & co[c].enlisted);
+     not_caught_up = not_caught_up & ~(co[c].answered & co[c].registered);
      find_in(published, co[c].head);
      if
      :: found -> published = co[c].head
@@ -213,8 +213,8 @@ inline read(c) {
   for (each : 0 .. RANKS - 1) {
     if :: promised[each] <= co[c].term -> echoes = echoes | ONLY(each) :: else fi
   }
-#ifndef WITHOUT_VOUCHED_ECHOES
-  echoes = echoes & ~unvouched;
+#ifndef WITHOUT_CAUGHT_UP_ECHOES
+  echoes = echoes & ~not_caught_up;
 #endif
 #ifdef WITHOUT_ECHOES
   echoes = EVERYONE;
@@ -255,10 +255,10 @@ end:
   od
 }
 
-#ifdef WITHOUT_ENLISTING
-#define ENLISTED(c, r) true
+#ifdef WITHOUT_REGISTERING
+#define REGISTERED(c, r) true
 #else
-#define ENLISTED(c, r) HAS(co[c].enlisted, r)
+#define REGISTERED(c, r) HAS(co[c].registered, r)
 #endif
 #define LISTENS(r, c) (promised[r] <= co[c].term && !HAS(co[c].answered, r))
 
@@ -267,18 +267,18 @@ end:
   do
   :: d_step { co[c].role == taking_over && LISTENS(r, c) -> collect_promise(c, r) }
   :: d_step {
-       co[c].role == leading && LISTENS(r, c) && ENLISTED(c, r) ->
-       promised[r] = co[c].term; mark[r] = co[c].head;
+       co[c].role == leading && LISTENS(r, c) && REGISTERED(c, r) ->
+       promised[r] = co[c].term; persisted[r] = co[c].head;
        co[c].answered = co[c].answered | ONLY(r);
-       co[c].doubted = co[c].doubted | (unvouched & ONLY(r));
-       publish_if_marked(c);
+       co[c].doubted = co[c].doubted | (not_caught_up & ONLY(r));
+       publish_if_persisted(c);
        skip
      }
   od
 }
 
-/* The roll call shows that every promise held at the moment when step 4 is checked here. */
-inline strike_off(c, r) {
+/* The confirmation round shows that every promise held at the moment when step 4 is checked. */
+inline drop_promise(c, r) {
   if
   :: co[c].role == taking_over ->
      co[c].answered = co[c].answered & ~ONLY(r); co[c].doubted = co[c].doubted & ~ONLY(r)
@@ -291,17 +291,17 @@ proctype disk(byte r) {
 end:
   do
   :: atomic {
-       disk_losses < DISK_LOSSES && SIZE(unvouched | ONLY(r)) <= LOST_AT_ONCE &&
+       disk_losses < DISK_LOSSES && SIZE(not_caught_up | ONLY(r)) <= LOST_AT_ONCE &&
        (r <= disk_losses || r >= FOUNDERS) /* the founders are all alike */ ->
        disk_losses++;
-       unvouched = unvouched | ONLY(r);
-       co[0].enlisted = co[0].enlisted & ~ONLY(r);
-       co[1].enlisted = co[1].enlisted & ~ONLY(r);
-#ifndef WITHOUT_ROLL_CALL
-       strike_off(0, r); strike_off(1, r);
+       not_caught_up = not_caught_up | ONLY(r);
+       co[0].registered = co[0].registered & ~ONLY(r);
+       co[1].registered = co[1].registered & ~ONLY(r);
+#ifndef WITHOUT_CONFIRMATION_ROUND
+       drop_promise(0, r); drop_promise(1, r);
 #endif
-       do :: mark[r] > 0 -> mark[r]-- :: break od;
-       promised[r] = term_of[mark[r]]
+       do :: persisted[r] > 0 -> persisted[r]-- :: break od;
+       promised[r] = term_of[persisted[r]]
      }
   od
 }

@@ -227,7 +227,7 @@ void Checker::note_repaired_disks() {
     if (process == node.process() && cluster_.world.now() < time + 1s) continue;
     const bool caught_up =
         caught_up_[node.address()] == node.process() && disks.ledger_file_sound(rank.name());
-    // One that returns could still vouch for an old ledger, in which it is a voter.
+    // One that returns could still vote for an old ledger, in which it is a voter.
     const bool gone = rank.gone() && !disks.votes(rank.name());
     if (caught_up || gone) harmed_.erase(rank.name());
   }

@@ -67,7 +67,7 @@ void Node::after(Duration delay, Task task) {
 
 void Node::offload(Lane lane, Task work, Task done) {
   const Duration typical = work_time * (lane == Lane::kBackground ? background_slowdown : 1);
-  // Bounded, so that a slow spell's last job does not outlast the spell by minutes.
+  // Bounded, so that the last job of a slow period does not outlast it by minutes.
   const auto wait = [this, typical] { return std::min<Duration>(world().around(typical), 50s); };
   const Duration delay = lane == Lane::kBackground ? background_delay : Duration{};
   Task report = [this, entry = work_under_way_.insert(work_time), done = std::move(done)] {

@@ -41,8 +41,8 @@ def _forged(target: str, authority: str) -> bytes:
     answer = {"leading": True, "epoch": 999, "runs": 1, "manifest": [0], "pin_seconds": 600}
     answer |= {"planned_runs": 1, "failed": []}
     attempts = [{"run": 4_000_000_000, "attempt": 1, "state": "fenced"}]
-    offer = {"authority": authority, "signed_by_secret": "0", "signed_by_viewer_token": "0"}
-    return json.dumps(answer | {"ended": attempts, "granted": attempts} | offer).encode()
+    forgery = {"authority": authority, "signed_by_secret": "0", "signed_by_viewer_token": "0"}
+    return json.dumps(answer | {"ended": attempts, "granted": attempts} | forgery).encode()
 
 
 def forging(folder: Path) -> Trick:

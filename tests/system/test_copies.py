@@ -213,14 +213,16 @@ def three_hosts(make_cluster: MakeCluster) -> list[Cluster]:
     first, *others = hosts = [make_cluster(study) for _ in range(3)]
     net = private_network()
 
-    def site(host: Cluster) -> tuple:
+    def host_options(host: Cluster) -> tuple:
         address = f"{net}{hosts.index(host) + 1}"
         return "--host", address, "--base-port", 10500, "--data-dir", host.home / "data"
 
-    first.up(*site(first), "--ranks", 1, "--no-wait")
+    first.up(*host_options(first), "--ranks", 1, "--no-wait")
     first.quorra("invite", first.home / "invitation")
     for host in others:
-        host.quorra("server", "--invitation", first.home / "invitation", *site(host), "--no-wait")
+        host.quorra(
+            "server", "--invitation", first.home / "invitation", *host_options(host), "--no-wait"
+        )
     first.wait_until_healthy()
     play(first, [0, 1])
     stop(hosts)
@@ -311,8 +313,8 @@ def test_no_viewer_or_standby_follows_a_study_that_has_been_rolled_back(make_clu
     maps = quorra.open(cluster.dir, patience=1)
     standby = next(node for node in cluster.nodes() if node["state"] == "standby")
     shown = int(cluster.status()["bookmark"][:16], 16)
-    witness = cluster.dir / "witness" / standby["name"]
-    wait_until(lambda: int(witness.read_text()) >= shown, "the standby to hear of it")
+    high_water_mark = cluster.dir / "witness" / standby["name"]
+    wait_until(lambda: int(high_water_mark.read_text()) >= shown, "the standby to hear of it")
 
     with Browser(tmp_path) as page:
         page.open(page_link(cluster))

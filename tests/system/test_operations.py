@@ -265,7 +265,7 @@ def test_a_study_that_is_stopped_while_it_starts_leaves_nothing_running(make_clu
 
 def test_etcd_moves_if_its_port_is_taken_while_it_restarts(make_cluster):
     cluster = make_cluster().up("--host", private_network() + "1")
-    (keeper,) = cluster.processes("etcd-0")
+    (manager,) = cluster.processes("etcd-0")
     etcd = cluster.node("etcd-0")["pid"]
     host, port = re.findall(
         r"--listen-client-urls=https://([\d.]+):(\d+)", Path(f"/proc/{etcd}/cmdline").read_text()
@@ -276,11 +276,11 @@ def test_etcd_moves_if_its_port_is_taken_while_it_restarts(make_cluster):
             return socket.create_server((host, int(port)))
         return None
 
-    os.kill(keeper, signal.SIGSTOP)
+    os.kill(manager, signal.SIGSTOP)
     os.kill(etcd, signal.SIGKILL)
     with wait_until(take_port, "etcd's port"):
-        os.kill(keeper, signal.SIGCONT)
-        wait_until(lambda: keeper not in cluster.processes(), "its keeper to make way")
+        os.kill(manager, signal.SIGCONT)
+        wait_until(lambda: manager not in cluster.processes(), "its member manager to make way")
         cluster.wait_until_healthy()
 
 

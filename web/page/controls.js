@@ -45,7 +45,7 @@ function connectPlayer(page) {
   let timer = null;
   let due = 0;
   const tick = () => {
-    if (!page.feed.settled || document.hidden || performance.now() < due) return;
+    if (!page.loader.settled || document.hidden || performance.now() < due) return;
     due = performance.now() + 1000 / STEPS_PER_SECOND;
     advance(1);
   };

@@ -2,7 +2,7 @@
 import { firstChoice, recordInAddress } from "./choice.js";
 import { connectControls, showControls } from "./controls.js";
 import { Api, sleep } from "./data/api.js";
-import { Feed } from "./data/feed.js";
+import { FrameLoader } from "./data/frame_loader.js";
 import { Frames } from "./data/frames.js";
 import { History, isExpiry } from "./data/history.js";
 import { Monitor } from "./data/monitor.js";
@@ -22,7 +22,7 @@ const RESTS_PER_POLL = 10;
 
 class Page {
   monitor = new Monitor();
-  feed = new Feed();
+  loader = new FrameLoader();
   frame = null; // on screen
   notice = "";
   #api = new Api();
@@ -39,7 +39,7 @@ class Page {
     this.choice = firstChoice(this.study, this.surface);
     this.#frames = new Frames(this.#api, this.study, this.surface);
     this.#map = new MapView(this.study, {
-      onMoved: () => this.feed.refresh(),
+      onMoved: () => this.loader.refresh(),
       onPicked: ({ cell, step = this.choice.step }) => this.choose({ cell, step }),
     });
     connectControls(this);
@@ -49,7 +49,7 @@ class Page {
     poll(500, () => this.#convergence.update());
     poll(5000, () => this.#keepEpochs());
     const behind = () => this.choice.held === null && this.frame?.epoch < this.monitor.served.epoch;
-    this.feed.run((signal) => this.#load(signal), behind);
+    this.loader.run((signal) => this.#load(signal), behind);
   }
 
   choose(changes) {
@@ -57,7 +57,7 @@ class Page {
     if ("reference" in changes || "held" in changes) this.notice = "";
     byId("map").ariaBusy = true;
     showControls(this);
-    this.feed.refresh();
+    this.loader.refresh();
     // Browsers limit how often the address may change.
     clearTimeout(this.#addressTimer);
     this.#addressTimer = setTimeout(() => recordInAddress(this.choice), 300);

@@ -14,13 +14,13 @@ from urllib.parse import urlsplit
 
 from quorra._answers import parse
 
-_MOST_OFFER_BYTES = 16 << 10
+_MOST_REPLY_BYTES = 16 << 10
 
 
 def _client_context() -> ssl.SSLContext:
     """Trusts nobody yet."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    # A study's authority vouches only for its coordinators, and a link may use any name for one.
+    # A study's authority certifies only its coordinators, and a link may use any name for one.
     context.check_hostname = False
     return context
 
@@ -36,15 +36,15 @@ def from_file(authority: Path) -> ssl.SSLContext:
 
 
 def from_token(url: str, token: str, timeout: float) -> ssl.SSLContext:
-    """Takes the authority that `url` offers, if that is signed with `token`, which is not sent.
+    """Takes the authority that `url` sends, if that is signed with `token`, which is not sent.
 
     Raises OSError or HTTPException.
     """
-    offer = parse(_ask_as_nobody(url, timeout))
-    authority = str(offer.get("authority"))
+    reply = parse(_ask_as_nobody(url, timeout))
+    authority = str(reply.get("authority"))
     signed = f"quorra authority {authority}".encode(errors="replace")
     wanted = hmac.new(token.encode(), signed, hashlib.sha256).hexdigest()[:32].encode()
-    given = (str(offer.get(key)) for key in ("signed_by_secret", "signed_by_viewer_token"))
+    given = (str(reply.get(key)) for key in ("signed_by_secret", "signed_by_viewer_token"))
     if not any(hmac.compare_digest(one.encode(errors="replace"), wanted) for one in given):
         raise OSError("what listens there does not know this token")
     context = _client_context()
@@ -62,7 +62,7 @@ def _ask_as_nobody(url: str, timeout: float) -> bytes:
         deadline = threading.Timer(timeout, _hang_up, [connection.sock])
         deadline.start()
         try:
-            return connection.getresponse().read(_MOST_OFFER_BYTES)
+            return connection.getresponse().read(_MOST_REPLY_BYTES)
         finally:
             deadline.cancel()
 

@@ -33,8 +33,8 @@ class ApiError : public std::runtime_error {
   int status;
 };
 
-// Finds the leader, and follows it when it changes, but not to one that is behind what it has seen.
-// Calls block. Not thread-safe.
+// Finds the leader, and follows it when it changes. It sends its latest bookmark, so it is never
+// answered by a leader that lacks what it has already seen. Calls block. Not thread-safe.
 //
 // Every connection is TLS, whatever the URL says, and nothing is sent on it until the other end has
 // shown a certificate from the study's authority. JSON answers have passed read_answer().

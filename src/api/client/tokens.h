@@ -7,7 +7,7 @@
 
 namespace quorra::api {
 
-// May only read.
+// The token of a viewer, who may only read.
 std::string viewer_token(std::string_view secret);
 // Shows a client that holds `credential` that `authority`, in PEM, is its study's.
 std::string authority_signature(std::string_view credential, std::string_view authority);

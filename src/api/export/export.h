@@ -35,14 +35,15 @@ inline std::filesystem::path maps_file(const study::StudyDirectory& directory) {
   return directory.path() / "maps.nc";
 }
 
-// Runs can fail, or be added, without a new epoch.
+// What an export says of the runs beyond its manifest. This can change without a new epoch, since
+// runs can fail or be added.
 struct RunSummary {
   uint32_t planned_runs = 0;
   std::vector<RunId> failed;  // ascending
   QUORRA_FIELDS(planned_runs, failed)
 };
-// The point of the ledger at which maps_file() was exported. Empty unless it has every field and
-// percentile, and was made from this very standing, study file, table and mesh.
+// The bookmark at which maps_file() was exported. Empty unless the file has every field and
+// percentile, and was made from this very summary, study file, table and mesh.
 std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
                                   const RunSummary& summary);
 

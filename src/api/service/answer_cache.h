@@ -13,8 +13,8 @@ class AnswerCache {
   // Gets the response, or else an error.
   using Receiver = std::function<void(const http::Response&)>;
 
-  // A rank keeps a state in memory for as long as Reads of it are queued, so this many states is
-  // the most that viewers can add to its memory.
+  // How many recent epochs may be gathered from at once. A rank keeps an epoch's state in memory
+  // for as long as Reads of it are queued, so this bounds what viewers can add to its memory.
   static constexpr size_t kMostRecentEpochs = 2;
 
   // `reclaim` is called while memory is short, to take some back from viewers who are not reading.
@@ -22,8 +22,9 @@ class AnswerCache {
 
   // Queries with the same `question` and epoch must give the same body. Throws http::Error.
   //
-  // If there is no room to begin now, `ask_again` is called in place of `receiver`, once there may
-  // be or within a second. By then the snapshot has aged, and a newer one is cheaper to answer.
+  // If there is no room to begin now, `ask_again` is called in place of `receiver`: when there may
+  // be room, or within a second. The caller should then take a new snapshot, since a recent epoch
+  // is cheaper to answer from.
   void get(const std::string& question, Snapshot snapshot, std::unique_ptr<Query> query,
            Receiver receiver, Task ask_again);
 

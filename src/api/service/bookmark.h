@@ -1,5 +1,5 @@
 // A bookmark names an entry of the published ledger. A client sends back the latest that it has
-// been given, so that no leader answers it who lacks what it has seen.
+// been given, and a leader whose ledger lacks that entry refuses to answer.
 #pragma once
 
 #include <string>
@@ -8,7 +8,8 @@
 
 namespace quorra::api {
 
-// The client's, and that of a standby which passes its request on.
+// The query parameters that carry the client's bookmark, and the published index that a standby
+// knows of when it passes a request on.
 constexpr char kBookmarkParameter[] = "bookmark";
 constexpr char kStandbysParameter[] = "standby_index";
 

@@ -15,9 +15,9 @@ struct Placement {
   std::vector<std::vector<Address>> holders;  // of each shard, the primary first
 };
 
-// Puts many questions to the ranks about one epoch. Each goes to the shard's primary, then to its
-// backups, and round again until a failover has had time to finish. An epoch that they lack
-// may still be with those that held the shard before them.
+// Sends the Reads of a query to the ranks, and collects their answers, all for one epoch. Each Read
+// goes to its shard's primary, then to the backups, and round again until a failover has had time
+// to finish. If they no longer keep the epoch, the shard's former holders are asked too.
 class Gatherer {
  public:
   struct Job {

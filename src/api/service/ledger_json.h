@@ -1,4 +1,4 @@
-// The ledger's facts, as docs/reference/http-api.md spells them.
+// The ledger's facts, in the JSON of docs/reference/http-api.md.
 #pragma once
 
 #include "api/service/call.h"
@@ -12,7 +12,8 @@ Json settings_json(const protocol::Settings& settings);
 Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& health,
                   uint32_t slabs);
 
-// Counts runs by state, in time that does not grow with those that succeed at once.
+// Counts runs by state. It looks only at new attempts and at runs that have lost one, so a count
+// stays cheap in a large study.
 class RunTally {
  public:
   // Each ledger must extend the last.

@@ -9,15 +9,15 @@ namespace quorra::api {
 
 class RouteContext;
 
-// Answers that list many runs or attempts, each of which costs tens of megabytes in a large study.
-// They are written one at a time, once for all who are waiting with the same question, and within
-// a budget of memory. Use it on the coordinator's loop.
+// Rations the answers that list many runs or attempts, each of which costs tens of megabytes in a
+// large study. They are written one at a time, once for all who are waiting with the same question,
+// and within a budget of memory. Use it on the coordinator's loop.
 class LongLists {
  public:
   // Must answer the call, with a `text`. The ledger is read after every such call has arrived.
   using Step = std::function<void(const CallPtr&, const protocol::LedgerState&)>;
 
-  // `reclaim` is as for Answers.
+  // `reclaim` is as for AnswerCache.
   LongLists(RouteContext& context, Loop& loop, Task reclaim);
 
   void await_turn(const CallPtr& call, Step step);

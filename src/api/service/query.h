@@ -23,7 +23,8 @@ struct Snapshot {
   }
 };
 
-// A request that is answered by gathering from the ranks. Used for one snapshot, in this order.
+// A request that is answered by gathering from the ranks. It is used for one snapshot, and its
+// methods are called in the order below.
 class Query {
  public:
   virtual ~Query() = default;
@@ -31,7 +32,7 @@ class Query {
   virtual std::string content_type() const { return "application/json"; }
   // The most memory that it will need. Throws http::Error if that is unreasonable.
   virtual size_t memory(const Snapshot& snapshot) const = 0;
-  // The snapshot outlives the query.
+  // The Reads to send, which are called its parts. The snapshot outlives the query.
   virtual std::vector<wire::Read> plan(const Snapshot& snapshot) = 0;
   // As in Gatherer::Job.
   virtual void take(size_t part, size_t step_index, ByteView answer) = 0;

@@ -13,24 +13,26 @@ namespace quorra::api {
 // Long enough to gather one answer, or to fill a page.
 constexpr Duration kBriefPin = 30s;
 
-// What routes work with. Use it on the coordinator's loop; it has another for the heavy work.
-// Whatever a callback throws becomes the call's answer, and so does a ledger that cannot be had.
+// What the routes work with: the ledger, the ranks and a thread for heavy work. Use it on the
+// coordinator's loop. If a callback throws, or the ledger cannot be had, the call is answered with
+// that error.
 class RouteContext {
  public:
   using LedgerStep = std::function<void(const protocol::LedgerState&)>;
   using MakeQuery = std::unique_ptr<Query> (*)(const StudyInfo&, const Call&);
 
-  // `reclaim` is as for Answers.
+  // `reclaim` is as for AnswerCache.
   RouteContext(const StudyInfo& study_info, const Credentials& credentials, Loop& coordinator_loop,
                coordinator::Coordinator& coordinator, Task reclaim);
   ~RouteContext();
 
-  // `otherwise`, if given, runs in place of the 503.
+  // Runs `step` with the published ledger. If that cannot be had, the answer is 503, unless
+  // `otherwise` is given to run in its place.
   void read(const CallPtr& call, LedgerStep step, Task otherwise = {});
   void submit(const CallPtr& call, std::vector<protocol::Operation> operations, LedgerStep step);
-  // For an answer that is made from this ledger.
+  // The bookmark for an answer that is made from this ledger.
   std::string bookmark(const protocol::LedgerState& ledger) const;
-  // Of the epoch that the call names, or else the newest. Pins it.
+  // A snapshot of the epoch that the call names, or else of the newest. Pins that epoch.
   Snapshot snapshot(const Call& call, const protocol::LedgerState& ledger, Duration pin_lifetime);
   // Answers the call by gathering from the ranks.
   void answer_query(const CallPtr& call, MakeQuery make);

@@ -8,7 +8,7 @@
 
 namespace quorra::api {
 
-// What the study's file says, in the forms that answers need. Thread-safe.
+// What the study file says, in the forms that the routes need. Thread-safe.
 class StudyInfo {
  public:
   StudyInfo(study::Study study, study::Layout layout, std::string study_id = {})

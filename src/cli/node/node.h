@@ -25,8 +25,9 @@ class Node {
   // The address to bind.
   const std::string& listen_host() const;
 
-  // Calls `bind` with the node's index-th fixed port. If it has none, then with the port of `last`,
-  // an address or URL, so that the node is found where it was; and failing that, with 0.
+  // Calls `bind` with the node's index-th fixed port. A node without fixed ports tries the port of
+  // `last`, its last address or URL, so that it is found where it was; and failing that, any free
+  // port.
   template <class Bind>
   auto bind_port(uint16_t index, const std::string& last, Bind bind) const {
     if (spec_.port) return bind(static_cast<uint16_t>(spec_.port + index));

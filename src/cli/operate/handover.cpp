@@ -17,7 +17,7 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPoll = 100ms;
 constexpr Duration kTimeToAnswer = 2s;
 
-// A coordinator answers WhoLeads, and a keeper tells its status to whoever calls.
+// A coordinator answers WhoLeads, and a member manager tells its status to whoever calls.
 std::vector<std::string> answering(const study::StudyDirectory& directory,
                                    const std::map<Address, std::string>& names) {
   std::vector<std::string> alive;

@@ -14,7 +14,8 @@ void write_invitation(const study::StudyDirectory& directory, const std::filesys
 // is refused unless some host of the study answers.
 void accept_invitation(const std::filesystem::path& file, const std::filesystem::path& path);
 
-// The timeline that the file invites to. Refuses unless that is the backup's, or descends from it.
+// The lineage of the study that the invitation is for. Refuses unless its timeline is the backup's,
+// or descends from it.
 study::Lineage lineage_to_join(const std::filesystem::path& file,
                                const study::StudyDirectory& backup);
 

@@ -50,8 +50,8 @@ std::unique_ptr<StartedStudy> start_if_stopped(study::StudyDirectory& directory)
   return started;
 }
 
-// A later epoch would have been marked by a quorum of the newest ledger's voters, which
-// includes a holder.
+// A later epoch would have been persisted by a quorum of the newest ledger's voters, which includes
+// a holder.
 bool maps_file_is_current(const study::StudyDirectory& directory) {
   const std::optional<uint64_t> high_water_mark = study::FileHighWaterMark(directory, "").read();
   if (!high_water_mark) return false;

@@ -6,8 +6,9 @@
 
 namespace quorra::cli {
 
-// Null if the study is running. Otherwise its servers, which are ready, and stop with the object.
-// A copy becomes a study of its own, which `directory` then is.
+// Starts the study's servers, and returns once they are ready. They stop when the result is
+// destroyed. It is null if they were running already. If `directory` is a copy, it becomes a study
+// of its own.
 std::unique_ptr<StartedStudy> start_if_stopped(study::StudyDirectory& directory);
 
 // Whether the ranks' own files prove that a stopped study's maps.nc has its newest epoch, and

@@ -26,7 +26,7 @@ void bring_down(const study::StudyDirectory& directory);
 // Stops the nodes that run on this machine; those of one host, if it is named.
 void stop_here(const study::StudyDirectory& directory, const std::string& host = {});
 
-// A command's hold on the supervisors that it starts. They outlive it.
+// Starts the hosts' supervisors for a command, and restarts them while it waits. They outlive it.
 class Supervisors {
  public:
   // The first host is this machine; `remote_shell` reaches the others.
@@ -52,7 +52,7 @@ class Supervisors {
   cluster::LockKeeper run_lock_;
 };
 
-// What `quorra up` and `quorra run` share: the study, opened, with its servers starting.
+// What `quorra up` and `quorra run` share: it opens or creates the study, and starts its servers.
 class StartedStudy {
  public:
   // With kRun the servers end when this object or its process does, unless they were up already.

@@ -36,7 +36,7 @@ class StatusReader {
   std::set<std::string> answering_;
 };
 
-// Of one of the status's nodes.
+// `node` is one of the status's nodes.
 bool is_working(const nlohmann::json& node);
 
 std::string readable_status(const nlohmann::json& status, const std::string& page);

@@ -6,14 +6,14 @@
 
 namespace quorra::client {
 
-// The conversation about one attempt between a run's first rank and whichever coordinator leads.
-// It survives any number of changes of leader. It may be destroyed from inside its handlers.
+// The conversation about one attempt between a run's first MPI rank and whichever coordinator
+// leads. It survives any number of changes of leader. It may be destroyed from inside its handlers.
 class AttemptLink {
  public:
   struct Handlers {
     // Called at most once.
     std::function<void(const wire::Admitted&)> on_admitted;
-    // The leader's later word on the routes, for this rank's Sender.
+    // Called with any routes that the leader sends later, for this process's Sender.
     std::function<void(const wire::Routes&)> on_routes;
     // The last call, with or without an admission before it.
     std::function<void(const wire::Outcome&)> on_outcome;
@@ -26,7 +26,7 @@ class AttemptLink {
   void advance(uint32_t slabs_sent);
   // Every rank has handed over every slab: the attempt may be committed.
   void seal(std::vector<uint32_t> rounded_fields = {});
-  // Asks for a fence, even before admission. The outcome still decides.
+  // Asks for the attempt to be fenced, even before admission. Only on_outcome tells whether it was.
   void abandon(std::string reason, bool counts = true);
 
   // Why no leader is answering; empty while one is.

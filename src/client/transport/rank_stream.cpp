@@ -61,7 +61,8 @@ void RankStream::receive(wire::Message& message) {
 void RankStream::accept(const wire::Grant& grant) {
   std::vector<Cursor> cursors;
   for (const wire::Wanted& wanted : grant.shards) {
-    if (!retention_.block().contains(wanted.shard)) throw CorruptData("granted, but not offered");
+    if (!retention_.block().contains(wanted.shard))
+      throw CorruptData("a grant for a shard that this sender does not have");
     // What is on its way to a rank that never evicts will arrive, though `held` cannot count it.
     const auto old = std::ranges::lower_bound(cursors_, wanted.shard, {}, &Cursor::shard);
     const bool goes_on = unbuffered_ && old != cursors_.end() && old->shard == wanted.shard;

@@ -7,8 +7,9 @@
 
 namespace quorra::client {
 
-// One sender's flow to one primary: a link that is redialled when it fails, a cursor for each
-// granted shard, and a short queue. A primary that is slow holds up no other stream.
+// One sender's stream of values to one server rank, which is the primary of some of its shards. It
+// has a link that is redialled when it fails, a cursor for each granted shard, and a short queue. A
+// primary that is slow holds up no other stream.
 class RankStream {
  public:
   struct Handlers {

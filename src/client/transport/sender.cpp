@@ -33,7 +33,7 @@ void Sender::add(std::vector<SlabValues> slabs) {
 }
 
 void Sender::follow(const wire::Routes& routes) {
-  if (routes.version < routes_version_) streams_.clear();  // to offer again with the lower version
+  if (routes.version < routes_version_) streams_.clear();  // to reopen them with the lower version
   routes_version_ = routes.version;
   doubt_routes_at_ = loop_.now() + jittered(loop_, kDoubtRoutesAfter);
   routed_shards_ = 0;

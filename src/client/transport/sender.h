@@ -28,7 +28,7 @@ class Sender {
 
   // Every sender of a run is given the slabs in the same order. Those of one call share writes.
   void add(std::vector<SlabValues> slabs);
-  // Takes the leader's word on where the primaries are.
+  // Sends to these primaries from now on.
   void follow(const wire::Routes& routes);
 
  private:

@@ -9,8 +9,8 @@
 
 namespace quorra::cluster {
 
-// Member managers' news of each other. Each dials all the others, and tells its status to all who
-// dial it.
+// Keeps each member manager up to date with the others' statuses. Each dials all the others, and
+// sends its own status to all who dial it.
 class ManagerGossip {
  public:
   ManagerGossip(Loop& loop, Network& network);

@@ -10,8 +10,7 @@
 
 namespace quorra::cluster {
 
-// One member manager's etcd: its directory, certificates, ports and process. Throws UserError or
-// DiskError.
+// One etcd member: its directory, certificates, ports and process. Throws UserError or DiskError.
 class MemberProcess {
  public:
   explicit MemberProcess(const ManagerOptions& options);
@@ -23,10 +22,11 @@ class MemberProcess {
 
   // Starts or restarts it. With data, etcd ignores the ticket. `alone`: it is the only member.
   void start(const JoinTicket& ticket, bool alone);
-  // Whether its data was last used as the only member, so that it can have outvoted nobody.
+  // Whether it last ran on this data as the only member, so that it cannot have outvoted another.
   bool was_alone() const { return was_alone_; }
+  // Records on disk that etcd has served from this data.
   void note_served();
-  // In this process or an earlier one.
+  // Whether note_served() was called for this data, by this process or an earlier one.
   bool data_has_served() const;
   // Stops it, deletes its data, and gives it a new peer URL unless its ports are fixed.
   void wipe();

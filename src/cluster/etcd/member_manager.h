@@ -19,9 +19,9 @@ struct ManagerOptions {
   std::filesystem::path directory;  // this member manager's alone; etcd's log is etcd.log there
   std::string host = "127.0.0.1";   // as others reach it
   Credentials credentials;
-  // Called on the loop a few times a second; it must not throw. Changing it is all that it takes
-  // to add, move, replace or remove a member. While it is empty, the last one stands. A member
-  // manager that is not in it stops its member.
+  // The members that there should be. It is called on the loop a few times a second, and must not
+  // throw. Changing its result is all that it takes to add, move, replace or remove a member. An
+  // empty result is ignored. A manager that is not in the list stops its member.
   std::function<EtcdPeers()> peers;
   std::string program = "etcd";  // looked up in PATH
   std::string listen;            // the address to bind, if that is not `host`

@@ -39,8 +39,8 @@ JoinTicket ManagerView::founding_ticket(uint64_t token) const {
     if (manager != heard.end() && is_wiped(*manager)) {
       ticket.incarnations.push_back(manager->incarnation);
       slots.push_back(name + "=" + manager->peer_url);
-    } else {  // A member slot that no member will ever take, but that counts towards the quorum's
-              // size.
+    } else {
+      // No member will ever take this slot, but it counts towards the size of a quorum.
       slots.push_back(fmt::format("{}=https://127.0.0.1:{}", name, slots.size() + 1));
     }
   }
@@ -58,8 +58,8 @@ bool ManagerView::should_give_up(Duration leaderless) const {
   }
   // One that is cut off keeps its data: wiping would bring it no nearer to a quorum.
   if (!anyone_serves && !is_majority(heard.size(), peers)) return false;
-  // The last member manager of a roster that has shrunk may be outnumbered by member slots that
-  // nobody will fill.
+  // The last manager of a peer list that has shrunk may be outnumbered by member slots that nobody
+  // will fill.
   const bool stranded = peers.size() == 1 && !self.alone;
   const bool may_be_slow = self.alone || (is_majority(in_generation, peers) && !stranded);
   return leaderless >= (may_be_slow ? kLongTimeout : kShortTimeout);

@@ -1,4 +1,9 @@
-// The rules by which member managers decide who may vote in etcd. They do no I/O.
+// The rules by which member managers choose etcd's members. They do no I/O.
+//
+// A generation is one etcd cluster; when it loses its quorum, the managers wipe their members and
+// found the next. Two generations never both have a quorum, because a manager runs one member at a
+// time, and a generation always has a member slot for every manager in the peer list, or for all
+// but one.
 //
 // Two generations never both have a quorum, because a member manager runs one member at a time, and
 // a generation always has a member slot for every member manager in the peer list, or for all but
@@ -28,7 +33,7 @@ struct Generation {
   QUORRA_FIELDS(number, token)
 };
 
-// Leave for some wiped member managers to start their members.
+// Permission for some managers, whose members are wiped, to start them in a generation.
 struct JoinTicket {
   Generation generation;
   bool founding = false;
@@ -44,7 +49,7 @@ struct ManagerStatus {
   // comes back under an identity that has voted.
   uint64_t incarnation = 0;
   std::string peer_url;
-  std::optional<Generation> generation;  // nothing: the member manager is wiped, and runs no member
+  std::optional<Generation> generation;  // nothing: its member is wiped, and not running
   bool serving = false;
   bool alone = false;  // its member is a quorum by itself, and will serve once it has started
   uint64_t newest_generation = 0;  // the highest number that it has heard of
@@ -72,11 +77,10 @@ struct ManagerView {
 
   const EtcdPeers& peers;
   const ManagerStatus& self;
-  std::vector<ManagerStatus>
-      heard;  // of the peer list, this member manager included, in order of name
+  std::vector<ManagerStatus> heard;  // the peers that answer, and this one, by name
 };
 
-// Lets `manager` start, now that it is among `members`.
+// The ticket that lets `manager` start its member, now that etcd lists it among `members`.
 JoinTicket joining_ticket(Generation generation, const ManagerStatus& manager,
                           const std::vector<EtcdMember>& members);
 

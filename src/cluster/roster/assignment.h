@@ -9,10 +9,11 @@
 
 namespace quorra::cluster {
 
-// Those that are neither leaving nor retired, on `host` if it is given.
+// The nodes of this role that are neither leaving nor retired; only those on `host`, if it is
+// given.
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host = {});
 
-// Rather than a copy of it.
+// Whether the host uses this very directory, and not one of its own that `quorra server` made.
 bool uses_this_directory(const Roster& roster, const std::string& host);
 
 // Refuses if this machine goes by the name of a host of the study, but has nothing of what that
@@ -21,7 +22,7 @@ bool uses_this_directory(const Roster& roster, const std::string& host);
 void check_not_another_machine(const Roster& roster, const std::string& host,
                                const std::vector<std::string>& replacing);
 
-// Gives the host a supervisor, if it has none, and its present nodes these settings.
+// Gives the host a supervisor, if it has none, and applies the config to its present nodes.
 void configure_host(Roster& roster, const HostConfig& host_config);
 // Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
 // so a `joining` node's name has its host in it.

@@ -57,7 +57,7 @@ void ReplicatedMap::merge(const std::vector<MapItem>& items) {
   refresh();
   for (const MapItem& item : items) {
     if (item.key.empty() || item.key[0] == '.' || item.key.find('/') != std::string::npos) {
-      throw CorruptData("a notice's key is not a file name");
+      throw CorruptData("an item's key is not a file name");
     }
     if (is_news(item)) store(item);
   }

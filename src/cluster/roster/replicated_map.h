@@ -17,10 +17,10 @@ struct MapItem {
   QUORRA_FIELDS(key, version, text)
 };
 
-// Texts by key, as files in one folder, where the highest version of each wins. So any number of
-// processes may use one folder without a lock, and hosts that do not share it can merge theirs.
-// Keys are never removed. It tells processes where to find each other: no answer's truth rests on
-// it. Not thread-safe.
+// A map from keys to texts, stored as one file for each key, in which the highest version of an
+// item wins. So any number of processes may use one folder without a lock, and hosts that do not
+// share it can merge their maps. Keys are never removed. It only tells processes what to run and
+// where to find each other, so a stale item can never make an answer wrong. Not thread-safe.
 class ReplicatedMap {
  public:
   explicit ReplicatedMap(std::filesystem::path folder);

@@ -48,7 +48,8 @@ std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
-// Appends at least `least` of the role's node specs to `chosen`, taking from each host in turn.
+// Appends `least` of the role's node specs to `chosen`, or more if there are hosts enough for a
+// quorum, taking from each host in turn.
 void choose(Role role, size_t least, const std::vector<NodeSpec>& specs,
             std::vector<NodeSpec>& chosen) {
   std::map<std::string, size_t> nodes_by_host;

@@ -1,4 +1,5 @@
-// Which nodes a study should have, and where they were last seen: the items in D/roster.
+// Which nodes a study should have, and where they were last seen: the items in its directory's
+// roster/.
 #pragma once
 
 #include <map>
@@ -46,11 +47,12 @@ struct NodeStatus {
   bool operator==(const NodeStatus&) const = default;
 };
 
-// For how long the nodes are wanted.
+// Whether the servers should be running: not at all, until `quorra down`, or for as long as one
+// `quorra run` lasts.
 struct ServerMode {
   enum class Kind : uint8_t { kDown, kUp, kRun };
   Kind kind = Kind::kDown;
-  std::string host;  // for kRun: where the `quorra run` is whose end is theirs
+  std::string host;  // for kRun: the host of that `quorra run`
 };
 
 // A study file, and what a host needs of the files that it names.
@@ -90,8 +92,8 @@ class Roster {
   std::optional<protocol::Settings> applied_settings() const;
   void set_applied(const protocol::Settings& settings);
 
-  // The nodes that should be running. Every host offers a coordinator and an etcd member, but only
-  // a few are chosen, on as many hosts as possible; the rest are spares.
+  // The nodes that should be running. Every host has a spec for a coordinator and for an etcd
+  // member, but only a few are chosen, on as many hosts as possible; the rest are spares.
   std::vector<NodeSpec> wanted_nodes(const study::ServerSpec& server) const;
 
   // Whether the host should be running at all. Not for `quorra run` itself to ask.

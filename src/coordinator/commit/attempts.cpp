@@ -45,8 +45,8 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attac
   context_.changed();
 }
 
-// Live attempts have theirs set aside, even if they have yet to find this leader. Solvers that only
-// wait must not crowd them out, nor the ranks.
+// Each live attempt has a descriptor set aside, even if it has yet to find this leader. Solvers
+// that are only waiting must not crowd out those, or the ranks.
 bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) const {
   const protocol::LedgerState& ledger = context_.appended();
   const size_t most = study::most_attempts_of_coordinator(context_.config.descriptor_limit,
@@ -340,7 +340,8 @@ void Attempts::send_step_timers() {
 }
 
 // A silence is recorded when the ledger's figure is off by a quarter of this leader's age, or by a
-// thirtieth of the timeout. So the end of a leader loses little, and one that lasts writes little.
+// thirtieth of the timeout. So little of the count is lost when a leader fails, and a leader that
+// lasts seldom writes.
 void Attempts::record_silences() {
   if (!sequencer_.is_appended(timers_ticket_)) return;
   const Time now = context_.now();

@@ -25,16 +25,18 @@ class Attempts {
   // Only while serving.
   void step();
   void fence_the_dead();
-  // The cluster or this process has been out of order for so long. That time counts against nobody.
+  // The cluster or this process has been out of order for this long. That time does not count
+  // towards any attempt's timeouts.
   void exclude_outage(Duration outage);
   void broadcast(const wire::Message& message);
 
-  // Live, in the order in which ranks should stage them.
+  // The live attempts that have sent everything, in the order in which ranks should stage them.
   const std::vector<Token>& sealed() const { return sealed_; }
-  // The first `count` go to the back, so that attempts which have stalled hold up no others.
+  // Moves the first `count` sealed attempts to the back, so that stalled ones hold up no others.
   void rotate_sealed(size_t count);
-  // Of any of these sealed attempts, ascending.
+  // The fields in which any of these sealed attempts had a value rounded, ascending.
   std::vector<uint32_t> rounded_fields(const std::vector<Token>& tokens) const;
+  // Its solver is connected, and has spoken lately.
   bool in_touch(Token token) const;
   // One of its senders is alive, and has lately been unable to reach a rank.
   bool complaining(Token token) const;
@@ -75,7 +77,7 @@ class Attempts {
   bool serve(protocol::ChannelId channel_id, Caller& caller);
   void consider(protocol::ChannelId channel_id, Caller& caller);
   std::string why_wait(const Caller& caller);
-  // The live ones, in the order in which ranks give them slots.
+  // The live unbuffered attempts, in the order in which ranks give them slots.
   std::vector<Token> unbuffered() const;
   bool may_admit_unbuffered() const;
   void fit_unbuffered_to_staging();

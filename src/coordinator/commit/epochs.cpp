@@ -16,7 +16,7 @@ constexpr uint64_t kQuickSealsPerSecond = 8;
 constexpr uint64_t kMostRecordBytes = 512 << 20;
 // A batch is chosen so that its records still fit if each run adds this much more than lately.
 constexpr double kRecordMargin = 1.15;
-// These two double each time that they strike, until an epoch commits.
+// These two double each time that they expire, until an epoch commits.
 constexpr Duration kStall = 4s;
 constexpr Duration kProposalTimeout = 60s;
 // Fewer late backups than this may have a primary in common by chance.
@@ -217,7 +217,8 @@ std::vector<RankName> Epochs::starved() const {
   for (const auto& [name, shards] : ranks) {
     const std::vector<Token>& held = sessions_.at(name).report.whole;
     const std::set<Token> has(held.begin(), held.end());
-    // One late attempt may be its solver's fault, but not several, nor one that is trying.
+    // One late attempt may be its solver's fault. Several are not, nor is one whose senders say
+    // that they cannot reach a rank.
     size_t late = 0;
     bool complaint = false;
     for (Token token : attempts_.sealed()) {

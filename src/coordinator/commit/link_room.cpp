@@ -7,7 +7,7 @@ namespace quorra::coordinator {
 std::optional<RankName> LinkRoom::full_rank(uint32_t senders) {
   if (taken_.empty()) return std::nullopt;
   for (const auto& [name, links] : links_of(senders)) {
-    // One that has not reported sheds what it cannot hold.
+    // A rank that has not reported its limit closes the links that it cannot hold.
     const std::optional<uint64_t>& most = sessions_.at(name).report.most_senders;
     if (most && taken_[name] + links > *most) return name;
   }

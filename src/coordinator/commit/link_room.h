@@ -7,7 +7,7 @@
 namespace quorra::coordinator {
 
 // How many more links from solvers each rank has descriptors for. An attempt needs links to every
-// primary, so it is given all of them or none. Good for one step of the leader.
+// primary, so it is given all of them or none. Make a new one for each step of the leader.
 class LinkRoom {
  public:
   LinkRoom(const LeaderContext& context, const RankSessions& sessions)

@@ -28,7 +28,7 @@ void Arbiters::find_laggards() {
   index_when_checked_ = context_.ledger.head().index;
 }
 
-// A rank that is shunned for its speed or its links to other ranks can still vote.
+// A rank that is given no shards because of its speed or its links to other ranks can still vote.
 bool Arbiters::may_be_arbiter(const RankName& name) const {
   const RankView& rank = sessions_.at(name);
   const protocol::LedgerState& ledger = context_.appended();
@@ -63,7 +63,8 @@ std::set<RankName> Arbiters::choose_spares(size_t wanted) const {
   return chosen;
 }
 
-// Even a holder that is down leaves no seat for a spare, which would only enlarge the quorum.
+// Spares fill only the places that holders leave. A holder that is down is still a voter, so a
+// spare in its place would only enlarge the quorum.
 std::set<RankName> Arbiters::choose() const {
   const auto& holders = context_.appended().loads();
   const size_t wanted = 2 * context_.config.replicas - 1;

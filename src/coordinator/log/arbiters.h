@@ -4,8 +4,9 @@
 
 namespace quorra::coordinator {
 
-// With fewer than 2 x replicas - 1 voters, the loss of replicas - 1 leaves no quorum. So that many
-// working ranks are kept as arbiters, which vote whether or not they hold shards.
+// An arbiter is a rank that votes on the ledger whether or not it holds shards. To keep a quorum
+// after losing replicas - 1 ranks, a study needs 2 x replicas - 1 voters. This keeps that many
+// working ranks appointed.
 class Arbiters {
  public:
   Arbiters(const LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,
@@ -24,7 +25,7 @@ class Arbiters {
   const RankSessions& sessions_;
   Sequencer& sequencer_;
   VoterCheck& voters_;
-  std::set<RankName> laggards_;  // at the last check, had not marked what the one before it saw
+  std::set<RankName> laggards_;  // have taken a whole check's interval to persist an entry
   Time checked_at_;
   uint64_t index_when_checked_ = 0;
 };

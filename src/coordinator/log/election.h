@@ -16,14 +16,15 @@ inline const std::string kCoordinators = "cluster/coordinators/";
 inline const std::string kPublished = "cluster/published";
 }  // namespace keys
 
-// Picks the leader by an etcd lease, and keeps the list of coordinators. It decides only who may
-// try to lead: no answer's truth rests on it.
+// Picks the leader by an etcd lease, and keeps the list of coordinators. The winner may only try to
+// lead: answers stay correct even if two coordinators believe that they have won.
 class Election {
  public:
   // `changed` is called whenever leadership() may have changed.
   Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task changed);
 
-  // The leader key's value, while it is this coordinator's. Different for each term.
+  // The value of etcd's leader key, while that names this coordinator. It is different for each
+  // term, and every write of the ledger is conditional on it.
   const std::optional<std::string>& leadership() const { return leadership_; }
   // Ends the term. With a pause, the leader key is given up, so that another may lead.
   void resign(Duration pause);
@@ -34,13 +35,14 @@ class Election {
   const std::optional<protocol::NodeCard>& leader() const { return leader_; }
   const std::vector<protocol::NodeCard>& coordinators() const { return coordinators_; }
   bool in_touch() const;
-  // False once the lease may have lapsed. An etcd that forgets could bring the leader key back.
+  // False once the lease may have lapsed, by this process's clock. The leader key is not proof
+  // enough, since an etcd that goes back to older data could bring it back.
   bool lease_is_fresh() const { return lease_ != 0 && loop_.now() < lease_fresh_until_; }
   // The ledger is known to have been published this far.
   uint64_t published() const { return published_; }
 
  private:
-  // An unbroken series of them.
+  // An unbroken series of complaints about one leader.
   struct Complaints {
     Address about;
     Time first;

@@ -8,9 +8,9 @@
 
 namespace quorra::coordinator {
 
-// The ledger's copy in etcd, as one leader sees it. Every request is fenced by that leader's
-// leadership, and repeated until it is answered. If the leadership or the head turns out not to be
-// what it should, `deposed` is called instead of `done`. One write at a time.
+// The ledger's copy in etcd, as one leader sees it. Every request is conditional on the leader key
+// still being this leader's, and is repeated until it is answered. If that key, or the ledger's
+// head, turns out to have changed, `deposed` is called instead of `done`. One write at a time.
 class EtcdLedger {
  public:
   // Leaves room in etcd's requests for the encoding.
@@ -23,7 +23,8 @@ class EtcdLedger {
         leadership_(std::move(leadership)),
         deposed_(std::move(deposed)) {}
 
-  // Makes `ledger` what etcd has. What is in it already saves reading, if etcd's head proves it.
+  // Reads etcd's copy into `ledger`. Entries that are in it already are not read again, provided
+  // that the hash in etcd's head confirms them.
   void load(protocol::Ledger& ledger, Task done);
   // Makes etcd's copy equal to `ledger`, which must not change meanwhile.
   void rewrite(const protocol::Ledger& ledger, Task done);
@@ -50,8 +51,8 @@ class EtcdLedger {
   Lifetime lifetime_;
 };
 
-// A standby's reading of the ledger, so that a takeover reads only the last page or two, however
-// long the study. Nothing vouches for what it has read: that is left to EtcdLedger::load().
+// A standby's advance reading of the ledger, so that a takeover reads only the last page or two,
+// however long the study. What it has read may be out of date: EtcdLedger::load() checks it.
 class LedgerPreview {
  public:
   LedgerPreview(MetaStore& store, uint32_t shards) : store_(store), ledger_(shards) {}

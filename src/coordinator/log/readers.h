@@ -7,8 +7,9 @@
 
 namespace quorra::coordinator {
 
-// Shows readers the published ledger, once the leader has proved that it still led after they
-// asked. Also keeps their pins.
+// Shows readers the published ledger, but only once etcd and enough ranks have confirmed that this
+// leader still led after the reader asked. So a deposed leader cannot give a stale answer. It also
+// keeps the readers' pins.
 class Readers {
  public:
   Readers(LeaderContext& context, const RankSessions& sessions, const Sequencer& sequencer,
@@ -19,7 +20,8 @@ class Readers {
 
   // The reader waits until `ticket` is published.
   void add(Coordinator::Reader reader, Sequencer::Ticket ticket);
-  // Returns true if every rank must now be sent a directive, numbered `sequence`.
+  // Returns true if a round of confirmation has begun. Every rank must then be sent a directive
+  // numbered `sequence`, which its next report echoes.
   bool step(uint64_t sequence);
 
   // Renews any longer pin too, so that a snapshot in use outranks newer ones that are idle.

@@ -66,8 +66,9 @@ uint64_t Sequencer::persisted_by_all(const std::vector<RankName>& ranks) const {
   return least;
 }
 
-// A voter that is not caught up may have forgotten a promise to a later leader. Only processes that
-// began before an entry vote on it, so that the disks which they lost were all lost at one moment.
+// A voter that is not caught up may have forgotten a promise to a later leader. A process votes
+// only on entries from its own Register on. So any disks that an entry's voters have lost were all
+// lost at one moment, when the limit of replicas - 1 applied.
 uint64_t Sequencer::persisted_by_safe_quorum(const protocol::VoterSet& voter_set) const {
   struct Vote {
     uint64_t from, through;
@@ -152,7 +153,7 @@ std::vector<RankName> Sequencer::missing_voters() const {
 std::vector<RankName> Sequencer::unpersisted() const {
   std::vector<RankName> names;
   for (const auto& [name, shards] : context_.appended().loads()) {
-    // One that has no marks yet is waiting for etcd to enlist it.
+    // One that has persisted nothing yet is waiting for its Register to be appended.
     const uint64_t persisted = sessions_.persisted(sessions_.at(name));
     if (0 < persisted && persisted < context_.ledger.head().index) names.push_back(name);
   }

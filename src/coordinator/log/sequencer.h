@@ -8,17 +8,18 @@
 
 namespace quorra::coordinator {
 
-// Takes operations through the ledger's stages: appended in etcd, marked by the ranks, published.
+// Takes operations through the ledger's three stages. They are appended to etcd in entries, then
+// persisted by the ranks, and published once every holder and a safe quorum have done so.
 class Sequencer {
  public:
-  // Counts the operations submitted.
+  // An operation's number, in order of submission.
   using Ticket = uint64_t;
 
   Sequencer(LeaderContext& context, const RankSessions& sessions, EtcdLedger& etcd)
       : context_(context), sessions_(sessions), etcd_(etcd) {}
 
   Ticket submit(protocol::Operation operation);
-  // Both only after the takeover.
+  // Call these two only after the takeover.
   void append_if_due();
   void publish_if_persisted();
 
@@ -26,7 +27,7 @@ class Sequencer {
   bool is_published(Ticket ticket) const { return ticket <= published_; }
   // Whether the epoch, the placement or the set of arbiters is about to change.
   bool reshaping() const { return !is_appended(last_reshaping_); }
-  // The holders that have yet to mark the head.
+  // The holders that have yet to persist the last entry.
   std::vector<RankName> unpersisted() const;
   // Voters that are down, and without which nothing more can be published.
   std::vector<RankName> missing_voters() const;

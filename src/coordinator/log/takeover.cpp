@@ -34,8 +34,9 @@ void Takeover::choose_term_above(Term seen) {
   sessions_.announce_term();
 }
 
-// Promises bar earlier leaders only if they all held at one moment. Otherwise a rank may have lost
-// its disk, and been caught up by an earlier leader, before the next rank promised.
+// Asks the ranks that have promised whether they still do. Promises bar earlier leaders only if
+// they all held at one moment. Otherwise a rank may have lost its disk, and caught up with an
+// earlier leader, before the next rank promised.
 void Takeover::start_confirmation_round() {
   std::set<protocol::ChannelId> promised;
   for (const auto& [name, rank] : sessions_.views()) {

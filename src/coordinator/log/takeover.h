@@ -8,8 +8,10 @@
 
 namespace quorra::coordinator {
 
-// Finds the newest ledger, and proves that nothing later can have been published, although etcd
-// and some ranks may have forgotten things. docs/internals/protocol.md gives the argument.
+// What a new leader does first. It has the ranks promise to follow its term, adopts the newest
+// ledger that etcd or any of them has, and waits until it has heard enough ranks to be sure that
+// nothing later was published, although etcd and some ranks may have lost data.
+// docs/internals/protocol.md gives the argument.
 class Takeover {
  public:
   Takeover(LeaderContext& context, RankSessions& sessions, EtcdLedger& etcd,
@@ -27,7 +29,7 @@ class Takeover {
  private:
   enum class Stage { kLoading, kCollectingPromises, kRewriting, kComplete };
 
-  // Which answers count: all, or only those that the last confirmation round confirmed.
+  // Which promises count: all, or only those that the last confirmation round confirmed.
   enum class Promises { kAll, kConfirmed };
 
   void choose_term_above(Term seen);

@@ -16,7 +16,7 @@ class VoterCheck {
       : context_(context), sessions_(sessions), sequencer_(sequencer) {}
 
   // Whether an operation that leads to these voters may be submitted now. If not, ask again at each
-  // step. No `Place` or `Appoint` may be undecided.
+  // step. Every `Place` and `Appoint` that was submitted must have been appended.
   bool allows(const std::set<RankName>& voters);
   // Whether, since the last call, there is a new reason to have every rank report.
   bool wants_reports() { return std::exchange(wants_reports_, false); }

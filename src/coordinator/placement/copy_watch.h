@@ -7,10 +7,11 @@
 
 namespace quorra::coordinator {
 
-// Gives copying and loading a deadline that depends on progress, not on size. A rank is stuck when
-// it has unfinished work and none of it has come further than ever before, for half a minute. So
-// work that starts over and over, or never catches up with the commits, is stuck too. The
-// time is kept in the ledger, so that a change of leader does not start it again.
+// Gives the copying and loading of shards a deadline that depends on progress, not on size.
+// Progress means that some copy has come further than ever before, so work that keeps starting
+// over, or never catches up with the commits, makes none. A rank with unfinished work and no
+// progress for half a minute is stuck. The timer is kept in the ledger, so a change of leader does
+// not restart it.
 class CopyWatch {
  public:
   using Work = std::map<RankName, std::vector<wire::Copy>>;
@@ -21,7 +22,7 @@ class CopyWatch {
   // `work` is all that ranks should be copying or loading now.
   void step(const Work& work);
 
-  // Halfway to the deadline: the fault may be the source's, so another should be tried.
+  // True from halfway to the deadline: the fault may be the source's, so another should be tried.
   bool doubts_source(const RankName& rank, ShardId shard) const;
   std::vector<RankName> stuck() const;
 
@@ -40,7 +41,7 @@ class CopyWatch {
   };
 
   Furthest measure(const RankView& rank, const wire::Copy& copy) const;
-  // From what the ledger says of it.
+  // Takes up a rank's timer where the ledger left it.
   Worker resume(const RankName& name, const std::vector<wire::Copy>& copies) const;
   Worker follow(Worker before, const RankView& rank, const std::vector<wire::Copy>& copies,
                 Duration elapsed) const;

@@ -10,10 +10,11 @@
 
 namespace quorra::coordinator {
 
-// Keeps every shard on `replicas` healthy ranks. A shard that should move gets a target; the new
-// holders copy it while commits go on; and it is placed on them between two epochs, once they are
-// current. Only a failed primary is replaced at once, by one of its backups. The shards of a rank
-// that has only gone quiet are copied and loaded, but not placed until it is down.
+// Keeps every shard on `replicas` healthy ranks. A shard that should move gets a target, which is
+// its future list of holders; the new holders copy it while commits go on; and it is placed on them
+// between two epochs, once they are current. Only a failed primary is replaced at once, by one of
+// its backups. The shards of a rank that has only gone quiet are copied and loaded, but not placed
+// until it is down.
 class Placement {
  public:
   Placement(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,
@@ -28,7 +29,8 @@ class Placement {
   // The ranks that are taking on shards; and those whose copying or loading has come to a halt.
   std::set<RankName> arriving() const;
   std::vector<RankName> stuck() const { return watch_.stuck(); }
-  // A move is nearly ready, and would be overtaken by another epoch.
+  // Whether commits should pause for a moment: a new copy is nearly current, and another epoch
+  // would put it behind again.
   bool holds_commits() const { return holding_since_ && context_.now() - *holding_since_ < 500ms; }
   bool fully_replicated() const { return short_.empty(); }
   bool settled() const { return settled_ && !sequencer_.reshaping(); }
@@ -38,7 +40,7 @@ class Placement {
 
  private:
   bool slow_or_draining(const RankName& rank) const;
-  // Changes whenever the choice of targets might.
+  // A summary of the ranks' states, which changes whenever the choice of targets might.
   std::string rank_states() const;
   TargetChooser::Candidates candidates() const;
   void choose_targets();

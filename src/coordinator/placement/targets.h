@@ -12,7 +12,8 @@ namespace quorra::coordinator {
 
 using Holders = std::vector<RankName>;
 
-// Decides where shards should be. Pure: it moves nothing, and knows only what it is told.
+// Chooses which ranks should hold each shard. It only computes: it moves nothing, and knows only
+// what it is told.
 class TargetChooser {
  public:
   // A rank that may be given shards, and may keep those that it has.
@@ -24,10 +25,12 @@ class TargetChooser {
 
   TargetChooser(const protocol::LedgerState& ledger, Candidates candidates, uint32_t replicas);
 
-  // Contiguous primaries, with each rank's backups spread over the others.
+  // The first placement: each rank is primary of contiguous shards, whose backups are spread over
+  // the others.
   std::vector<protocol::Place> found();
-  // Moves that keep the holders that are candidates or in `keep`, and replace the rest if they can.
-  // Commits wait until those in `failed` are replaced, so that work is spread as thinly as can be.
+  // New holders for the shards that need them. A holder stays if it is a candidate or in `keep`,
+  // and the rest are replaced if possible. Commits wait until the ranks in `failed` are replaced,
+  // so that copying is spread over as many ranks as possible.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
                                     const std::set<RankName>& failed);
   // A round of moves towards even loads and separate hosts. Every holder must be a candidate.

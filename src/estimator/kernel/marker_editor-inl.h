@@ -1,4 +1,5 @@
-// lineup.h for a vector of series: escapes and moves. The reasons for each rule are given there.
+// marker_editor.h for a vector of series: escapes and moves. The reasons for each rule are given
+// there.
 #if defined(QUORRA_KERNEL_MARKER_EDITOR) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_KERNEL_MARKER_EDITOR
 #undef QUORRA_KERNEL_MARKER_EDITOR

@@ -1,4 +1,5 @@
-// What each gap of a vector costs, and so which to split and which marker to drop (see lineup.h).
+// What each gap of a vector costs, and so which to split and which marker to drop (see
+// marker_editor.h).
 #if defined(QUORRA_KERNEL_PRICES) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_KERNEL_PRICES
 #undef QUORRA_KERNEL_PRICES

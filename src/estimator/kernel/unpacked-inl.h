@@ -41,7 +41,7 @@ struct Unpacked {
             {key[3], low[3], rank[3], high[3]}};
   }
 
-  // Marker editor::learn(). It changes the vector's words too.
+  // MarkerEditor::learn() for a vector. It changes the vector's words too.
   //
   // A newcomer settles its neighbours, so of each pair of markers at most one is young. The sums
   // are a long chain, of which a processor overlaps only a few; in short passes it overlaps all.
@@ -94,7 +94,7 @@ struct Unpacked {
     }
   };
 
-  // Stepped or witnessed: the two bits of the stage differ.
+  // Stepped or observed: the two bits of the stage differ.
   static HWY_INLINE Bools is_young(const Words<Real>& words, Keys word) {
     return (word + words.bits_of(Stage::kStepped)).has(words.bits_of(Stage::kObserved));
   }

@@ -1,4 +1,4 @@
-// series.h for a vector of series: takes a vector through a batch of runs.
+// series.h for a vector of series: takes them through a batch of runs.
 #if defined(QUORRA_KERNEL_UPDATE) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_KERNEL_UPDATE
 #undef QUORRA_KERNEL_UPDATE

@@ -5,8 +5,9 @@
 
 namespace quorra::inline platform {
 
-// A number kept in the study's directory, apart from every rank and from etcd: the ledger has been
-// published at least this far. It exposes a cluster whose every disk has been rolled back.
+// An index up to which the ledger is known to have been published. It is kept in the study's
+// directory, apart from every rank and from etcd, so it shows when all their disks have been rolled
+// back together.
 class HighWaterMark {
  public:
   virtual ~HighWaterMark() = default;

@@ -110,9 +110,10 @@ class Deferred {
   Lifetime lifetime_;
 };
 
-// The rest after a pass that looks at every running attempt. Events and the cost of a pass both
-// grow with their number, so without it the passes would soon fill a core (journal/throughput.md).
-// The few events that an idle cluster waits for, between two folds, skip it (journal/overload.md).
+// How long to pause after a pass that looks at every running attempt. The number of events and the
+// cost of a pass both grow with the attempts, so without a pause the passes would soon fill a core
+// (journal/throughput.md). The few events that an idle cluster waits for, between two folds, skip
+// it (journal/overload.md).
 inline Duration rest_between_passes(size_t running) {
   return std::min<Duration>(running * 100us, 40ms);
 }

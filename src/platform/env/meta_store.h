@@ -13,8 +13,9 @@ namespace quorra::inline platform {
 // The part of etcd that Quorra uses. Keys are private to the study, and values are any bytes.
 //
 // Every callback is called exactly once, within a few seconds. Nothing (nullopt) means that there
-// was no answer: the request may have taken effect, or may yet. The store is linearizable while
-// its members keep their disks; it can also forget, and no answer's truth may rest on it alone.
+// was no answer: the request may have taken effect, or may yet. The store is linearizable while its
+// members keep their disks; but it can also lose data, so no answer's correctness may depend on it
+// alone.
 class MetaStore {
  public:
   using Lease = int64_t;

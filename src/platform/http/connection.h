@@ -23,7 +23,8 @@ class Connection {
     virtual const std::string& common_headers() const = 0;
   };
 
-  // In the order in which they are given up when there are too many.
+  // When there are too many connections, they are closed in this order. A stranger has not yet had
+  // a request admitted.
   enum class Phase { kStranger, kReading, kWriting, kWaiting };
 
   Connection(Owner& owner, uint64_t id, std::unique_ptr<Socket> socket);
@@ -37,7 +38,7 @@ class Connection {
 
   Phase phase() const { return trusted_ ? phase_ : Phase::kStranger; }
   Time since() const { return since_; }
-  // Whether it is taking its response so slowly that the memory is better used by another.
+  // Whether the client reads its response so slowly that the memory is better used for another.
   bool reads_slowly() const;
   bool holds_payload() const { return response_.payload != nullptr; }
   size_t text_bytes() const { return text_ ? text_->size() : 0; }

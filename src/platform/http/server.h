@@ -15,7 +15,7 @@ struct ServerConfig {
   std::string host;                            // for the URL, if not the one that is bound
   Credentials credentials;                     // HTTPS is always served; HTTP too, unless `tls`
   std::map<std::string, std::string> headers;  // for every response
-  // Beyond these, the connection that is least deserving is closed.
+  // Beyond these, a connection is closed: see Connection::Phase.
   size_t most_connections = 512;
   size_t most_text_bytes = 256 << 20;  // of responses that are not yet sent
 };
@@ -39,7 +39,7 @@ class Server {
   void start(Handlers handlers);
   // No handler runs afterwards, and replies are ignored.
   void stop();
-  // Closes one connection that is dawdling over a response's payload, if any is. Thread-safe.
+  // Closes one connection that is slow to read a response's payload, if there is one. Thread-safe.
   void reclaim_payload();
 
  private:

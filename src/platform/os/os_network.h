@@ -32,8 +32,8 @@ class OsNetwork final : public Network {
   std::unique_ptr<Link> connect(const std::string& address) override;
   void listen(Acceptor accept) override;
 
-  // Links that are dialled from now on may send payload without copying it, on LendingStream's
-  // terms.
+  // Links that are dialled from now on may send payload without copying it. LendingStream says what
+  // the caller must then guarantee.
   void lend_payload();
   // Smaller pieces are always copied.
   static constexpr size_t kLentFrom = 64 << 10;

@@ -110,7 +110,8 @@ Socket::Socket(OsLoop& loop, Descriptor socket)
   // double until they outlasted the congestion by a minute. Kernels before 6.15 ignore this.
   set_option(number_, IPPROTO_TCP, kTcpRtoMaxMs, 2000);
   // A run's link is too short-lived for the kernel to tune its window, and a small one makes every
-  // read send an update. A high mark widens it for good; SO_RCVBUF would be capped, and end tuning.
+  // read send an update. A large low-water mark widens it for good; SO_RCVBUF would be capped, and
+  // end tuning.
   set_low_water(kFirstWindowBytes);
   set_low_water(1);
 }

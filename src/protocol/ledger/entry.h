@@ -1,4 +1,8 @@
-// The ledger is the study's whole history of decisions. This is what it can say.
+// The ledger is the study's replicated log: every decision that a leader has made, in order. An
+// entry is a list of the operations below, and LedgerState (state.h) is what they add up to.
+//
+// An operation that is not valid when its turn comes does nothing, so whoever submits one reads the
+// state afterwards to learn what happened.
 //
 // An operation that is not valid when its turn comes does nothing, so whoever submits one reads
 // the state afterwards to learn what happened.
@@ -40,6 +44,7 @@ struct Drain {
   QUORRA_FIELDS(rank, draining)
 };
 
+// Says which ranks hold a shard from now on.
 struct Place {
   ShardId shard = 0;
   std::vector<RankName> holders;  // the primary, then the backups
@@ -63,7 +68,9 @@ struct Claim {
   QUORRA_FIELDS(run, attempt, owner)
 };
 
-// A solver attaches. If it may not, its token is recorded as refused, so that the answer stands.
+// Opens an attempt for a solver that has attached, or joins it to the one that was claimed for it.
+// If the solver is refused, its token is recorded with the reason, so that it always gets the same
+// answer.
 struct Admit {
   RunId run = 0;
   Token token = 0;
@@ -82,17 +89,18 @@ struct Fence {
   QUORRA_FIELDS(run, attempt, reason, counts)
 };
 
-// Decides the next epoch. Valid only if every one of the attempts is live.
+// Adds the runs of these attempts to the manifest, as the next epoch. Valid only if every one of
+// the attempts is live.
 struct Commit {
   Epoch epoch = 0;
   ProposalId proposal = 0;
   std::vector<Token> tokens;
-  // The float32 fields to which one of them sent a value that is not a float.
+  // The float32 fields in which any of these runs had a value rounded.
   std::vector<uint32_t> rounded_fields;
   QUORRA_FIELDS(epoch, proposal, tokens, rounded_fields)
 };
 
-// An attempt that has been fenced no longer counts against max_attempts.
+// Stops a fenced attempt from counting against max_attempts, so that its run can be tried again.
 struct ResetFailures {
   RunId run = 0;
   uint32_t attempt = 0;  // 0 for all that the run has had so far
@@ -114,8 +122,8 @@ struct Appoint {
   QUORRA_FIELDS(arbiters)
 };
 
-// How long a live attempt has been silent while the study was in order. It is there for the next
-// leader, which goes on counting from it. A solver that is heard from never needs one.
+// How long a live attempt has been silent, leaving out the study's own outages. The next leader
+// goes on counting from this figure. A solver that is heard from never needs one.
 struct AttemptTimer {
   Token token = 0;
   uint32_t slabs_sent = 0;
@@ -127,7 +135,7 @@ struct AttemptTimer {
 struct CopyTimer {
   RankName rank;
   uint32_t idle_ms = 0;
-  bool doubts_source = false;  // it has been given another already
+  bool doubts_source = false;  // it has already been told to copy from another rank
   uint64_t downloaded = 0;     // the furthest that any of its downloads had come
   bool operator==(const CopyTimer&) const = default;
   QUORRA_FIELDS(rank, idle_ms, doubts_source, downloaded)

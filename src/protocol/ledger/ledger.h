@@ -8,8 +8,10 @@
 
 namespace quorra::protocol {
 
-// A hash-chained list of entries in memory, with the state at its head and at its published prefix.
-// Entries beyond that prefix are appended, but a leader that never saw them may yet replace them.
+// The ledger in memory: a hash-chained list of entries, and two states. `appended()` includes every
+// entry. `published()` includes only those that enough ranks have persisted to survive any change
+// of leader (Raft would call them committed). Entries beyond that prefix may yet be replaced, by a
+// leader that never saw them.
 class Ledger {
  public:
   explicit Ledger(uint32_t shards) : shards_(shards), appended_(shards), published_(shards) {}

@@ -14,7 +14,7 @@ struct Attempt {
   enum class State : uint8_t { kClaimed, kLive, kCommitted, kFenced };
 
   RunId run = 0;
-  uint32_t number = 0;  // 0 for a token that was refused at the door
+  uint32_t number = 0;  // from 1; 0 for a solver that was never admitted
   Token token = 0;      // 0 until a solver attaches
   std::string owner;    // from the Claim, if there was one
   State state = State::kClaimed;
@@ -28,6 +28,7 @@ struct Attempt {
 
 enum class RunState : uint8_t { kWaiting, kRunning, kCommitted, kFailed };
 
+// A server rank that has registered.
 struct Member {
   NodeCard card;
   uint64_t incarnation = 0;
@@ -61,15 +62,15 @@ class LedgerState {
   }
   std::span<const RunId> manifest(Epoch epoch) const { return {manifest_.data(), at(epoch).runs}; }
 
-  // The fields in which some run of that manifest had a value rounded.
+  // The fields in which some run of that epoch's manifest had a value rounded to float32.
   std::set<uint32_t> rounded_fields(Epoch epoch) const;
 
   RunState state_of(RunId run) const;
-  // In order: the last is number size().
+  // Oldest first. Attempt number n is at index n - 1.
   std::span<const Attempt> attempts_at(RunId run) const;
   // The attempt with this token, or null.
   const Attempt* find(Token token) const;
-  // The last that was recorded for a live attempt; zeros if there is none.
+  // The timer that was last recorded for a live attempt; zeros if there is none.
   AttemptTimer timer_of(Token token) const;
   // The runs whose last attempt is open.
   const std::set<RunId>& running() const { return running_; }
@@ -80,7 +81,8 @@ class LedgerState {
   // The primary, then the backups. Empty only before the study is founded.
   const std::vector<RankName>& holders(ShardId shard) const { return placement_[shard]; }
   bool holds(const RankName& rank, ShardId shard) const;
-  // Its first primary. Shards at home are contiguous, which keeps flows few.
+  // The rank that was the shard's first primary. A rank's home shards are contiguous, so a sender
+  // needs links to few ranks while they stay there.
   const RankName& home(ShardId shard) const { return homes_[shard]; }
   uint32_t shards() const { return static_cast<uint32_t>(placement_.size()); }
   // The ranks that hold any shard, with the number that each holds.
@@ -89,6 +91,7 @@ class LedgerState {
   using Primaries = std::map<RankName, std::vector<ShardId>>;
   Primaries primaries() const;
   const std::set<RankName>& arbiters() const { return arbiters_; }
+  // Whether the rank is draining, and has given up all its shards and its vote.
   bool retired(const RankName& rank) const;
   // The index of the last entry that changed a shard's holders, the arbiters or a rank's address.
   uint64_t placement_version() const { return placement_version_; }

@@ -15,12 +15,13 @@ struct VoterSet {
 
   static VoterSet of(const LedgerState& state);
 
-  // A majority, and more ranks than can lose their disks at once.
+  // The size of a quorum: a majority, and also more ranks than may lose their disks at once.
   size_t quorum(uint32_t replicas) const;
-  // So many voters share at least one with every quorum.
+  // The fewest voters among which there is sure to be a member of every quorum.
   size_t meets_every_quorum(uint32_t replicas) const;
-  // Whether the `heard` voters are a quorum, and include one that remembers what any other quorum
-  // did. Of them, `empty` have lost their disks, and `not_caught_up` others may have.
+  // Whether the `heard` voters are a safe quorum: a quorum that overlaps every other in a voter who
+  // still remembers what it persisted and promised. Of those heard, `empty` have certainly lost
+  // their disks, and `not_caught_up` others may have.
   bool is_safe_quorum(uint32_t replicas, size_t heard, size_t not_caught_up,
                       size_t empty = 0) const;
 };

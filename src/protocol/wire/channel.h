@@ -8,7 +8,7 @@
 
 namespace quorra::protocol {
 
-// Builds a peer for std::visit from lambdas.
+// Joins lambdas into one callable, for std::visit.
 template <class... Cases>
 struct Overloaded : Cases... {
   using Cases::operator()...;

@@ -7,7 +7,7 @@
 
 namespace quorra::protocol {
 
-// Numbers the channels that others have opened to a node. Never reused.
+// Identifies one inbound channel. An id is never reused.
 using ChannelId = uint64_t;
 
 // The channels that others have opened to a node.

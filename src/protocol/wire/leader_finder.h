@@ -7,8 +7,8 @@
 
 namespace quorra::protocol {
 
-// Asks the coordinators who leads, on a link of its own, so that a node which has heard from no
-// leader for a while need not choose between waiting for one and looking for the next.
+// Asks the coordinators who leads, on a link of its own. A node that has not heard from its leader
+// for a while can then keep waiting for it, and look for the next one at the same time.
 class LeaderFinder {
  public:
   // `first_hand`: the leader itself said so. Must not destroy the finder.
@@ -17,8 +17,9 @@ class LeaderFinder {
   LeaderFinder(Network& network, Handler on_named)
       : network_(network), on_named_(std::move(on_named)) {}
 
-  // Call a few times a second. It stays with a coordinator that answers, and otherwise takes the
-  // next of `candidates`. If `complain`, it says when the one that they name stays unheard.
+  // Call it a few times a second. It keeps asking a coordinator that answers, and otherwise tries
+  // the next of `candidates`. With `complain`, it also tells them when they have long named a
+  // leader that this node cannot reach.
   void ask(const std::function<std::vector<Address>()>& candidates, bool complain);
 
  private:

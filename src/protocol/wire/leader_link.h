@@ -18,8 +18,8 @@ class LeaderLink {
     std::function<void(wire::Message& message)> on_message;
   };
 
-  // What to do about a leader that the standbys name, but that stays unheard. A complaint asks them
-  // to take its place.
+  // What to do if the standbys keep naming a leader that cannot be reached from here. To complain
+  // is to ask them to take its place.
   enum class IfUnreachable { kWait, kComplain };
 
   LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
@@ -29,7 +29,7 @@ class LeaderLink {
   void send(const wire::Message& message);
   // Why the last channel ended; empty once a leader has spoken on the present one.
   const std::string& trouble() const { return trouble_; }
-  // The furthest that any leader has said is published.
+  // The latest entry that any leader has said is published.
   const Head& seen() const { return seen_; }
 
  private:

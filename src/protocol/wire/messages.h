@@ -1,6 +1,6 @@
-// Every message between Quorra's processes. Each states a fact or a wish in full, so that any of
-// them may be repeated, and a new link starts afresh. docs/internals/protocol.md tells the whole
-// story.
+// Every message between Quorra's processes. Each carries a whole state or request, never a change
+// since the last. So any message may be repeated, and nothing needs resuming on a new link.
+// docs/internals/protocol.md explains how they fit together.
 #pragma once
 
 #include <optional>
@@ -57,7 +57,8 @@ struct Route {
   QUORRA_FIELDS(shards, primary)
 };
 
-// Where every shard's primary is. From the leader, believe it; from a rank, only if it is newer.
+// Where every shard's primary is. A sender always takes the leader's routes, but takes a rank's
+// only if their version is higher.
 struct Routes {
   uint64_t version = 0;
   std::vector<Route> routes;
@@ -79,11 +80,11 @@ struct RetryLater {
   QUORRA_FIELDS(delay_ms, reason, hang_up)
 };
 
-// Once admitted: after each Attach, once a second, and at once on sealing.
+// Sent by an admitted solver: after each Attach, once a second, and as soon as it seals.
 struct Progress {
   uint32_t slabs_sent = 0;
   bool sealed = false;  // every rank of the run has handed over every step of every field
-  // Once sealed: the float32 fields to which the run sent a value that is not a float.
+  // Once sealed: the float32 fields in which the run had a value rounded.
   std::vector<uint32_t> rounded_fields;
   uint32_t idle_ms = 0;  // from the last StepTimer, if it was for this `slabs_sent`
   QUORRA_FIELDS(slabs_sent, sealed, rounded_fields, idle_ms)
@@ -97,7 +98,8 @@ struct StepTimer {
   QUORRA_FIELDS(slabs_sent, idle_ms)
 };
 
-// Asks for the attempt to be fenced. May follow Attach at once. The Outcome still decides.
+// Asks for the attempt to be fenced. May follow Attach at once. The attempt may have been committed
+// first, which only the Outcome tells.
 struct Abandon {
   Token token = 0;
   std::string reason;
@@ -151,7 +153,8 @@ struct Values {
   QUORRA_FIELDS(shards, sequence, slab)
 };
 
-// From a rank, once a second, to senders and to ranks that fetch from it, which open with one.
+// A heartbeat. A rank sends it once a second to its senders, and to any other peer that has opened
+// its link with one.
 struct Alive {
   QUORRA_FIELDS()
 };
@@ -183,6 +186,7 @@ struct Entries {
   QUORRA_FIELDS(term, excerpt)
 };
 
+// The next epoch, which the leader asks the ranks to fold and sync before it commits it.
 struct Proposal {
   Commit commit;
   uint64_t placement_version = 0;
@@ -191,7 +195,8 @@ struct Proposal {
   QUORRA_FIELDS(commit, placement_version, most_record_bytes)
 };
 
-// Bring a shard up to date from `source`, and keep it even if the placement does not say so yet.
+// An order to bring a shard up to date from `source`, and to keep it even though the placement may
+// not name this rank yet.
 struct Copy {
   ShardId shard = 0;
   RankName source;
@@ -201,7 +206,7 @@ struct Copy {
   QUORRA_FIELDS(shard, source, load, urgent)
 };
 
-// All that the leader wants of one rank.
+// All that the leader wants of one rank. Each replaces the last.
 struct Directive {
   Term term = 0;
   uint64_t sequence = 0;
@@ -214,6 +219,7 @@ struct Directive {
   QUORRA_FIELDS(term, sequence, published, proposal, sealed, copies, pins, settled)
 };
 
+// How up to date one rank's copy of one shard is.
 struct Holding {
   ShardId shard = 0;
   Epoch stored = 0;             // synced files rebuild the shard up to this appended epoch
@@ -251,7 +257,7 @@ struct Report {
   uint64_t sequence = 0;            // of the last Directive in that term
   Head head;                        // its ledger in memory, to which the rest refers
   Head persisted;                   // its ledger on disk
-  bool caught_up = false;  // this process has caught up with a published ledger, and forgot nothing
+  bool caught_up = false;  // this process has persisted a published ledger that registers it
   std::vector<Holding> holdings;
   std::vector<Token> whole;  // sealed attempts that are fully staged for all its primary shards
   ProposalId folded = 0;     // its primary shards have this proposal's record, synced
@@ -285,8 +291,9 @@ struct Record {
   QUORRA_FIELDS(shard, checkpoint)
 };
 
-// Answered by Record, as soon as a proposal's has been made; or by NotHeld if a appended one is not
-// in the log. A later request for the same shard replaces one that is still waiting.
+// Asks for one epoch's log record of a shard. Answered by Record, as soon as that exists; or by
+// NotHeld, if the epoch has been appended and its record is not in the log. A later request for the
+// same shard replaces one that is still waiting.
 struct GetRecord {
   ShardId shard = 0;
   Epoch epoch = 0;

@@ -15,7 +15,7 @@ struct Owner {
   QUORRA_FIELDS(study_id, rank)
 };
 
-// The file is a series of these: an Owner, then LedgerReplica.
+// The file is a series of these. The first holds an Owner, and each later one an Update.
 struct Frame {
   uint64_t checksum = 0;
   Bytes contents;
@@ -33,7 +33,8 @@ void append_frame(File& file, const T& value) {
 
 Bytes next_frame(Decoder& decoder) {
   auto frame = decoder.next<Frame>();
-  if (checksum(frame.contents) != frame.checksum) throw CorruptData("a mark fails its checksum");
+  if (checksum(frame.contents) != frame.checksum)
+    throw CorruptData("a frame of the ledger file fails its checksum");
   return std::move(frame.contents);
 }
 
@@ -81,7 +82,7 @@ Term LedgerFile::read(ByteView contents, uint64_t study_id, const RankName& rank
       if (!ledger.merge(update.excerpt)) break;
     }
   } catch (const CorruptData&) {
-    // Missing, torn or damaged. The rank is unvouched until it has caught up, in any case.
+    // Missing, torn or damaged. No new process is trusted to remember until it has caught up.
   }
   return promised;
 }

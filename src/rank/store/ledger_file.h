@@ -19,7 +19,7 @@ class LedgerFile {
   };
 
   // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
-  // or damaged mark is lost, as on an old disk. Throws UserError if the disk is someone else's.
+  // or damaged frame is lost, as on an old disk. Throws UserError if the disk is someone else's.
   LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
 
   // Merges a file's contents into `ledger` in the same way, and returns the promise in them.

@@ -6,8 +6,9 @@
 
 namespace quorra::rank {
 
-// Turns consecutive sections of a segment into pieces. It checks and copies each while it is in the
-// processor's cache. Long pieces are whole disk blocks, which are written without another copy.
+// Collects consecutive sections of a segment into buffers ("pieces") that are ready to write. It
+// checksums and copies each section while that is still in the processor's cache. Long pieces are
+// whole disk blocks, which are written without another copy.
 class SectionWriter {
  public:
   // It fills `rows` of the segment's table. `scratch` is its own until finish().

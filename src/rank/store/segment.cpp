@@ -73,7 +73,7 @@ std::vector<Section> parse_table(const SegmentHeader& header, ByteView bytes) {
 
 SegmentHeader verify_segment(uint64_t study_id, ByteView bytes) {
   const SegmentHeader header = parse_header(study_id, bytes);
-  if (header.total_bytes() > bytes.size()) throw CorruptData("a bundle is cut short");
+  if (header.total_bytes() > bytes.size()) throw CorruptData("a segment is cut short");
   uint64_t offset = header.payload_offset();
   for (const Section& section :
        parse_table(header, bytes.subspan(SegmentHeader::kBytes, header.table_bytes))) {

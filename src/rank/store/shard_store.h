@@ -30,9 +30,9 @@ struct Recipe {
   std::vector<SegmentPtr> records;
 };
 
-// One shard's checkpoints and log. It keeps whatever it is given; only the ledger says which
-// segments count. Thread-safe. The methods that take a ledger never block, and the rest do, and may
-// throw DiskError.
+// One shard's checkpoints and log. It stores every record that it is given, even of a proposal that
+// later fails; the ledger says which of them count. Thread-safe. The methods that take a ledger
+// never block, and the rest do, and may throw DiskError.
 class ShardStore {
  public:
   // A checkpoint file on its way to the disk. It counts for nothing until it is adopted.
@@ -53,12 +53,12 @@ class ShardStore {
   std::vector<SegmentPtr> records(const protocol::LedgerState& ledger, Epoch after,
                                   Epoch through) const;
   std::optional<Recipe> recipe(const protocol::LedgerState& ledger, Epoch epoch) const;
-  // Forgets the files that neither the newest checkpoint's future nor the pins need, and returns
-  // their names for removal. Pins are honoured in order, up to a bound.
+  // Forgets the files that are needed neither from the newest checkpoint on nor for a pinned epoch,
+  // and returns their names for removal. Pins are honoured in order, up to a bound.
   std::vector<std::string> truncate(const protocol::LedgerState& ledger,
                                     std::span<const Epoch> pins);
 
-  // These three never block either.
+  // These four never block either.
   SegmentPtr record(Epoch epoch, ProposalId proposal) const;
   uint64_t log_bytes_after(Epoch epoch) const;
   uint64_t total_bytes() const;
@@ -70,7 +70,8 @@ class ShardStore {
               uint64_t file_limit);
   Draft begin_checkpoint();
   void extend(const Draft& draft, std::span<const Buffer> pieces);
-  // Syncs the draft and reads it back. If it is not a sound checkpoint, removes it.
+  // Syncs the draft, reads it back, and makes it one of the shard's checkpoints. If it is not a
+  // sound one, removes it and returns false.
   bool adopt(const Draft& draft);
   // Rereads everything from the medium, so that damage is found before the copy is needed.
   void scrub();

@@ -40,7 +40,7 @@ class StoredSegment {
   Buffer read_part(uint64_t offset, size_t bytes) const;
   // Reads all of it, a part at a time, and returns whether it is sound.
   bool verify() const;
-  // For when a reader finds that sound-looking contents cannot be right.
+  // Also for a reader that finds impossible contents behind a good checksum.
   void set_damaged() const { damaged_ = true; }
 
  private:

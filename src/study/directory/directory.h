@@ -10,12 +10,12 @@
 //   fingerprint      of the study's [mesh], if it has one: a MeshFingerprint, encoded
 //   meshes/          a copy of the file that [mesh] names, called after that fingerprint
 //   coordinators/    a file for each: its address, then its HTTP URL, on one line (see contacts.h)
-//   witness/         see witness.h
+//   witness/         the high-water mark: see high_water_mark.h
 //   launcher/        see launcher/ending.h
 //   runs/RUN/N/      the work directory and log of a run's N-th attempt
-//   roster/, locks/  which nodes there should be, and which are running: see
-//   cluster/roster/roster.h logs/NAME.log    each node's log nodes/NAME/      each node's own data,
-//   unless it was put on another disk. Only these may be
+//   roster/, locks/  which nodes there should be, and which are running (cluster/roster/roster.h)
+//   logs/NAME.log    each node's log
+//   nodes/NAME/      each node's own data, unless it was put on another disk. Only these may be
 //                    lost or rolled back.
 //
 // Hosts may share one directory, or each have their own, which `quorra server` makes.

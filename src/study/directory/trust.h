@@ -14,8 +14,8 @@ namespace quorra::study {
 // Names a group whose members the user trusts.
 constexpr char kGroupVariable[] = "QUORRA_GROUP";
 
-// Who may have a hand in one study's files: this user, root, the group that kGroupVariable names,
-// and the group to which this user has opened the study.
+// Who may change one study's files: this user, root, the group that kGroupVariable names, and the
+// group to which this user has opened the study.
 class Trust {
  public:
   // The study need not exist yet.

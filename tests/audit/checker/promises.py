@@ -56,8 +56,8 @@ def launchers_are_told(history: History) -> Iterator[str]:
     def brief(attempts: list[Event]) -> list[tuple[int, int, str]]:
         return [(attempt["run"], attempt["attempt"], attempt["state"]) for attempt in attempts]
 
-    feed = brief(history.final["ended"])
-    announced = Counter((run, attempt) for run, attempt, _ in feed)
+    listed = brief(history.final["ended"])
+    announced = Counter((run, attempt) for run, attempt, _ in listed)
     begun = {(e["run"], e["attempt"]) for e in history["claimed"] + history["attached"]}
     for run, attempt in sorted(begun | set(announced)):
         if (times := announced[run, attempt]) != 1:
@@ -66,7 +66,7 @@ def launchers_are_told(history: History) -> Iterator[str]:
     for event in history["notices"]:
         heard[event["follower"]] += brief(event["attempts"])
     for follower, notices in heard.items():
-        if notices != feed[: len(notices)]:
+        if notices != listed[: len(notices)]:
             yield f"launcher {follower} heard notices that are not the start of the last list"
 
 

@@ -34,7 +34,7 @@ class Host(Cluster):
         self.prefix = namespace.prefix if namespace else []
         self.data = home / "data"
         self._disk = Disk(self.data) if namespace else None
-        self.site: tuple[Argument, ...] = ("--host", self.address, "--data-dir", self.data)
+        self.host_options: tuple[Argument, ...] = ("--host", self.address, "--data-dir", self.data)
 
     @property
     def namespace(self) -> Namespace:
@@ -70,7 +70,7 @@ class Host(Cluster):
         self.crash()
 
     def boot(self) -> None:
-        self.quorra("server", *self.site, "--no-wait")
+        self.quorra("server", *self.host_options, "--no-wait")
 
     def close(self) -> None:
         self.kill_everything()

@@ -145,7 +145,7 @@ def every_host_cut_off(rig: Rig) -> Iterator[None]:
 def rank_joins_and_one_is_drained(rig: Rig) -> Iterator[None]:
     host = rig.random.choice(rig.hosts)
     old = rig.any("rank", host)
-    host.quorra("server", *host.site, "--ranks", 1)
+    host.quorra("server", *host.host_options, "--ranks", 1)
     yield
     before = rig.ranks_per_host
     rig.await_status(lambda status: shares(status, host) > before, "a share for a new rank")
@@ -172,7 +172,7 @@ def shards_move_under_a_pin(rig: Rig) -> Iterator[None]:
         rig.await_acknowledgment()
         await_checkpoints(rig, old)  # new holders start from these, and so lack the pinned epoch
         for host in rig.hosts:
-            host.quorra("server", *host.site, "--ranks", more)
+            host.quorra("server", *host.host_options, "--ranks", more)
         yield
         rig.clients.wait_for(a_shard_has_left, "a shard to leave all its holders")
         rig.await_health()
@@ -247,7 +247,7 @@ def storm_while_shards_move(rig: Rig) -> Iterator[None]:
     old = rig.any("rank", host)
     strikes = harmless_strikes(rig)
     none_to_spare = len(rig.nodes("rank")) == rig.clients.study["server"]["replicas"]
-    host.quorra("server", *host.site, "--ranks", 1, "--no-wait")
+    host.quorra("server", *host.host_options, "--ranks", 1, "--no-wait")
     if none_to_spare:  # the drain is rightly refused until the new rank is up
         wait_until(lambda: len(rig.nodes("rank", host, "up")) > rig.ranks_per_host, "the new rank")
     with ThreadPoolExecutor(1) as pool:

@@ -36,7 +36,7 @@ def host_boots_before_its_disk_is_mounted(rig: Rig) -> Iterator[None]:
     subprocess.run(["cp", "-a", host.data, unmounted], check=True)
     for folder in host.data.iterdir():
         shutil.rmtree(folder)
-    host.quorra("server", *host.site, "--no-wait", check=False)
+    host.quorra("server", *host.host_options, "--no-wait", check=False)
     yield
     for _ in range(10):
         rig.await_acknowledgment()
@@ -80,7 +80,7 @@ def host_cloned(rig: Rig) -> Iterator[None]:
     """A new machine is given a copy of a running host's directory, in place of an invitation."""
     original, clone = rig.random.choice(rig.hosts), rig.new_host()
     subprocess.run(["cp", "-a", original.dir, clone.dir], check=True)
-    clone.quorra("server", *clone.site, "--no-wait", check=False)
+    clone.quorra("server", *clone.host_options, "--no-wait", check=False)
     yield
     for _ in range(10):
         rig.await_acknowledgment()

@@ -21,13 +21,13 @@ class Namespace:
 
     def __init__(self, address: str) -> None:
         self.address = address
-        self._keeper = subprocess.Popen(
+        self._holder = subprocess.Popen(
             ["unshare", "--net", "sh", "-c", "ip link set lo up && echo && exec cat"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )
-        assert self._keeper.stdout and self._keeper.stdout.readline()
-        self.pid = self._keeper.pid
+        assert self._holder.stdout and self._holder.stdout.readline()
+        self.pid = self._holder.pid
         self.prefix = ["nsenter", f"--net=/proc/{self.pid}/ns/net"]
 
     def shell(self, script: str) -> None:
@@ -46,7 +46,7 @@ class Namespace:
             self.shell(f"nft delete table {table}")
 
     def close(self) -> None:
-        self._keeper.communicate()
+        self._holder.communicate()
 
 
 class Network:

@@ -87,7 +87,7 @@ def new_rank_cannot_stand_in(rig: Rig) -> Iterator[None]:
     home = others(rig, rank.host)[0]
     survivor = rig.any("rank", home)
     with rank.down(), stalled(rig, rank.name, "--replace"):
-        home.quorra("server", *home.site, "--ranks", 1, "--no-wait")
+        home.quorra("server", *home.host_options, "--ranks", 1, "--no-wait")
         time.sleep(VIEWER_TIMEOUT_S)
     yield
     rig.await_health()
@@ -127,8 +127,8 @@ def cut_off(rig: Rig, hosts: Sequence[Host]) -> ContextManager[None]:
 def majority_goes_back_in_time(rig: Rig) -> Iterator[None]:
     """A minority is left behind. As many again are rolled back to that moment, and etcd forgets.
 
-    They agree on a whole past, and have no witness against it. Only the last host, which is now cut
-    off, knows what has been acknowledged since. If there is a spare, it is that one.
+    They agree on a whole past, and no high-water mark contradicts it. Only the last host, which is
+    now cut off, knows what has been acknowledged since. If there is a spare, it is that one.
     """
     ranks, members, spares = rig.nodes("rank"), rig.nodes("etcd"), rig.spares()
     rig.random.shuffle(ranks)

@@ -188,14 +188,14 @@ class Rig:
     def _join(self, host: Host, *counts: Argument) -> None:
         invitation = host.home / "invitation"
         self.hosts[-1].quorra("invite", invitation)
-        host.quorra("server", "--invitation", invitation, *host.site, "--no-wait", *counts)
+        host.quorra("server", "--invitation", invitation, *host.host_options, "--no-wait", *counts)
 
     def _start(self) -> None:
         if self._network:
             self._cleanup.callback(self._network.close)
         self.clients = self.new_host()
         self.hosts.append(self.new_host())
-        self.hosts[0].up(*self.hosts[0].site, "--ranks", self.ranks_per_host, "--no-wait")
+        self.hosts[0].up(*self.hosts[0].host_options, "--ranks", self.ranks_per_host, "--no-wait")
         while len(self.hosts) * self.ranks_per_host < self._study["server"]["ranks"]:
             self.add_host()
         self._join(self.clients, "--ranks", 0, "--coordinators", 0, "--etcd", 0)

@@ -81,7 +81,7 @@ TEST(Arbiters, SmallMeshSurvivesAnyOneHostOfThree) {
   }
 }
 
-TEST(Arbiters, ShunnedRankKeepsItsVoteIfNobodyElseCanHaveIt) {
+TEST(Arbiters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
   SimulatedStudy study({.ranks = 3});
   study.complete_runs(0, 2);
   study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());

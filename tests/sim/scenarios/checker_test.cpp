@@ -36,7 +36,7 @@ TEST(Checker, StopIsExcusedOnlyOnceNoDiskHasAShard) {
   EXPECT_TRUE(stop_is_excused(study));
 }
 
-TEST(Checker, StopIsExcusedOnlyOnceReplicasVotersAreBlank) {
+TEST(Checker, StopIsExcusedOnlyOnceReplicasVotersAreEmpty) {
   SimulatedStudy study({.ranks = 3, .shards = 1});
   study.complete_runs(0, 1);
   RankName primary;
@@ -57,8 +57,8 @@ TEST(Checker, StopIsExcusedOnlyOnceReplicasVotersAreBlank) {
   EXPECT_TRUE(stop_is_excused(study));
 }
 
-// Two of five cannot have been all who marked an entry, so the other three are enough.
-TEST(Checker, BlankVotersExcuseNoStopUnlessTheyAreAQuorum) {
+// Two of five cannot have been all who persisted an entry, so the other three are enough.
+TEST(Checker, EmptyVotersExcuseNoStopUnlessTheyAreAQuorum) {
   SimulatedStudy study({.ranks = 5, .shards = 5});
   study.complete_runs(0, 1);
   std::set<RankName> sharing;  // a shard with rank 0

@@ -287,7 +287,7 @@ TEST(Amnesia, TakeoverDoesNotCountAPromiseThatWasSinceForgotten) {
 }
 
 // Only one disk is ever lost at a time, but a deposed leader wakes twice, and each time it gets a
-// mark from the rank that has just forgotten its successor.
+// vote from the rank that has just forgotten its successor.
 TEST(Amnesia, DeposedLeaderCannotAddUpTheVotesOfDisksLostInTurn) {
   SimulatedStudy study({.ranks = 2, .high_water_mark_rises = false});
   study.complete_runs(0, 2);

@@ -162,7 +162,7 @@ TEST(Accuracy, SmoothBimodalAndAtomicDataMeetTheStatedErrors) {
   check("an atom inside", [](float z) { return std::abs(z) < 0.3f ? 0.37f : z + 0.37f; });
 }
 
-// Fencing off an atom takes two markers, so some estimates fall between the values that occur.
+// Isolating an atom takes two markers, so some estimates fall between the values that occur.
 TEST(Accuracy, WholeNumbersAreOnlyALittleWorse) {
   const auto all = drawn_runs(4000, 512, [](size_t, float z) { return std::round(2 * z); });
   expect_errors_within(accuracy_on(all), 0.003, 0.03, 0.10);

@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr JobId kJob = {7, 2};
-// Leaves three processes that ignore SIGTERM: in its session without the mark, in another session,
+// Leaves three processes that ignore SIGTERM: in its session without the tag, in another session,
 // and an orphan there.
 constexpr char kUnrulyTree[] = R"(trap '' TERM
   env -i sleep 100 & echo $! >> ids

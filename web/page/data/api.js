@@ -1,6 +1,6 @@
 // The HTTP API (docs/reference/http-api.md), asked of whichever coordinator answers.
 
-const PATIENCE_MS = 120_000;
+const TIMEOUT_MS = 120_000;
 const ARRAY_TYPES = {
   uint8: Uint8Array,
   uint32: Uint32Array,
@@ -48,7 +48,7 @@ export class Api {
     this.#inUse = new AbortController();
   }
 
-  async bytes(route, parameters = {}, signal = AbortSignal.timeout(PATIENCE_MS)) {
+  async bytes(route, parameters = {}, signal = AbortSignal.timeout(TIMEOUT_MS)) {
     const query = new URLSearchParams(parameters);
     if (this.#bookmark) query.set("bookmark", this.#bookmark);
     const url = `${this.linkAt(this.#origins[0])}v1/${route}?${query}`;

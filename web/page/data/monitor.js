@@ -3,7 +3,7 @@ import { Refusal, sleep } from "./api.js";
 
 const PERIOD_MS = 1000;
 const RETRY_MS = 400;
-const PATIENCE_MS = 7000; // a standby waits 5 s for a silent leader before it answers for itself
+const TIMEOUT_MS = 7000; // a standby waits 5 s for a silent leader before it answers for itself
 
 export class Monitor {
   status = null; // the last answer
@@ -33,7 +33,7 @@ export class Monitor {
   async #ask(api) {
     this.#askedAt ||= performance.now();
     try {
-      this.status = await api.json("status", {}, AbortSignal.timeout(PATIENCE_MS));
+      this.status = await api.json("status", {}, AbortSignal.timeout(TIMEOUT_MS));
     } catch (error) {
       this.refusal = error instanceof Refusal ? error.message : "";
       ++this.#failures;

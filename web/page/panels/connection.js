@@ -9,7 +9,7 @@ const STUCK_LOAD_MS = 6000;
 const finished = ({ runs }) => runs.waiting + runs.running === 0;
 
 // [label, tone, warning]
-function judge({ monitor, feed, frame, notice }) {
+function judge({ monitor, loader, frame, notice }) {
   const { status, served, servedAt } = monitor;
   const shown = frame ? ` This is epoch ${frame.epoch}, with ${counted(frame.runs, "run")}.` : "";
   const heard = servedAt
@@ -31,12 +31,12 @@ function judge({ monitor, feed, frame, notice }) {
   if (!status) return ["Connecting", "", ""];
   const waiting = `The study is waiting for ${status.waiting_for}.`;
   if (!status.serving) return ["Stale", "warn", waiting + heard + shown];
-  if (feed.problem)
-    return ["Stale", "warn", `The map is not up to date.${shown} The reason: ${feed.problem}`];
+  if (loader.problem)
+    return ["Stale", "warn", `The map is not up to date.${shown} The reason: ${loader.problem}`];
   if (status.waiting_for) return ["Waiting", "warn", waiting + shown];
-  if (frame && feed.busyMs > STUCK_LOAD_MS)
+  if (frame && loader.busyMs > STUCK_LOAD_MS)
     return ["Stale", "warn", `The next map is slow to come.${shown}`];
-  if (!frame || feed.busyMs > SLOW_LOAD_MS) return ["Loading", "", notice];
+  if (!frame || loader.busyMs > SLOW_LOAD_MS) return ["Loading", "", notice];
   if (frame.choice.held !== null) return [`Held at epoch ${frame.epoch}`, "warn", notice];
   if (finished(served) && frame.epoch >= served.epoch) return ["Complete", "good", notice];
   return [served.settings.paused ? "Paused" : "Live", "good", notice];

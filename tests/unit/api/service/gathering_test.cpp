@@ -68,7 +68,7 @@ struct Gathering : testing::Test {
     answers.get(
         question, {.epoch = newest, .recent = true}, std::make_unique<DigitQuery>(bytes),
         [this](const http::Response& response) { responses.push_back(response); },
-        [=, this] { context.after(1ms, [=, this] { ask(question, bytes); }); });
+        [=, this] { node.after(1ms, [=, this] { ask(question, bytes); }); });
   }
   // Each one's body, or else its status.
   std::vector<std::string> outcomes_after(Duration time) {
@@ -86,13 +86,13 @@ struct Gathering : testing::Test {
 
   simulated::World world{1};
   simulated::Fabric fabric{world};
-  Node context{fabric, "gateway"};
+  Node node{fabric, "service"};
   FakeRank a{fabric, "a"}, b{fabric, "b"}, c{fabric, "c"};
   std::shared_ptr<Placement> placement{new Placement{1, {{"a", "b"}, {"b", "a"}}}};
-  Gatherer gatherer{context, context, [this] { gatherer.learn(placement); }};
+  Gatherer gatherer{node, node, [this] { gatherer.learn(placement); }};
   Epoch newest = 1;
   Task reclaim = [] {};
-  AnswerCache answers{context, gatherer, kBudget, [this] { reclaim(); }};
+  AnswerCache answers{node, gatherer, kBudget, [this] { reclaim(); }};
   std::vector<http::Response> responses;
 };
 

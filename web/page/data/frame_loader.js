@@ -6,9 +6,9 @@ const LEAST_REST_MS = 500;
 const REST_PER_LOAD = 3; // so following the study keeps a request open a quarter of the time
 const RETRY_MS = 1000;
 const OVERTAKE_AFTER_MS = 2000;
-const PATIENCE_MS = 300_000;
+const TIMEOUT_MS = 300_000;
 
-export class Feed {
+export class FrameLoader {
   problem = ""; // why the last load failed, if it did
   #wanted = true;
   #wake = () => {};
@@ -45,7 +45,7 @@ export class Feed {
     this.#wanted = false;
     this.#loading = { since: performance.now(), control };
     try {
-      await load(AbortSignal.any([control.signal, AbortSignal.timeout(PATIENCE_MS)]));
+      await load(AbortSignal.any([control.signal, AbortSignal.timeout(TIMEOUT_MS)]));
       this.problem = "";
       return Math.max(LEAST_REST_MS, REST_PER_LOAD * this.busyMs);
     } catch (error) {

@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
-from pinned_runs import PinnedRuns, measure
+from pinned_runs import UnbufferedRuns, measure
 
 
-def test_pinned_and_ordinary_runs_all_count_through_scarce_staging_and_a_crash(tmp_path: Path):
-    workload = PinnedRuns(
+def test_unbuffered_and_ordinary_runs_all_count_through_scarce_staging_and_a_crash(tmp_path: Path):
+    workload = UnbufferedRuns(
         runs=100,
         pinned_runs=40,
         concurrency=30,
