@@ -10,6 +10,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The four ideas](01-four-ideas.md) that everything else follows from.
 - [Why not in place](02-why-not-in-place.md): estimators updated at each timestep cannot keep the promises.
 - [The tree and the words](tree-and-words.md): from 28 folders to 11, and from a private language to the usual one.
+- [One of each](one-of-each.md): one way to start a process, one Asio, and one list of timeouts.
 
 ## The estimator
 
