@@ -201,7 +201,7 @@ ChildProcess::ChildProcess(ProcessSpec spec) {
   try {
     pid_ = start_process(spec);
   } catch (const std::system_error& error) {
-    ::dprintf(spec.output, "cannot start %s\n", error.what());
+    if (spec.output >= 0) ::dprintf(spec.output, "cannot start %s\n", error.what());
   }
 }
 
