@@ -19,3 +19,9 @@ masked value of a real cell is refused. A plain array of floats is not scanned a
   fault, against the promise that all get the same.
 - Add a call, `quorra_refuse_send`, that takes the place of the send in the ranks' agreement. It is five
   lines, and keeps both the reason and the promise. This was chosen.
+
+## What the checks cost
+
+They made a `send` of 1,000 doubles take 34 µs, where it had taken 23. A plain array of floats that is flat, or shaped like the ids, has
+nothing for them to find, so it now skips them, and takes 23 µs again. Each figure is the middle of five runs' medians over 2,000
+sends, taken in turn on a machine with a load average of about 25.

@@ -12,6 +12,7 @@ import numpy.typing as npt
 
 # What netCDF returns for a value that was never written. xarray takes it for data.
 _NETCDF_FILL = 9.969209968386869e36
+_FLOATS = np.dtype("f8"), np.dtype("f4")
 
 
 class Cells:
@@ -33,6 +34,10 @@ class Cells:
 
     def values(self, given: Any) -> npt.NDArray[Any]:
         """Contiguous float32 or float64. It leaves a wrong length for libquorra to explain."""
+        # A plain array of floats, shaped like the ids or flat, has nothing for the checks to find.
+        if type(given) is np.ndarray and given.dtype in _FLOATS:
+            if given.shape == self.ids.shape or given.ndim == 1:
+                return np.ascontiguousarray(given)
         array, missing = _unmasked(given)
         if array.dtype.kind not in "biuf":
             raise ValueError(f"holds {array.dtype}. Send real numbers")
