@@ -31,10 +31,12 @@ whole study. Waiting over a second would let nodes start a second supervisor.
 **An invitation is tried from a temporary directory.** Otherwise the refused invitation's secret would stay in
 `--dir`, and the next, good invitation would be refused as another study's.
 
+**A failed start on a new host is undone only if none of its servers has run.** It used to leave the host in the
+roster, and its supervisor running. A rank that has run may hold shards or a vote, so only `quorra drain` can retire it safely.
+
 ## What is left
 
 - `quorra export` of a study whose data has all gone takes its full minute to give up.
-- A start that fails on a new host of a running study leaves that host's supervisor running, and in the roster.
 - An old invitation given for a directory that has already joined is not tried. The host waits for the others, as after a reboot.
 - `examples/own-launcher` reads `origin` itself, so that it needs only the standard library. It compares inodes and the
   path, but not the birth time, so it can miss a backup that was written over the study's own files.

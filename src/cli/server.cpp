@@ -55,10 +55,9 @@ std::map<cluster::Role, uint32_t> additions(const cluster::Roster& roster,
   return to_add;
 }
 
-cluster::HostConfig join(const study::StudyDirectory& directory, cluster::Roster& roster,
-                         const Options& options) {
-  std::set<std::string> answering = cluster::gossip_once(directory, roster);
-  const cluster::HostConfig host_config = cluster::local_host_config(roster, options.host_config);
+void join(const study::StudyDirectory& directory, cluster::Roster& roster,
+          const cluster::HostConfig& host_config, std::set<std::string> answering,
+          const Options& options) {
   check_reachable(roster, host_config);
   cluster::check_not_another_machine(roster, host_config.host, options.to_replace);
   take_charge_of(directory, roster, host_config.host, answering);
@@ -88,7 +87,6 @@ cluster::HostConfig join(const study::StudyDirectory& directory, cluster::Roster
   }
   if (roster.mode().kind == cluster::ServerMode::Kind::kDown)
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
-  return host_config;
 }
 
 void keep_until_stopped(const study::StudyDirectory& directory, cluster::Roster& roster,
@@ -122,15 +120,20 @@ int serve(const Options& options) {
   std::optional<FileLock> setup = lock_for_setup(directory.path());
   cluster::catch_stop_signals();  // a host that is half added, or half started, is of no use
   cluster::Roster roster(directory);
-  const cluster::HostConfig host_config = join(directory, roster, options);
+  const std::set<std::string> answering = cluster::gossip_once(directory, roster);
+  const cluster::HostConfig host_config = cluster::local_host_config(roster, options.host_config);
+  NewHostGuard new_host(directory, roster, host_config.host);
+  join(directory, roster, host_config, answering, options);
   setup.reset();
 
   if (options.foreground) {
     stay(directory, roster, host_config);
+    new_host.dismiss();
     return 0;
   }
   Supervisors supervisors(directory, roster, {host_config}, {});
   supervisors.wait_until_listening();
+  new_host.dismiss();
   if (options.no_wait) return 0;
   if (!supervisors.wait_until_ready(std::nullopt)) return Command::kInterrupted;
   fmt::print("{} is serving {}.\n", host_config.host, directory.identity().name);

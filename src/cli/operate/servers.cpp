@@ -74,6 +74,14 @@ std::vector<std::string> remote_command(const std::string& pattern, const std::s
   return words;
 }
 
+std::vector<cluster::NodeSpec> nodes_of(const cluster::Roster& roster, const std::string& host) {
+  std::vector<cluster::NodeSpec> specs = roster.specs();
+  std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
+    return spec.host_config.host != host || spec.state == cluster::NodeSpec::State::kRetired;
+  });
+  return specs;
+}
+
 void stop_launching(const study::StudyDirectory& directory, const cluster::Roster& roster) {
   cluster::stop_processes(roster, {cluster::kLauncherName});
   try {
@@ -150,6 +158,38 @@ void bring_down(const study::StudyDirectory& directory) {
       std::this_thread::sleep_for(kPoll);
     }
   }
+}
+
+NewHostGuard::NewHostGuard(const study::StudyDirectory& directory, const cluster::Roster& roster,
+                           std::string host)
+    : directory_(directory),
+      host_(std::move(host)),
+      before_(roster.specs()),
+      armed_(nodes_of(roster, host_).empty()) {}
+
+NewHostGuard::~NewHostGuard() {
+  try {
+    if (!armed_ || directory_.is_replaced() || may_be_needed()) return;
+    stop_here(directory_, host_);
+    if (may_be_needed()) return;  // a server began just then
+    cluster::Roster roster(directory_);
+    for (cluster::NodeSpec spec : nodes_of(roster, host_)) {
+      spec.state = cluster::NodeSpec::State::kRetired;
+      roster.set(spec);
+    }
+    cluster::gossip_once(directory_, roster);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: {} is left in the study: {}\n", host_, error.what());
+  }
+}
+
+bool NewHostGuard::may_be_needed() const {
+  const cluster::Roster roster(directory_);
+  return std::ranges::any_of(nodes_of(roster, host_), [&](const cluster::NodeSpec& spec) {
+    return spec.role != cluster::Role::kSupervisor &&
+           (std::ranges::count(before_, spec.name, &cluster::NodeSpec::name) > 0 ||
+            !roster.node_status(spec.name).address.empty());
+  });
 }
 
 Supervisors::Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
@@ -301,6 +341,7 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
     run_lock_ = FileLock::take(roster.lock_file(cluster::Roster::kRunLock));
   }
 
+  if (was_up) new_host_.emplace(*directory_, roster, host_config_.host);
   std::vector<cluster::HostConfig> host_configs =
       assign_nodes(*directory_, roster, study_, host_options, answering);
   if (!was_up) roster.set(cluster::ServerMode{mode, host_config_.host});
@@ -320,8 +361,14 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout))) {
     return false;
   }
+  if (new_host_) new_host_->dismiss();
   apply_changes();
   return true;
+}
+
+void StartedStudy::leave_up() {
+  stop_at_end_ = false;
+  if (new_host_) new_host_->dismiss();
 }
 
 // Only what the file has changed, so that what was set by command stands.

@@ -26,6 +26,28 @@ void bring_down(const study::StudyDirectory& directory);
 // Stops the nodes that run on this machine; those of one host, if it is named.
 void stop_here(const study::StudyDirectory& directory, const std::string& host = {});
 
+// Undoes a start that fails on a host which the study did not have: its processes are stopped, and
+// its nodes retired. The host stays if the study may have come to depend on it, because one of its
+// servers has run, or was moved there. Make this before the host is added, under the setup lock.
+class NewHostGuard {
+ public:
+  NewHostGuard(const study::StudyDirectory& directory, const cluster::Roster& roster,
+               std::string host);
+  NewHostGuard(const NewHostGuard&) = delete;
+  ~NewHostGuard();
+
+  // The start has succeeded.
+  void dismiss() { armed_ = false; }
+
+ private:
+  bool may_be_needed() const;
+
+  const study::StudyDirectory directory_;
+  const std::string host_;
+  const std::vector<cluster::NodeSpec> before_;
+  bool armed_;
+};
+
 // Starts the hosts' supervisors for a command, and restarts them while it waits. They outlive it.
 class Supervisors {
  public:
@@ -65,7 +87,7 @@ class StartedStudy {
 
   // Waits for the servers, and hands them what the study file has changed. False if interrupted.
   bool wait_until_ready(std::chrono::seconds timeout);
-  void leave_up() { stop_at_end_ = false; }
+  void leave_up();
 
   const study::Study& study() const { return study_; }
   const study::StudyDirectory& directory() const { return *directory_; }
@@ -84,6 +106,7 @@ class StartedStudy {
   std::optional<study::StudyDirectory> directory_;
   std::optional<cluster::Roster> roster_;
   cluster::HostConfig host_config_;
+  std::optional<NewHostGuard> new_host_;  // only if the study was up already
   std::optional<Supervisors> supervisors_;
   bool stop_at_end_ = false;
 };
