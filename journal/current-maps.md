@@ -13,8 +13,10 @@ goes back to a backup reaches the same number with other runs, and the geometry 
 - A running digest of the committed attempts' tokens, in the ledger's state and in `/v1/snapshot`, was half written
   when bookmarks arrived. A bookmark already names a point of the hash-chained ledger, so that digest was dropped.
 
-The file now records the bookmark of its snapshot, which must lie in the newest epoch of the ranks' ledger. It need not be
-the ledger's head, which moves at every start. One digest, `made_from`, covers everything else. It takes the study file's
+The file now records a bookmark, which must belong to the newest epoch of the ranks' ledger. It cannot be
+the ledger's head, which moves at every start. At first any bookmark within the epoch would do. But an open Python dataset has no
+ledger to look in, so it compared manifests, and a test then made it read the values of a run that had been done again after a
+restore. Both now compare the bookmark of the entry that began the epoch, for equality. One digest, `made_from`, covers everything else. It takes the study file's
 whole text, and not the keys that matter to an export, so that no new key can be forgotten. The price is a needless export
 after a comment has been edited, and a read of the mesh's file whenever a stopped study is opened.
 
@@ -24,6 +26,10 @@ A moved project read whatever was at its mesh's old path. The study now keeps a 
 parameters. The table travels to other hosts in the roster, but a mesh is too large for that, so one host's copy could
 outlive a correction made on another. The copy is therefore named after the mesh's fingerprint, which does travel. Older copies are
 kept, because a running coordinator reads its mesh only when it is first asked for it.
+
+A host that joined by invitation has no copy, and exported whatever it found at the original path. It now checks that file
+against the fingerprint. Reading the code showed something worse: an export that had to start that host took the file's fingerprint
+afresh, and sent it to every other host as the study's. Only a command that is given the study file now takes the mesh.
 
 ## Strangers
 

@@ -72,6 +72,8 @@ struct MeshSpec {
   std::vector<double> spacing;
   std::filesystem::path file;
   std::string units = "m";
+  // The encoded MeshFingerprint that `file` must have, once a study's directory has recorded one.
+  std::string fingerprint;
 
   bool is_grid() const { return !shape.empty(); }
   // Of a grid's cell.

@@ -72,6 +72,7 @@ def _snapshot(snapshot: Any) -> bool:
         epoch=_whole(0, 2**32 - 1),
         runs=_whole(0, _MOST_RUNS),
         manifest=_list(_whole(0, _MOST_RUNS - 1)),
+        epoch_bookmark=_text,
         pin_seconds=_real(0),
         planned_runs=_whole(0, _MOST_RUNS),
         failed=_list(_whole(0, _MOST_RUNS - 1)),

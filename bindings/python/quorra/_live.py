@@ -51,7 +51,7 @@ class Snapshot:
         self.manifest: list[int] = answer["manifest"]
         self.planned_runs: int = answer["planned_runs"]
         self.failed: list[int] = answer["failed"]
-        self._study_id = study_id
+        self._identity = {"study_id": study_id, "bookmark": answer["epoch_bookmark"]}
         closed = threading.Event()
         self.close = weakref.finalize(self, closed.set)
         # Often enough that a new leader, which knows no pins, soon hears of it.
@@ -64,7 +64,7 @@ class Snapshot:
         def read_from_either(*indices: Indices) -> Any:
             with contextlib.suppress(Stopped):
                 return read(*indices)
-            saved = (self.api.directory, self._study_id, self.epoch, self.manifest)
+            saved = (self.api.directory, self._identity, self.epoch, len(self.manifest))
             return read_saved(*saved, name, indices)
 
         return read_from_either

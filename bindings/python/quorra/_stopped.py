@@ -65,13 +65,17 @@ def current_maps(directory: Path) -> xr.Dataset:
 
 def read_saved(
     directory: Path | None,
-    study_id: str,
+    identity: dict[str, str],
     epoch: int,
-    manifest: list[int],
+    runs: int,
     name: str,
     indices: tuple[Any, ...],
 ) -> NDArray[Any]:
-    """Part of a variable of maps.nc, if that holds this very epoch. Otherwise says what to do."""
+    """Part of a variable of maps.nc, if that holds this very epoch. Otherwise says what to do.
+
+    `identity` has the `study_id` and `bookmark` that the file must have. The epoch's number and
+    manifest would not do: a study that is restored can reach both again, with other values.
+    """
     if directory is None:
         raise Unavailable(
             "the study's servers have stopped, so its link can no longer be read.\n"
@@ -80,14 +84,14 @@ def read_saved(
     file = directory / "maps.nc"
     with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
         with _open_maps(file, drop_variables="cell") as saved:
-            if saved.attrs.get("study_id") == study_id and name in saved.variables:
-                if saved.epoch == epoch and saved.run.values.tolist() == manifest:
+            if saved.attrs.get("study_id") == identity["study_id"] and name in saved.variables:
+                if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
                     return saved.variables[name][indices].values
                 if saved.epoch > epoch:
                     raise Expired(
                         f"the study has stopped, and its maps.nc holds epoch {saved.epoch}, with "
                         f"{saved.run.size} runs. This dataset is of epoch {epoch}, with "
-                        f"{len(manifest)}, so it can be read no further.\n"
+                        f"{runs}, so it can be read no further.\n"
                         f"  Open the study again: quorra.open({str(directory)!r})"
                     )
     raise Unavailable(

@@ -136,6 +136,7 @@ void check_status(const json& status) {
 void check_snapshot(const json& snapshot) {
   whole(snapshot, "epoch");
   real(snapshot, "pin_seconds", kHuge);
+  if (snapshot.contains("epoch_bookmark")) text(snapshot, "epoch_bookmark");
   std::set<uint64_t> runs;
   for (const json& run : list(snapshot, "manifest")) {
     require(run.is_number_unsigned() && run.get<uint64_t>() < kMostRuns &&

@@ -15,6 +15,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "study/mesh/study_fingerprint.h"
 
 namespace quorra::api {
 namespace {
@@ -106,7 +107,7 @@ size_t first_of(estimator::Statistic::Kind kind, const Contents& contents) {
 std::optional<study::Mesh> load_mesh(const study::StudyDirectory& directory,
                                      const study::Study& study, bool needed) try {
   if (!study.mesh || study.mesh->is_grid()) return std::nullopt;
-  return study::read_mesh(directory.mesh_file(*study.mesh), study.cells);
+  return study::read_checked_mesh(directory.recorded_mesh(*study.mesh), study.cells);
 } catch (const UserError& error) {
   if (needed) throw;
   fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
@@ -253,12 +254,12 @@ class BlockFetcher {
 std::string digest_of_sources(const study::StudyDirectory& directory, const study::Study& study,
                               const RunSummary& summary) {
   const bool has_file = study.mesh && !study.mesh->is_grid();
-  const std::string mesh = has_file ? read_file(directory.mesh_file(*study.mesh)).value_or("") : "";
+  const study::MeshSpec mesh = has_file ? directory.recorded_mesh(*study.mesh) : study::MeshSpec();
   Bytes sources = encode(summary);
-  for (const std::string& text : {directory.id(), study.text, study.table_text}) {
+  for (const std::string& text : {directory.id(), study.text, study.table_text, mesh.fingerprint}) {
     Encoder(sources).put(text);
   }
-  Encoder(sources).put(checksum(bytes_of(mesh)));
+  Encoder(sources).put(checksum(bytes_of(read_file(mesh.file).value_or(""))));
   return fmt::format("{:016x}", checksum(sources));
 }
 
@@ -284,7 +285,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     contents.study_id = directory.id();
     contents.made_from =
         digest_of_sources(directory, study, {contents.planned_runs, contents.failed});
-    contents.bookmark = snapshot.value("bookmark", "");
+    contents.bookmark = snapshot.value("epoch_bookmark", "");
   }
 
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;

@@ -72,7 +72,7 @@ struct Contents {
   // These are empty unless the file has all of the study's fields and percentiles.
   std::string study_id;
   std::string made_from;  // a digest of all but the epoch
-  std::string bookmark;
+  std::string bookmark;   // of the entry that began the epoch
 
   // How many maps of this kind a field has at each step.
   size_t count(estimator::Statistic::Kind kind) const {

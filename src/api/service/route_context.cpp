@@ -74,6 +74,10 @@ std::string RouteContext::bookmark(const protocol::LedgerState& ledger) const {
   return bookmark_of(coordinator_.published_head(ledger.index()).value());
 }
 
+std::string RouteContext::bookmark(const protocol::LedgerState& ledger, Epoch epoch) const {
+  return bookmark_of(coordinator_.published_head(ledger.at(epoch).index).value());
+}
+
 Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& ledger,
                                 Duration pin_lifetime) {
   const Epoch epoch = call.number("epoch", UINT32_MAX).value_or(ledger.epoch());

@@ -32,6 +32,8 @@ class RouteContext {
   void submit(const CallPtr& call, std::vector<protocol::Operation> operations, LedgerStep step);
   // The bookmark for an answer that is made from this ledger.
   std::string bookmark(const protocol::LedgerState& ledger) const;
+  // That of the entry that began the epoch. After a restore, the same epoch has another.
+  std::string bookmark(const protocol::LedgerState& ledger, Epoch epoch) const;
   // A snapshot of the epoch that the call names, or else of the newest. Pins that epoch.
   Snapshot snapshot(const Call& call, const protocol::LedgerState& ledger, Duration pin_lifetime);
   // Answers the call by gathering from the ranks.

@@ -192,17 +192,17 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
   context.read(call, [&context, call](const protocol::LedgerState& ledger) {
     const Duration lifetime =
         call->flag("brief", false) ? kBriefPin : context.study_info.study.server.pin_lifetime;
-    context.offload(call,
-                    [call, lifetime, bookmark = context.bookmark(ledger),
-                     snapshot = context.snapshot(*call, ledger, lifetime),
-                     planned = ledger.settings().run_count, failed = context.failed_runs(ledger)] {
-                      Json answer = snapshot.describe(true);
-                      answer.update({{"bookmark", bookmark},
-                                     {"pin_seconds", seconds(lifetime)},
-                                     {"planned_runs", planned},
-                                     {"failed", failed}});
-                      call->reply(answer);
-                    });
+    Snapshot snapshot = context.snapshot(*call, ledger, lifetime);
+    Json members = {{"bookmark", context.bookmark(ledger)},
+                    {"epoch_bookmark", context.bookmark(ledger, snapshot.epoch)},
+                    {"pin_seconds", seconds(lifetime)},
+                    {"planned_runs", ledger.settings().run_count},
+                    {"failed", context.failed_runs(ledger)}};
+    context.offload(call, [call, snapshot = std::move(snapshot), members = std::move(members)] {
+      Json answer = snapshot.describe(true);
+      answer.update(members);
+      call->reply(answer);
+    });
   });
 }
 

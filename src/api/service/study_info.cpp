@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/http/framing.h"
-#include "study/mesh/mesh.h"
+#include "study/mesh/study_fingerprint.h"
 #include "study/sampling/design.h"
 
 namespace quorra::api {
@@ -103,7 +103,7 @@ std::shared_ptr<const Buffer> StudyInfo::mesh() const {
     mesh_ = std::make_shared<Buffer>(Buffer::copy_of(
         study.mesh->is_grid()
             ? http::frame_header(grid_json(*study.mesh))
-            : frame_mesh(study::read_mesh(study.mesh->file, layout.cells), study.mesh->units)));
+            : frame_mesh(study::read_checked_mesh(*study.mesh, layout.cells), study.mesh->units)));
   }
   return mesh_;
 }

@@ -84,7 +84,8 @@ void write_invitation(const study::StudyDirectory& directory, const fs::path& fi
   cluster::Roster roster(directory);
   Invitation invitation{directory.secret(),
                         read_file(directory.path() / "identity").value_or(""),
-                        {directory.study_text(), read_file(directory.table_file()).value_or("")}};
+                        {directory.study_text(), read_file(directory.table_file()).value_or(""),
+                         directory.mesh_fingerprint()}};
   for (const auto& [key, item] : roster.map().items()) invitation.items.push_back(item);
   invitation.earlier_timelines = directory.earlier_timelines();
   replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
@@ -111,6 +112,7 @@ void accept_invitation(const fs::path& file, const fs::path& path) {
                     path.string(), file.string()));
   }
   if (!fs::exists(directory.study_file())) {
+    directory.store_mesh_fingerprint(invitation.texts.mesh);
     directory.store_texts(invitation.texts.study, invitation.texts.table);
   }
   cluster::Roster(directory).map().merge(invitation.items);

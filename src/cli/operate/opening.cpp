@@ -33,13 +33,17 @@ std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& dir
                                                 const study::Study& study,
                                                 const cluster::Roster& roster) {
   if (!study.mesh) return std::nullopt;
+  const std::optional<study::MeshFingerprint> last =
+      roster.study_texts().value_or(cluster::StudyTexts()).mesh;
+  // A study that is resumed from its directory, as for an export, keeps its mesh.
+  if (last && !study.mesh->fingerprint.empty()) return last;
   try {
     const study::MeshFingerprint fingerprint = study::fingerprint_of(*study.mesh, study.cells);
     if (!study.mesh->is_grid()) directory.store_mesh(study.mesh->file, fingerprint);
     return fingerprint;
   } catch (const UserError& error) {
     spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
-    return roster.study_texts().value_or(cluster::StudyTexts()).mesh;
+    return last;
   }
 }
 

@@ -31,15 +31,6 @@ std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
   return failed;
 }
 
-// An epoch's number is not enough: a study that goes back to a backup reaches it again.
-bool is_in_newest_epoch(const std::string& bookmark, const protocol::Ledger& ledger) {
-  const protocol::LedgerState& state = ledger.appended();
-  for (uint64_t index = state.at(state.epoch()).index; index <= ledger.head().index; ++index) {
-    if (api::bookmark_of(ledger.head_at(index)) == bookmark) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 std::unique_ptr<StartedStudy> start_if_stopped(study::StudyDirectory& directory) {
@@ -72,10 +63,11 @@ bool maps_file_is_current(const study::StudyDirectory& directory) {
   const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
   const protocol::LedgerState& state = newest.appended();
   const api::RunSummary summary{state.settings().run_count, failed_runs(state)};
+  // An epoch's number is not enough: a study that goes back to a backup reaches it again.
+  const std::string bookmark = api::bookmark_of(newest.head_at(state.at(state.epoch()).index));
   return !seen.empty() && newest.head().index >= *high_water_mark && state.epoch() == highest &&
          std::ranges::all_of(state.loads(), was_seen) &&
-         is_in_newest_epoch(
-             api::bookmark_in_maps_file(directory, study::read_study(directory), summary), newest);
+         api::bookmark_in_maps_file(directory, study::read_study(directory), summary) == bookmark;
 }
 
 api::Exported export_with_progress(const study::StudyDirectory& directory,

@@ -136,6 +136,11 @@ void replace_hint(const fs::path& path, std::string_view contents) {
       path, [=](int) { return contents; }, 0644, false);
 }
 
+void sync_file_system(const fs::path& folder) {
+  const Descriptor opened(open_file(folder.c_str(), O_RDONLY));
+  if (!opened || ::syncfs(opened.get()) != 0) fail("write", folder, errno);
+}
+
 FileLock::FileLock(const fs::path& path) : path_(path) {
   make_folder_of(path);
   descriptor_ = open_file(path.c_str(), O_RDWR | O_CREAT, 0640);

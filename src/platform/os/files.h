@@ -34,6 +34,10 @@ void replace_file(const std::filesystem::path& path,
 // The same, but without waiting for the disk: a power cut may leave the file empty.
 void replace_hint(const std::filesystem::path& path, std::string_view contents);
 
+// Returns once all that any program has written on this folder's file system is on its disk.
+// Throws UserError.
+void sync_file_system(const std::filesystem::path& folder);
+
 // A lock that lasts until it is destroyed or its process ends, however that happens. Its children
 // do not inherit it. A process must not take a lock that it holds.
 class FileLock {

@@ -226,7 +226,7 @@ Study read_study(const std::filesystem::path& file) {
 Study read_study(const StudyDirectory& directory) {
   Study study = parse_study(directory.study_text(), directory.study_file(),
                             directory.identity().home, directory.table_file());
-  if (study.mesh && !study.mesh->is_grid()) study.mesh->file = directory.mesh_file(*study.mesh);
+  if (study.mesh && !study.mesh->is_grid()) study.mesh = directory.recorded_mesh(*study.mesh);
   return study;
 }
 

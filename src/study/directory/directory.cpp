@@ -40,6 +40,12 @@ std::string must_read(const fs::path& file) {
                   file.string(), std::strerror(errno)));
 }
 
+// Empty if there is no such file, which must not be confused with one that cannot be read.
+std::string read_if_there(const fs::path& file) {
+  std::error_code error;
+  return fs::exists(file, error) || error ? must_read(file) : "";
+}
+
 void write_identity(const fs::path& path, const Identity& identity) {
   Bytes bytes = encode(identity);
   Encoder(bytes).put(checksum(bytes));
@@ -150,7 +156,7 @@ void StudyDirectory::store_mesh_fingerprint(const std::optional<MeshFingerprint>
 
 std::optional<MeshFingerprint> StudyDirectory::mesh_fingerprint() const {
   const fs::path file = path_ / "fingerprint";
-  const std::string contents = fs::exists(file) ? must_read(file) : "";
+  const std::string contents = read_if_there(file);
   if (contents.empty()) return std::nullopt;
   try {
     return decode<MeshFingerprint>(bytes_of(contents));
@@ -168,10 +174,11 @@ void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fin
   if (read_file(copy) != contents) replace_file(copy, contents);
 }
 
-fs::path StudyDirectory::mesh_file(const MeshSpec& mesh) const {
-  const fs::path copy = mesh_copy(path_, bytes_of(read_file(path_ / "fingerprint").value_or("")));
-  std::error_code error;
-  return fs::exists(copy, error) ? copy : mesh.file;
+MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh) const {
+  mesh.fingerprint = read_if_there(path_ / "fingerprint");
+  const fs::path copy = mesh_copy(path_, bytes_of(mesh.fingerprint));
+  if (std::error_code error; fs::exists(copy, error)) mesh.file = copy;
+  return mesh;
 }
 
 void StudyDirectory::revise(const Study& study) {
@@ -189,6 +196,7 @@ std::string StudyDirectory::new_secret() {
 void StudyDirectory::begin_timeline(const Lineage& lineage) const {
   fs::remove(path_ / "origin");
   fs::remove(path_ / "authority.pem");
+  sync_file_system(path_);  // whatever made the copy has not waited for the disk
   replace_file(path_ / kEarlierTimelinesFile,
                fmt::format("{}\n", fmt::join(lineage.earlier_timelines, "\n")));
   const auto mode = static_cast<int>(fs::status(path_ / "secret").permissions());  // for a group
@@ -197,7 +205,7 @@ void StudyDirectory::begin_timeline(const Lineage& lineage) const {
 }
 
 std::vector<std::string> StudyDirectory::earlier_timelines() const {
-  std::istringstream lines(read_file(path_ / kEarlierTimelinesFile).value_or(""));
+  std::istringstream lines(read_if_there(path_ / kEarlierTimelinesFile));
   return {std::istream_iterator<std::string>(lines), {}};
 }
 

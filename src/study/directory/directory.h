@@ -102,9 +102,9 @@ class StudyDirectory {
   std::filesystem::path table_file() const { return path_ / "design.csv"; }
   std::string study_text() const;
   std::optional<MeshFingerprint> mesh_fingerprint() const;
-  // The copy of the mesh that the study was last started with. A host that has none gets the file
-  // that `mesh` names.
-  std::filesystem::path mesh_file(const MeshSpec& mesh) const;
+  // `mesh`, with the fingerprint that the study was last started with, and with this directory's
+  // copy of that file. On a host that has no copy, it still names the original file.
+  MeshSpec recorded_mesh(MeshSpec mesh) const;
   std::filesystem::path log_file(const std::string& node) const {
     return path_ / "logs" / (node + ".log");
   }

@@ -1,6 +1,8 @@
 #include "study/mesh/study_fingerprint.h"
 
-#include "study/mesh/mesh.h"
+#include <fmt/core.h>
+
+#include "platform/base/errors.h"
 
 namespace quorra::study {
 namespace {
@@ -30,6 +32,17 @@ MeshFingerprint fingerprint_of_mesh(const Mesh& mesh) {
 MeshFingerprint fingerprint_of(const MeshSpec& spec, uint64_t cells) {
   return spec.is_grid() ? fingerprint_of_grid(spec, cells)
                         : fingerprint_of_mesh(read_mesh(spec.file, cells));
+}
+
+Mesh read_checked_mesh(const MeshSpec& spec, uint64_t cells) {
+  Mesh mesh = read_mesh(spec.file, cells);
+  if (spec.fingerprint.empty() || spec.fingerprint == text_of(encode(fingerprint_of_mesh(mesh)))) {
+    return mesh;
+  }
+  throw UserError(fmt::format(
+      "{} is not the mesh that the study was last started with.\n  Maps are not drawn on it. Put "
+      "that mesh there, or copy meshes/ from the directory of the host that started the study.",
+      spec.file.string()));
 }
 
 }  // namespace quorra::study
