@@ -51,3 +51,8 @@ count. Silence would make it complain to the standbys, who would then depose eac
   restored study's terms begin above the old ones. The study still hung. The rank refused the leader's entries, hung up
   and called again at once, so it was never taken for down. Now it leaves, and says why. The higher terms stay, because
   a cold start picks the ledger with the highest term.
+- A power cut just after a restore left a study whose `identity` was empty, and so shut off a run that had been acknowledged since.
+  `cp` syncs nothing. Ranks sync the files that they find, but nothing synced the rest. A new timeline now begins with `syncfs`.
+- A study was taken for replaced the instant that `origin` was missing. Renaming it aside for 20 ms made a
+  running supervisor leave. An NFS client does that to a file that is open as it is replaced, though this was not tried on NFS.
+  A missing `origin` is now looked for five times, over 0.4 s.

@@ -29,8 +29,8 @@ void say_what_is_next(const study::StudyDirectory& directory, bool joined) {
 }
 
 int restore_study(const std::string& path, const RestoreOptions& options) {
-  const study::StudyDirectory backup(path);
-  const FileLock setup = lock_for_setup(backup.path());
+  const FileLock setup = lock_for_setup(study::StudyDirectory(path).path());
+  const study::StudyDirectory backup(path);  // as any command that had the lock has left it
   restore(backup, options);
   fmt::print("{} is restored in {}.\n", backup.identity().name, backup.path().string());
   say_what_is_next(study::StudyDirectory(path), !options.invitation.empty());

@@ -215,12 +215,15 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   forget_processes(backup);
   cluster::Roster roster(backup);
   if (!options.data_dir.empty()) repoint_data(roster, options.data_dir);
-  backup.begin_timeline(next);
-  if (!options.invitation.empty()) return accept_invitation(options.invitation, backup.path());
+  if (!options.invitation.empty()) {
+    backup.begin_timeline(next);
+    return accept_invitation(options.invitation, backup.path());
+  }
   // Kept, since a start tells by it that a rank has had data, and must not begin empty.
   for (const cluster::NodeSpec& spec : before.specs()) {
     roster.set(spec.name, cluster::NodeStatus{.dir = before.node_status(spec.name).dir});
   }
+  backup.begin_timeline(next);
 }
 
 }  // namespace quorra::cli

@@ -7,6 +7,7 @@
 
 #include <iomanip>
 #include <sstream>
+#include <thread>
 
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
@@ -19,8 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kOriginFile[] = "origin";
-// On NFS, a file that another host has just replaced is stale until it is opened again.
-constexpr int kTriesIfStale = 3;
+// On NFS, a file that another host is replacing can be stale, or even missing, for a moment.
+constexpr int kTries = 5;
+constexpr auto kPauseBetweenTries = std::chrono::milliseconds(100);
 
 // A birth time or a file system's id is 0 if this host is not told it.
 struct Origin {
@@ -36,35 +38,42 @@ struct Origin {
                               (study_path / kOriginFile).string(), error_text(error)));
 }
 
-Origin observe(int file, const fs::path& study_path) {
+// Nothing if that fails; errno says why.
+std::optional<Origin> observe(int file, const fs::path& study_path) {
   struct statx about_file {};
   struct stat about_folder {};
   struct statvfs about_disk {};
   if (::statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &about_file) != 0 ||
       ::stat(study_path.c_str(), &about_folder) != 0 || ::fstatvfs(file, &about_disk) != 0) {
-    fail(study_path, errno);
+    return std::nullopt;
   }
   const statx_timestamp birth = about_file.stx_btime;
-  return {about_file.stx_ino,
-          about_file.stx_mask & STATX_BTIME ? birth.tv_sec * 1'000'000'000ull + birth.tv_nsec : 0,
-          about_folder.st_ino, about_disk.f_fsid, fs::weakly_canonical(fs::absolute(study_path))};
+  return Origin{
+      about_file.stx_ino,
+      about_file.stx_mask & STATX_BTIME ? birth.tv_sec * 1'000'000'000ull + birth.tv_nsec : 0,
+      about_folder.st_ino, about_disk.f_fsid, fs::weakly_canonical(fs::absolute(study_path))};
 }
 
 // What the file says, and what is so. Nothing if it is missing or damaged.
 std::optional<std::pair<Origin, Origin>> recorded_and_observed(const fs::path& study_path) {
   for (int tries = 1;; ++tries) {
     const Descriptor file(open_file((study_path / kOriginFile).c_str(), O_RDONLY));
-    if (!file && errno == ENOENT) return std::nullopt;
     char text[2 * PATH_MAX];
     const ssize_t size = file ? TEMP_FAILURE_RETRY(::read(file.get(), text, sizeof text)) : -1;
-    if (size < 0 && errno == ESTALE && tries < kTriesIfStale) continue;
-    if (size < 0) fail(study_path, errno);
+    const std::optional<Origin> observed =
+        size < 0 ? std::nullopt : observe(file.get(), study_path);
+    if (!observed && (errno == ESTALE || errno == ENOENT) && tries < kTries) {
+      std::this_thread::sleep_for(kPauseBetweenTries);
+      continue;
+    }
+    if (!observed && errno == ENOENT) return std::nullopt;
+    if (!observed) fail(study_path, errno);
     Origin recorded;
     std::istringstream words(std::string(text, size));
     words >> recorded.inode >> recorded.birth_ns >> recorded.folder_inode >> recorded.file_system >>
         recorded.path;
     if (!words) return std::nullopt;
-    return std::pair(recorded, observe(file.get(), study_path));
+    return std::pair(recorded, *observed);
   }
 }
 
@@ -81,9 +90,10 @@ bool are_twins(const fs::path& one, const fs::path& other) {
 
 void record_origin(const fs::path& study_path) {
   replace_file(study_path / kOriginFile, [&](int file) {
-    const Origin origin = observe(file, study_path);
-    return fmt::format("{} {} {} {} {}\n", origin.inode, origin.birth_ns, origin.folder_inode,
-                       origin.file_system, (std::ostringstream() << origin.path).str());
+    const std::optional<Origin> origin = observe(file, study_path);
+    if (!origin) fail(study_path, errno);
+    return fmt::format("{} {} {} {} {}\n", origin->inode, origin->birth_ns, origin->folder_inode,
+                       origin->file_system, (std::ostringstream() << origin->path).str());
   });
 }
 
