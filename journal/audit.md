@@ -288,7 +288,8 @@ These too failed on 9d9f15e, or later, and now pass. [Starting a study](starting
 Five first versions of these tests were wrong. They expected that a stopped study refuses a drain; that `quorra up`
 gives up on a full disk, where it rightly waits and says why; that Slurm lets a job be requeued, which Quorra forbids; that a
 moved study leaves nothing at its old path, which harms nothing by itself; and that a backup copied over its study is noticed,
-which is the documented limit of everything going back in time together.
+which is the documented limit of everything going back in time together. That last limit has since been
+[lifted](copies.md), and `test_copies.py` requires that such a backup is noticed.
 
 ## On separate machines
 

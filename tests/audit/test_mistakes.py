@@ -8,7 +8,9 @@ import contextlib
 import os
 import shlex
 import shutil
+import socket
 import subprocess
+import time
 from pathlib import Path
 from typing import Any, Iterable, Mapping
 
@@ -379,6 +381,58 @@ def test_maps_from_before_a_restore_are_not_shown_after_it(
         assert check_live(study) in ([0, 2], [0, 1, 2])
 
 
+def test_an_open_dataset_reads_nothing_from_after_a_restore(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    """A run is done again, with other values. The epoch and the manifest are then as they were."""
+    study = stopped_with(make_cluster(), [0])
+    subprocess.run(["cp", "-a", study.dir, tmp_path / "backup"], check=True)
+    play(study.up(), [1])
+    maps = quorra.open(study.dir)
+    study.down()
+    subprocess.run(["cp", "-aT", tmp_path / "backup", study.dir], check=True)
+    play(study.up(), [1], OTHER_ENSEMBLE)
+    study.quorra("export")
+    study.down()
+    with pytest.raises(quorra.Unavailable, match="no maps.nc holds"):
+        maps["depth"].load()
+
+
+@pytest.mark.parametrize("data", ["in the directory", "elsewhere"])
+def test_a_power_cut_just_after_a_restore_costs_no_run(tmp_path: Path, data: str) -> None:
+    """`cp` does not wait for the disk, and new runs build on what it has copied."""
+    if why_no_disks():
+        pytest.skip(why_no_disks())
+    with contextlib.closing(Disk(tmp_path / "disk")) as disk, Cluster(disk.path / "home") as study:
+        where = ["--data-dir", str(disk.path / "data")] if data == "elsewhere" else []
+        stopped_with(study, [0, 1], *where)
+        for folder in [str(study.dir), *where[1:]]:
+            os.rename(folder, f"{folder}.old")
+            subprocess.run(["cp", "-a", f"{folder}.old", folder], check=True)
+        study.quorra("restore")
+        play(study.up(), [2])
+        disk.fail()
+        study.kill_everything()
+        disk.remount()
+        study.revise({})  # nothing had synced the user's own file
+        assert_holds(study, [0, 1, 2])
+
+
+def test_a_study_runs_on_though_its_origin_is_missing_for_a_moment(
+    make_cluster: MakeCluster,
+) -> None:
+    """As other hosts see it on NFS, where a file that is open is renamed aside to be replaced."""
+    study = make_cluster().up()
+    pids, origin = sorted(study.processes()), study.dir / "origin"
+    for _ in range(20):
+        aside = origin.rename(study.dir / ".nfs0001")
+        time.sleep(0.02)
+        aside.rename(origin)
+        time.sleep(0.21)
+    assert sorted(study.processes()) == pids
+    assert_holds(study, [])
+
+
 @pytest.mark.parametrize("lost", ["logs", "runs", "launcher", "witness"])
 def test_a_study_finishes_though_a_folder_is_cleaned_away(
     make_cluster: MakeCluster, lost: str
@@ -634,6 +688,34 @@ def test_a_host_left_behind_never_exports_old_maps_as_new(make_cluster: MakeClus
         assert check_live(other) == [0, 1]
 
 
+@pytest.mark.parametrize("while_it_is", ["running", "stopped"])
+def test_an_invited_host_takes_no_other_mesh_for_the_studys(
+    make_cluster: MakeCluster, while_it_is: str
+) -> None:
+    """It has no copy of the mesh, and finds another, of as many cells, at the mesh's path."""
+    study = make_cluster({"mesh": {"file": "mesh.vtu"}})
+    write_mesh(study, 0)
+    other = joined(make_cluster, study.up("--host", "127.0.0.2"), "127.0.0.3")
+    play(study, [0])
+    study.wait_until_healthy()
+    write_mesh(study, 5000)
+    if while_it_is == "stopped":
+        other.quorra("down", "--host", "127.0.0.3")
+
+    assert "is not the mesh" in other.quorra("export").stderr
+    with xarray.open_dataset(other.dir / "maps.nc") as maps:
+        assert "cell_x" not in maps
+    assert not accepts(other, "export", other.home / "maps.xmf")
+    study.quorra("export")
+    with xarray.open_dataset(study.dir / "maps.nc") as maps:
+        assert maps["cell_x"].values[0] == 0.5
+
+    write_mesh(study, 0)
+    other.quorra("export")
+    with xarray.open_dataset(other.dir / "maps.nc") as maps:
+        assert maps["cell_x"].values[0] == 0.5
+
+
 @pytest.mark.parametrize("command", ["down", "up", "export"])
 def test_a_command_from_another_login_node_works_or_says_why_not(
     make_cluster: MakeCluster, command: str
@@ -664,9 +746,22 @@ def test_a_start_that_fails_on_another_host_leaves_the_study_up(make_cluster: Ma
     study = make_cluster().up()
     play(study, [0])
     up = study.command("up", study.study_file, "--host", "127.0.0.3", "--timeout", 2)
-    assert "cannot serve" in on_another_machine(shlex.join(up)).stderr
+    result = on_another_machine(f"{shlex.join(up)}; ! grep -la supervisor[-] /proc/*/cmdline")
+    assert "cannot serve" in result.stderr and not result.returncode
     assert study.status()["serving"]
+    assert {node["host"] for node in study.nodes()} == {"127.0.0.1"}
     assert_holds(study, [0])
+
+
+def test_a_new_host_that_cannot_listen_is_not_left_in_the_study(make_cluster: MakeCluster) -> None:
+    study = make_cluster().up()
+    with socket.create_server(("127.0.0.3", 0)) as taken:
+        port = taken.getsockname()[1]
+        assert not accepts(study, "server", "--host", "127.0.0.3", "--base-port", port)
+    assert {node["host"] for node in study.nodes()} == {"127.0.0.1"}
+    study.quorra("server", "--host", "127.0.0.3")
+    study.wait_until_healthy()
+    assert len(study.nodes("rank")) == 3
 
 
 def test_after_a_reboot_no_process_is_taken_for_a_node_by_its_id(make_cluster: MakeCluster) -> None:

@@ -201,6 +201,11 @@ def test_a_boot_script_may_be_repeated_and_only_a_count_grows_a_serving_host(mak
     cluster.quorra("server", "--host", "127.0.0.2", "--ranks", 1)
     assert hosts_of(cluster, "rank").count("127.0.0.2") == 3
 
+    cluster.quorra("drain", "rank-127.0.0.2-0", "rank-127.0.0.2-1")
+    cluster.quorra("down", "--host", "127.0.0.2")
+    cluster.quorra(*join)  # the next boot does not undo the drain
+    assert hosts_of(cluster, "rank").count("127.0.0.2") == 1
+
 
 @pytest.mark.parametrize("shared", [False, True], ids=["invited", "shared_directory"])
 def test_a_fresh_machine_under_a_dead_hosts_name_must_ask_to_replace_it(make_cluster, shared):
