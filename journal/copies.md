@@ -56,3 +56,5 @@ count. Silence would make it complain to the standbys, who would then depose eac
 - A study was taken for replaced the instant that `origin` was missing. Renaming it aside for 20 ms made a
   running supervisor leave. An NFS client does that to a file that is open as it is replaced, though this was not tried on NFS.
   A missing `origin` is now looked for five times, over 0.4 s.
+- On an overlay of two different file systems, as some containers have, the folder's inode number went from 3 to 23 once its
+  study had stopped, so the study counted as a copy. There, a folder that is older than its `origin` is now the same folder.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shlex
 import shutil
 import signal
 import subprocess
@@ -124,6 +125,24 @@ def test_a_stopped_study_may_be_renamed_and_keeps_its_secret_and_its_data_dir(ma
 
     play(new.up(), [1])
     assert check_live(new) == [0, 1] and new.secret == secret
+
+
+def test_a_study_on_an_overlay_file_system_is_not_taken_for_a_copy(make_cluster, tmp_path):
+    """Over two file systems, it numbers a folder afresh each time that it has forgotten it."""
+    cluster = make_cluster()
+    cluster.dir = tmp_path / "merged" / "study"
+    up, down = shlex.join(cluster.command("up", cluster.study_file)), shlex.join(cluster.command("down"))
+    script = f"""mkdir lower upper work merged && mount -t tmpfs none lower &&
+        mount -t overlay none -o lowerdir=lower,upperdir=upper,workdir=work,xino=off merged || exit 77
+        start_and_stop() {{ {up} >/dev/null && {down} >/dev/null && cat merged/study/secret; }}
+        start_and_stop && mount -o remount merged && start_and_stop &&
+        mv merged/study merged/old && cp -al merged/old merged/study && start_and_stop"""
+    command = ["unshare", "--mount", "sh", "-c", script]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    if result.returncode == 77 or result.stderr.startswith("unshare"):
+        pytest.skip("cannot mount an overlay")
+    first, again, of_hard_links = result.stdout.split()
+    assert first == again != of_hard_links
 
 
 def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(make_cluster):

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <iomanip>
@@ -38,6 +40,11 @@ struct Origin {
                               (study_path / kOriginFile).string(), error_text(error)));
 }
 
+uint64_t birth_of(const struct statx& about) {
+  const statx_timestamp birth = about.stx_btime;
+  return about.stx_mask & STATX_BTIME ? birth.tv_sec * 1'000'000'000ull + birth.tv_nsec : 0;
+}
+
 // Nothing if that fails; errno says why.
 std::optional<Origin> observe(int file, const fs::path& study_path) {
   struct statx about_file {};
@@ -47,11 +54,7 @@ std::optional<Origin> observe(int file, const fs::path& study_path) {
       ::stat(study_path.c_str(), &about_folder) != 0 || ::fstatvfs(file, &about_disk) != 0) {
     return std::nullopt;
   }
-  const statx_timestamp birth = about_file.stx_btime;
-  return Origin{
-      about_file.stx_ino,
-      about_file.stx_mask & STATX_BTIME ? birth.tv_sec * 1'000'000'000ull + birth.tv_nsec : 0,
-      about_folder.st_ino, about_disk.f_fsid, fs::weakly_canonical(fs::absolute(study_path))};
+  return Origin{about_file.stx_ino, birth_of(about_file), about_folder.st_ino, about_disk.f_fsid, fs::weakly_canonical(fs::absolute(study_path))};
 }
 
 // What the file says, and what is so. Nothing if it is missing or damaged.
@@ -79,6 +82,16 @@ std::optional<std::pair<Origin, Origin>> recorded_and_observed(const fs::path& s
 
 bool agree_if_known(uint64_t a, uint64_t b) { return a == b || a == 0 || b == 0; }
 
+// An overlay file system, as in a container, may give a folder a new number whenever it is not in
+// use. A folder of hard links is then told by being younger than the file.
+bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
+  struct statfs about_disk {};
+  struct statx about {};
+  return ::statfs(folder.c_str(), &about_disk) == 0 && about_disk.f_type == OVERLAYFS_SUPER_MAGIC &&
+         ::statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME, &about) == 0 && birth_of(about) != 0 &&
+         birth_of(about) <= birth_of_file;
+}
+
 bool are_twins(const fs::path& one, const fs::path& other) {
   std::error_code error;
   if (fs::equivalent(one, other, error) || error) return false;
@@ -101,7 +114,7 @@ bool is_original(const fs::path& study_path) {
   const auto found = recorded_and_observed(study_path);
   if (!found) return false;
   const auto& [then, now] = *found;
-  if (then.inode != now.inode || then.folder_inode != now.folder_inode ||
+  if (then.inode != now.inode || (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||
       !agree_if_known(then.birth_ns, now.birth_ns)) {
     return false;
   }
