@@ -331,7 +331,8 @@ def test_no_viewer_or_standby_follows_a_study_that_has_been_rolled_back(make_clu
     play(cluster.up(), range(1, 12))
     maps = quorra.open(cluster.dir, patience=1)
     standby = next(node for node in cluster.nodes() if node["state"] == "standby")
-    shown = int(cluster.status()["bookmark"][:16], 16)
+    # Of the last commit. A standby hears of an entry only from the next, so never of the very last.
+    shown = int(Viewer(cluster).json("/v1/snapshot")["epoch_bookmark"][:16], 16)
     high_water_mark = cluster.dir / "witness" / standby["name"]
     wait_until(lambda: int(high_water_mark.read_text()) >= shown, "the standby to hear of it")
 
