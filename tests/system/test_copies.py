@@ -131,9 +131,12 @@ def test_a_study_on_an_overlay_file_system_is_not_taken_for_a_copy(make_cluster,
     """Over two file systems, it numbers a folder afresh each time that it has forgotten it."""
     cluster = make_cluster()
     cluster.dir = tmp_path / "merged" / "study"
-    up, down = shlex.join(cluster.command("up", cluster.study_file)), shlex.join(cluster.command("down"))
+    up, down = shlex.join(cluster.command("up", cluster.study_file)), shlex.join(
+        cluster.command("down")
+    )
     script = f"""mkdir lower upper work merged && mount -t tmpfs none lower &&
-        mount -t overlay none -o lowerdir=lower,upperdir=upper,workdir=work,xino=off merged || exit 77
+        mount -t overlay none -o lowerdir=lower,upperdir=upper,workdir=work,xino=off merged ||
+            exit 77
         start_and_stop() {{ {up} >/dev/null && {down} >/dev/null && cat merged/study/secret; }}
         start_and_stop && mount -o remount merged && start_and_stop &&
         mv merged/study merged/old && cp -al merged/old merged/study && start_and_stop"""

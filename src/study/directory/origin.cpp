@@ -54,7 +54,8 @@ std::optional<Origin> observe(int file, const fs::path& study_path) {
       ::stat(study_path.c_str(), &about_folder) != 0 || ::fstatvfs(file, &about_disk) != 0) {
     return std::nullopt;
   }
-  return Origin{about_file.stx_ino, birth_of(about_file), about_folder.st_ino, about_disk.f_fsid, fs::weakly_canonical(fs::absolute(study_path))};
+  return Origin{about_file.stx_ino, birth_of(about_file), about_folder.st_ino, about_disk.f_fsid,
+                fs::weakly_canonical(fs::absolute(study_path))};
 }
 
 // What the file says, and what is so. Nothing if it is missing or damaged.
@@ -114,7 +115,8 @@ bool is_original(const fs::path& study_path) {
   const auto found = recorded_and_observed(study_path);
   if (!found) return false;
   const auto& [then, now] = *found;
-  if (then.inode != now.inode || (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||
+  if (then.inode != now.inode ||
+      (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||
       !agree_if_known(then.birth_ns, now.birth_ns)) {
     return false;
   }
