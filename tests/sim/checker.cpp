@@ -239,7 +239,7 @@ std::string Checker::untidiness() const {
   if (disks.ledger().head().index < index_) return "no disk has all of the ledger";
   const study::Layout& layout = cluster_.layout;
   const protocol::LedgerState& ledger = disks.ledger().appended();
-  const auto runs = static_cast<uint32_t>(manifest_.size());
+  const uint32_t runs = ledger.at(ledger.epoch()).runs;
   uint64_t state = 0;
   for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
     const estimator::Precision precision = layout.fields[layout.field_of(slab)].precision;
