@@ -231,12 +231,13 @@ void Shard::truncate() {
   const std::vector<std::string> names =
       store_->truncate(context_.ledger.published(), context_.directive.pins);
   if (names.empty()) return;
+  ++deletions_;
   context_.run(
       Lane::kBackground,
       [&disk = context_.volume.disk, names] {
         for (const std::string& name : names) disk.remove(name);
       },
-      nullptr);
+      lifetime_.guard([this](bool) { --deletions_; }));
 }
 
 wire::Holding Shard::holding() const {

@@ -50,6 +50,7 @@ class Shard {
   // `done` is called even if the shard has been dropped meanwhile.
   void write_checkpoint(Task done);
   void truncate();
+  bool truncating() const { return deletions_ > 0; }
 
   ShardId id() const { return id_; }
   const std::shared_ptr<ShardStore>& store() const { return store_; }
@@ -91,6 +92,7 @@ class Shard {
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;
   bool computing_ = false;
+  size_t deletions_ = 0;              // jobs that truncate() has begun
   std::shared_ptr<Loading> loading_;  // if that is what is being computed
   Lifetime lifetime_;
 };

@@ -60,6 +60,8 @@ void Upkeep::checkpoint_next() {
   if (checkpointing_) return;
   Shard* neediest = nullptr;
   for (auto& [id, shard] : shards_) {
+    // Each checkpoint lets the log grow again, so the files would pile up behind slow deletions.
+    if (shard.truncating()) continue;
     if (shard.checkpoint_due() && (!neediest || shard.log_excess() > neediest->log_excess())) {
       neediest = &shard;
     }
