@@ -95,6 +95,23 @@ called that a lost run. Attempts that start after their run was counted were mad
 refusal, before and after. The system did not change. It admits from the decided ledger, so an etcd
 that forgets can take an admission back, as [the protocol](../docs/internals/protocol.md#attempts) now says.
 
+## A study that was founded twice
+
+Two later seeds, of about 100,000, found one defect. A leader may found a study only while the high-water mark is 0, but the mark
+was raised up to 250 ms after the first entries were published. If the leader died in that time, etcd forgot, and enough empty ranks
+answered before the one that remembered, the study began again. A scenario lost an acknowledged run that way, with only one disk lost.
+The first publication now waits for the mark. Raising it before the founding was not tried, since a founding that then
+failed could never be repeated. One gap is left: if the first to publish is a leader on a host with its own directory, the mark
+of the founder's host still trails.
+
+That change moved the timing of every scenario, and two failed.
+
+- **Disks under slow checkpoints** peaked at 2.13 times the usual size, where 2 is allowed. The test had passed by luck: two of six seeds were
+  over. Commits waited for a late checkpoint, but nothing waited for a late deletion. A shard's next checkpoint now does, and the
+  worst of the six is 1.94.
+- **A repaired disk** held 14,400 bytes where 14,336 were allowed. This was the checker's fault. It sized the allowance by the runs
+  that a reader had been shown, which in that scenario was none of the eight. It now uses the runs in the ledger. Seeds have always shown them all by then.
+
 ## Cost
 
 A seed is about 27 simulated seconds and takes about 60 ms of one core. The profile is flat, led by

@@ -13,6 +13,9 @@ struct LeaderContext {
   protocol::InboundChannels& inbound;
   const CoordinatorConfig& config;
   Task changed;
+  // Asked before publishing up to this entry. False until the high-water mark shows that the study
+  // has begun, since a later leader might otherwise found it again. `changed` then follows.
+  std::function<bool(uint64_t index)> may_publish;
 
   protocol::Ledger ledger;
   Term term = 0;  // 0 until etcd's ledger has been read

@@ -74,14 +74,23 @@ class CoordinatorNode : public Coordinator {
     if (!leadership_) return;
     spdlog::info("elected");
     std::optional<uint64_t> high_water_mark = high_water_mark_.read();
+    founding_recorded_ = founding_recorded_ || high_water_mark > 0;
     if (published_ > 0) high_water_mark = std::max(high_water_mark.value_or(0), published_);
     leader_.emplace(loop_, inbound_, store_, election_, config_, high_water_mark,
-                    std::move(*preview_).take());
+                    std::move(*preview_).take(),
+                    std::bind_front(&CoordinatorNode::may_publish, this));
     preview_.emplace(store_, config_.layout.shards());
   }
 
   void read_ahead() {
     if (!leader_) preview_->catch_up(election_.published());
+  }
+
+  bool may_publish(uint64_t index) {
+    if (founding_recorded_) return true;
+    published_ = std::max(published_, index);  // no later leader can undo it now
+    raise_high_water_mark();
+    return false;
   }
 
   void raise_high_water_mark() {
@@ -91,7 +100,10 @@ class CoordinatorNode : public Coordinator {
     raised_to_ = published_;
     loop_.offload(
         Lane::kBackground, [this, index = published_] { high_water_mark_.raise(index); },
-        [this] { raising_ = false; });
+        [this] {
+          raising_ = false;
+          if (!std::exchange(founding_recorded_, true) && leader_) leader_->request_step();
+        });
   }
 
   Loop& loop_;
@@ -106,6 +118,7 @@ class CoordinatorNode : public Coordinator {
   uint64_t published_ = 0;
   uint64_t raised_to_ = 0;
   bool raising_ = false;
+  bool founding_recorded_ = false;  // the high-water mark is above 0
   Deferred follow_election_{loop_, [this] { follow_election(); }};
   Ticker high_water_mark_ticker_{loop_, 250ms, [this] { raise_high_water_mark(); }};
   Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};

@@ -20,9 +20,14 @@ Duration step_delay(const study::Layout& layout) { return 1ms + layout.shards() 
 
 Leader::Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store, Election& election,
                const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark,
-               protocol::Ledger preview)
+               protocol::Ledger preview, std::function<bool(uint64_t index)> may_publish)
     : election_(election),
-      context_{loop, inbound, config, [this] { request_step(); }, std::move(preview)},
+      context_{loop,
+               inbound,
+               config,
+               [this] { request_step(); },
+               std::move(may_publish),
+               std::move(preview)},
       etcd_(loop, store, *election.leadership(), [this](const std::string& why) { resign(why); }),
       takeover_(context_, sessions_, etcd_, high_water_mark),
       last_tick_(loop.now()),

@@ -20,10 +20,11 @@ class Leader {
   // The leader does nothing more once it has called election.resign().
   Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store, Election& election,
          const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark,
-         protocol::Ledger preview);
+         protocol::Ledger preview, std::function<bool(uint64_t index)> may_publish);
 
   void receive(protocol::ChannelId channel_id, wire::Message& message);
   void forget(protocol::ChannelId channel_id);
+  void request_step();
 
   void submit(std::vector<protocol::Operation> operations, Coordinator::Reader reader);
   void pin(Epoch epoch, Duration lifetime) { readers_.pin(epoch, lifetime); }
@@ -35,7 +36,6 @@ class Leader {
   bool founded() const { return !context_.appended().loads().empty(); }
   void resign(const std::string& why, Duration pause = {});
   void tick();
-  void request_step();
   void step();
   void step_after_takeover();
   void register_newcomers();

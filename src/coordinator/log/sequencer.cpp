@@ -123,6 +123,7 @@ void Sequencer::publish_if_persisted() {
     best = std::min(best, appended.at(ledger.published().epoch() + 1).index - 1);
   }
   if (best <= ledger.published().index() || ledger.head_at(best).term != context_.term) return;
+  if (!context_.may_publish(best)) return;
   ledger.publish_through(best);
   published_ = last_ticket_of_entry_.at(best);
   last_ticket_of_entry_.erase(last_ticket_of_entry_.begin(),

@@ -370,5 +370,24 @@ TEST(Refusal, EmptyClusterNeverFoundsTheStudyAgain) {
   EXPECT_THAT(study.complaint(), HasSubstr("The study has begun"));
 }
 
+// Only the high-water mark tells two empty ranks of a study that has begun from those of a new one.
+TEST(Amnesia, StudyIsNotFoundedAgainThoughItsLeaderDiesJustAfterTheFirstAcknowledgment) {
+  SimulatedStudy study({.ranks = 2, .coordinators = 1});
+  study.coordinators[0].node().background_delay = 2s;
+  study.complete_runs(0, 1);
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  study.checker.harm(study.ranks[0]);
+  study.ranks[0].swap_disk({});
+  study.ranks[0].start();
+  study.add_rank();
+  study.coordinators[0].start();
+  EXPECT_FALSE(study.try_view(10s));
+
+  study.ranks[1].start();
+  study.complete_runs(1, 2);
+  EXPECT_EQ(study.query().manifest.size(), 2);
+}
+
 }  // namespace
 }  // namespace quorra::simulated
