@@ -45,6 +45,9 @@ The new leader cannot tell this from a study in which the `Place` was published,
 more runs, and etcd forgot them. To go on would risk those runs. A mend needs a way to take back an appended entry, which is the option
 that was turned down above. One replica tolerates no lost disk, so the limit is now stated in the protocol instead.
 
+Seed 850004769 of d2a03d0 meets the same limit with two replicas. It damages all five disks, and empties both holders that an
+unpublished `Place` names. The checker excuses no stop for an unpublished entry, so that seed fails. We did not widen the excuse.
+
 ## The other seed was the test's fault
 
 In 730014722 the simulation's last fault, which must be borne within 10 s, killed one rank of three. Another was
