@@ -27,8 +27,12 @@ SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
 SlabStore::~SlabStore() {
   for (Buffer& buffer : shared_) {
     if (buffer.size() < OsNetwork::kLentFrom) continue;
-    // Memory that the solver has locked cannot be replaced, and so is never freed.
-    if (madvise(buffer.data(), buffer.size(), MADV_DONTNEED) != 0) new Buffer(std::move(buffer));
+    // Memory that the solver has locked cannot be replaced, and so is never freed. Its buffer is
+    // left on the stack, undestroyed: a failure to allocate here would end the solver.
+    if (madvise(buffer.data(), buffer.size(), MADV_DONTNEED) != 0) {
+      alignas(Buffer) std::byte forgotten[sizeof(Buffer)];
+      new (forgotten) Buffer(std::move(buffer));
+    }
   }
 }
 
