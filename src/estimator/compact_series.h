@@ -24,14 +24,14 @@ struct CompactRules {
 
   uint32_t words() const {
     constexpr size_t kWordBits = 8 * sizeof(Real);
-    const size_t bits = 2 * kTieBits + percentiles.size() * kExcessBits;
+    const size_t bits = size_t{2} * kTieBits + percentiles.size() * kExcessBits;
     return 2 + percentiles.size() + (bits + kWordBits - 1) / kWordBits;
   }
   uint32_t warm_up() const { return 0; }
   uint32_t codes() const { return percentiles.size() + 3; }
   uint32_t max_runs() const { return (1 << kTieBits) - 1; }
 
-  static int excess_bit(size_t i) { return 2 * kTieBits + i * kExcessBits; }
+  static int excess_bit(size_t i) { return 2 * kTieBits + int(i) * kExcessBits; }
   static bool steps_at(uint32_t runs, uint32_t phase) {
     return ((runs + phase) & (std::bit_floor(runs / 16 + 1) - 1)) == 0;
   }

@@ -21,6 +21,7 @@ template <class Real>
 Reading<Real> exceedance_reading(Real guess, Real fewest, Real most, Real runs) {
   const auto share_above = [runs](Real count, int outwards) {
     const Real share = (runs - count) / runs;
+    // NOLINTNEXTLINE(misc-redundant-expression): it takes Real for an integer
     return share > 0 && share < 1 ? to_value<Real>(to_key(share) + outwards) : share;
   };
   const Real lower = share_above(most, -1), upper = share_above(fewest, 1);

@@ -36,7 +36,7 @@ struct WordLayout {
 // Tiles move their markers at different run counts, so that no epoch pays for all of them.
 constexpr uint32_t kPhases = 16;
 constexpr uint32_t phase_of(uint64_t cell, uint32_t step) {
-  return (cell / kTileCells + 5 * step) % kPhases;
+  return (cell / kTileCells + uint64_t{5} * step) % kPhases;
 }
 
 // Thread-safe.

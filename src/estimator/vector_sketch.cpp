@@ -36,7 +36,7 @@ class VectorSketch final : public Sketch<Real> {
     const typename Kernel::Plan plan(kernel_.model, advance);
     TileLog log(advance.runs);
     const Lookahead<Real> ahead(values, advance.runs);
-    const size_t whole = advance.slab.cells / kTileCells * kTileCells;
+    const size_t whole = advance.slab.cells - advance.slab.cells % kTileCells;
     for (size_t cell = 0; cell < whole; cell += kTileCells) {
       fold_tile(advance, plan, cell, {values, cell * sizeof(Real), ahead.share(cell)}, log, writer);
     }

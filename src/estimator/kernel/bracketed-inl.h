@@ -24,7 +24,8 @@ class BracketedKernel {
   static void update_tile(const Advance& advance, const Plan& batch, size_t cell, Source source,
                           TileLog& log) {
     const uint32_t phase = phase_of(advance.slab.first_cell + cell, advance.slab.step);
-    if (advance.before) prefetch_tile(advance.before + (cell + 2 * kTileCells) * kSeriesBytes);
+    if (advance.before)
+      prefetch_tile(advance.before + (cell + size_t{2} * kTileCells) * kSeriesBytes);
     State vectors[kTileCells / kLanes<Real>];
     for (size_t lane = 0; State & series : vectors) {
       if (advance.before) {

@@ -34,7 +34,7 @@ struct SeriesVector {
   // `first` is the first word of the vector's first series, in a tile.
   HWY_INLINE void load(const std::byte* first) {
 #pragma GCC unroll 32
-    for (int i = 0; i < kWords; ++i) state[i] = Keys::load(first + i * kTileCells * sizeof(Real));
+    for (int i = 0; i < kWords; ++i) state[i] = Keys::load(first + i * sizeof(Real) * kTileCells);
   }
 };
 
@@ -58,7 +58,8 @@ struct Words {
   using Reals = Pack<Real>;
 
   static constexpr Key bits_of(Stage stage) {
-    return Key(uint32_t(stage) << WordLayout::kStageShift);
+    const uint32_t bits = uint32_t(stage) << WordLayout::kStageShift;
+    return Key(bits);
   }
   static HWY_INLINE Keys stage(Keys word) { return word & bits_of(Stage::kWatching); }
   static HWY_INLINE Keys settled(Keys::Bools where, Keys word) {
