@@ -1,5 +1,11 @@
 cmake_minimum_required(VERSION 3.25)
-project(Quorra VERSION 0.1.0 LANGUAGES C CXX)
+
+# The version has one source: the macros in the solver's header.
+file(STRINGS include/quorra/quorra.h version REGEX "^#define QUORRA_VERSION_[A-Z]+ [0-9]+$")
+string(REGEX MATCHALL "[0-9]+" version "${version}")
+list(JOIN version . version)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS include/quorra/quorra.h)
+project(Quorra VERSION ${version} LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -1,6 +1,7 @@
 """Builds libquorra from the surrounding clone, and puts it inside the package."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -10,6 +11,7 @@ from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
 CLONE = Path(__file__).resolve().parents[2]
+HEADER = (CLONE / "include" / "quorra" / "quorra.h").read_text()
 
 
 class BuildLibrary(build_ext):
@@ -29,4 +31,8 @@ class BuildLibrary(build_ext):
             shutil.copy(Path(build, "lib", "libquorra.so"), destination)
 
 
-setup(ext_modules=[Extension("quorra.libquorra", sources=[])], cmdclass={"build_ext": BuildLibrary})
+setup(
+    version=".".join(re.findall(r"#define QUORRA_VERSION_\w+ (\d+)", HEADER)),
+    ext_modules=[Extension("quorra.libquorra", sources=[])],
+    cmdclass={"build_ext": BuildLibrary},
+)

@@ -17,6 +17,18 @@
 #include <stddef.h>
 #include <stdint.h>
 
+/* The release that this header belongs to. Every other part of Quorra takes its version from here.
+ */
+#define QUORRA_VERSION_MAJOR 0
+#define QUORRA_VERSION_MINOR 1
+#define QUORRA_VERSION_PATCH 0
+
+#define QUORRA_QUOTE_(text) #text
+#define QUORRA_DOTTED_(x, y, z) QUORRA_QUOTE_(x) "." QUORRA_QUOTE_(y) "." QUORRA_QUOTE_(z)
+/* QUORRA_VERSION_MAJOR, QUORRA_VERSION_MINOR and QUORRA_VERSION_PATCH as text, such as "1.2.3". */
+#define QUORRA_VERSION \
+  QUORRA_DOTTED_(QUORRA_VERSION_MAJOR, QUORRA_VERSION_MINOR, QUORRA_VERSION_PATCH)
+
 #define QUORRA_API __attribute__((visibility("default")))
 
 #ifdef __cplusplus
@@ -138,6 +150,9 @@ QUORRA_API quorra_status quorra_directory_is_copy(const char* dir, int* is_copy)
 
 /* Explains this thread's last failed call. Valid until its next one. */
 QUORRA_API const char* quorra_error(void);
+
+/* The QUORRA_VERSION of the library that is loaded, which may be newer than this header's. */
+QUORRA_API const char* quorra_version(void);
 
 /* The run's id, from 0. */
 QUORRA_API int64_t quorra_run_id(const quorra_run* run);

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(quorra_program ${sources})
 set_target_properties(quorra_program PROPERTIES OUTPUT_NAME quorra)
-target_compile_definitions(quorra_program PRIVATE QUORRA_VERSION="${PROJECT_VERSION}")
+target_include_directories(quorra_program PRIVATE ${PROJECT_SOURCE_DIR}/include)  # for the version
 target_link_libraries(quorra_program PRIVATE
   CLI11::CLI11
   quorra_study_config

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <fmt/format.h>
+#include <quorra/quorra.h>
 
 #include "platform/base/errors.h"
 #include "study/directory/trust.h"

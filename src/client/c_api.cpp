@@ -111,6 +111,8 @@ quorra_status quorra_directory_is_copy(const char* dir, int* is_copy) {
 
 const char* quorra_error(void) { return last_error; }
 
+const char* quorra_version(void) { return QUORRA_VERSION; }
+
 int64_t quorra_run_id(const quorra_run* run) { return run->run(); }
 int64_t quorra_attempt(const quorra_run* run) { return run->attempt(); }
 int64_t quorra_epoch(const quorra_run* run) { return run->epoch(); }

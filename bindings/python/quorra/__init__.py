@@ -25,3 +25,12 @@ __all__ = [
     "attach",
     "open",
 ]
+
+
+def __getattr__(name: str) -> str:
+    """`__version__` is that of libquorra, which is not loaded until it is needed."""
+    if name != "__version__":
+        raise AttributeError(f"module 'quorra' has no attribute '{name}'")
+    from quorra._native import library
+
+    return library().quorra_version().decode()

@@ -55,6 +55,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "check_directory": (c_int, [c_char_p]),
     "directory_is_copy": (c_int, [c_char_p, POINTER(c_int)]),
     "error": (c_char_p, []),
+    "version": (c_char_p, []),
     "run_id": (c_int64, [c_void_p]),
     "attempt": (c_int64, [c_void_p]),
     "epoch": (c_int64, [c_void_p]),
