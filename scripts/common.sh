@@ -5,6 +5,13 @@ root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 
 say() { printf '== %s\n' "$*" >&2; }
 
+# How many files to compile at once. The largest take about 1 GB each.
+compile_jobs() {
+  awk -v cores="$(nproc)" \
+    '/MemAvailable/ { fit = int($2 / 1e6); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' \
+    /proc/meminfo
+}
+
 # Installs whichever Debian packages of scripts/packages/$1.txt are missing.
 install_packages() {
   local package missing=() as_root=()
