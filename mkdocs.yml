@@ -7,7 +7,9 @@ use_directory_urls: false # so that it can be read from the disk, with no server
 # Paths start at the top of the tree. A pattern stands for the pages that are not listed before it,
 # so a new page needs no entry here.
 nav:
-  - Home: README.md
+  - Home:
+      - README.md
+      - docs/README.md
   - Guide:
       - docs/guide/tutorial.md
       - docs/guide/launcher.md
@@ -22,10 +24,10 @@ nav:
       - CHANGELOG.md
   - Internals:
       - docs/internals/architecture.md
-      - docs/internals/tour*.md
+      - docs/internals/tour.md
       - docs/internals/protocol.md
       - docs/internals/*.md
-      - CONTRIBUTING*.md
+      - CONTRIBUTING.md
       - The folders of src:
           - src/*/README.md
   - Evidence:

@@ -5,8 +5,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import yaml
-
 import quorra
 from support.cluster import BUILD, ROOT
 
@@ -36,6 +34,6 @@ def test_every_part_has_the_version_of_the_header(tmp_path: Path):
         "quorra.__version__": quorra.__version__,
         "pip": output_of(sys.executable, "setup.py", "--version", cwd=ROOT / "bindings" / "python"),
         "CMake": re.findall(r'set\(PACKAGE_VERSION "(.+?)"', cmake)[0],
-        "CITATION.cff": yaml.safe_load((ROOT / "CITATION.cff").read_text())["version"],
+        "CITATION.cff": re.findall(r"\nversion: (.+)", (ROOT / "CITATION.cff").read_text())[0],
     }
     assert versions == dict.fromkeys(versions, header)
