@@ -3,7 +3,7 @@ quorra_module(quorra_platform_base fmt::fmt PkgConfig::hwy)
 # The kernel's scalar loops are scalar on purpose: see look_up() in kernel/pack-inl.h.
 set(kernel_options -fno-tree-vectorize)
 # Unrolled, inlined and then instrumented, the kernel takes many minutes to optimise.
-if(QUORRA_SANITIZE)
+if(QUORRA_SANITIZE OR CMAKE_CXX_FLAGS_RELEASE MATCHES "-fcoverage-mapping")
   list(APPEND kernel_options -O0)
 endif()
 set_source_files_properties(vector_sketch.cpp PROPERTIES COMPILE_OPTIONS "${kernel_options}")

@@ -5,7 +5,7 @@
 #include "synthetic/portable_math.h"
 #include "synthetic/spillway.h"
 
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
 #define VECTORISED [[gnu::flatten, gnu::target_clones("avx512f", "avx2", "default")]]
 #else
 #define VECTORISED [[gnu::flatten]]
