@@ -26,6 +26,10 @@ whoever reads the secret can change the roster through the supervisors.
 
 A default access control list overrides the umask, so a new directory drops those that it inherits.
 
+The first rule was too strict in one place, which no test showed. An archive from `git archive`, unpacked by root, has
+folders that the group `root` can write, so every benchmark in such a checkout was refused. That group is now trusted
+on the way to a study, though still not for the study's own directory.
+
 ## A host that comes back
 
 `quorra server` added a rank whenever the host was already serving, and `--ranks 4` added four. A boot script repeats

@@ -214,3 +214,18 @@ def test_a_private_study_may_lie_in_the_folder_of_a_group_that_its_owner_trusts(
 
     assert len(check_file(cluster)) == 2
     assert stat.S_IMODE(cluster.dir.stat().st_mode) == 0o700
+
+
+@needs_root
+def test_a_study_may_lie_below_an_archive_that_root_unpacked(make_cluster):
+    cluster = make_cluster(synthetic_study(2))
+    unpacked = cluster.home / "unpacked"
+    cluster.dir = unpacked / "study"
+    unpacked.mkdir()
+    unpacked.chmod(0o775)
+
+    os.chown(unpacked, 0, COLLEAGUE)
+    assert f"chmod go-w {unpacked}" in refusal(cluster, "up", cluster.study_file)
+    os.chown(unpacked, 0, 0)
+    cluster.run()
+    assert len(check_file(cluster)) == 2

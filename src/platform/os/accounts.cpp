@@ -90,7 +90,7 @@ bool is_member(uid_t user, gid_t group) {
 bool is_private_group(gid_t group, uid_t user) {
   const Lookup account(getpwuid_r, user);
   const Lookup entry(getgrgid_r, group);
-  if (user == 0 || !account || !entry || account->pw_gid != group) return false;
+  if (!account || !entry || account->pw_gid != group) return false;
   for (char** member = entry->gr_mem; *member; ++member) {
     if (std::strcmp(*member, account->pw_name) != 0) return false;
   }

@@ -17,7 +17,7 @@ std::string group_name(gid_t group);
 std::optional<gid_t> find_group(const std::string& name);
 
 bool is_member(uid_t user, gid_t group);
-// Whether it is the group that many systems make for each ordinary user: it has the user's name,
+// Whether it is the group that many systems make for each user: it has the user's name,
 // and no other members.
 bool is_private_group(gid_t group, uid_t user);
 

@@ -57,6 +57,12 @@ std::optional<gid_t> opened_to(const fs::path& study_path) {
   return find_group(text.substr(kGroupHeading.size(), text.find('\n') - kGroupHeading.size()));
 }
 
+// Some systems put service accounts in root's group, so it is trusted only on the way to a study,
+// where any archive that root unpacks leaves folders that it can write.
+bool is_administrators(gid_t group) {
+  return is_private_group(group, 0) || is_unmapped_group(group);
+}
+
 [[noreturn]] void refuse(const fs::path& path, const std::string& fact, const std::string& remedy) {
   throw UserError(
       fmt::format("{} {}.\n  Through it they could run commands as you, or change the study's "
@@ -92,7 +98,8 @@ bool Trust::trusts_user(uid_t user) const {
 }
 
 bool Trust::trusts_group(gid_t group) const {
-  return std::ranges::count(groups_, group) > 0 || is_private_group(group, ::geteuid());
+  return std::ranges::count(groups_, group) > 0 ||
+         (::geteuid() != 0 && is_private_group(group, ::geteuid()));
 }
 
 void Trust::check_one(const fs::path& path, const struct stat& status, bool on_the_way) const {
@@ -117,7 +124,7 @@ void Trust::check_one(const fs::path& path, const struct stat& status, bool on_t
            close + "use another place.");
   }
   for (const gid_t group : writers.groups) {
-    if (trusts_group(group) || (on_the_way && is_unmapped_group(group))) continue;
+    if (trusts_group(group) || (on_the_way && is_administrators(group))) continue;
     refuse(path, "can be written by the users of the group " + group_name(group),
            close + elsewhere_or_trust(group_name(group)) + ".");
   }
