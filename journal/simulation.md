@@ -110,7 +110,11 @@ That change moved the timing of every scenario, and two failed.
   over. Commits waited for a late checkpoint, but nothing waited for a late deletion. A shard's next checkpoint now does, and the
   worst of the six is 1.94.
 - **A repaired disk** held 14,400 bytes where 14,336 were allowed. This was the checker's fault. It sized the allowance by the runs
-  that a reader had been shown, which in that scenario was none of the eight. It now uses the runs in the ledger. Seeds have always shown them all by then.
+  that a reader had been shown, which in that scenario was none of the eight. Seeds have always shown them all by then.
+  The disk had held 9,600 bytes. A log file with one sound record in it stays until the next checkpoint, beside the records that are fetched again.
+  Of 200 seeds, 9 were over the old allowance, and 11 without the change of timing. In none did a damaged file outlast 32 more runs.
+  We first sized every allowance by the ledger's runs, which made this one seven times as large and loosened seven other scenarios, so we took that back.
+  This scenario alone now shows the checker its ledger, and has a bound of its own: a repair may add no more than the damaged disk held.
 
 ## Cost
 

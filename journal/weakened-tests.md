@@ -34,6 +34,13 @@ unbuffered solver computes in the only slot no longer counts, since the servers 
 descriptors, which came later, make runs take turns too, and have the same allowance while a solver waits to be admitted.
 Scenarios show that servers which hang behind such a solver are still caught, and that no other computing is left out.
 
+That rule nearly hid a livelock. When every attempt was thrown away just before its last step, the clock ran only between
+attempts, and the 240 s took 34,548 s to pass. A solver's time now counts after all if its attempt is lost, which ends
+the same scenario within 360 s. The allowance for descriptors is seldom needed: 8,000 seeds passed without it.
+
+A refusal for the mesh was excused by any attempt on another mesh, even one that had been fenced long before, and even if
+the refused attempt had been admitted. Neither is excused now. 10,000 fresh seeds passed with both stricter rules.
+
 ## A late duplicate
 
 A solver that started after its run was counted could be refused for any reason. It must now be told that the

@@ -90,15 +90,19 @@ void Checker::started(Token token, RunId run, std::optional<MeshId> mesh) {
   attempts_[token] = {.run = run,
                       .run_counted_in = counted_in,
                       .mesh = mesh,
-                      .mesh_was_counted = mesh && mesh == mesh_};
+                      .mesh_was_counted = mesh && mesh == mesh_,
+                      .outcomes_before = told_.size()};
 }
 
-// Until a mesh is counted, whichever is live keeps out the others.
+// Until a mesh is counted, whichever is live keeps out the others, and only at their admission.
 bool Checker::may_meet_another_mesh(const AttemptRecord& attempt) const {
-  return attempt.mesh && !attempt.mesh_was_counted &&
-         std::ranges::any_of(attempts_, [&](const auto& other) {
-           return other.second.mesh && other.second.mesh != attempt.mesh;
-         });
+  if (!attempt.mesh || attempt.mesh_was_counted || attempt.admitted) return false;
+  const auto ended_before = std::span(told_).first(attempt.outcomes_before);
+  return std::ranges::any_of(attempts_, [&](const auto& entry) {
+    const auto& [token, other] = entry;
+    const bool was_fenced = other.fate == 0 && std::ranges::count(ended_before, token) > 0;
+    return other.mesh && other.mesh != attempt.mesh && !was_fenced;
+  });
 }
 
 void Checker::settle(Token token, Epoch fate) {
@@ -239,7 +243,8 @@ std::string Checker::untidiness() const {
   if (disks.ledger().head().index < index_) return "no disk has all of the ledger";
   const study::Layout& layout = cluster_.layout;
   const protocol::LedgerState& ledger = disks.ledger().appended();
-  const uint32_t runs = ledger.at(ledger.epoch()).runs;
+  // Only the runs that have been shown earn any room.
+  const auto runs = static_cast<uint32_t>(manifest_.size());
   uint64_t state = 0;
   for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
     const estimator::Precision precision = layout.fields[layout.field_of(slab)].precision;

@@ -68,6 +68,7 @@ class Checker {
     Epoch run_counted_in = 0;  // before this attempt started; or 0
     std::optional<MeshId> mesh;
     bool mesh_was_counted = false;  // before this attempt started
+    size_t outcomes_before = 0;     // how much of told_ there was when it started
     bool admitted = false;
     bool sealed = false;
     bool excused = false;

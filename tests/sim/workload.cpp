@@ -22,12 +22,21 @@ std::vector<Solver*> Workload::running_solvers() {
 void Workload::await_end(Duration limit) {
   constexpr Duration kSlice = 100ms;
   const auto ended = [this] { return complete_; };
+  std::map<const Solver*, Duration> left_out;
   while (limit > kSlice && !complete_) {
     const Solver* in_the_way = solver_in_the_way();
     study_.world.run_until(ended, kSlice);
-    if (!in_the_way || in_the_way != solver_in_the_way()) limit -= kSlice;
+    if (in_the_way && in_the_way == solver_in_the_way()) {
+      left_out[in_the_way] += kSlice;
+    } else {
+      limit -= kSlice;
+    }
+    // Work that is thrown away is no progress, or a livelock would stop the clock.
+    for (auto& [solver, time] : left_out) {
+      if (!solver->node().running() && !solver->counted()) limit -= std::exchange(time, {});
+    }
   }
-  study_.await("the study to end", ended, limit);
+  study_.await("the study to end", ended, std::max(limit, Duration{}));
 }
 
 const Solver* Workload::solver_in_the_way() const {

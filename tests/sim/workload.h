@@ -19,7 +19,8 @@ class Workload {
   Workload(SimulatedStudy& study, Options options);
 
   // Until the ledger has every run. `limit` is for the servers, so it leaves out the time in which
-  // they can only wait for a solver that has the room which others need.
+  // they can only wait for a solver that has the room which others need, unless its attempt is
+  // lost.
   void await_end(Duration limit);
   std::vector<Solver*> running_solvers();
 

@@ -150,6 +150,21 @@ TEST(Checker, RunMustBeCountedOnTheStudysMeshAndRefusedOnlyOnAnother) {
               ThrowsMessage<Violation>(HasSubstr("one mesh")));
 }
 
+TEST(Checker, OtherMeshExcusesNoRefusalAfterAdmissionOrOnceItIsFenced) {
+  SimulatedStudy study({});
+  const wire::Outcome refusal{.reason = "its mesh is not that of run 0"};
+  const Token other = 2, admitted = 4, late = 6;
+  study.checker.started(other, 0, 1);
+  study.checker.started(admitted, 1, 0);
+  study.checker.admitted(admitted);
+  study.checker.told(other, {.reason = "its process ended"});
+  study.checker.started(late, 2, 0);
+  for (Token token : {admitted, late}) {
+    EXPECT_THAT([&] { study.checker.told(token, refusal); },
+                ThrowsMessage<Violation>(HasSubstr("one mesh")));
+  }
+}
+
 // Eight runs of about a minute each, which must take turns.
 struct Queue {
   const char* name;
@@ -192,6 +207,16 @@ TEST_P(SolversThatQueue, HideNoHangOfTheServers) {
   const Time began = study.world.now();
   expect_overrun(workload);
   EXPECT_LT(study.world.now() - began, 241s + computed);
+}
+
+TEST_P(SolversThatQueue, HideNoLivelock) {
+  const Ticker saboteur(study.add_node("saboteur"), 100ms, [&] {
+    for (Solver* solver : workload.running_solvers()) {
+      if (solver->steps_sent() == study.shape.steps - 1) solver->abandon();
+    }
+  });
+  expect_overrun(workload);
+  EXPECT_LT(study.world.elapsed(), 240s + 2 * study.shape.steps * GetParam().load.step_time);
 }
 
 INSTANTIATE_TEST_SUITE_P(, SolversThatQueue, testing::ValuesIn(kQueues),

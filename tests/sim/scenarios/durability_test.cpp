@@ -2,6 +2,7 @@
 // says so instead of guessing.
 #include <gmock/gmock.h>
 
+#include "sim/autopsy.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -125,13 +126,32 @@ TEST(Durability, OldDiskCatchesUpAndThenCarriesTheStudyAlone) {
   EXPECT_THAT(study.query().manifest, SizeIs(8));
 }
 
+uint64_t shard_bytes(const RankMachine& rank) {
+  uint64_t bytes = 0;
+  for (const auto& [name, contents] : rank.disk().image()) {
+    if (name.starts_with("shard-")) bytes += contents.size();
+  }
+  return bytes;
+}
+
+uint64_t shard_bytes(const SimulatedStudy& study) {
+  uint64_t bytes = 0;
+  for (const RankMachine& rank : study.ranks) bytes += shard_bytes(rank);
+  return bytes;
+}
+
+// A log with a sound record in it stays until the next checkpoint, beside what is fetched again.
+// So the repair may add as much as the damaged disk held, and no more.
 TEST(Durability, FlippedBitInEveryFileIsRepairedUnasked) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SimulatedStudy study({.seed = seed});
     study.complete_runs(0, 8);
     SimulatedDisk& disk = study.ranks[0].disk();
+    study.checker.shown(Autopsy(study).ledger().appended(), {});  // with no request to a rank
+    const uint64_t most = shard_bytes(study) + shard_bytes(study.ranks[0]);
     for (const std::string& name : disk.list()) disk.flip_bit(name);
     study.await_rest();
+    EXPECT_LE(shard_bytes(study), most) << "seed " << seed;
   }
 }
 
