@@ -37,4 +37,20 @@ maintains those comments at all.
 protocol changes what a seed does. The times of the events in 10 seeds were identical before and after, and so was the tally of 300 seeds.
 The planted bugs quote lines of the source, so they had to be planted again under the new names. All 10 are still caught.
 
+The simulation could not show everything. One renamed member was also a key in the roster's files, so studies begun
+before the rename no longer started. `92d7e4e` put the key back, with a test.
+
 The changes are the commits from `276dcc2` to `9bfee18`.
+
+**What it cost.** `scripts/bench throughput` ran in turn on release 0.1.0 (`ace7833`) and on `b9dcf3a`, three times each, on an
+idle machine with 32 cores. `b9dcf3a` has the new tree, and also the mends of copies, strangers, descriptors and timers.
+Each figure is the median, with the range. This is the unpaced study, not the real pace.
+
+| | 0.1.0 | `b9dcf3a` |
+|---|---|---|
+| Million values a server CPU-second | 139 (137-142) | 140 (137-141) |
+| Million values a client CPU-second | 339 (296-348) | 314 (306-317) |
+| The slowest 1% of acknowledgments, in seconds | 2.7 (2.6-2.7) | 2.9 (2.8-3.3) |
+
+The server costs what it did. Acknowledgments were a little slower in all three trials, though an earlier series of 0.1.0
+alone ranged from 2.3 to 3.0 s. We have not looked for a cause.
