@@ -291,6 +291,73 @@ moved study leaves nothing at its old path, which harms nothing by itself; and t
 which is the documented limit of everything going back in time together. That last limit has since been
 [lifted](copies.md), and `test_copies.py` requires that such a backup is noticed.
 
+## The audit of 0.2.0
+
+Someone who had not read the implementation ran the audit before the last fixes, at 7a5bbd7, and after them, at 30efdb9.
+No promise was broken and no run was lost, in 272 faults and then in 258. Every run is listed, and each had a fresh seed.
+
+The layouts ran side by side, with `--seconds 300` and then `--seconds 240`, and all but `six` with `--rate 4`. That is
+too short to reach every kind of fault, so a second run, "the rest", struck the kinds that the first had missed.
+`scripts/bench faults` has none of the [mistakes and strangers](#mistakes-and-strangers). For the rows "people", their
+twelve faults were shuffled, and struck once each in four studies of the layout `six` under load.
+
+The failover times are those of a busy machine. The load average on its 32 cores reached 55 in the first round, and 48
+in the second, when the test suite was running too.
+
+| Commit | Layout | Seed | Faults | Runs | Violations | `failover_p99_s` | `host_failover_p99_s` |
+|---|---|---|---|---|---|---|---|
+| 7a5bbd7 | `six` | 213087562 | 38 | 980 | 0 | 5.08 | 9.12 |
+| | the rest | 2494965854 | 6 | 127 | 0 | 3.44 | 3.25 |
+| | `two` | 1793834772 | 31 | 457 | 0 | 5.20 | |
+| | `three` | 4228605505 | 40 | 541 | 0 | 3.76 | 9.34 |
+| | the rest | 4125588723 | 7 | 138 | 0 | 0.27 | 6.65 |
+| | `spare` | 3451718915 | 37 | 530 | 0 | 3.22 | 10.40 |
+| | the rest | 969476339 | 7 | 64 | 0 | 0.47 | |
+| | `five`, cut short | 441052319 | 30 | 403 | 0 | 3.95 | 4.88 |
+| | the rest | 3500210187 | 15 | 231 | 0 | 2.89 | 8.56 |
+| | people, cut short | 4139853254 | 13 | 150 | 0 | 2.70 | 3.52 |
+| | people | 2601345051, 3359732273, 2144128021, 3780273395 | 48 | 501 | 0 | 5.16 | 4.73 |
+| 30efdb9 | `six` | 2116298138 | 34 | 854 | 0 | 4.07 | 8.84 |
+| | the rest | 1792268264 | 10 | 154 | 0 | 3.16 | 11.02 |
+| | `two` | 1324224239 | 30 | 413 | 0 | 3.99 | |
+| | `three` | 707977589 | 34 | 436 | 0 | 3.16 | 4.98 |
+| | the rest | 2942855790 | 13 | 256 | 0 | 3.12 | 8.62 |
+| | `spare` | 1117176115 | 39 | 417 | 0 | 3.32 | 6.33 |
+| | the rest | 4104075007 | 5 | 61 | 0 | 3.95 | |
+| | `five` | 4275198828 | 30 | 535 | 0 | 3.24 | 8.00 |
+| | the rest | 2347643819 | 15 | 169 | 0 | 3.62 | 8.66 |
+| | people | 3527240801, 2484165698, 3693717594, 398479635 | 48 | 517 | 0 | 4.82 | 6.22 |
+
+Three faults took over 10 s: `host_loses_power` 10.40 and `etcd_amnesia` 10.27 in the first round, and
+`leader_cut_off_with_the_clients` 11.02 in the second. The causes were not sought.
+
+**Two runs were cut short by errors in the audit itself.** Each study was then started again from the files that it had
+left, without etcd's data, and given its final reading, so that the checker judged its whole record.
+
+- In `five`, `Cluster.processes` raised `ProcessLookupError`. It lists `/proc/*/cmdline` with `Path.glob`, which fails
+  if a process exits at the wrong moment. This had not been mended at 30efdb9.
+- The first run of people struck `another_study_uses_the_data_dir` twice on one host. That fault is written to strike
+  once: the second time, the other study rightly refused a run that it had already counted.
+
+### What the checker does not cover in 0.2.0
+
+The lists [above](#promises-that-the-audit-does-not-check) still stand, as do
+[the four promises](../docs/evidence/audit.md#what-is-checked) that are left to the benchmarks. These have no check in the
+checker either. The tests that deal with each were found by their names, and were not part of this audit.
+
+| Promise | Tested elsewhere |
+|---|---|
+| A restore begins a new timeline, a copy cannot join its original, and no client follows a leader that is behind its bookmark. The recorder sends no bookmark, and no fault restores a whole study. | `test_copies.py` |
+| Clients trust only the study's authority and give no credential away, and unsafe directories are refused. The recorder's viewers and launcher use plain HTTP. | `test_impostors.py`, `test_strangers.py`, `test_permissions.py` |
+| An outage pauses the timeouts, so that a dead run is started again even if leaders keep failing. The checker requires only that it counts in the end. | `timers_test.cpp` |
+| The voters change only after their ranks have shown that they are alive. | `voters_test.cpp` |
+| A machine can be switched off as soon as `quorra drain` returns. Some faults do that, but the checker would not notice a pause. A drained rank leaves no files. | `test_drain.py`, `recovery_test.cpp` |
+| With too few file descriptors runs wait, and many readers of long lists cannot exhaust the leader. | `test_descriptors.py`, `test_long_lists.py` |
+| A solver with the wrong mesh is refused, and so are unusable arrays. A forked child does no harm. | `test_mesh_fingerprint.py`, `test_python_arrays.py`, `test_forking.py` |
+| The bound holds where float32 cannot tell the runs apart. The recorder's values are too widely spread to show that. | `test_rounding.py` |
+| The results name the runs that failed, and `quorra.open` never shows a stale `maps.nc`. No run fails for good in the audit. | `test_results.py`, `test_mistakes.py` |
+| A study of 0.1.0 is refused, and left as it is. | `directory_test.cpp` |
+
 ## On separate machines
 
 Six virtual machines had a rank each, three of them a coordinator and an etcd member too, with the
