@@ -76,6 +76,11 @@ def send_signal(pid: int, number: int) -> None:
         os.kill(pid, number)
 
 
+def proc_entries(name: str) -> list[Path]:
+    """That file of every process. A glob for it would raise if a process ended meanwhile."""
+    return [Path("/proc", pid, name) for pid in os.listdir("/proc") if pid.isdigit()]
+
+
 class Cluster:
     """`home` gets study.toml, which is SMALL_STUDY with `changes`, and the study's directory."""
 
@@ -239,7 +244,7 @@ class Cluster:
         """The `quorra node` processes of this directory, found without asking Quorra."""
         wanted = {b"node", bytes(self.dir.resolve())} | ({name.encode()} if name else set())
         found = []
-        for command_line in Path("/proc").glob("[0-9]*/cmdline"):
+        for command_line in proc_entries("cmdline"):
             with contextlib.suppress(OSError):
                 if wanted <= set(command_line.read_bytes().split(b"\0")):
                     found.append(int(command_line.parent.name))

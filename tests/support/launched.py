@@ -2,10 +2,9 @@
 
 import contextlib
 import sys
-from pathlib import Path
 from typing import Any
 
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, proc_entries, wait_until
 from support.viewer import Viewer
 
 # The test's lines run halfway through the run. They see `run`, `attempt` and `hold()`, which waits
@@ -55,7 +54,7 @@ def attempts_started(cluster: Cluster) -> list[tuple[int, int]]:
 def job_processes(cluster: Cluster) -> list[int]:
     """Every process that works in one of the study's work directories."""
     found = []
-    for link in Path("/proc").glob("[0-9]*/cwd"):
+    for link in proc_entries("cwd"):
         with contextlib.suppress(OSError):
             if link.readlink().is_relative_to(cluster.dir.resolve() / "runs"):
                 found.append(int(link.parent.name))

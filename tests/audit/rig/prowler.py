@@ -90,7 +90,8 @@ def read(*folders: str) -> None:
     seen = set()
     tell(b"begun")
     while True:
-        for path in [*paths_below(folders), *Path("/proc").glob("[0-9]*/cmdline")]:
+        commands = [Path("/proc", pid, "cmdline") for pid in os.listdir("/proc") if pid.isdigit()]
+        for path in [*paths_below(folders), *commands]:
             with contextlib.suppress(OSError):
                 if hash(content := path.read_bytes()) not in seen:
                     seen.add(hash(content))
