@@ -30,6 +30,8 @@ struct RankView {
   bool slow = false;
   bool blocking = false;  // slow, and nothing has been committed since that was found
   bool registered = false;
+  // Since when it has, without a break, been the cause of some late copy.
+  std::optional<Time> late_since;
 
   // What has been sent on the present channel.
   std::optional<protocol::Head> ledger_sent;

@@ -107,6 +107,22 @@ struct Abandon {
   QUORRA_FIELDS(token, reason, counts)
 };
 
+struct Keeper {
+  Address address;
+  std::vector<ShardId> shards;  // ascending
+  bool operator==(const Keeper&) const = default;
+  QUORRA_FIELDS(address, shards)
+};
+
+// From the leader to a sealed attempt that some shards are late for: send those shards to these
+// keepers, as well as to their primaries. Each order replaces the last, and names a keeper at most
+// once. An unbuffered attempt is never sent one.
+struct HandOff {
+  std::vector<Keeper> keepers;
+  bool operator==(const HandOff&) const = default;
+  QUORRA_FIELDS(keepers)
+};
+
 struct Outcome {
   bool counted = false;
   Epoch epoch = 0;
@@ -121,14 +137,17 @@ struct GetRoutes {
   QUORRA_FIELDS(token)
 };
 
-// ---- A sender and a primary ----
+// ---- A sender and a primary or keeper ----
 
 // Opens every link: the sender has this attempt's values for these shards.
 struct OpenStream {
   Token token = 0;
   study::ShardRange shards;
   uint64_t routes_version = 0;  // the rank sends Routes whenever it knows newer ones
-  QUORRA_FIELDS(token, shards, routes_version)
+  // If there are any, the link is to a keeper, which is asked to keep these of the shards. It
+  // grants those that it lacks and has room for, and sends no Routes.
+  std::vector<ShardId> handoffs;
+  QUORRA_FIELDS(token, shards, routes_version, handoffs)
 };
 
 struct Wanted {
@@ -245,9 +264,12 @@ struct RankStats {
   uint64_t staging_budget = 0;
   uint64_t stored_bytes = 0;
   uint64_t senders = 0;
+  uint64_t values_kept = 0;  // in the handoffs that it has synced
+  uint64_t handoff_bytes = 0;
+  uint64_t handoff_budget = 0;
   QUORRA_FIELDS(values_folded, syncs, sync_ns, bytes_received, bytes_written, checkpoints,
                 evictions, repairs, reads, reads_replayed, staged_bytes, staging_budget,
-                stored_bytes, senders)
+                stored_bytes, senders, values_kept, handoff_bytes, handoff_budget)
 };
 
 // All that a rank has to tell the leader.
@@ -364,7 +386,7 @@ using Message =
     std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress, Abandon,
                  Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello, Lead, GetEntries,
                  Entries, Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart,
-                 NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind, StepTimer>;
+                 NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind, StepTimer, HandOff>;
 
 }  // namespace quorra::protocol::wire
 
