@@ -1,11 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
 
-#include "rank/context.h"
+#include "rank/live_shard.h"
 
 namespace quorra::rank {
 
@@ -21,16 +20,14 @@ class Shard {
   Shard(RankContext& context, ShardId id, std::shared_ptr<ShardStore> store)
       : context_(context), id_(id), store_(std::move(store)) {}
 
-  // Follows the ledger. A prepared state becomes the current one once its epoch is appended. The
-  // state is loaded into memory if this rank is, or is about to be, the primary, and is freed
-  // otherwise.
+  // Follows the ledger. The state is loaded into memory if this rank is, or is about to be, the
+  // primary, and is freed otherwise.
   void reconcile();
   // Whether prepare() may be called for this proposal, and has not been yet. A shard whose log is
   // overgrown waits for its checkpoint.
   bool can_prepare(const protocol::Commit& proposal) const;
-  // Folds the proposal's runs into a new state beside the present one, and logs the record. If
-  // there are several runs and the record would be too large, it keeps neither, and overflowed() is
-  // true.
+  // Folds the proposal's runs, and logs the record. If there are several runs and the record would
+  // be too large, it does neither, and overflowed() is true.
   void prepare(const protocol::Commit& proposal, std::vector<RunValues> runs,
                uint64_t most_record_bytes);
   bool overflowed(const protocol::Commit& proposal) const {
@@ -59,21 +56,17 @@ class Shard {
   wire::Holding holding() const;
   Epoch checkpoint_epoch() const;
   // The state in memory for this proposal, or null.
-  StatePtr in_memory(Epoch epoch, ProposalId proposal) const;
+  StatePtr in_memory(Epoch epoch, ProposalId proposal) const {
+    return live_.snapshot(epoch, proposal);
+  }
   const FreshRecord& fresh_record() const { return fresh_record_; }
 
  private:
-  struct Codes;
-  // Shared with the threads that load the state.
-  struct Loading {
-    std::atomic<uint32_t> slabs_rebuilt = 0;
-    std::atomic<bool> unwanted = false;
-  };
-
-  bool is_appended(const StatePtr& state) const;
-  StatePtr published_state() const;
+  // The newest state in memory that this ledger has.
+  std::optional<Label> loaded(const protocol::LedgerState& ledger) const;
+  void undo_failed_fold();
   void load(bool urgent);
-  void log(const StatePtr& after, const std::shared_ptr<Codes>& codes);
+  void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;
   double stagger() const;
 
@@ -81,19 +74,11 @@ class Shard {
   const ShardId id_;
   std::shared_ptr<ShardStore> store_;
   Epoch stored_ = 0;
-  // The states of the last epoch but one, of the last, and of the proposal. At most two are set at
-  // once.
-  StatePtr previous_;
-  StatePtr current_;
-  StatePtr prepared_;
-  // Memory for a new study's first two states, touched while no acknowledgment waits for it.
-  std::vector<StatePtr> reserves_;
+  LiveShard live_{context_, id_};
   FreshRecord fresh_record_;
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;
-  bool computing_ = false;
-  size_t deletions_ = 0;              // jobs that truncate() has begun
-  std::shared_ptr<Loading> loading_;  // if that is what is being computed
+  size_t deletions_ = 0;  // jobs that truncate() has begun
   Lifetime lifetime_;
 };
 

@@ -37,13 +37,12 @@ std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard) const {
   return groups;
 }
 
-std::shared_ptr<ShardState> ShardArithmetic::allocate(ShardId shard, Epoch epoch,
-                                                      protocol::EpochRecord record) const {
-  auto state = std::make_shared<ShardState>(ShardState{epoch, record.proposal, record.runs});
-  const Buffer memory = Buffer::allocate(state_bytes(shard, record.runs));
+std::shared_ptr<ShardState> ShardArithmetic::allocate(ShardId shard, Label label) const {
+  auto state = std::make_shared<ShardState>(ShardState{label});
+  const Buffer memory = Buffer::allocate(state_bytes(shard, label.runs));
   size_t offset = 0;
   for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
-    const size_t bytes = estimator(index).state_bytes(layout_.slab(shard, index), record.runs);
+    const size_t bytes = estimator(index).state_bytes(layout_.slab(shard, index), label.runs);
     state->slabs.push_back(memory.slice(offset, bytes));
     offset += bytes;
   }
@@ -59,7 +58,7 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group, const 
   for (SlabIndex index = group.first; index < group.end; ++index) {
     std::ranges::transform(runs, values.begin(),
                            [&](const RunValues& run) { return run.of(index); });
-    estimator(index).fold(layout_.slab(shard, index), before.runs, before.slabs[index].view(),
+    estimator(index).fold(layout_.slab(shard, index), before.label.runs, before.slabs[index].view(),
                           values, after.slabs[index].writable(), codes.out());
     codes.end_section();
   }
@@ -80,7 +79,7 @@ Buffer SlabRebuilder::rebuild(SlabIndex index) const {
   uint32_t runs = 0;
   if (base_) {
     state = base_->slabs[index];
-    runs = base_->runs;
+    runs = base_->label.runs;
   } else if (recipe_.checkpoint) {
     state = recipe_.checkpoint->read(checkpoint_extents_[index]);
     runs = recipe_.checkpoint->label().runs;

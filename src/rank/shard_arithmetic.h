@@ -10,11 +10,17 @@
 
 namespace quorra::rank {
 
-// A shard's estimators at one epoch, appended or only proposed. Immutable once built.
-struct ShardState {
+// Names one state of a shard.
+struct Label {
   Epoch epoch = 0;
   ProposalId proposal = 0;
-  uint32_t runs = 0;
+  uint32_t runs = 0;  // the manifest's length
+  bool operator==(const Label&) const = default;
+};
+
+// A shard's estimators at one epoch, appended or only proposed. Immutable once built.
+struct ShardState {
+  Label label;
   std::vector<Buffer> slabs;
 };
 using StatePtr = std::shared_ptr<const ShardState>;
@@ -38,8 +44,7 @@ class ShardArithmetic {
   std::vector<SlabGroup> groups(ShardId shard) const;
 
   // A state whose slabs have yet to be filled.
-  std::shared_ptr<ShardState> allocate(ShardId shard, Epoch epoch,
-                                       protocol::EpochRecord record) const;
+  std::shared_ptr<ShardState> allocate(ShardId shard, Label label) const;
 
   // Fills the group's slabs of `after` and its rows of `table`, and returns its codes in pieces.
   std::vector<Buffer> fold(ShardId shard, SlabGroup group, const ShardState& before,

@@ -25,6 +25,7 @@ class StagedRun {
   // How many slabs have arrived.
   uint32_t held(size_t part) const { return held_[part]; }
   bool whole() const { return whole_parts_ == shards_.size(); }
+  bool whole(size_t part) const { return held_[part] == layout_.slabs(); }
   const std::byte* values(size_t part, SlabIndex slab) const { return starts_[place(part, slab)]; }
 
  private:

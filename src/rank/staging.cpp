@@ -89,9 +89,15 @@ bool Staging::whole(Token token) const {
   return found != slots_.end() && found->second.run->whole();
 }
 
+bool Staging::whole(Token token, ShardId shard) const {
+  const auto found = slots_.find(token);
+  return found != slots_.end() && std::ranges::binary_search(primaries_, shard) &&
+         found->second.run->whole(found->second.run->part_of(shard));
+}
+
 RunValues Staging::values(Token token, ShardId shard) const {
   const std::shared_ptr<StagedRun>& run = slots_.at(token).run;
-  QUORRA_CHECK(run->whole() && std::ranges::binary_search(primaries_, shard));
+  QUORRA_CHECK(whole(token, shard));
   return {run, run->part_of(shard)};
 }
 

@@ -42,7 +42,8 @@ class Staging {
   // The shards in `range` that the attempt has a slot for.
   std::vector<wire::Wanted> wanted(Token token, study::ShardRange range) const;
   bool whole(Token token) const;
-  // The attempt must be whole.
+  bool whole(Token token, ShardId shard) const;
+  // The attempt must be whole for this shard.
   RunValues values(Token token, ShardId shard) const;
 
   uint64_t staged_bytes() const { return slots_.size() * slot_bytes_; }

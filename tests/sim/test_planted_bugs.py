@@ -29,12 +29,10 @@ BUGS = {
     ),
     # The state built for a proposal that failed is kept, and the next proposal is folded into it.
     "folding a run twice": Bug(
-        "rank/shard.cpp",
-        "QUORRA_CHECK(is_appended(current_));",
-        """if (prepared_ && prepared_->epoch == proposal.epoch) {
-             current_ = std::make_shared<ShardState>(ShardState{
-                 current_->epoch, current_->proposal, prepared_->runs, prepared_->slabs});
-           }""",
+        "rank/live_shard.cpp",
+        "last_ = std::exchange(before_fold_, nullptr);",
+        """const Label kept = std::exchange(before_fold_, nullptr)->label;
+           last_ = std::make_shared<ShardState>(ShardState{kept, last_->slabs});""",
         "bit for bit",
     ),
     # A half-filled slot is put aside, and given uncleared to the next attempt that needs one.

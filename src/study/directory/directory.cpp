@@ -21,7 +21,7 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra study, format 2\n";
+constexpr std::string_view kIdentityHeading = "quorra identity, format 3\n";
 constexpr char kEarlierTimelinesFile[] = "restored-from";
 constexpr size_t kShortestSecret = 32;
 
@@ -70,10 +70,10 @@ Identity read_identity(const fs::path& path) {
       return decode<Identity>(body);
     }
   }
-  if (contents.starts_with("quorra study, format 1\n")) {
+  if (contents.starts_with("quorra study, format ")) {
     throw UserError(fmt::format(
-        "the study in {} was made by Quorra 0.1, whose files this version cannot use.\n  Nothing "
-        "was changed. Finish or export it with that version. Its maps.nc needs no Quorra.",
+        "the study in {} was made by Quorra 0.1 or 0.2, whose files this version cannot use.\n  "
+        "Nothing was changed. Finish or export it with that version. Its maps.nc needs no Quorra.",
         path.string()));
   }
   throw UserError(

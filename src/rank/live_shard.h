@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "rank/context.h"
+
+namespace quorra::rank {
+
+// One shard's estimators in memory, and the work that changes them. It knows nothing of the ledger,
+// the links or the placement: its caller says which epoch comes next, and whether the last one
+// stands. Its methods are called on the loop, and do their work on other threads.
+class LiveShard {
+ public:
+  struct Folded {
+    std::vector<Buffer> record;  // a whole segment, in pieces; empty if there was no room for it
+    uint64_t code_bytes = 0;     // even then
+  };
+
+  LiveShard(RankContext& context, ShardId id) : context_(context), id_(id) {}
+
+  // Of the last fold or load. Null while nothing is in memory.
+  std::optional<Label> label() const;
+  // What undo() would return to. Null unless the last change was a fold.
+  std::optional<Label> label_before_fold() const;
+  // Whether a load or a fold is under way. No other may begin meanwhile, nor an undo().
+  bool busy() const { return busy_; }
+
+  // Takes the state to `target`: onwards from label() if the recipe's records reach back that far,
+  // and otherwise from its checkpoint. `done` is not called if unload() comes first.
+  void load(Recipe recipe, Label target, bool urgent, RankContext::Done done);
+  uint32_t slabs_loaded() const { return loading_ ? loading_->slabs.load() : 0; }
+  void unload();
+
+  // Folds the runs of the epoch after label(), which can then no longer be undone. If their codes
+  // would take more than `most_bytes`, label() stays as it is.
+  void fold(Label next, std::vector<RunValues> runs, uint64_t most_bytes,
+            std::function<void(Folded)> done);
+  void undo();
+  // Says that label() will never be undone, so that work which was put off may begin.
+  void published(Label label);
+  // A hint, which changes no bit: these whole or nearly whole runs are likely to be folded next, in
+  // this order.
+  void foresee(const std::vector<RunValues>& staged);
+
+  // The state of label() or of label_before_fold(), or else null. Nothing changes it, so any thread
+  // may read it for as long as it likes.
+  StatePtr snapshot(Epoch epoch, ProposalId proposal) const;
+
+ private:
+  // Shared with the threads that load the state.
+  struct Loading {
+    std::atomic<uint32_t> slabs = 0;
+    std::atomic<bool> unwanted = false;
+  };
+
+  RankContext& context_;
+  const ShardId id_;
+  StatePtr last_;
+  StatePtr before_fold_;
+  // Memory for a new study's first two states, touched while no acknowledgment waits for it.
+  std::vector<StatePtr> reserves_;
+  bool busy_ = false;
+  std::shared_ptr<Loading> loading_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra::rank
