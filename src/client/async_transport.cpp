@@ -30,7 +30,6 @@ struct AsyncTransport::Links {
   std::optional<OsNetwork> network;
   std::optional<AttemptLink> attempt;
   std::optional<Ticker> trouble_ticker;
-  std::optional<wire::Routes> later_routes;  // than the admission's
   std::optional<Sender> sender;
   std::optional<LeaderRequest<wire::Outcome>> abandon_request;
   uint32_t slabs = 0;
@@ -57,9 +56,8 @@ void AsyncTransport::attach(const wire::Attach& attempt) {
   handlers.on_admitted = [this](const wire::Admitted& admitted) {
     update_news([&](News& news) { news.admitted = admitted; });
   };
-  handlers.on_routes = [this](const wire::Routes& routes) {
-    links_->later_routes = routes;
-    if (links_->sender) links_->sender->follow(routes);
+  handlers.on_directions = [this](const Directions& directions) {
+    update_news([&](News& news) { news.directions = directions; });
   };
   handlers.on_outcome = [this](const wire::Outcome& outcome) { conclude(outcome); };
   post([this, attempt, handlers] {
@@ -80,6 +78,11 @@ void AsyncTransport::seal(std::vector<uint32_t> rounded_fields) {
   post([this, rounded_fields] { links_->attempt.value().seal(rounded_fields); });
 }
 
+std::optional<Directions> AsyncTransport::take_directions() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(news_.directions, std::nullopt);
+}
+
 void AsyncTransport::start_sending(const wire::Routes& routes, Sender::Options options) {
   options.on_dropped = [this](size_t bytes) {
     update_news([&](News& news) { news.dropped_bytes += bytes; });
@@ -87,12 +90,18 @@ void AsyncTransport::start_sending(const wire::Routes& routes, Sender::Options o
   post([this, routes, options] {
     if (!options.keep_bytes) links_->network.value().lend_payload();
     links_->sender.emplace(links_->loop, links_->network.value(), links_->contacts, links_->layout,
-                           links_->later_routes.value_or(routes), options);
+                           routes, options);
   });
 }
 
 void AsyncTransport::add(SlabValues slab, bool urgent) {
   links_->outbox.put(std::move(slab), urgent);
+}
+
+void AsyncTransport::follow(Directions directions) {
+  post([this, directions = std::move(directions)] {
+    if (links_->sender) links_->sender->follow(directions);
+  });
 }
 
 void AsyncTransport::abandon(const wire::Abandon& abandon) {

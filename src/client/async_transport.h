@@ -16,6 +16,7 @@ class AsyncTransport {
   struct News {
     std::optional<wire::Admitted> admitted;
     std::optional<wire::Outcome> outcome;
+    std::optional<Directions> directions;  // until they are taken
     uint64_t dropped_bytes = 0;
     std::string trouble;      // why no leader answers, as of a moment ago; empty while one does
     bool study_gone = false;  // its directory has been deleted or replaced
@@ -28,11 +29,14 @@ class AsyncTransport {
   // For the run's first MPI rank. Attaching again does nothing.
   void attach(const wire::Attach& attempt);
   void seal(std::vector<uint32_t> rounded_fields);
+  // What the leader has said since the last call, which every sender must be told to follow.
+  std::optional<Directions> take_directions();
 
   // For senders. See Sender and Outbox. Unless the attempt is unbuffered, the kernel may read the
   // values even after this object has gone: they must come from a SlabStore that outlives it.
   void start_sending(const wire::Routes& routes, Sender::Options options);
   void add(SlabValues slab, bool urgent);
+  void follow(Directions directions);
 
   // For any MPI rank. The leader's answer arrives as News::outcome.
   void abandon(const wire::Abandon& abandon);

@@ -134,6 +134,17 @@ RunWriter::Result RunWriter::refuse_send(std::string_view reason) {
   });
 }
 
+SolverGroup::Agreement RunWriter::agree(const Result& failure, int64_t call, bool ready) {
+  std::optional<Directions> directions = first() ? transport_->take_directions() : std::nullopt;
+  const SolverGroup::Agreement agreement =
+      group_.agree(failure, call, ready, directions.has_value());
+  if (agreement.news) {
+    group_.broadcast(directions);
+    if (sends()) transport_->follow(std::move(directions).value());
+  }
+  return agreement;
+}
+
 // The ranks wait together, so that all of them notice if the attempt ends meanwhile.
 void RunWriter::wait_for_room() {
   if (!config_.attempt.unbuffered) return;
@@ -148,7 +159,7 @@ void RunWriter::wait_for_room() {
       if (waiter) waiter->check();
       if (sends()) ready = transport_->wait(kRoomPoll, has_room);
     });
-    all_ready = group_.agree(failure, 0, ready).ready;
+    all_ready = agree(failure, 0, ready).ready;
   }
 }
 
@@ -179,7 +190,7 @@ void RunWriter::pack(SlabIndex slab, const From* values, const Buffer& block) {
 }
 
 bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
-  const SolverGroup::Agreement agreement = group_.agree(failure, call, claim);
+  const SolverGroup::Agreement agreement = agree(failure, call, claim);
   if (agreement.lowest_call == agreement.highest_call) return agreement.ready;
   const auto describe = [this](int64_t one) {
     return one == kFinishCall ? "called finish"
@@ -197,19 +208,29 @@ RunWriter::Result RunWriter::finish() {
   return guarded([&] {
     wait_for_room();  // to keep in step with any rank that has strayed into send()
     agree_on_call(failure_of([this] { step_order_->check_complete(); }), kFinishCall);
-    Epoch epoch = 0;
-    const Result failure = failure_of([&] {
-      if (!first()) return;
-      transport_->seal(rounded_fields_);
-      Waiter(*transport_, config_, options_).until([&](const AsyncTransport::News& news) {
-        if (news.outcome) epoch = news.outcome->epoch;
-        return false;
-      });
-    });
-    epoch_ = static_cast<Epoch>(group_.agree(failure, epoch).highest_call);
-    if (epoch_ != 0) store_->allow_reuse();
+    if (first()) transport_->seal(rounded_fields_);
+    epoch_ = wait_for_outcome();
+    store_->allow_reuse();
     end({QUORRA_BAD_INPUT, "it sent a step after finish. Attach anew for another run"});
   });
+}
+
+// The other ranks sleep in the reduction, which the first joins whenever it has something to say.
+Epoch RunWriter::wait_for_outcome() {
+  std::optional<Waiter> waiter;
+  if (first()) waiter.emplace(*transport_, config_, options_);
+  Epoch epoch = 0;
+  while (epoch == 0) {
+    const Result failure = failure_of([&] {
+      if (!waiter) return;
+      waiter->until([&](const AsyncTransport::News& news) {
+        if (news.outcome) epoch = news.outcome->epoch;
+        return news.directions.has_value();
+      });
+    });
+    epoch = static_cast<Epoch>(agree(failure, epoch).highest_call);
+  }
+  return epoch;
 }
 
 void RunWriter::abandon(std::string_view reason) {

@@ -43,7 +43,10 @@ class RunWriter {
   void agree_on_config();
   void check_mesh(std::span<const int64_t> cell_ids);
   void get_admitted();
+  // SolverGroup::agree, for an admitted attempt. It also passes the leader's directions on.
+  SolverGroup::Agreement agree(const Result& failure, int64_t call, bool ready = true);
   void wait_for_room();
+  Epoch wait_for_outcome();
   // Returns whether `claim` holds on every rank.
   bool agree_on_call(const Result& failure, int64_t call, bool claim = true);
   template <class To, class From>

@@ -28,6 +28,7 @@ struct SolverGroup::Reduction {
   int64_t call = 0;
   int64_t negated_call = 0;
   int64_t ready = 1;
+  int64_t no_news = 1;
 };
 
 SolverGroup::SolverGroup(const quorra_group* callbacks)
@@ -47,11 +48,12 @@ void SolverGroup::check() const {
 }
 
 SolverGroup::Agreement SolverGroup::agree(const std::optional<Failure>& failure, int64_t call,
-                                          bool ready) {
+                                          bool ready, bool news) {
   Reduction reduction{.failed_rank = failure ? rank() : kNobody,
                       .call = call,
                       .negated_call = -call,
-                      .ready = ready};
+                      .ready = ready,
+                      .no_news = !news};
   require(reduce(reduction, kNoTimeout), "reduction");
   if (reduction.withdrawn_rank != kNobody) {
     throw SharedFailure{{QUORRA_ABANDONED, fmt::format("rank {} gave it up. See that rank's output",
@@ -62,7 +64,7 @@ SolverGroup::Agreement SolverGroup::agree(const std::optional<Failure>& failure,
     broadcast(first, static_cast<int>(reduction.failed_rank));
     throw SharedFailure{first};
   }
-  return {reduction.call, -reduction.negated_call, reduction.ready != 0};
+  return {reduction.call, -reduction.negated_call, reduction.ready != 0, reduction.no_news == 0};
 }
 
 void SolverGroup::withdraw() {

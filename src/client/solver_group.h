@@ -11,11 +11,12 @@ namespace quorra::client {
 // accessors is collective, and throws Failure if a callback fails.
 class SolverGroup {
  public:
-  // What agree() found: the range of the ranks' `call` arguments, and whether all were `ready`.
+  // What agree() found: the range of the ranks' `call` arguments, and of the other two.
   struct Agreement {
     int64_t lowest_call;
     int64_t highest_call;
     bool ready;  // on every rank
+    bool news;   // on any rank
   };
 
   // Takes over the callbacks' context. Null means a run of one rank.
@@ -31,7 +32,8 @@ class SolverGroup {
   // One reduction over the ranks. Each of the solver's calls begins with it, so ranks that have
   // strayed into different calls still meet, and can tell by `call`. Throws SharedFailure if any
   // rank has a failure or has withdrawn.
-  Agreement agree(const std::optional<Failure>& failure, int64_t call = 0, bool ready = true);
+  Agreement agree(const std::optional<Failure>& failure, int64_t call = 0, bool ready = true,
+                  bool news = false);
   // Makes the other ranks' next agree() throw. Gives up on them after a few seconds, because they
   // may be waiting for this rank in a collective of the solver's. No other call may follow.
   void withdraw();

@@ -45,7 +45,7 @@ Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
   link_.emplace(node_, node_, cluster.contacts, wire::Attach{admit, options_.senders},
                 client::AttemptLink::Handlers{
                     [this](const wire::Admitted& admitted) { begin(admitted.routes); },
-                    [this](const wire::Routes& routes) { senders_.front().follow(routes); },
+                    [this](const client::Directions& directions) { hear(directions); },
                     [this](const wire::Outcome& outcome) { end(outcome); }});
 }
 
@@ -58,6 +58,18 @@ void Solver::begin(const wire::Routes& routes) {
     senders_.emplace_back(node_, node_, cluster_.contacts, layout, routes, options);
   }
   schedule_step();
+}
+
+// As in libquorra, the senders are told at the solver's next call, or at once if it waits in one.
+void Solver::hear(const client::Directions& directions) {
+  directions_ = directions;
+  if (options_.unbuffered || steps_sent_ == cluster_.layout.steps) pass_directions_on();
+}
+
+void Solver::pass_directions_on() {
+  if (const auto directions = std::exchange(directions_, std::nullopt)) {
+    for (client::Sender& sender : senders_) sender.follow(*directions);
+  }
 }
 
 void Solver::go_on(std::optional<uint32_t> steps) {
@@ -73,6 +85,7 @@ void Solver::schedule_step() {
 
 void Solver::send_step() {
   computing_ = false;
+  pass_directions_on();
   const study::Layout& layout = cluster_.layout;
   for (uint32_t field = 0; field < layout.fields.size(); ++field) {
     const SlabIndex slab = layout.slab_index(field, steps_sent_);

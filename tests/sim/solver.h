@@ -38,6 +38,8 @@ class Solver {
 
  private:
   void begin(const wire::Routes& routes);
+  void hear(const client::Directions& directions);
+  void pass_directions_on();
   void schedule_step();
   void send_step();
   void end(const wire::Outcome& outcome);
@@ -50,6 +52,7 @@ class Solver {
   const Token token_;
   std::optional<client::AttemptLink> link_;
   std::deque<client::Sender> senders_;
+  std::optional<client::Directions> directions_;  // that the senders have yet to be told
   uint32_t steps_sent_ = 0;
   bool computing_ = false;
   std::optional<wire::Outcome> outcome_;

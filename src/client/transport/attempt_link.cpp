@@ -70,9 +70,14 @@ void AttemptLink::receive(wire::Message& message) {
     if (abandon_) return leader_->send(*abandon_);
     const bool first = !std::exchange(admitted_, true);
     report();
-    first ? handlers.on_admitted(*admitted) : handlers.on_routes(admitted->routes);
+    directions_.routes = admitted->routes;
+    first ? handlers.on_admitted(*admitted) : handlers.on_directions(Directions(directions_));
   } else if (const auto* routes = std::get_if<wire::Routes>(&message)) {
-    if (admitted_) handlers.on_routes(*routes);
+    directions_.routes = *routes;
+    if (admitted_) handlers.on_directions(Directions(directions_));
+  } else if (const auto* order = std::get_if<wire::HandOff>(&message)) {
+    if (progress_.sealed && std::exchange(directions_.hand_off, *order) != *order)
+      handlers.on_directions(Directions(directions_));
   } else if (const auto* timer = std::get_if<wire::StepTimer>(&message)) {
     if (timer->slabs_sent == progress_.slabs_sent)
       progress_.idle_ms = std::max(progress_.idle_ms, timer->idle_ms);

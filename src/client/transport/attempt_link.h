@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "client/transport/directions.h"
 #include "protocol/wire/leader_link.h"
 
 namespace quorra::client {
@@ -13,8 +14,8 @@ class AttemptLink {
   struct Handlers {
     // Called at most once.
     std::function<void(const wire::Admitted&)> on_admitted;
-    // Called with any routes that the leader sends later, for this process's Sender.
-    std::function<void(const wire::Routes&)> on_routes;
+    // Called whenever the leader gives new ones after that, for every Sender of the run.
+    std::function<void(const Directions&)> on_directions;
     // The last call, with or without an admission before it.
     std::function<void(const wire::Outcome&)> on_outcome;
   };
@@ -46,6 +47,7 @@ class AttemptLink {
   const Handlers handlers_;
   bool admitted_ = false;
   wire::Progress progress_;
+  Directions directions_;
   std::optional<wire::Abandon> abandon_;
   uint64_t introductions_ = 0;
   std::optional<protocol::LeaderLink> leader_;  // until the outcome, unless it was told to hang up

@@ -13,11 +13,11 @@ constexpr Duration kFirstPause = 20ms;
 
 }  // namespace
 
-RankStream::RankStream(Loop& loop, Network& network, Address primary, const Retention& retention,
+RankStream::RankStream(Loop& loop, Network& network, Address rank, const Retention& retention,
                        bool unbuffered, Handlers handlers)
     : loop_(loop),
       network_(network),
-      primary_(std::move(primary)),
+      rank_(std::move(rank)),
       retention_(retention),
       unbuffered_(unbuffered),
       handlers_(std::move(handlers)) {
@@ -34,7 +34,7 @@ void RankStream::check_pulse() {
 
 void RankStream::dial() {
   channel_.emplace(
-      network_.connect(primary_),
+      network_.connect(rank_),
       protocol::Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
                                   [this](const std::string&) { hang_up(); }, [this] { pump(); }});
   channel_->send(handlers_.make_opening());

@@ -7,24 +7,24 @@
 
 namespace quorra::client {
 
-// One sender's stream of values to one server rank, which is the primary of some of its shards. It
-// has a link that is redialled when it fails, a cursor for each granted shard, and a short queue. A
-// primary that is slow holds up no other stream.
+// One sender's stream of values to one server rank, which is the primary or the keeper of some of
+// its shards. It has a link that is redialled when it fails, a cursor for each granted shard, and a
+// short queue. A rank that is slow holds up no other stream.
 class RankStream {
  public:
   struct Handlers {
     std::function<wire::OpenStream()> make_opening;
     // May destroy the stream.
-    std::function<void(const wire::Routes&)> on_routes;
+    std::function<void(const wire::Routes&)> on_routes = [](const auto&) {};
     // The slabs of `shard` below `sequence` have left this process.
-    std::function<void(ShardId shard, uint32_t sequence)> on_flushed;
-    // The primary wants values that are no longer kept.
-    Task on_lost;
-    Task on_closed;
+    std::function<void(ShardId shard, uint32_t sequence)> on_flushed = [](auto, auto) {};
+    // The rank wants values that are no longer kept.
+    Task on_lost = [] {};
+    Task on_closed = [] {};
   };
 
   // `unbuffered`: the attempt is one that ranks never evict.
-  RankStream(Loop& loop, Network& network, Address primary, const Retention& retention,
+  RankStream(Loop& loop, Network& network, Address rank, const Retention& retention,
              bool unbuffered, Handlers handlers);
 
   // Sends what is granted and new, as fast as the link takes it.
@@ -32,7 +32,7 @@ class RankStream {
   // Call now and then. Redials a link that has long been silent.
   void check_pulse();
 
-  // The primary has spoken lately on the present link, or the first link is still young.
+  // The rank has spoken lately on the present link, or the first link is still young.
   bool healthy() const;
   size_t granted_shards() const { return cursors_.size(); }
 
@@ -50,13 +50,13 @@ class RankStream {
 
   Loop& loop_;
   Network& network_;
-  const Address primary_;
+  const Address rank_;
   const Retention& retention_;
   const bool unbuffered_;
   const Handlers handlers_;
   std::optional<protocol::Channel> channel_;
   std::vector<Cursor> cursors_;  // by shard
-  uint32_t failures_ = 0;        // since the primary last spoke
+  uint32_t failures_ = 0;        // since the rank last spoke
   Lifetime lifetime_;
 };
 

@@ -24,7 +24,7 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       flushed_(options_.block.end - options_.block.first),
       dropper_(loop, [this] { drop_surplus(); }),
       watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
-  follow(routes);
+  route(routes);
 }
 
 void Sender::add(std::vector<SlabValues> slabs) {
@@ -32,7 +32,12 @@ void Sender::add(std::vector<SlabValues> slabs) {
   for (auto& [primary, stream] : streams_) stream.pump();
 }
 
-void Sender::follow(const wire::Routes& routes) {
+void Sender::follow(const Directions& directions) {
+  if (directions.routes.version >= routes_version_) route(directions.routes);
+  hand_off(directions.hand_off);
+}
+
+void Sender::route(const wire::Routes& routes) {
   if (routes.version < routes_version_) streams_.clear();  // to reopen them with the lower version
   routes_version_ = routes.version;
   doubt_routes_at_ = loop_.now() + jittered(loop_, kDoubtRoutesAfter);
@@ -48,17 +53,32 @@ void Sender::follow(const wire::Routes& routes) {
   std::erase_if(streams_, [&](const auto& stream) { return !primaries.contains(stream.first); });
   for (const Address& primary : primaries) {
     streams_.try_emplace(primary, loop_, network_, primary, retention_,
-                         options_.keep_bytes.has_value(), stream_handlers());
+                         options_.keep_bytes.has_value(), primary_handlers());
   }
 }
 
-RankStream::Handlers Sender::stream_handlers() {
+// A keeper that fails needs no remedy here: the leader sees that its copy is missing.
+void Sender::hand_off(const wire::HandOff& order) {
+  std::set<decltype(handoffs_)::key_type> wanted;
+  for (wire::Keeper keeper : order.keepers) {
+    std::erase_if(keeper.shards, [this](ShardId shard) { return !options_.block.contains(shard); });
+    if (!keeper.shards.empty()) wanted.emplace(keeper.address, keeper.shards);
+  }
+  std::erase_if(handoffs_, [&](const auto& stream) { return !wanted.contains(stream.first); });
+  for (const auto& [keeper, shards] : wanted) {
+    const wire::OpenStream opening{options_.token, options_.block, 0, shards};
+    handoffs_.try_emplace({keeper, shards}, loop_, network_, keeper, retention_, false,
+                          RankStream::Handlers{.make_opening = [opening] { return opening; }});
+  }
+}
+
+RankStream::Handlers Sender::primary_handlers() {
   RankStream::Handlers handlers;
   handlers.make_opening = [this] {
     return wire::OpenStream{options_.token, options_.block, routes_version_};
   };
   handlers.on_routes = [this](const wire::Routes& routes) {
-    if (routes.version > routes_version_) follow(routes);
+    if (routes.version > routes_version_) route(routes);
   };
   handlers.on_flushed = [this](ShardId shard, uint32_t sequence) { note_flushed(shard, sequence); };
   handlers.on_lost = [this] { give_up(); };
@@ -74,6 +94,7 @@ void Sender::check_streams() {
     healthy &= stream.healthy();
     granted += stream.granted_shards();
   }
+  for (auto& [keeper, stream] : handoffs_) stream.check_pulse();
   if (granted >= flushed_.size()) doubt_routes_at_ = loop_.now() + kDoubtRoutesAfter;
   if (!healthy || loop_.now() > doubt_routes_at_) ask_for_routes();
 }
@@ -84,7 +105,7 @@ void Sender::ask_for_routes() {
     routes_request_.emplace(loop_, network_, contacts_, wire::GetRoutes{options_.token},
                             [this](const wire::Routes& routes) {
                               asking_ = false;
-                              follow(routes);
+                              route(routes);
                               routes_request_.reset();
                             });
   }));

@@ -3,13 +3,15 @@
 #include <map>
 #include <optional>
 
+#include "client/transport/directions.h"
 #include "client/transport/leader_request.h"
 #include "client/transport/rank_stream.h"
 
 namespace quorra::client {
 
 // Gets one block of one admitted attempt to the block's primaries, whoever they are and however
-// often they fail or evict it. It knows nothing of the outcome: destroy it when that arrives.
+// often they fail or evict it, and to any keepers that the leader names. It knows nothing of the
+// outcome: destroy it when that arrives.
 class Sender {
  public:
   struct Options {
@@ -28,11 +30,13 @@ class Sender {
 
   // Every sender of a run is given the slabs in the same order. Those of one call share writes.
   void add(std::vector<SlabValues> slabs);
-  // Sends to these primaries from now on.
-  void follow(const wire::Routes& routes);
+  // They may have been long on their way, so routes that are older than its own are ignored.
+  void follow(const Directions& directions);
 
  private:
-  RankStream::Handlers stream_handlers();
+  void route(const wire::Routes& routes);
+  void hand_off(const wire::HandOff& order);
+  RankStream::Handlers primary_handlers();
   void check_streams();
   void ask_for_routes();
   void note_flushed(ShardId shard, uint32_t sequence);
@@ -47,7 +51,8 @@ class Sender {
   std::vector<uint32_t> flushed_;  // for each shard of the block
   uint64_t routes_version_ = 0;
   size_t routed_shards_ = 0;
-  std::map<Address, RankStream> streams_;
+  std::map<Address, RankStream> streams_;                                    // to primaries
+  std::map<std::pair<Address, std::vector<ShardId>>, RankStream> handoffs_;  // by keeper and shards
   Time doubt_routes_at_;
   bool asking_ = false;
   std::optional<LeaderRequest<wire::Routes>> routes_request_;

@@ -168,6 +168,23 @@ void Attempts::step() {
   for (auto it = callers_.begin(); it != callers_.end();) {
     it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
   }
+  send_new_routes();
+}
+
+// Senders hear of new routes from the ranks, but not from one that is cut off from the leader. So
+// the leader tells the attempts that could be waiting for such a rank. Telling all would cost too
+// much, and any other attempt can send its values again when it seals.
+void Attempts::send_new_routes() {
+  const uint64_t version = context_.appended().placement_version();
+  std::optional<wire::Message> routes;
+  for (auto& [token, watch] : watches_) {
+    if (watch.routes_version == version || !callers_.contains(watch.channel_id)) continue;
+    if (!watch.sealed_at && !context_.appended().find(token)->unbuffered) continue;
+    if (context_.inbound.queued_bytes(watch.channel_id) > 0) continue;
+    if (!routes) routes = protocol::routes_of(context_.appended());
+    context_.inbound.send(watch.channel_id, *routes);
+    watch.routes_version = version;
+  }
 }
 
 bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
@@ -193,6 +210,7 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
   if (std::exchange(caller.request, std::nullopt)) {
     watch->second.channel_id = channel_id;
     watch->second.last_heard = watch->second.silent_since = context_.now();
+    watch->second.routes_version = context_.appended().placement_version();
     context_.inbound.send(channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
                                                      protocol::routes_of(context_.appended()),
                                                      context_.published_head()});

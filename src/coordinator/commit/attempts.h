@@ -63,6 +63,7 @@ class Attempts {
     Time last_progress;
     Time complaining_until;
     uint32_t slabs_sent = 0;
+    uint64_t routes_version = 0;  // of the last that its solver was sent
     std::optional<Time> sealed_at;
     std::vector<uint32_t> rounded_fields;
     bool fencing = false;
@@ -75,6 +76,7 @@ class Attempts {
   void follow_ledger();
   // Returns whether the caller has been told its outcome.
   bool serve(protocol::ChannelId channel_id, Caller& caller);
+  void send_new_routes();
   void consider(protocol::ChannelId channel_id, Caller& caller);
   std::string why_wait(const Caller& caller);
   // The live unbuffered attempts, in the order in which ranks give them slots.

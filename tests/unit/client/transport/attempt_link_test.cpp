@@ -31,7 +31,7 @@ struct Attempting : testing::Test {
                    contacts,
                    {{.run = 3, .token = 7}},
                    {[this](const wire::Admitted&) { events.push_back("admitted"); },
-                    [this](const wire::Routes&) { events.push_back("routes"); },
+                    [this](const Directions&) { events.push_back("directions"); },
                     [this](const wire::Outcome&) { events.push_back("outcome"); }}};
 };
 
@@ -56,8 +56,17 @@ TEST_F(Attempting, NewLeaderLearnsOfTheSealAndGivesTheOutcome) {
   tell(second, wire::Admitted{1});
   tell(second, wire::Outcome{true, 9});
   world.run_for(10s);
-  EXPECT_THAT(events, ElementsAre("admitted", "routes", "outcome"));
+  EXPECT_THAT(events, ElementsAre("admitted", "directions", "outcome"));
   EXPECT_EQ(first.links + second.links, 2);
+}
+
+TEST_F(Attempting, RepeatedOrderWakesTheOtherSendersOnlyOnce) {
+  tell(first, wire::Admitted{1});
+  link.seal();
+  tell(first, wire::HandOff{{{"keeper", {2}}}});
+  tell(first, wire::HandOff{{{"keeper", {2}}}});
+  tell(first, wire::HandOff{});
+  EXPECT_THAT(events, ElementsAre("admitted", "directions", "directions"));
 }
 
 TEST_F(Attempting, TellsEachLeaderTheFurthestThatItHasSeenPublished) {

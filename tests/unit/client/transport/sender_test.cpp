@@ -119,6 +119,39 @@ TEST_F(Sending, OnlyNewerRoutesFromARankAreFollowed) {
   EXPECT_EQ(leader.links, 0);
 }
 
+TEST_F(Sending, DirectionsNeverBringOlderRoutesBack) {
+  FakeServer heir(fabric, "heir");
+  start();
+  sender->follow({.routes = {0, {{{0, 8}, "heir"}}}});
+  world.run_for(1s);
+  EXPECT_EQ(heir.links, 0);
+  sender->follow({.routes = {2, {{{0, 8}, "heir"}}}});
+  world.run_for(1s);
+  EXPECT_EQ(heir.links, 1);
+}
+
+TEST_F(Sending, KeeperIsSentTheShardsOfThisBlockUntilTheOrderChanges) {
+  FakeServer keeper(fabric, "keeper");
+  start();
+  add({1, 2});
+  const wire::HandOff order{{{"keeper", {0, 3, 7}}, {"left", {6}}}};
+  sender->follow({.hand_off = order});
+  world.run_for(1s);
+  const auto openings = keeper.take<wire::OpenStream>();
+  ASSERT_THAT(openings, SizeIs(1));
+  EXPECT_THAT(openings[0].first.handoffs, ElementsAre(3));
+  EXPECT_EQ(left.links, 1);
+
+  sender->follow({.hand_off = order});
+  keeper.say(wire::Grant{{{3, 0}}});
+  EXPECT_THAT(frames(keeper), ElementsAre("0:13-13", "1:23-23"));
+  EXPECT_EQ(keeper.links, 1);
+
+  sender->follow({});
+  keeper.say(wire::Grant{{{3, 0}}});
+  EXPECT_THAT(frames(keeper), IsEmpty());
+}
+
 TEST_F(Sending, BrokenOrSenselessLinkIsRedialled) {
   start();
   left.hang_up();
