@@ -120,11 +120,14 @@ TEST(Overload, WaitingSolversThatFallSilentGiveUpTheLeadersDescriptors) {
 
 TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAnUnbufferedOne) {
   SimulatedStudy study({.steps = 6, .staged_runs = 1, .step_timeout = 80s});
-  Solver& big = study.start_run(0, 0, {.unbuffered = true, .step_time = 30s});
-  big.go_on();
+  Solver& big = study.start_run(0, 0, {.unbuffered = true});
   Solver& small = study.launch(1);
+  for (int step = 0; step < 6; ++step) {
+    study.world.run_for(60s);
+    big.go_on(1);
+  }
   study.await(
-      "both outcomes", [&] { return big.outcome() && small.outcome(); }, 400s);
+      "both outcomes", [&] { return big.outcome() && small.outcome(); }, 40s);
   EXPECT_TRUE(big.counted());
   EXPECT_TRUE(small.counted()) << small.outcome()->reason;
 }
