@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -49,7 +50,8 @@ def usage_of(process: psutil.Process) -> Usage:
     if "VmHWM:" not in status:
         raise psutil.ZombieProcess(process.pid)
     peak_kib = int(status.partition("VmHWM:")[2].split()[0])
-    return Usage(sum(process.cpu_times()[:2]), peak_kib * 1024, process.io_counters().write_bytes)
+    cpu_clock = ~process.pid << 3 | 2  # as clock_getcpuclockid gives it; /proc counts in ticks
+    return Usage(time.clock_gettime(cpu_clock), peak_kib * 1024, process.io_counters().write_bytes)
 
 
 def bytes_on_disk(directory: Path) -> int:

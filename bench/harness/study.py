@@ -17,7 +17,7 @@ from harness.attempts import Attempts
 from harness.hosts import Hosts
 from harness.meter import Meter, Repeater
 from harness.workload import Figures, Workload, note
-from support.cluster import TIMEOUT_S, QUORRA, Cluster, merged, wait_until
+from support.cluster import BUILD, TIMEOUT_S, QUORRA, Cluster, merged, wait_until
 from support.viewer import Viewer
 
 _LONGEST_WAIT_S = 1200
@@ -38,6 +38,7 @@ def _study_file(workload: Workload) -> dict[str, Any]:
         "cells": workload.cells,
         "steps": workload.steps,
         "estimator": workload.estimator,
+        **({"error": workload.error} if workload.error else {}),
         "fields": {"depth": {"units": "m", "precision": workload.precision}},
         "runs": {"count": workload.runs, "concurrency": workload.concurrency},
         "server": server,
@@ -47,12 +48,17 @@ def _study_file(workload: Workload) -> dict[str, Any]:
 class Study:
     """Use it in a `with`, which starts the cluster. `changes` amend the study file."""
 
-    def __init__(self, workload: Workload, changes: Mapping[str, Any] = {}) -> None:
+    def __init__(
+        self, workload: Workload, changes: Mapping[str, Any] = {}, show_progress: bool = True
+    ) -> None:
         self.workload = workload
         self.home = Path(tempfile.mkdtemp(prefix="bench-", dir=workload.scratch))
         self.cluster = Cluster(self.home, merged(_study_file(workload), changes))
+        if workload.avx2:
+            self.cluster.environment["LD_PRELOAD"] = str(BUILD / "lib" / "libavx2_only.so")
         self.environment = {**self.cluster.environment, "QUORRA_DIR": str(self.cluster.dir)}
         self._hosts: list[Hosts] = []
+        self._report = self._show_progress if show_progress else lambda: None
         self._all_cores = os.sched_getaffinity(0)
 
     def __enter__(self) -> "Study":
@@ -63,7 +69,7 @@ class Study:
         except BaseException:
             self._close(failed=True)
             raise
-        self._progress = Repeater(10, self._show_progress)
+        self._progress = Repeater(10, self._report)
         return self
 
     def __exit__(self, error: Optional[type], *_: object) -> None:

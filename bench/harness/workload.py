@@ -2,11 +2,12 @@
 
 import argparse
 import dataclasses
+import functools
 import json
 import math
 import signal
 import sys
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from typing import Any, Callable, NoReturn, TypeVar
 
 from support.synthetic import BUILD, Ensemble
@@ -35,6 +36,8 @@ class Workload:
     replicas: int = 2
     precision: str = "float32"
     estimator: str = "bracketed"
+    error: float = 0
+    avx2: bool = False
     threads: int = 0
     pin: bool = False
     staging_mb: int = 0
@@ -42,7 +45,7 @@ class Workload:
     scratch: str = str(BUILD)
     keep: bool = False
 
-    @property
+    @functools.cached_property
     def ensemble(self) -> Ensemble:
         return Ensemble(self.family, self.cells, self.steps, self.seed)
 
@@ -92,6 +95,6 @@ def run_benchmark(measure: Callable[[W], Figures], defaults: W) -> NoReturn:
         figures: Figures = {"correct": True, **measure(workload)}
     except WrongAnswer as wrong:
         figures = {"correct": False, "error": str(wrong)}
-    changed = dict(sorted(vars(workload).items() - vars(defaults).items()))
+    changed = dict(sorted(asdict(workload).items() - asdict(defaults).items()))
     print(json.dumps({**rounded(figures), "options": changed}))
     sys.exit(0 if figures["correct"] else 1)

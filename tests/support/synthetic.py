@@ -81,6 +81,13 @@ class Ensemble:
             table[:, positions] = part
         return table.reshape(len(run_ids), *series.shape)
 
+    def whole_step(self, run: int, step: int) -> Array:
+        """The same for every cell of one step, as quickly as a solver makes them."""
+        ids, values = self._all_cells, np.empty(self.cells)
+        runs = np.array([run], np.uint32)
+        _library().synthetic_values(self._native, runs, 1, 0, step, ids, len(ids), values)
+        return values
+
     def quantiles(self, percentiles: Sequence[float], cells: ArrayLike, steps: ArrayLike) -> Array:
         """The closed-form quantiles of the distributions, as [percentile, *series]."""
         series = np.broadcast(cells, steps)
@@ -102,6 +109,10 @@ class Ensemble:
             f"--seed={self.seed}",
             f"--columns={self.shape[1]}",
         ]
+
+    @functools.cached_property
+    def _all_cells(self) -> Array:
+        return np.arange(self.cells, dtype=np.uint64)
 
     @functools.cached_property
     def _native(self) -> _Ensemble:
