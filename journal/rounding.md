@@ -77,13 +77,17 @@ A Python solver's sends of a million doubles take 0.41 to 0.50 ns a value, again
 trials side by side). That difference is by the call and not by the value: a send of a thousand takes about 76 µs against 44, and the binding now checks its arrays. Its whole CPU time was
 1.3 to 1.8 ns a value against 1.2 to 1.6, on a busy machine and with other changes to the client in between.
 
-## For the estimator's next rework
+## Why the allowance was withdrawn
 
 **Ordinary bounds are looser.** On normal data the median's mean bound went from 5.4 points to 8.4 at 200 runs. At 4,000 it went from 2.89
 to 2.90, and the worst from 7.5 to 12.6. An estimate that sits on a marker had only that marker's slack against it. But the markers cannot rule
 out that a whole gap's runs share that float, so now the gap counts.
 
-Rounding every value upwards would avoid this. A double is then at or below a marker exactly when its float is, so a marker's counts
-would be exact for the doubles. We did not take it, or try it. Half of all values would differ from `np.float32(x)` and from the last release,
-which is the objection to round numbers many times over, and the estimator's snapping would have to change. It is worth weighing
-when the bits change anyway.
+That became untenable once an error could be stated in advance. In a prototype at 4,000 runs, the allowance put 48% of the readings
+of plain normal doubles outside `error = 2`. Rounding every value upwards mends those, but no rule can mend a water level that is
+dry half the time: judged by rank alone, the best float that there is was outside in 40% of readings. Asking for a bound in ranks
+alone among the doubles was the mistake. The bound is now the tight one, among the rounded values, and the statement says so.
+
+Percentiles at float32's resolution are still counted, as advice. Their bound used to be what gave them away, and is now 0. A closed
+interval alone would also take every exact answer. So the reading gives them the least normal float as their bound, which no
+comparison notices, and spares the files a fifth map.

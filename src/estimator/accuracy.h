@@ -27,7 +27,7 @@ struct PercentileAccuracy {
   double percentile = 0;
   ErrorTally bound;     // the guaranteed rank error of the series examined, unless at resolution
   ErrorTally measured;  // the real rank error of the series that keep their values
-  uint64_t at_resolution = 0;  // how many of the series examined are StatisticPlan::at_resolution()
+  uint64_t at_resolution = 0;  // how many of the series examined have the bound kAtResolution
   QUORRA_FIELDS(percentile, bound, measured, at_resolution)
 };
 
@@ -35,7 +35,7 @@ struct PercentileAccuracy {
 struct AccuracySummary {
   bool guaranteed = true;  // false for the compact estimator, whose bounds are only its extremes
   uint64_t series = 0;     // how many were examined
-  // Those that vary, but were rounded to so few floats that float64 would tighten their bounds.
+  // Those that vary, but were rounded to so few floats that float64 would say more.
   uint64_t unresolved_series = 0;
   uint64_t broken_intervals = 0;                // among the kept series; anything but 0 is a bug
   std::vector<PercentileAccuracy> percentiles;  // the study's, in order

@@ -19,15 +19,20 @@ namespace {
 constexpr int kFewestStepsToResolve = 256;
 
 void check(const Statistic& statistic) {
-  using enum Statistic::Kind;
   const double argument = statistic.argument;
-  if (statistic.kind > kExceedance) throw UserError("the question names an unknown statistic.");
-  if (statistic.kind == kPercentile && !(argument >= 0 && argument <= 100)) {
-    throw UserError(fmt::format("there is no percentile {}. Ask for one from 0 to 100.", argument));
+  switch (statistic.kind) {
+    case Statistic::Kind::kPercentile:
+      if (argument >= 0 && argument <= 100) return;
+      throw UserError(
+          fmt::format("there is no percentile {}. Ask for one from 0 to 100.", argument));
+    case Statistic::Kind::kMinimum:
+    case Statistic::Kind::kMaximum:
+      return;
+    case Statistic::Kind::kExceedance:
+      if (std::isfinite(argument)) return;
+      throw UserError(fmt::format("{} is not a threshold. Ask about a finite value.", argument));
   }
-  if (statistic.kind == kExceedance && !std::isfinite(argument)) {
-    throw UserError(fmt::format("{} is not a threshold. Ask about a finite value.", argument));
-  }
+  throw UserError("the question names an unknown statistic.");
 }
 
 void check(const MapQuestion& question) {
@@ -236,9 +241,8 @@ class SlabEstimator final : public Estimator {
         summary.unresolved_series +=
             plans[0].rounded && low < high && high < low + kFewestStepsToResolve;
         for (size_t i = 0; i < summary.percentiles.size(); ++i) {
-          const auto plane = [&](Plane p) { return readings[i][size_t(p)][lane]; };
-          const Real bound = plane(Plane::kRankErrorBound);
-          if (plans[i].at_resolution(plane(Plane::kLower), plane(Plane::kUpper), bound)) {
+          const Real bound = readings[i][size_t(Plane::kRankErrorBound)][lane];
+          if (bound == kAtResolution<Real>) {
             ++summary.percentiles[i].at_resolution;
           } else {
             summary.percentiles[i].bound.add(bound);

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "estimator/statistic.h"
 #include "platform/base/bytes.h"
 #include "platform/base/codec.h"
 #include "platform/base/errors.h"
@@ -50,13 +51,6 @@ struct Slab {
 };
 constexpr uint32_t kTileCells = 16;
 
-struct Statistic {
-  enum class Kind : uint8_t { kPercentile, kMinimum, kMaximum, kExceedance };
-  Kind kind = Kind::kPercentile;
-  double argument = 0;  // the percentile, or the threshold
-  QUORRA_FIELDS(kind, argument)
-};
-
 // The four figures that can be read for any statistic: its estimate, the interval that holds the
 // exact value, and a bound on the rank error.
 enum class Plane : uint8_t { kEstimate, kLower, kUpper, kRankErrorBound };
@@ -69,7 +63,7 @@ struct MapQuestion {
   uint64_t first_cell = 0;
   uint64_t end_cell = 0;
   uint32_t stride = 1;
-  bool rounded = false;  // narrow() has changed some of the field's values, so bounds allow for it
+  bool rounded = false;  // narrow() has changed some of the field's values
   QUORRA_FIELDS(statistics, planes, first_cell, end_cell, stride, rounded)
 };
 

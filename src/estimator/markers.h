@@ -16,6 +16,11 @@ Reading<Real> interval_reading(KeyOf<Real> estimate, KeyOf<Real> lower, KeyOf<Re
           to_value<Real>(upper + (kNarrowed<Real> && upper != 0)), bound};
 }
 
+template <class Real>
+Reading<Real> exact_reading(KeyOf<Real> key) {
+  return interval_reading<Real>(key, key, key, 0);
+}
+
 // From the guessed, fewest and most values that do not exceed the threshold.
 template <class Real>
 Reading<Real> exceedance_reading(Real guess, Real fewest, Real most, Real runs) {
@@ -35,14 +40,18 @@ Reading<Real> read_sorted(std::span<const KeyOf<Real>> sorted, const StatisticPl
   const auto up_to = [&](auto key) -> Real {
     return std::ranges::upper_bound(sorted, key) - sorted.begin();
   };
-  if (plan.kind == Statistic::Kind::kExceedance) {
-    const Real most = up_to(plan.threshold);
-    return exceedance_reading(most, up_to(plan.surely_not_above), most, plan.runs);
+  const auto key = sorted[std::max<size_t>(plan.target, 1) - 1];
+  switch (plan.kind) {
+    case Statistic::Kind::kPercentile:
+      return interval_reading<Real>(key, key, key, plan.bound(key, up_to(key), up_to(key - 1)));
+    case Statistic::Kind::kMinimum:
+    case Statistic::Kind::kMaximum:
+      return exact_reading<Real>(key);
+    case Statistic::Kind::kExceedance:
+      const Real most = up_to(plan.threshold);
+      return exceedance_reading(most, up_to(plan.surely_not_above), most, plan.runs);
   }
-  const auto key = sorted[size_t(plan.target) - 1];
-  const bool blurred = plan.kind == Statistic::Kind::kPercentile && plan.blurs(key);
-  return interval_reading<Real>(key, key, key,
-                                blurred ? plan.bound(up_to(key - 1), up_to(key)) : 0);
+  __builtin_unreachable();
 }
 
 // Keys, ranks and bounds all ascend. The first marker is just below the minimum, with rank 0, and
@@ -64,11 +73,17 @@ class MarkerList {
 
   // If it `snaps`, a percentile gives up a little accuracy where that avoids a very loose bound.
   Reading<Real> read(const StatisticPlan<Real>& plan, bool snaps) const {
-    if (plan.kind == Statistic::Kind::kPercentile) return percentile(plan, snaps);
-    if (plan.kind == Statistic::Kind::kExceedance) return exceedance(plan);
-    const Key key =
-        plan.kind == Statistic::Kind::kMinimum ? markers_.front().key + 1 : markers_.back().key;
-    return interval_reading<Real>(key, key, key, 0);
+    switch (plan.kind) {
+      case Statistic::Kind::kPercentile:
+        return percentile(plan, snaps);
+      case Statistic::Kind::kMinimum:
+        return exact_reading<Real>(markers_.front().key + 1);
+      case Statistic::Kind::kMaximum:
+        return exact_reading<Real>(markers_.back().key);
+      case Statistic::Kind::kExceedance:
+        return exceedance(plan);
+    }
+    __builtin_unreachable();
   }
 
  private:
@@ -78,19 +93,6 @@ class MarkerList {
 
   static Key key_at(const Window<Real>& gap, Real rank) {
     return is_open(gap.a, gap.b) && rank < gap.b.rank ? Curve<Real>(gap).key_at(rank) : gap.b.key;
-  }
-
-  // Bounds on the count of values up to any key.
-  Real fewest_up_to(Key key) const {
-    Real fewest = 0;
-    for (const auto& marker : markers_) fewest = marker.key <= key ? marker.low : fewest;
-    return fewest;
-  }
-  Real most_up_to(Key key) const {
-    Real most = markers_.back().high;
-    for (const auto& marker : markers_)
-      most = marker.key < key ? most : std::min(most, marker.high);
-    return most;
   }
 
   // An estimate, and the markers that bound its rank.
@@ -131,10 +133,8 @@ class MarkerList {
     auto [estimate, a, b] = snaps ? snapped(gap, plan) : Placed{key_at(gap, target), gap.a, gap.b};
     estimate = std::clamp(estimate, lower, upper);
 
-    const Real bound = plan.blurs(estimate)
-                           ? plan.bound(fewest_up_to(estimate - 1), most_up_to(estimate))
-                           : plan.bound(estimate >= b.key ? b.low : a.low,
-                                        estimate <= a.key + 1 ? a.high : b.high);
+    const Real bound = plan.bound(estimate, estimate >= b.key ? b.low : a.low,
+                                  estimate <= a.key + 1 ? a.high : b.high);
     return interval_reading<Real>(estimate, lower, upper, bound);
   }
 

@@ -24,40 +24,52 @@ constexpr bool kNarrowed = sizeof(Real) == 4;
 template <class Real>
 constexpr Real kRoundUp = 1 + 0x1p-20;
 
+// The bound of a percentile that is exact among the rounded values, where several runs were rounded
+// to it. It is as good as 0, but tells the reports, the page and Python that float64 would say
+// more.
+template <class Real>
+constexpr Real kAtResolution = std::numeric_limits<float>::min();
+
+template <class Real>
+KeyOf<Real> threshold_key(double threshold) {
+  constexpr double kLargest = std::numeric_limits<Real>::max();
+  const double value = std::clamp(threshold, -kLargest, kLargest);
+  return to_key<Real>(kNarrowed<Real> ? narrow(value) : value);
+}
+
 template <class Real>
 struct StatisticPlan {
   // `runs` is at least 1. `was_rounded` is as in MapQuestion.
   StatisticPlan(const Statistic& statistic, uint32_t run_count, bool was_rounded = false)
       : kind(statistic.kind), runs(run_count), rounded(kNarrowed<Real> && was_rounded) {
-    if (kind == Statistic::Kind::kPercentile) {
-      target = target_rank(statistic.argument, run_count);
-      const double position = statistic.argument * run_count / 100;
-      const auto nearest = to_key(static_cast<Real>(position));
-      position_down = to_value<Real>(nearest - (to_value<Real>(nearest) > position));
-      position_up = to_value<Real>(nearest + (to_value<Real>(nearest) < position));
-    } else if (kind == Statistic::Kind::kExceedance) {
-      constexpr double kLargest = std::numeric_limits<Real>::max();
-      const double value = std::clamp(statistic.argument, -kLargest, kLargest);
-      threshold = to_key<Real>(kNarrowed<Real> ? narrow(value) : value);
-      surely_not_above = threshold - (kNarrowed<Real> && threshold != 0);
-    } else {
-      target = kind == Statistic::Kind::kMinimum ? 1 : runs;
+    switch (kind) {
+      case Statistic::Kind::kPercentile: {
+        target = target_rank(statistic.argument, run_count);
+        const double position = statistic.argument * run_count / 100;
+        const auto nearest = to_key(static_cast<Real>(position));
+        position_down = to_value<Real>(nearest - (to_value<Real>(nearest) > position));
+        position_up = to_value<Real>(nearest + (to_value<Real>(nearest) < position));
+        break;
+      }
+      case Statistic::Kind::kMinimum:
+        target = 1;
+        break;
+      case Statistic::Kind::kMaximum:
+        target = runs;
+        break;
+      case Statistic::Kind::kExceedance:
+        threshold = threshold_key<Real>(statistic.argument);
+        surely_not_above = threshold - (kNarrowed<Real> && threshold != 0);
+        break;
     }
   }
 
-  // Whether the runs that have this key may have sent values on either side of it.
-  bool blurs(KeyOf<Real> key) const { return rounded && key != 0; }
-
-  // The bound for an estimate with at least `fewest` values up to it, and `most` below it.
-  Real bound(Real fewest, Real most) const {
-    return std::max({position_up - fewest, most - position_down, Real(0)}) *
-           (kRoundUp<Real> / runs);
-  }
-
-  // Whether a percentile is known as well as float32 allows, and its bound is wide only because
-  // several runs were rounded to its float. The page and Python repeat this rule.
-  bool at_resolution(Real lower, Real upper, Real rank_error) const {
-    return rounded && to_key(upper) <= to_key(lower) + 2 && rank_error * runs > Real(1.001);
+  // The bound for an `estimate` with at least `fewest` values up to it, and at most `most` below
+  // it. It is in ranks among the values as the field holds them, after any rounding.
+  Real bound(KeyOf<Real> estimate, Real fewest, Real most) const {
+    const bool shared = rounded && estimate != 0 && fewest > most + 1;
+    const Real ranks = std::max(position_up - fewest, most - position_down);
+    return std::max(shared ? kAtResolution<Real> : 0, ranks * (kRoundUp<Real> / runs));
   }
 
   Statistic::Kind kind;

@@ -1,4 +1,4 @@
-"""docs/reference/accuracy.md: a float32 field's bounds are true of the values as sent."""
+"""docs/reference/accuracy.md: what a float32 field says about the doubles that were sent."""
 
 import sys
 
@@ -31,6 +31,8 @@ def pressures() -> Array:
 
 
 def rank_errors(sent: Array, estimates: Array) -> Array:
+    """Among the values as sent, each rounded to float32."""
+    sent = sent.astype(np.float32)
     level = np.array(PERCENTILES)[:, None] / 100
     below, up_to = (sent[:, None] < estimates).mean(0), (sent[:, None] <= estimates).mean(0)
     return np.maximum(below - level, level - up_to)
@@ -82,7 +84,7 @@ def test_bounds_hold_for_values_that_float32_cannot_tell_apart(make_cluster: Mak
     exact = exact_quantiles(sent)
     assert np.all((maps.doubles_lower.values <= exact) & (exact <= maps.doubles_upper.values))
     assert not bounds[:, 0].any()
-    assert np.median(bounds) < 2 * np.median(maps.floats_rank_error)
+    np.testing.assert_allclose(bounds, maps.floats_rank_error, rtol=0, atol=1e-30)
     assert np.all(maps.doubles[:, list(ATOMS)] == floats[0, list(ATOMS)])
     assert np.all((maps.doubles_min == floats.min(0)) & (maps.doubles_max == floats.max(0)))
 

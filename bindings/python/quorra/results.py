@@ -82,11 +82,7 @@ def _is_copy(directory: Path) -> bool:
 def at_resolution(maps: xarray.Dataset, field: str) -> xarray.DataArray:
     """Where a percentile is known to float32's seven digits, but its rank is not.
 
-    Several runs were rounded to that one value, so the bound on the rank error is wide however good
-    the estimate is. Leave these out of a mean or worst bound, as the report does. To rank the runs,
-    give the field precision = "float64". `maps` is a dataset, or a slice of it that keeps `run`.
+    Several runs were rounded to that one value. To rank them, give the field precision = "float64".
+    `maps` is a dataset, or a slice of it.
     """
-    lower, upper, bound = (maps[field + end] for end in ("_lower", "_upper", "_rank_error"))
-    top = np.float32(np.inf)
-    closed = upper <= np.nextafter(np.nextafter(lower, top), top)
-    return closed & (bound * maps.sizes["run"] > 1.001) & (lower.dtype == np.float32)
+    return maps[field + "_rank_error"] == np.finfo(np.float32).tiny

@@ -89,19 +89,21 @@ std::vector<double> ascending(const std::vector<double>& values) {
 // The API's names for what is fetched, in the order of their kinds.
 std::vector<std::string> statistics_of(const Contents& contents) {
   std::vector<std::string> names;
-  for (const double percentile : contents.percentiles)
-    names.push_back(fmt::format("p{}", percentile));
-  names.insert(names.end(), {"min", "max"});
-  for (const double threshold : contents.thresholds)
-    names.push_back(fmt::format("exceed:{}", threshold));
+  for (const auto kind : estimator::kStatisticKinds) {
+    for (const double argument : contents.arguments(kind)) {
+      names.emplace_back(about(kind).name);
+      if (about(kind).argument) names.back() += fmt::to_string(argument);
+    }
+  }
   return names;
 }
 
 // Where the statistics of this kind begin, in that list.
 size_t first_of(estimator::Statistic::Kind kind, const Contents& contents) {
-  return kind == estimator::Statistic::Kind::kPercentile
-             ? 0
-             : contents.percentiles.size() + static_cast<size_t>(kind) - 1;
+  size_t first = 0;
+  for (const auto earlier : estimator::kStatisticKinds)
+    first += earlier < kind ? contents.count(earlier) : 0;
+  return first;
 }
 
 std::optional<study::Mesh> load_mesh(const study::StudyDirectory& directory,

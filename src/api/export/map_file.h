@@ -22,16 +22,9 @@ struct Variable {
   const char* meaning;  // with {} for the field's name
 
   // The name of that axis, or null.
-  const char* axis() const {
-    return kind == estimator::Statistic::Kind::kPercentile   ? "percentile"
-           : kind == estimator::Statistic::Kind::kExceedance ? "threshold"
-                                                             : nullptr;
-  }
+  const char* axis() const { return about(kind).argument; }
   std::string units(const study::FieldSpec& field) const {
-    return plane == estimator::Plane::kRankErrorBound ||
-                   kind == estimator::Statistic::Kind::kExceedance
-               ? "1"
-               : field.units;
+    return plane == estimator::Plane::kRankErrorBound || about(kind).is_share ? "1" : field.units;
   }
 };
 
@@ -74,12 +67,20 @@ struct Contents {
   std::string made_from;  // a digest of all but the epoch
   std::string bookmark;   // of the entry that began the epoch
 
-  // How many maps of this kind a field has at each step.
-  size_t count(estimator::Statistic::Kind kind) const {
-    return kind == estimator::Statistic::Kind::kPercentile   ? percentiles.size()
-           : kind == estimator::Statistic::Kind::kExceedance ? thresholds.size()
-                                                             : 1;
+  // One for each map of this kind that a field has at each step.
+  std::vector<double> arguments(estimator::Statistic::Kind kind) const {
+    switch (kind) {
+      case estimator::Statistic::Kind::kPercentile:
+        return percentiles;
+      case estimator::Statistic::Kind::kMinimum:
+      case estimator::Statistic::Kind::kMaximum:
+        return {0};
+      case estimator::Statistic::Kind::kExceedance:
+        return thresholds;
+    }
+    __builtin_unreachable();
   }
+  size_t count(estimator::Statistic::Kind kind) const { return arguments(kind).size(); }
 };
 
 // For whoever has only the file. Empty if no run has failed.

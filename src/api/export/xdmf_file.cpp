@@ -36,10 +36,9 @@ class Handle {
 std::string map_name(const Contents& contents, const study::FieldSpec& field,
                      const Variable& variable, size_t index) {
   if (!variable.axis()) return field.name + variable.suffix;
-  if (variable.kind == estimator::Statistic::Kind::kExceedance) {
-    return fmt::format("{}_{}{}", field.name, contents.thresholds[index], variable.suffix);
-  }
-  return fmt::format("{}_p{}{}", field.name, contents.percentiles[index], variable.suffix);
+  const char* prefix = variable.kind == estimator::Statistic::Kind::kPercentile ? "p" : "";
+  return fmt::format("{}_{}{}{}", field.name, prefix, contents.arguments(variable.kind)[index],
+                     variable.suffix);
 }
 
 void for_each_map(const Contents& contents,

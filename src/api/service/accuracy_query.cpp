@@ -49,8 +49,8 @@ void add_warnings(const std::string& field, const estimator::AccuracySummary& su
   }
   if (summary.unresolved_series > 0) {
     warnings.push_back(fmt::format(
-        "{} varies too little for float32 in {} of the {} series examined. Their bounds allow for "
-        "that, and may be wide; the measured errors do not. For tighter bounds, give the field "
+        "{} varies too little for float32 in {} of the {} series examined. Their bounds and "
+        "errors are ranks among the rounded values. To tell the runs apart, give the field "
         "precision = \"float64\" in the next study.",
         field, summary.unresolved_series, summary.series));
   }

@@ -26,13 +26,14 @@ Range parse_range(std::string_view text, std::string_view what, uint64_t size) {
 }
 
 estimator::Statistic parse_statistic(std::string_view name) {
-  using Kind = estimator::Statistic::Kind;
-  if (name == "min") return {Kind::kMinimum};
-  if (name == "max") return {Kind::kMaximum};
-  if (name.starts_with("exceed:")) {
-    return {Kind::kExceedance, parse_real(http::cut(name, ':').second, "the threshold")};
+  for (const auto kind : estimator::kStatisticKinds) {
+    const estimator::KindOfStatistic known = about(kind);
+    if (!known.argument && name == known.name) return {kind};
+    if (!known.argument || !name.starts_with(known.name)) continue;
+    const std::string_view text = name.substr(known.name.size());
+    if (kind == estimator::Statistic::Kind::kPercentile) return {kind, parse_percentile(text)};
+    return {kind, parse_real(text, fmt::format("the {}", known.argument))};
   }
-  if (name.starts_with('p')) return {Kind::kPercentile, parse_percentile(name.substr(1))};
   throw http::Error(
       400, fmt::format("'{}' is not a statistic. Use one like p95, min, max or exceed:2.5.", name));
 }

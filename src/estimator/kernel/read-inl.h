@@ -39,16 +39,8 @@ class VectorReader {
       marker.high = min(marker.high, list.markers[i + 1].high);
       marker.rank = min(marker.rank, marker.high);
     }
-    for (const StatisticPlan<Real>& plan : plans) {
-      if (plan.kind == kPercentile) {
-        percentile(list, plan).store(*out++, lane);
-      } else if (plan.kind == kExceedance) {
-        exceedance(list, plan).store(*out++, lane);
-      } else {
-        const Keys key = plan.kind == kMinimum ? series.min() : series.max();
-        interval(key, key, key, 0).store(*out++, lane);
-      }
-    }
+    for (const StatisticPlan<Real>& plan : plans)
+      read_markers(list, series, plan).store(*out++, lane);
   }
 
  private:
@@ -76,9 +68,14 @@ class VectorReader {
     return {estimate, lower, upper, max(estimate - lower, upper - estimate) * kRoundUp<Real>};
   }
 
-  static HWY_INLINE Reals bound(const StatisticPlan<Real>& plan, Reals fewest, Reals most) {
+  static HWY_INLINE Planes exact(Keys key) { return interval(key, key, key, 0); }
+
+  static HWY_INLINE Reals bound(const StatisticPlan<Real>& plan, Keys estimate, Reals fewest,
+                                Reals most) {
     const Reals ranks = max(Reals(plan.position_up) - fewest, most - plan.position_down);
-    return max(ranks, 0) * (kRoundUp<Real> / plan.runs);
+    const Reals least = plan.rounded ? kAtResolution<Real> : 0;
+    return max(pick((estimate != 0) & (fewest > most + 1), least, Reals(0)),
+               ranks * (kRoundUp<Real> / plan.runs));
   }
 
   static HWY_INLINE Planes read_sorted(const Keys* sorted, const StatisticPlan<Real>& plan) {
@@ -87,28 +84,33 @@ class VectorReader {
       for (const Keys& key : std::span(sorted, plan.runs)) count = plus(count, key <= limit);
       return convert<Real>(count);
     };
-    if (plan.kind == kExceedance) {
-      const Reals most = up_to(plan.threshold);
-      return shares(most, up_to(plan.surely_not_above), most, plan.runs);
+    const Keys key = sorted[std::max<size_t>(plan.target, 1) - 1];
+    switch (plan.kind) {
+      case kPercentile:
+        return interval(key, key, key, bound(plan, key, up_to(key), up_to(key - 1)));
+      case kMinimum:
+      case kMaximum:
+        return exact(key);
+      case kExceedance:
+        const Reals most = up_to(plan.threshold);
+        return shares(most, up_to(plan.surely_not_above), most, plan.runs);
     }
-    const Keys key = sorted[size_t(plan.target) - 1];
-    if (plan.kind != kPercentile || !plan.rounded) return interval(key, key, key, 0);
-    return interval(key, key, key,
-                    pick(key == 0, Reals(0), bound(plan, up_to(key - 1), up_to(key))));
+    __builtin_unreachable();
   }
 
-  static HWY_INLINE Reals fewest_up_to(const List& list, Keys key) {
-    Reals fewest = 0;
-    for (const auto& marker : list.markers) fewest = pick(marker.key > key, fewest, marker.low);
-    return fewest;
-  }
-
-  static HWY_INLINE Reals most_up_to(const List& list, Keys key) {
-    Reals most = list.markers[kTop].high;
-    for (const auto& marker : list.markers) {
-      most = pick(marker.key < key, most, min(most, marker.high));
+  static HWY_INLINE Planes read_markers(const List& list, SeriesVector<Real, kMarkers>& series,
+                                        const StatisticPlan<Real>& plan) {
+    switch (plan.kind) {
+      case kPercentile:
+        return percentile(list, plan);
+      case kMinimum:
+        return exact(series.min());
+      case kMaximum:
+        return exact(series.max());
+      case kExceedance:
+        return exceedance(list, plan);
     }
-    return most;
+    __builtin_unreachable();
   }
 
   static HWY_NOINLINE void snap(const List& list, const StatisticPlan<Real>& plan, Keys& estimate,
@@ -150,11 +152,9 @@ class VectorReader {
       snap(list, plan, estimate, a, b);
     estimate = clamp(estimate, below_lower + 1, upper);
 
-    const Reals exact = bound(plan, pick(estimate < b.key, a.low, b.low),
-                              pick(estimate > a.key + 1, b.high, a.high));
-    if (!plan.rounded) return interval(estimate, below_lower + 1, upper, exact);
-    const Reals blurred = bound(plan, fewest_up_to(list, estimate - 1), most_up_to(list, estimate));
-    return interval(estimate, below_lower + 1, upper, pick(estimate == 0, exact, blurred));
+    return interval(estimate, below_lower + 1, upper,
+                    bound(plan, estimate, pick(estimate < b.key, a.low, b.low),
+                          pick(estimate > a.key + 1, b.high, a.high)));
   }
 
   static HWY_INLINE Planes exceedance(const List& list, const StatisticPlan<Real>& plan) {

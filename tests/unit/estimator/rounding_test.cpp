@@ -1,4 +1,4 @@
-// A float32 field's bounds are true of the doubles that were sent, however close together they are.
+// A float32 field's intervals are true of the doubles as sent, and its bounds of their floats.
 #include "estimator/accuracy.h"
 #include "estimator/reference.h"
 #include "unit/estimator/folded_slab.h"
@@ -66,14 +66,16 @@ void check_clusters(const std::vector<Statistic>& statistics, const auto& check)
   }
 }
 
-TEST(Rounding, RankBoundsAndIntervalsHoldForTheDoublesAsSent) {
+TEST(Rounding, IntervalsHoldForTheDoublesAsSentAndRankBoundsForTheirFloats) {
   check_clusters(percentile_statistics(kAsked), [](std::vector<double> sent, const auto& readings) {
     std::ranges::sort(sent);
+    std::vector<double> floats(sent.size());
+    std::ranges::transform(sent, floats.begin(), narrow);
     for (size_t i = 0; i < kAsked.size(); ++i) {
       const auto [estimate, lower, upper, bound] = readings[i];
       const double exact = exact_quantile(sent, kAsked[i]);
       EXPECT_TRUE(lower <= exact && exact <= upper) << kAsked[i];
-      EXPECT_LE(rank_error(sent, kAsked[i], estimate), bound + 1e-15) << kAsked[i];
+      EXPECT_LE(rank_error(floats, kAsked[i], estimate), bound + 1e-15) << kAsked[i];
     }
   });
 }

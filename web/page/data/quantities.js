@@ -20,16 +20,8 @@ export const zeroName = (field) => (DEPTH_LIKE.test(field) ? "dry" : "zero");
 
 const fromZero = (_, high) => roundRange(0, high);
 
-const keyOf = (bits) => (bits < 0 ? -(bits & 0x7fffffff) : bits);
-const pair = new Float32Array(2);
-const pairBits = new Int32Array(pair.buffer);
-
 // The percentile is known to float32's seven digits, but its rank is not (docs/reference/accuracy.md).
-function atResolution(i, [bound, , lower, upper], runs) {
-  if (!(lower instanceof Float32Array && bound[i] * runs > 1.001)) return false;
-  [pair[0], pair[1]] = [lower[i], upper[i]];
-  return keyOf(pairBits[1]) - keyOf(pairBits[0]) <= 2;
-}
+const atResolution = (i, [bound]) => bound[i] === 2 ** -126;
 
 export const QUANTITIES = {
   percentile: {
