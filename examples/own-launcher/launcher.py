@@ -89,12 +89,9 @@ def id_of(attempt: Json) -> AttemptId:
     return run, number
 
 
-def start(
-    study: Study, command: list[str], attempt: Json, timeline: str
-) -> "subprocess.Popen[bytes]":
+def start(study: Study, command: list[str], attempt: Json) -> "subprocess.Popen[bytes]":
     run, number = id_of(attempt)
-    variables = {"DIR": study.directory, "RUN": run, "ATTEMPT": number, "CLAIM": number}
-    variables["TIMELINE"] = timeline  # or the job could count in a later study at this path
+    variables = {"DIR": study.directory, "RUN": run, "ATTEMPT": number, "CLAIM": attempt["claim"]}
     environment = os.environ | {f"QUORRA_{name}": str(value) for name, value in variables.items()}
     arguments = [word.format(run=run, **attempt["parameters"]) for word in command]
     return subprocess.Popen(arguments, env=environment, start_new_session=True)
@@ -113,7 +110,7 @@ def launch(study: Study, command: list[str]) -> int:
     while True:
         claims = study.call("/v1/claims", {"count": 100, "owner": OWNER})
         for attempt in claims["granted"]:
-            jobs[id_of(attempt)] = start(study, command, attempt, claims["timeline"])
+            jobs[id_of(attempt)] = start(study, command, attempt)
 
         news = study.call(f"/v1/attempts?cursor={cursor}&wait=1")
         cursor = news["cursor"]

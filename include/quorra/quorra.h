@@ -80,7 +80,7 @@ typedef struct quorra_options {
   const char* dir;
   /* The run's id. Negative: $QUORRA_RUN. */
   int64_t run;
-  /* The attempt that a launcher claimed for this solver. 0: $QUORRA_CLAIM, if the run is
+  /* The token that a launcher was granted for this solver. 0: $QUORRA_CLAIM, if the run is
    * $QUORRA_RUN; otherwise none. */
   uint32_t claim;
   /* How long to wait for a study that does not answer at all. 0: $QUORRA_PATIENCE_S, or an hour. */

@@ -20,7 +20,14 @@ int down(const std::string& path, const std::string& host) {
     return 0;
   }
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
-  bring_down(directory);
+  if (const std::set<std::string> left = bring_down(directory); !left.empty()) {
+    fmt::print(stderr,
+               "error: {} may still be running on {}, which did not answer. It is stopped "
+               "everywhere else.\n  Unless those machines are off, give this command there too "
+               "before you make a backup.\n",
+               directory.identity().name, fmt::join(left, ", "));
+    return Command::kIncomplete;
+  }
   fmt::print("{} is stopped.\n", directory.identity().name);
   return 0;
 }

@@ -158,7 +158,7 @@ int drain(const std::string& path, const std::vector<std::string>& names) {
   watched.insert(watched.end(), named.begin(), named.end());
   for (const cluster::NodeSpec& spec : leaving)
     set_state(roster, spec, cluster::NodeSpec::State::kRetired);
-  cluster::gossip_once(directory, roster);
+  cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   cluster::stop_nodes(roster, leaving);
   await_handover(directory, roster, watched, was_serving);
 

@@ -120,7 +120,7 @@ int serve(const Options& options) {
   std::optional<FileLock> setup = lock_for_setup(directory.path());
   cluster::catch_stop_signals();  // a host that is half added, or half started, is of no use
   cluster::Roster roster(directory);
-  const std::set<std::string> answering = cluster::gossip_once(directory, roster);
+  const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
   const cluster::HostConfig host_config = cluster::local_host_config(roster, options.host_config);
   NewHostGuard new_host(directory, roster, host_config.host);
   join(directory, roster, host_config, answering, options);

@@ -7,6 +7,7 @@
 
 #include "client/failure.h"
 #include "platform/os/credentials.h"
+#include "study/directory/claim.h"
 #include "study/directory/directory.h"
 
 namespace quorra::client {
@@ -34,29 +35,43 @@ std::string choose_dir(const quorra_options& options) {
       "directory given to `quorra up`");
 }
 
-bool environment_is_for(const study::StudyDirectory& directory) {
-  const char* launchers_dir = std::getenv("QUORRA_DIR");
-  std::error_code ignored;
-  return !launchers_dir || std::filesystem::equivalent(launchers_dir, directory.path(), ignored);
-}
-
-// A path can pass to another study while a job is queued, or is busy before it attaches.
-void check_timeline(const study::StudyDirectory& directory) {
+// Launchers that were written for 0.2 give the attempt's bare number, and name the timeline apart.
+std::optional<uint32_t> attempt_in(const study::StudyDirectory& directory, RunId run,
+                                   uint32_t claim) {
+  if (claim >= study::kLeastClaim)
+    return study::attempt_of_claim(directory.credentials(), run, claim);
   const char* timeline = std::getenv("QUORRA_TIMELINE");
-  if (!timeline || !*timeline || !environment_is_for(directory)) return;
-  if (timeline == directory.timeline()) return;
-  throw Failure{QUORRA_REFUSED,
-                fmt::format("it was started for a study that is no longer in {}, which has since "
-                            "been restored, or given to another study",
-                            directory.path().string())};
+  return timeline && timeline == directory.timeline() ? std::optional(claim) : std::nullopt;
 }
 
+// Whether the job's own study is still there. It may then send to another as well.
+bool is_job_of_launchers_study(RunId run, uint32_t claim) try {
+  const char* dir = std::getenv("QUORRA_DIR");
+  return dir && attempt_in(study::StudyDirectory(dir), run, claim);
+} catch (const UserError&) {
+  return false;
+}
+
+// The number of the attempt that was claimed for this solver, or 0. A path can pass to another
+// study while a job is queued, or is busy before it attaches.
 uint32_t choose_claim(const quorra_options& options, RunId run,
                       const study::StudyDirectory& directory) {
-  if (options.claim != 0) return options.claim;
-  const bool launched =
-      number_from_environment<RunId>("QUORRA_RUN") == run && environment_is_for(directory);
-  return launched ? number_from_environment<uint32_t>("QUORRA_CLAIM").value_or(0) : 0;
+  const bool given = options.claim != 0;
+  const uint32_t claim =
+      given ? options.claim : number_from_environment<uint32_t>("QUORRA_CLAIM").value_or(0);
+  if (claim == 0) return 0;
+  const RunId claimed_run =
+      given ? run : number_from_environment<RunId>("QUORRA_RUN").value_or(run);
+  if (const auto attempt = attempt_in(directory, claimed_run, claim))
+    return claimed_run == run ? *attempt : 0;
+  if (!given && is_job_of_launchers_study(claimed_run, claim)) return 0;
+  throw Failure{
+      QUORRA_REFUSED,
+      fmt::format(
+          "its claim, {}, was not granted by the study that is now in {}. Either that has "
+          "been restored or replaced since the job was started, or its launcher did not set "
+          "QUORRA_CLAIM to the `claim` in the answer to POST /v1/claims",
+          claim, directory.path().string())};
 }
 
 uint64_t choose_memory(const quorra_options& options, const study::StudyDirectory& directory) {
@@ -102,7 +117,6 @@ RunId choose_run(const quorra_options& options) {
 
 AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks) {
   const study::StudyDirectory directory(choose_dir(options));
-  check_timeline(directory);
   directory.require_original();
   AttachConfig config{.dir = directory.path(),
                       .layout = directory.layout(),

@@ -48,7 +48,7 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
   std::signal(SIGCHLD, SIG_DFL);  // were it ignored, exit codes would be thrown away
   const auto servers = servers_over_http(std::move(access), [&stop] { return stop.load(); });
   const auto scheduler = make_scheduler(study.runs, directory.timeline());
-  WorkDirs work_dirs(study, directory.path(), directory.timeline(),
+  WorkDirs work_dirs(study, directory.path(), directory.credentials(),
                      directory.layout().estimator.planned_runs);
   Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout())},
                     *servers, *scheduler, work_dirs);

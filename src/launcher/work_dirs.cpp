@@ -10,6 +10,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/process.h"
+#include "study/directory/claim.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {
@@ -69,11 +70,11 @@ std::vector<std::string> last_lines(const fs::path& file, size_t count) {
 
 }  // namespace
 
-WorkDirs::WorkDirs(study::Study study, fs::path study_dir, std::string timeline,
+WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentials,
                    uint32_t planned_runs)
     : study_(std::move(study)),
       study_dir_(std::move(study_dir)),
-      timeline_(std::move(timeline)),
+      credentials_(std::move(credentials)),
       planned_runs_(planned_runs) {}
 
 JobSpec WorkDirs::prepare(JobId id) try {
@@ -100,10 +101,10 @@ JobSpec WorkDirs::prepare(JobId id) try {
   }
   spec.environment["PWD"] = spec.work_dir;
   spec.environment["QUORRA_DIR"] = study_dir_;
-  spec.environment["QUORRA_TIMELINE"] = timeline_;
   spec.environment["QUORRA_RUN"] = std::to_string(id.run);
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
-  spec.environment["QUORRA_CLAIM"] = std::to_string(id.attempt);
+  spec.environment["QUORRA_CLAIM"] =
+      std::to_string(study::claim_for(credentials_, id.run, id.attempt));
   return spec;
 } catch (const fs::filesystem_error& error) {
   throw StartRefused(

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "launcher/workspace.h"
+#include "platform/os/credentials.h"
 #include "study/sampling/placeholders.h"
 #include "study/study.h"
 
@@ -11,7 +12,7 @@ namespace quorra::launcher {
 // Gives each attempt the directory runs/RUN/ATTEMPT in the study's, with its log and input files.
 class WorkDirs : public Workspace {
  public:
-  WorkDirs(study::Study study, std::filesystem::path study_dir, std::string timeline,
+  WorkDirs(study::Study study, std::filesystem::path study_dir, Credentials credentials,
            uint32_t planned_runs);
 
   JobSpec prepare(JobId id) override;
@@ -30,7 +31,7 @@ class WorkDirs : public Workspace {
 
   study::Study study_;
   std::filesystem::path study_dir_;
-  std::string timeline_;
+  Credentials credentials_;
   uint32_t planned_runs_;
   study::ParameterTable table_;
 };

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import TIMEOUT_S, QUORRA, Argument, Cluster, private_network, wait_until
-from support.studies import check_file, check_live, synthetic_study
+from support.studies import check_file, check_live, play, synthetic_study
 
 ENDLESS = 5000
 
@@ -172,6 +172,25 @@ def test_a_rank_that_a_cold_start_waits_for_may_be_replaced_on_another_host(make
 
     third.quorra("server", "--host", net + "3", "--replace", "rank-0")
     assert check_live(third, ENDLESS)[: len(manifest)] == manifest
+
+
+def test_a_host_that_is_cut_off_neither_says_that_the_study_has_stopped_nor_stops_it_later(
+    make_cluster,
+):
+    net = private_network()
+    study, other = make_cluster().up("--host", net + "1"), make_cluster()
+    study.quorra("invite", study.home / "invitation")
+    other.quorra("server", "--invitation", study.home / "invitation", "--host", net + "2")
+    with study.paused(f"supervisor-{net}1"):
+        result = other.quorra("down", check=False)
+    assert result.returncode == 1 and net + "1" in result.stderr and not other.processes()
+
+    assert other.status()["serving"]
+    other.quorra("drain", net + "2")
+    play(study, [0])
+
+    study.down()
+    assert not study.processes()
 
 
 def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):

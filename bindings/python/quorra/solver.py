@@ -169,7 +169,7 @@ def attach(
         run: the run's id; by default $QUORRA_RUN.
         centres: a row of one to three coordinates for each id. If they are given, the attempt is
             refused unless its mesh is the study's [mesh], and that of the runs that gave theirs.
-        claim: the attempt that a launcher claimed for this solver; by default $QUORRA_CLAIM.
+        claim: the token that a launcher was granted for this solver; by default $QUORRA_CLAIM.
         patience: how many seconds to wait for a study that does not answer; by default an hour.
         memory: how many bytes a rank may keep for resending; by default runs.client_memory.
     """

@@ -32,7 +32,7 @@ RouteContext::RouteContext(const StudyInfo& study_info, const Credentials& crede
                            Loop& coordinator_loop, coordinator::Coordinator& coordinator,
                            Task reclaim)
     : study_info(study_info),
-      timeline(credentials.study_id),
+      credentials(credentials),
       long_lists(*this, coordinator_loop, reclaim),
       coordinator_loop_(coordinator_loop),
       coordinator_(coordinator),

@@ -52,7 +52,7 @@ class RouteContext {
   const AnswerCache::Counts& answer_counts() const { return answer_cache_.counts(); }
 
   const StudyInfo& study_info;
-  const std::string timeline;
+  const Credentials credentials;
   LongLists long_lists;
 
  private:

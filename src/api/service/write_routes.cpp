@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "api/service/routes.h"
+#include "study/directory/claim.h"
 #include "study/sampling/design.h"
 
 namespace quorra::api {
@@ -52,7 +53,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
   context.submit(
       call, {claims.begin(), claims.end()}, [=, &context](const protocol::LedgerState& ledger) {
         const StudyInfo& study_info = context.study_info;
-        Json answer = {{"timeline", context.timeline},
+        Json answer = {{"timeline", context.credentials.study_id},
                        {"bookmark", context.bookmark(ledger)},
                        {"granted", Json::array()},
                        {"refused", Json::array()}};
@@ -61,6 +62,8 @@ void submit_claims(RouteContext& context, const CallPtr& call,
           if (attempt && attempt->open() && attempt->owner == claim.owner) {
             answer["granted"].push_back(
                 attempt_json(*attempt, call->health, study_info.layout.slabs()));
+            answer["granted"].back()["claim"] =
+                study::claim_for(context.credentials, claim.run, claim.attempt);
           } else {
             answer["refused"].push_back({{"run", claim.run},
                                          {"attempt", claim.attempt},

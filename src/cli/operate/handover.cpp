@@ -85,7 +85,7 @@ std::vector<std::string> await_departure(const study::StudyDirectory& directory,
       leaving.erase(roster.node_status(spec.name).address);
     const std::vector<std::string> alive = answering(directory, leaving);
     if (alive.empty() || Clock::now() > deadline) return alive;
-    cluster::gossip_once(directory, roster);
+    cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
     roster.refresh();
   }
 }
@@ -97,7 +97,7 @@ std::optional<std::string> await_service(const study::StudyDirectory& directory,
     const std::optional<std::string> wanted =
         why_not_serving(directory, roster, roster.wanted_nodes(server));
     if (!wanted || Clock::now() > deadline) return wanted;
-    cluster::gossip_once(directory, roster);
+    cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
     roster.refresh();
   }
 }

@@ -64,7 +64,7 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
   cluster::Roster roster(directory);
   roster.map().merge(invitation.items);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
-  while (cluster::gossip_once(directory, roster).empty()) {
+  while (cluster::gossip_once(directory, roster).answering.empty()) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw UserError(fmt::format(
           "no host of the study \"{}\" answers at the addresses in the invitation {}.\n  Nothing "

@@ -25,7 +25,7 @@ constexpr auto kPoll = 100ms;
 constexpr auto kQuietStart = 5s;           // a start that takes longer says what it is waiting for
 constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
 constexpr auto kTimeoutWithFailure = 10s;
-constexpr auto kWaitForOtherHosts = 15s;
+constexpr auto kWaitForOtherHosts = 30s;
 constexpr auto kWaitForOwnSupervisor = 10s;
 
 std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
@@ -137,26 +137,38 @@ void take_charge_of(const study::StudyDirectory& directory, cluster::Roster& ros
           host));
     }
     std::this_thread::sleep_for(kPoll);
-    answering = cluster::gossip_once(directory, roster);
+    answering = cluster::gossip_once(directory, roster).answering;
   }
 }
 
-void bring_down(const study::StudyDirectory& directory) {
+std::set<std::string> bring_down(const study::StudyDirectory& directory) {
   cluster::Roster roster(directory);
   stop_launching(directory, roster);
+  // Asked first, so that the order is newer than any start that they know of.
+  const bool has_others = cluster::active(roster, cluster::Role::kSupervisor).size() > 1;
+  const cluster::Replies before =
+      has_others ? cluster::gossip_once(directory, roster) : cluster::Replies();
   try {
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
-    cluster::gossip_once(directory, roster);
   } catch (const UserError& error) {
     fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
   }
   stop_here(directory);
-  const auto deadline = Clock::now() + kWaitForOtherHosts;
-  for (const cluster::NodeSpec& spec : roster.specs()) {
-    if (spec.role != cluster::Role::kSupervisor) continue;
-    while (FileLock::holder(roster.lock_file(spec.name)) && Clock::now() < deadline) {
-      std::this_thread::sleep_for(kPoll);
+  for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
+       std::this_thread::sleep_for(kPoll)) {
+    const cluster::Replies now = cluster::gossip_once(directory, roster, cluster::Tell::kMode);
+    std::set<std::string> left;
+    bool stopping = false;  // a supervisor is silent while it stops its nodes
+    for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+      const std::string& host = spec.host_config.host;
+      const bool shares = cluster::uses_this_directory(roster, host);
+      const bool runs =
+          now.answering.contains(host) || FileLock::holder(roster.lock_file(spec.name));
+      if (!runs && (shares || !now.silent.contains(host))) continue;
+      left.insert(host);
+      stopping |= runs || before.answering.contains(host);
     }
+    if (!stopping || Clock::now() > deadline) return left;
   }
 }
 
@@ -177,7 +189,7 @@ NewHostGuard::~NewHostGuard() {
       spec.state = cluster::NodeSpec::State::kRetired;
       roster.set(spec);
     }
-    cluster::gossip_once(directory_, roster);
+    cluster::gossip_once(directory_, roster, cluster::Tell::kNodeSpecs);
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: {} is left in the study: {}\n", host_, error.what());
   }
@@ -313,7 +325,7 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
   const FileLock setup = lock_for_setup(path);
   directory_ = open_or_create(path, study_, host_options);
   cluster::Roster& roster = roster_.emplace(*directory_);
-  std::set<std::string> answering = cluster::gossip_once(*directory_, roster);
+  std::set<std::string> answering = cluster::gossip_once(*directory_, roster).answering;
   host_config_ = host_config_here(roster, study_, host_options);
   check_not_in_use(*directory_, roster, host_config_, answering);
   take_charge_of(*directory_, roster, host_config_.host, answering);

@@ -21,8 +21,8 @@ FileLock lock_for_setup(const std::filesystem::path& path);
 void take_charge_of(const study::StudyDirectory& directory, cluster::Roster& roster,
                     const std::string& host, std::set<std::string>& answering);
 
-// Stops the whole study: on this machine before it returns, and on others within seconds.
-void bring_down(const study::StudyDirectory& directory);
+// Stops the whole study, and waits for that. Returns the hosts that may still be running.
+std::set<std::string> bring_down(const study::StudyDirectory& directory);
 // Stops the nodes that run on this machine; those of one host, if it is named.
 void stop_here(const study::StudyDirectory& directory, const std::string& host = {});
 

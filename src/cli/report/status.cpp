@@ -46,7 +46,7 @@ void StatusReader::call_other_hosts() {
     return !cluster::uses_this_directory(roster_, spec.host_config.host);
   };
   if (std::ranges::any_of(cluster::active(roster_, cluster::Role::kSupervisor), elsewhere)) {
-    answering_ = cluster::gossip_once(directory_, roster_);
+    answering_ = cluster::gossip_once(directory_, roster_).answering;
   }
 }
 

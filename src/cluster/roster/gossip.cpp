@@ -1,5 +1,6 @@
 #include "cluster/roster/gossip.h"
 
+#include <cstring>
 #include <ranges>
 
 #include "platform/os/os_network.h"
@@ -8,6 +9,11 @@ namespace quorra::cluster {
 namespace {
 
 constexpr Duration kLongestExchange = 2s;
+
+bool shows_that_nobody_listens(const std::string& reason_for_closing) {
+  return reason_for_closing.ends_with(std::strerror(ECONNREFUSED)) ||
+         reason_for_closing.starts_with(kHandshakeRefused);
+}
 
 }  // namespace
 
@@ -48,29 +54,40 @@ void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) 
     }
     if (called.empty()) return send_items(*exchange->link);
     last_answered_[called] = loop_.now();
+    silent_.erase(called);
     exchanges_.erase(exchange);
   };
-  exchange->link->start({on_frame, [=, this](const std::string&) { exchanges_.erase(exchange); }});
-  if (!called.empty()) send_items(*exchange->link);
+  const auto on_closed = [=, this](const std::string& reason) {
+    if (shows_that_nobody_listens(reason)) silent_.erase(called);
+    exchanges_.erase(exchange);
+  };
+  exchange->link->start({on_frame, on_closed});
+  if (called.empty()) return;
+  silent_.insert(called);
+  send_items(*exchange->link);
 }
 
 void RosterGossip::send_items(Link& link) {
   std::vector<MapItem> items;
-  for (const auto& [key, item] : roster_.map().items()) items.push_back(item);
+  for (const auto& [key, item] : roster_.map().items()) {
+    if (key.ends_with(ending_)) items.push_back(item);
+  }
   link.send(encode(items), {});
 }
 
-std::set<std::string> gossip_once(const study::StudyDirectory& directory, Roster& roster) {
+Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell tell) {
   OsLoop loop;
   OsNetwork network(loop, directory.credentials());
   RosterGossip gossip(loop, network, roster);
+  constexpr std::string_view kEndings[] = {"/", Roster::kSpecSuffix, Roster::kModeKey};
+  gossip.tell_only(kEndings[static_cast<size_t>(tell)]);
   gossip.call({}, SIZE_MAX);
   const Ticker watch(loop, 5ms, [&] {
     if (!gossip.busy()) loop.stop();
   });
   loop.run();
   const auto hosts = std::views::keys(gossip.last_answered());
-  return {hosts.begin(), hosts.end()};
+  return {{hosts.begin(), hosts.end()}, gossip.silent()};
 }
 
 }  // namespace quorra::cluster

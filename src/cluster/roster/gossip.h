@@ -17,6 +17,8 @@ class RosterGossip {
  public:
   RosterGossip(Loop& loop, Network& network, Roster& roster);
 
+  // From now on, passes on only the items whose keys end in this. It still takes in all of theirs.
+  void tell_only(std::string_view ending) { ending_ = ending; }
   // Also answers those who call.
   void listen();
   // Calls up to `most` of the other hosts, picked at random.
@@ -25,6 +27,8 @@ class RosterGossip {
   bool busy() const { return !exchanges_.empty(); }
   // When each host last answered a call.
   const std::map<std::string, Time>& last_answered() const { return last_answered_; }
+  // The hosts that were last called with no sign of whether their supervisor is running.
+  const std::set<std::string>& silent() const { return silent_; }
 
  private:
   struct Exchange {
@@ -41,11 +45,23 @@ class RosterGossip {
   Roster& roster_;
   std::list<Exchange> exchanges_;
   std::map<std::string, Time> last_answered_;
+  std::set<std::string> silent_;
+  std::string_view ending_;
   Ticker sweeper_;
 };
 
-// For commands: one exchange with every host. Blocks for up to a few seconds, and returns the hosts
-// that answered.
-std::set<std::string> gossip_once(const study::StudyDirectory& directory, Roster& roster);
+// A host that is in neither set has no supervisor: its machine has said so.
+struct Replies {
+  std::set<std::string> answering;
+  std::set<std::string> silent;
+};
+
+// What a command passes on. Never more than it has changed itself, because a stopped host's roster
+// may hold an old order to stop.
+enum class Tell : uint8_t { kNothing, kNodeSpecs, kMode };
+
+// For commands: one exchange with every host. Blocks for up to a few seconds.
+Replies gossip_once(const study::StudyDirectory& directory, Roster& roster,
+                    Tell tell = Tell::kNothing);
 
 }  // namespace quorra::cluster

@@ -39,7 +39,6 @@ void from_json(const nlohmann::json& json, NodeSpec& spec) {
 
 namespace {
 
-constexpr char kSpecSuffix[] = ".duty";
 constexpr char kNodeStatusSuffix[] = ".presence";
 // With fewer hosts than this, no number of etcd members could survive the loss of any one host.
 constexpr size_t kHostsForQuorum = 3;
@@ -78,7 +77,7 @@ Roster::Roster(const study::StudyDirectory& directory)
 void Roster::forget_processes(const study::StudyDirectory& directory) {
   const std::filesystem::path folder = directory.path() / "roster";
   for (const auto& [key, text] : read_folder(folder)) {
-    if (key.ends_with(kNodeStatusSuffix) || key == "tenure") std::filesystem::remove(folder / key);
+    if (key.ends_with(kNodeStatusSuffix) || key == kModeKey) std::filesystem::remove(folder / key);
   }
 }
 
@@ -117,9 +116,9 @@ void Roster::set(const std::string& name, const NodeStatus& node_status) {
   map_.post(name + kNodeStatusSuffix, to_text(node_status));
 }
 
-ServerMode Roster::mode() const { return read<ServerMode>("tenure").value_or(ServerMode{}); }
+ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(ServerMode{}); }
 
-void Roster::set(const ServerMode& mode) { map_.post("tenure", to_text(mode)); }
+void Roster::set(const ServerMode& mode) { map_.post(kModeKey, to_text(mode)); }
 
 std::optional<StudyTexts> Roster::study_texts() const {
   const auto item = map_.items().find("study");

@@ -73,6 +73,10 @@ class Roster {
   // directory may be in use.
   static void forget_processes(const study::StudyDirectory& directory);
 
+  // The keys of the node specs end in the first, and the mode has the second.
+  static constexpr char kSpecSuffix[] = ".duty";
+  static constexpr char kModeKey[] = "tenure";
+
   const std::string& timeline() const { return timeline_; }
   ReplicatedMap& map() { return map_; }
   void refresh() { map_.refresh(); }

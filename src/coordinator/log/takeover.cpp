@@ -146,6 +146,7 @@ std::string Takeover::missing_for_founding() const {
                        wanted);
   }
   if (high_water_mark_ != 0) {
+    if (places.empty()) return "the ranks to report";
     return fmt::format(
         "a rank that has the study's data, for shards 0-{}. The study has begun, but etcd and "
         "these directories are empty: {}. Restore the ranks' directories, or start the ranks that "
@@ -185,7 +186,7 @@ std::string Takeover::missing_from(const protocol::VoterSet& voter_set, Promises
   return fmt::format(
       "{}{}. Too many ranks are missing or empty to be sure of what was "
       "acknowledged. Start them with their directories; {} at most may come back empty, or be "
-      "started on another machine with `quorra server --replace RANK`",
+      "started on another machine with `quorra server --dir DIRECTORY --replace RANK`",
       describe_ranks(context_.appended(), silent_or_empty),
       shards.empty() ? "" : ", with shards " + describe_shards(shards), replicas - 1);
 }

@@ -25,7 +25,7 @@ auto draft(const std::string& name, uint64_t serial, EVP_PKEY* key) {
   X509* x509 = certificate.get();
   X509_set_version(x509, X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(x509), serial);
-  ASN1_TIME_set_string_X509(X509_getm_notBefore(x509), "20000101000000Z");
+  ASN1_TIME_set_string_X509(X509_getm_notBefore(x509), "19500101000000Z");
   ASN1_TIME_set_string_X509(X509_getm_notAfter(x509), "99991231235959Z");
   X509_NAME_add_entry_by_txt(X509_get_subject_name(x509), "CN", MBSTRING_UTF8,
                              reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0);

@@ -102,7 +102,8 @@ class Launcher:
             "QUORRA_RUN": str(claim["run"]),
         }
         if claim["attempt"]:
-            environment["QUORRA_CLAIM"] = str(claim["attempt"])
+            environment["QUORRA_ATTEMPT"] = str(claim["attempt"])
+            environment["QUORRA_CLAIM"] = str(claim["claim"])
         command = solver_command(self._log.path, plan, seconds, self._api.study["cells"])
         return subprocess.Popen(command, env=environment)
 

@@ -72,7 +72,7 @@ class Attempt:
             "process": os.urandom(6).hex(),
             "plan": plan,
             "run": int(os.environ["QUORRA_RUN"]),
-            "claim": int(os.environ.get("QUORRA_CLAIM", 0)),
+            "claim": int(os.environ.get("QUORRA_ATTEMPT", 0)),
         }
 
     def play(self, seconds: float) -> bool:

@@ -4,6 +4,7 @@
 
 #include "platform/os/files.h"
 #include "platform/os/process.h"
+#include "study/directory/claim.h"
 #include "unit/scratch.h"
 
 namespace quorra::launcher {
@@ -24,10 +25,11 @@ class WorkDirsTest : public testing::Test {
     study_.home = folder_ / "home";
     study_.design.given = study::parse_csv("q\n1.50\n2e3\n", "table");
   }
-  WorkDirs work_dirs() const { return {study_, folder_ / "study", "timeline", 2}; }
+  WorkDirs work_dirs() const { return {study_, folder_ / "study", credentials_, 2}; }
   std::string at_home(const char* name) const { return study_.home / name; }
 
   study::Study study_;
+  Credentials credentials_{.secret = "secret"};
 };
 
 TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
@@ -52,7 +54,8 @@ TEST_F(WorkDirsTest, ParametersArriveByArgumentEnvironmentAndTemplate) {
   const JobSpec spec = work_dirs().prepare({1, 4});
   EXPECT_THAT(spec.command, ElementsAre("./solver", "in.txt", "2e3/1/4"));
   EXPECT_EQ(spec.environment.at("INFLOW"), "2e3");
-  EXPECT_EQ(spec.environment.at("QUORRA_CLAIM"), "4");
+  EXPECT_EQ(
+      study::attempt_of_claim(credentials_, 1, std::stoul(spec.environment.at("QUORRA_CLAIM"))), 4);
   EXPECT_EQ(read_file(spec.work_dir / "mesh/a"), "a { q 2e3; ${q} {other} {1} }");
 }
 

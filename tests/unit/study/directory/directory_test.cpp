@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "platform/os/files.h"
+#include "study/directory/claim.h"
 #include "study/directory/contacts.h"
 #include "study/directory/high_water_mark.h"
 #include "unit/scratch.h"
@@ -99,6 +100,15 @@ TEST_F(Directory, HighWaterMarkNeverAllowsASecondFounding) {
   EXPECT_EQ(high_water_mark.read(), 1);
   fs::remove(path_ / "witness" / "a");
   EXPECT_EQ(high_water_mark.read(), std::nullopt);
+}
+
+TEST(Claim, NamesItsAttemptOnlyInItsOwnStudyAndRun) {
+  const Credentials ours{.secret = "ours"}, earlier{.secret = "earlier"};
+  const uint32_t claim = claim_for(ours, 7, 3);
+  EXPECT_GE(claim, kLeastClaim);
+  EXPECT_EQ(attempt_of_claim(ours, 7, claim), 3);
+  EXPECT_EQ(attempt_of_claim(ours, 8, claim), std::nullopt);
+  EXPECT_EQ(attempt_of_claim(earlier, 7, claim), std::nullopt);
 }
 
 TEST_F(Directory, ContactsPutTheLastKnownLeaderFirstAndLeaveNobodyOut) {
