@@ -45,8 +45,11 @@ json plan_of(const study::Study& study, const Options& options) {
   const uint32_t senders = layout.senders(solver_ranks);
   const uint32_t at_once = std::min(study.runs.concurrency, study.runs.count);
   const double runs_per_s = at_once / options.run_time_s;
-  const uint64_t staging =
-      study.server.staging_memory ? study.server.staging_memory : uint64_t(needs.staging / ranks);
+  const bool unbuffered = needs.run / senders > double(study.runs.client_memory);
+  uint64_t staging = study::buffered_staging_of_rank(study, needs, ranks);
+  if (const auto full = uint64_t(needs.staging / ranks); !study.server.staging_memory) {
+    staging = unbuffered ? full : std::min(staging, full);
+  }
   const unsigned threads = study::threads_of_rank(study, study::this_machine("."), {ranks, ranks});
   const auto most_memory = [&](uint32_t among) {
     return study::memory_of_rank(study, needs, among, staging, threads).process;

@@ -94,7 +94,10 @@ void RunWriter::get_admitted() {
   store_.emplace(layout(), block,
                  config_.attempt.unbuffered ? std::optional(config_.memory_bytes) : std::nullopt);
   if (!sends()) return;
-  transport_->start_sending(admitted.routes, {config_.attempt.token, block, store_->keep_bytes()});
+  transport_->start_sending(admitted.routes, {.token = config_.attempt.token,
+                                              .block = block,
+                                              .keep_bytes = store_->keep_bytes(),
+                                              .concurrency = admitted.concurrency});
 }
 
 template <class Value>

@@ -7,8 +7,9 @@
 namespace quorra::rank {
 
 void Intake::receive(protocol::ChannelId channel_id, const wire::OpenStream& opening) {
-  senders_.try_emplace(channel_id, Sender{opening});
-  context_.changed();
+  const auto [sender, is_new] = senders_.try_emplace(channel_id, Sender{opening});
+  sender->second.finishes_at = context_.loop.now() + opening.finishes_in_ms * 1ms;
+  if (is_new) context_.changed();
 }
 
 void Intake::receive(protocol::ChannelId channel_id, const wire::Values& values,
@@ -53,9 +54,13 @@ Staging::Demand Intake::demand(bool folded) const {
   for (Token token : context_.directive.sealed) {
     if (is_wanted(token)) demand.sealed.push_back(token);
   }
+  std::vector<std::pair<Time, Token>> finishes;
   for (const auto& [channel_id, sender] : senders_) {
-    if (is_wanted(sender.opening.token)) demand.streaming.push_back(sender.opening.token);
+    if (is_wanted(sender.opening.token))
+      finishes.emplace_back(sender.finishes_at, sender.opening.token);
   }
+  std::ranges::stable_sort(finishes, {}, &std::pair<Time, Token>::first);
+  for (const auto& [time, token] : finishes) demand.streaming.push_back(token);
   return demand;
 }
 

@@ -14,7 +14,8 @@ class Intake {
   Intake(RankContext& context, protocol::InboundChannels& inbound)
       : context_(context),
         inbound_(inbound),
-        staging_(context.config.layout, context.config.staging_bytes) {}
+        staging_(context.config.layout, context.config.staging_bytes,
+                 context.config.buffered_staging_bytes) {}
 
   void receive(protocol::ChannelId channel_id, const wire::OpenStream& opening);
   void receive(protocol::ChannelId channel_id, const wire::Values& values, const Buffer& payload);
@@ -28,6 +29,7 @@ class Intake {
  private:
   struct Sender {
     wire::OpenStream opening;
+    Time finishes_at;
     // What its last Grant was based on.
     uint64_t slot_id = 0;
     uint64_t placement_version = 0;

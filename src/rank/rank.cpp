@@ -154,6 +154,7 @@ class RankNode : public Rank {
       take_up_and_drop_shards();
       for (auto& [id, shard] : shards_) shard.reconcile();
       intake_.reconcile(has_folded(), most_senders());
+      for (auto& [id, shard] : shards_) shard.foresee(intake_.staging());
       prepare();
       supplier_.reconcile();
       fetcher_.reconcile();

@@ -75,6 +75,11 @@ void Shard::prepare(const protocol::Commit& proposal, std::vector<RunValues> run
              });
 }
 
+void Shard::foresee(const Staging& staging) {
+  const uint64_t version = staging.foresight_version();
+  if (std::exchange(foresight_version_, version) != version) live_.foresee(staging.foreseen(id_));
+}
+
 void Shard::log(ProposalId proposal, std::vector<Buffer> record) {
   fresh_record_ = {proposal, record};
   const SegmentHeader header = parse_header(context_.config.study_id, record[0].view());

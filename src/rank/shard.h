@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "rank/live_shard.h"
+#include "rank/staging.h"
 
 namespace quorra::rank {
 
@@ -33,6 +34,8 @@ class Shard {
   bool overflowed(const protocol::Commit& proposal) const {
     return overflowed_ == proposal.proposal;
   }
+  // Tells the fold which runs are likely to come next, if that has changed.
+  void foresee(const Staging& staging);
   // In the last fold, even if it overflowed.
   uint64_t record_bytes_per_run() const { return record_bytes_per_run_; }
   // Checks and logs records from another holder. `done` is told whether they were sound.
@@ -75,6 +78,7 @@ class Shard {
   std::shared_ptr<ShardStore> store_;
   Epoch stored_ = 0;
   LiveShard live_{context_, id_};
+  uint64_t foresight_version_ = 0;
   FreshRecord fresh_record_;
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;

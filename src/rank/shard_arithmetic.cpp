@@ -55,9 +55,9 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group, const 
   thread_local Bytes scratch;  // keeps its pages from one fold to the next
   SectionWriter codes(table.subspan(group.first, group.end - group.first), scratch);
   std::vector<const std::byte*> values(runs.size());
+  std::vector<Bytes> expanded(runs.size());
   for (SlabIndex index = group.first; index < group.end; ++index) {
-    std::ranges::transform(runs, values.begin(),
-                           [&](const RunValues& run) { return run.of(index); });
+    for (size_t i = 0; i < runs.size(); ++i) values[i] = runs[i].of(index, expanded[i]);
     estimator(index).fold(layout_.slab(shard, index), before.label.runs, before.slabs[index].view(),
                           values, after.slabs[index].writable(), codes.out());
     codes.end_section();

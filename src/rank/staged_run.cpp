@@ -1,48 +1,78 @@
 #include "rank/staged_run.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
+
+#include "protocol/wire/sparse.h"
 
 namespace quorra::rank {
 
-StagedRun::StagedRun(const study::Layout& layout, std::vector<ShardId> shards)
+StagedRun::StagedRun(const study::Layout& layout, Token token, std::vector<ShardId> shards)
     : layout_(layout),
+      token_(token),
       shards_(std::move(shards)),
       held_(shards_.size()),
-      starts_(shards_.size() * layout.slabs()) {}
+      parts_(shards_.size() * layout.slabs()) {}
 
 StagedRun::StagedRun(const StagedRun& former, std::vector<ShardId> shards)
-    : StagedRun(former.layout_, std::move(shards)) {
-  for (size_t part = 0; part < shards_.size(); ++part) {
-    if (!std::ranges::binary_search(former.shards_, shards_[part])) continue;
-    const size_t was = former.part_of(shards_[part]);
-    held_[part] = former.held_[was];
-    whole_parts_ += held_[part] == layout_.slabs();
+    : StagedRun(former.layout_, former.token_, std::move(shards)) {
+  for (size_t place = 0; place < shards_.size(); ++place) {
+    if (!std::ranges::binary_search(former.shards_, shards_[place])) continue;
+    const size_t was = former.place_of(shards_[place]);
     for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
-      starts_[place(part, slab)] = former.values(was, slab);
+      if (const ByteView part = former.part(was, slab); !part.empty()) keep(place, slab, part);
     }
   }
   std::ranges::copy_if(former.frames_, std::back_inserter(frames_), [this](const Frame& frame) {
-    return part_of(frame.shards.first) < part_of(frame.shards.end);
+    return place_of(frame.shards.first) < place_of(frame.shards.end);
   });
 }
 
-size_t StagedRun::part_of(ShardId shard) const {
+size_t StagedRun::place_of(ShardId shard) const {
   return std::ranges::lower_bound(shards_, shard) - shards_.begin();
 }
 
 void StagedRun::receive(const wire::Values& values, const Buffer& payload) {
   const study::ShardRange range = values.shards;
-  const size_t width = layout_.value_bytes_of(values.slab);
-  bool kept = false;
-  for (size_t part = part_of(range.first), end = part_of(range.end); part < end; ++part) {
-    if (held_[part] != values.sequence) continue;
-    const std::byte*& start = starts_[place(part, values.slab)];
-    if (start) throw CorruptData("a slab was sent twice");
-    if (!std::exchange(kept, true)) frames_.push_back({range, payload});
-    start = payload.data() + layout_.cells_in({range.first, shards_[part]}) * width;
-    whole_parts_ += ++held_[part] == layout_.slabs();
+  if (range.first >= range.end || range.end > layout_.shards() || values.slab >= layout_.slabs() ||
+      values.sequence >= layout_.slabs() || values.sizes.size() != range.end - range.first ||
+      payload.size() != std::accumulate(values.sizes.begin(), values.sizes.end(), size_t{0})) {
+    throw CorruptData("values that do not fit the study");
   }
+  ByteView rest = payload.view();
+  bool kept = false;
+  for (ShardId shard = range.first; shard < range.end; ++shard) {
+    const ByteView part = rest.first(values.sizes[shard - range.first]);
+    rest = rest.subspan(part.size());
+    protocol::check_part(part, layout_.cells_in({shard, shard + 1}),
+                         layout_.value_bytes_of(values.slab));
+    const size_t place = place_of(shard);
+    if (place == place_of(shard + 1) || held_[place] != values.sequence) continue;
+    if (!this->part(place, values.slab).empty()) throw CorruptData("a slab was sent twice");
+    if (!std::exchange(kept, true)) frames_.push_back({range, payload});
+    keep(place, values.slab, part);
+  }
+}
+
+void StagedRun::keep(size_t place, SlabIndex slab, ByteView part) {
+  Part& kept = parts_[index(place, slab)];
+  kept.size = static_cast<uint32_t>(part.size());
+  kept.start.store(part.data(), std::memory_order_release);
+  whole_shards_ += ++held_[place] == layout_.slabs();
+}
+
+ByteView StagedRun::part(size_t place, SlabIndex slab) const {
+  const Part& kept = parts_[index(place, slab)];
+  const std::byte* start = kept.start.load(std::memory_order_acquire);
+  return start ? ByteView(start, kept.size) : ByteView();
+}
+
+const std::byte* StagedRun::values(size_t place, SlabIndex slab, Bytes& scratch) const {
+  const ByteView sent = part(place, slab);
+  if (sent.empty()) return nullptr;
+  return protocol::values_of_part(sent, layout_.cells_in({shards_[place], shards_[place] + 1}),
+                                  layout_.value_bytes_of(slab), scratch);
 }
 
 }  // namespace quorra::rank

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -8,48 +9,64 @@
 
 namespace quorra::rank {
 
-// What has arrived of one attempt, for a fixed list of shards. Each shard's share is a part,
-// numbered by its place in that list. Once it is whole it is immutable, so any thread may read it.
+// What has arrived of one attempt, for a fixed list of shards, which it numbers by their places in
+// that list. A part never changes once it has arrived. Any thread may read parts, even while others
+// arrive; the rest is for the loop.
 class StagedRun {
  public:
   // `shards` ascend.
-  StagedRun(const study::Layout& layout, std::vector<ShardId> shards);
+  StagedRun(const study::Layout& layout, Token token, std::vector<ShardId> shards);
   // Keeps what `former` has of those shards.
   StagedRun(const StagedRun& former, std::vector<ShardId> shards);
 
-  // Keeps `payload` if it is the next slab of any part. Throws CorruptData if that has one already.
+  // Keeps `payload` if it is the next slab of any shard. Throws CorruptData if it does not fit its
+  // description, or if that slab has arrived before.
   void receive(const wire::Values& values, const Buffer& payload);
 
+  Token token() const { return token_; }
   // How many of the shards come before this one.
-  size_t part_of(ShardId shard) const;
+  size_t place_of(ShardId shard) const;
   // How many slabs have arrived.
-  uint32_t held(size_t part) const { return held_[part]; }
-  bool whole() const { return whole_parts_ == shards_.size(); }
-  bool whole(size_t part) const { return held_[part] == layout_.slabs(); }
-  const std::byte* values(size_t part, SlabIndex slab) const { return starts_[place(part, slab)]; }
+  uint32_t held(size_t place) const { return held_[place]; }
+  bool whole() const { return whole_shards_ == shards_.size(); }
+  bool whole(size_t place) const { return held_[place] == layout_.slabs(); }
+  // As it was sent (protocol/wire/sparse.h). Empty if it has not arrived.
+  ByteView part(size_t place, SlabIndex slab) const;
+  // One for each cell, in `scratch` if the part is sparse. Null if it has not arrived.
+  const std::byte* values(size_t place, SlabIndex slab, Bytes& scratch) const;
 
  private:
+  struct Part {
+    std::atomic<const std::byte*> start = nullptr;  // in frames_; set last
+    uint32_t size = 0;
+  };
   struct Frame {
     study::ShardRange shards;
     Buffer payload;
   };
 
-  size_t place(size_t part, SlabIndex slab) const { return slab * shards_.size() + part; }
+  size_t index(size_t place, SlabIndex slab) const { return slab * shards_.size() + place; }
+  void keep(size_t place, SlabIndex slab, ByteView part);
 
   const study::Layout& layout_;
+  Token token_;
   std::vector<ShardId> shards_;
   std::vector<uint32_t> held_;
-  size_t whole_parts_ = 0;
+  size_t whole_shards_ = 0;
   std::vector<Frame> frames_;
-  std::vector<const std::byte*> starts_;  // in frames_
+  std::vector<Part> parts_;
 };
 
-// One whole run's values for one shard.
+// One run's values for one shard.
 struct RunValues {
   std::shared_ptr<const StagedRun> run;
-  size_t part = 0;
+  size_t place = 0;
 
-  const std::byte* of(SlabIndex slab) const { return run->values(part, slab); }
+  Token token() const { return run->token(); }
+  ByteView part(SlabIndex slab) const { return run->part(place, slab); }
+  const std::byte* of(SlabIndex slab, Bytes& scratch) const {
+    return run->values(place, slab, scratch);
+  }
 };
 
 }  // namespace quorra::rank

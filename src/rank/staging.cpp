@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "study/staged_runs.h"
+
 namespace quorra::rank {
 
 void Staging::choose(const Demand& demand, size_t capacity) {
@@ -15,8 +17,8 @@ void Staging::choose(const Demand& demand, size_t capacity) {
       if (slot == slots_.end()) {
         if (who == kOnlyIfStaged) continue;
         slot = slots_
-                   .emplace(token,
-                            Slot{++last_slot_id_, std::make_shared<StagedRun>(layout_, primaries_)})
+                   .emplace(token, Slot{++last_slot_id_,
+                                        std::make_shared<StagedRun>(layout_, token, primaries_)})
                    .first;
       }
       chosen += !std::exchange(slot->second.chosen, true);
@@ -37,7 +39,11 @@ void Staging::choose(const Demand& demand, size_t capacity) {
 
 void Staging::allot(std::vector<ShardId> primaries, const Demand& demand) {
   if (primaries != primaries_) change_primaries(std::move(primaries));
-  choose(demand, primaries_.empty() ? 0 : std::max<uint64_t>(1, budget_ / slot_bytes_));
+  const auto slots_in = [this](uint64_t bytes) {
+    return primaries_.empty() ? 0 : std::max<uint64_t>(1, bytes / slot_bytes_);
+  };
+  choose(demand,
+         std::min(slots_in(budget_), slots_in(buffered_budget_) + demand.unbuffered.size()));
   for (auto slot = slots_.begin(); slot != slots_.end();) {
     if (std::exchange(slot->second.chosen, false)) {
       ++slot;
@@ -46,6 +52,28 @@ void Staging::allot(std::vector<ShardId> primaries, const Demand& demand) {
     evictions_ += std::ranges::count(demand.streaming, slot->first) > 0;
     slot = slots_.erase(slot);
   }
+  foresee(demand);
+}
+
+void Staging::foresee(const Demand& demand) {
+  std::vector<std::shared_ptr<StagedRun>> runs;
+  for (const std::vector<Token>* tokens : {&demand.proposed, &demand.sealed, &demand.streaming}) {
+    for (const Token token : *tokens) {
+      if (runs.size() == study::kRunsDue) break;
+      const auto slot = slots_.find(token);
+      if (slot == slots_.end() || std::ranges::count(runs, slot->second.run) > 0) continue;
+      runs.push_back(slot->second.run);
+    }
+  }
+  foresight_version_ += runs != foreseen_;
+  foreseen_ = std::move(runs);
+}
+
+std::vector<RunValues> Staging::foreseen(ShardId shard) const {
+  std::vector<RunValues> values;
+  if (!std::ranges::binary_search(primaries_, shard)) return values;
+  for (const auto& run : foreseen_) values.push_back({run, run->place_of(shard)});
+  return values;
 }
 
 void Staging::change_primaries(std::vector<ShardId> primaries) {
@@ -56,12 +84,6 @@ void Staging::change_primaries(std::vector<ShardId> primaries) {
 }
 
 bool Staging::receive(Token token, const wire::Values& values, const Buffer& payload) {
-  const study::ShardRange range = values.shards;
-  if (range.first >= range.end || range.end > layout_.shards() || values.slab >= layout_.slabs() ||
-      values.sequence >= layout_.slabs() ||
-      payload.size() != layout_.cells_in(range) * layout_.value_bytes_of(values.slab)) {
-    throw CorruptData("values that do not fit the study");
-  }
   const auto found = slots_.find(token);
   if (found == slots_.end() || found->second.run->whole()) return false;
   found->second.run->receive(values, payload);
@@ -77,7 +99,7 @@ std::vector<wire::Wanted> Staging::wanted(Token token, study::ShardRange range) 
   std::vector<wire::Wanted> wanted;
   if (const auto found = slots_.find(token); found != slots_.end()) {
     const StagedRun& run = *found->second.run;
-    for (size_t i = run.part_of(range.first), end = run.part_of(range.end); i < end; ++i) {
+    for (size_t i = run.place_of(range.first), end = run.place_of(range.end); i < end; ++i) {
       wanted.push_back({primaries_[i], run.held(i)});
     }
   }
@@ -92,13 +114,13 @@ bool Staging::whole(Token token) const {
 bool Staging::whole(Token token, ShardId shard) const {
   const auto found = slots_.find(token);
   return found != slots_.end() && std::ranges::binary_search(primaries_, shard) &&
-         found->second.run->whole(found->second.run->part_of(shard));
+         found->second.run->whole(found->second.run->place_of(shard));
 }
 
 RunValues Staging::values(Token token, ShardId shard) const {
   const std::shared_ptr<StagedRun>& run = slots_.at(token).run;
   QUORRA_CHECK(whole(token, shard));
-  return {run, run->part_of(shard)};
+  return {run, run->place_of(shard)};
 }
 
 }  // namespace quorra::rank

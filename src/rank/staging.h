@@ -21,14 +21,16 @@ class Staging {
     std::vector<Token> proposed;
     std::vector<Token> unbuffered;
     std::vector<Token> sealed;
-    std::vector<Token> streaming;  // oldest first
+    std::vector<Token> streaming;  // soonest to finish first
     // The proposal's attempts move from `proposed` to here once they have been folded. They are
     // needed again only if it fails, so they make way for sealed attempts. They are in neither
     // `sealed` nor `streaming`.
     std::vector<Token> folded;
   };
 
-  Staging(const study::Layout& layout, uint64_t budget) : layout_(layout), budget_(budget) {}
+  // Attempts that are not unbuffered get at most `buffered_budget` of the `budget`.
+  Staging(const study::Layout& layout, uint64_t budget, uint64_t buffered_budget = UINT64_MAX)
+      : layout_(layout), budget_(budget), buffered_budget_(buffered_budget) {}
 
   // Gives out the slots afresh. It drops the values of shards that are not in `primaries`, and
   // evicts attempts that are in no list or whose slots are needed for others.
@@ -45,6 +47,10 @@ class Staging {
   bool whole(Token token, ShardId shard) const;
   // The attempt must be whole for this shard.
   RunValues values(Token token, ShardId shard) const;
+  // The staged attempts that are likely to be folded next, in that order, whole or not.
+  std::vector<RunValues> foreseen(ShardId shard) const;
+  // Changes whenever any of those lists does.
+  uint64_t foresight_version() const { return foresight_version_; }
 
   uint64_t staged_bytes() const { return slots_.size() * slot_bytes_; }
   uint64_t evictions() const { return evictions_; }
@@ -58,13 +64,17 @@ class Staging {
 
   // Sets `chosen` on the slots that stay, and makes the new ones.
   void choose(const Demand& demand, size_t capacity);
+  void foresee(const Demand& demand);
   void change_primaries(std::vector<ShardId> primaries);
 
   const study::Layout& layout_;
   uint64_t budget_;
+  uint64_t buffered_budget_;
   std::vector<ShardId> primaries_;
   uint64_t slot_bytes_ = 0;
   std::unordered_map<Token, Slot> slots_;
+  std::vector<std::shared_ptr<StagedRun>> foreseen_;
+  uint64_t foresight_version_ = 0;
   uint64_t last_slot_id_ = 0;
   uint64_t evictions_ = 0;
 };

@@ -44,18 +44,20 @@ Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
   if (options.mesh) admit.mesh = fingerprint_of(cluster.layout, *options.mesh);
   link_.emplace(node_, node_, cluster.contacts, wire::Attach{admit, options_.senders},
                 client::AttemptLink::Handlers{
-                    [this](const wire::Admitted& admitted) { begin(admitted.routes); },
+                    [this](const wire::Admitted& admitted) { begin(admitted); },
                     [this](const client::Directions& directions) { hear(directions); },
                     [this](const wire::Outcome& outcome) { end(outcome); }});
 }
 
-void Solver::begin(const wire::Routes& routes) {
+void Solver::begin(const wire::Admitted& admitted) {
   checker_.admitted(token_);
   const study::Layout& layout = cluster_.layout;
   for (uint32_t part = 0; part < options_.senders; ++part) {
     client::Sender::Options options{token_, layout.block(part, options_.senders)};
+    // Half of the solvers take the study for a large one, and call no rank until they are due.
+    options.concurrency = token_ & 2 ? 1000 : admitted.concurrency;
     if (options_.unbuffered) options.keep_bytes = layout.run_bytes(options.block) / layout.slabs();
-    senders_.emplace_back(node_, node_, cluster_.contacts, layout, routes, options);
+    senders_.emplace_back(node_, node_, cluster_.contacts, layout, admitted.routes, options);
   }
   schedule_step();
 }

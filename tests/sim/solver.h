@@ -37,7 +37,7 @@ class Solver {
   bool counted() const { return outcome_ && outcome_->counted; }
 
  private:
-  void begin(const wire::Routes& routes);
+  void begin(const wire::Admitted& admitted);
   void hear(const client::Directions& directions);
   void pass_directions_on();
   void schedule_step();

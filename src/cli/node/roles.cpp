@@ -39,18 +39,20 @@ void be_rank(Node& node) {
   const auto network = node.open_network(loop);
   study::FileContacts contacts(node.directory().path());
   std::optional<std::string> ending;
-  const auto rank = rank::start_rank(loop, *network, *disk, contacts,
-                                     {.card = node.card(*network),
-                                      .study_id = node.directory().identity().study_id,
-                                      .layout = node.directory().layout(),
-                                      .staging_bytes = staging,
-                                      .record_bytes = memory.records,
-                                      .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
-                                      .descriptor_limit = descriptor_limit(),
-                                      .on_exit = [&](const std::string& failure) {
-                                        ending = failure;
-                                        loop.stop();
-                                      }});
+  const auto rank = rank::start_rank(
+      loop, *network, *disk, contacts,
+      {.card = node.card(*network),
+       .study_id = node.directory().identity().study_id,
+       .layout = node.directory().layout(),
+       .staging_bytes = staging,
+       .buffered_staging_bytes = study::buffered_staging_of_rank(study, needs, share.all),
+       .record_bytes = memory.records,
+       .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
+       .descriptor_limit = descriptor_limit(),
+       .on_exit = [&](const std::string& failure) {
+         ending = failure;
+         loop.stop();
+       }});
   node.announce(node.card(*network));
   node.run(loop);
 

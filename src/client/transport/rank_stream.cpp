@@ -32,6 +32,10 @@ void RankStream::check_pulse() {
   if (channel_ && loop_.now() - channel_->last_heard() > study::kRankRedialAfter) hang_up();
 }
 
+void RankStream::repeat_opening() {
+  if (channel_) channel_->send(handlers_.make_opening());
+}
+
 void RankStream::dial() {
   channel_.emplace(
       network_.connect(rank_),
@@ -101,10 +105,10 @@ size_t RankStream::send_frame() {
     ++shards.end;
     ++(cursor++)->next;
   } while (cursor != cursors_.end() && cursor->shard == shards.end && cursor->next == sequence &&
-           retention_.size_of(sequence, {shards.first, shards.end + 1}) <= kFrameBytes);
-  channel_->send(wire::Values{shards, sequence, retention_.slab(sequence)},
-                 {retention_.values(sequence, shards)});
-  return retention_.size_of(sequence, shards);
+           retention_.parts(sequence, {shards.first, shards.end + 1}).size() <= kFrameBytes);
+  const Buffer parts = retention_.parts(sequence, shards);
+  channel_->send(retention_.describe(sequence, shards), {parts});
+  return parts.size();
 }
 
 }  // namespace quorra::client

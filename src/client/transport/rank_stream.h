@@ -31,6 +31,7 @@ class RankStream {
   void pump();
   // Call now and then. Redials a link that has long been silent.
   void check_pulse();
+  void repeat_opening();
 
   // The rank has spoken lately on the present link, or the first link is still young.
   bool healthy() const;

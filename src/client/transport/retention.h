@@ -2,8 +2,7 @@
 
 #include <deque>
 
-#include "platform/base/bytes.h"
-#include "study/layout.h"
+#include "protocol/wire/messages.h"
 
 namespace quorra::client {
 
@@ -20,19 +19,10 @@ class Retention {
   Retention(const study::Layout& layout, study::ShardRange block)
       : layout_(layout), block_(block) {}
 
-  void add(SlabValues slab) {
-    bytes_ += slab.values.size();
-    kept_.push_back(std::move(slab));
-  }
-
+  // Rewrites the values where they lie, as a part for each shard (protocol/wire/sparse.h).
+  void add(SlabValues slab);
   // Returns the bytes freed.
-  size_t drop_oldest() {
-    const size_t freed = kept_.front().values.size();
-    bytes_ -= freed;
-    kept_.pop_front();
-    ++first_;
-    return freed;
-  }
+  size_t drop_oldest();
 
   study::ShardRange block() const { return block_; }
   // Sequence numbers from first() up to end() are kept.
@@ -40,19 +30,18 @@ class Retention {
   uint32_t end() const { return first_ + static_cast<uint32_t>(kept_.size()); }
   uint64_t bytes() const { return bytes_; }
 
-  SlabIndex slab(uint32_t sequence) const { return kept_[sequence - first_].slab; }
-  size_t size_of(uint32_t sequence, study::ShardRange shards) const {
-    return layout_.cells_in(shards) * layout_.value_bytes_of(slab(sequence));
-  }
-  Buffer values(uint32_t sequence, study::ShardRange shards) const {
-    return kept_[sequence - first_].values.slice(size_of(sequence, {block_.first, shards.first}),
-                                                 size_of(sequence, shards));
-  }
+  // A frame's head and its payload.
+  wire::Values describe(uint32_t sequence, study::ShardRange shards) const;
+  Buffer parts(uint32_t sequence, study::ShardRange shards) const;
 
  private:
+  struct Kept : SlabValues {
+    std::vector<size_t> starts;  // of each shard's part, and the end of the last
+  };
+
   const study::Layout& layout_;
   const study::ShardRange block_;
-  std::deque<SlabValues> kept_;
+  std::deque<Kept> kept_;
   uint32_t first_ = 0;
   uint64_t bytes_ = 0;
 };

@@ -1,12 +1,12 @@
 #include "client/transport/sender.h"
 
 #include <algorithm>
-#include <set>
 
 namespace quorra::client {
 namespace {
 
 constexpr Duration kCheckEvery = 500ms;
+constexpr Duration kCloseEnough = 2s;  // of a predicted finish
 constexpr Duration kAskWithin = 300ms;
 // Credit may be withheld for long, but it may also be that the routes came from a ledger that was
 // since replaced, and have a version so high that no rank corrects them.
@@ -20,7 +20,10 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       network_(network),
       contacts_(contacts),
       options_(std::move(options)),
+      fields_(layout.fields.size()),
       retention_(layout, options_.block),
+      forecast_(loop.now(), layout.steps, options_.keep_bytes ? 0 : options_.concurrency),
+      due_(forecast_.due(loop.now(), false)),
       flushed_(options_.block.end - options_.block.first),
       dropper_(loop, [this] { drop_surplus(); }),
       watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
@@ -29,7 +32,20 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
 
 void Sender::add(std::vector<SlabValues> slabs) {
   for (SlabValues& slab : slabs) retention_.add(std::move(slab));
-  for (auto& [primary, stream] : streams_) stream.pump();
+  forecast_.advance(retention_.end() / fields_, loop_.now());
+  follow_forecast();
+  const Duration remaining = forecast_.remaining(loop_.now());
+  const Duration error = std::chrono::abs(loop_.now() + remaining - announced_finish_);
+  for (auto& [primary, stream] : streams_) {
+    if (error > kCloseEnough + remaining / 4) stream.repeat_opening();
+    stream.pump();
+  }
+}
+
+void Sender::follow_forecast() {
+  const bool was_due = due_;
+  due_ = forecast_.due(loop_.now(), was_due);
+  if (due_ != was_due) open_streams();
 }
 
 void Sender::follow(const Directions& directions) {
@@ -40,18 +56,23 @@ void Sender::follow(const Directions& directions) {
 void Sender::route(const wire::Routes& routes) {
   if (routes.version < routes_version_) streams_.clear();  // to reopen them with the lower version
   routes_version_ = routes.version;
-  doubt_routes_at_ = loop_.now() + jittered(loop_, kDoubtRoutesAfter);
   routed_shards_ = 0;
-  std::set<Address> primaries;
+  primaries_.clear();
   for (const wire::Route& route : routes.routes) {
     const ShardId first = std::max(route.shards.first, options_.block.first);
     const ShardId end = std::min(route.shards.end, options_.block.end);
     if (first >= end || route.primary.empty()) continue;
-    primaries.insert(route.primary);
+    primaries_.insert(route.primary);
     routed_shards_ += end - first;
   }
-  std::erase_if(streams_, [&](const auto& stream) { return !primaries.contains(stream.first); });
-  for (const Address& primary : primaries) {
+  open_streams();
+}
+
+void Sender::open_streams() {
+  if (!due_) return streams_.clear();
+  doubt_routes_at_ = loop_.now() + jittered(loop_, kDoubtRoutesAfter);
+  std::erase_if(streams_, [&](const auto& stream) { return !primaries_.contains(stream.first); });
+  for (const Address& primary : primaries_) {
     streams_.try_emplace(primary, loop_, network_, primary, retention_,
                          options_.keep_bytes.has_value(), primary_handlers());
   }
@@ -75,7 +96,10 @@ void Sender::hand_off(const wire::HandOff& order) {
 RankStream::Handlers Sender::primary_handlers() {
   RankStream::Handlers handlers;
   handlers.make_opening = [this] {
-    return wire::OpenStream{options_.token, options_.block, routes_version_};
+    const Duration remaining = forecast_.remaining(loop_.now());
+    announced_finish_ = loop_.now() + remaining;
+    return wire::OpenStream{
+        options_.token, options_.block, routes_version_, {}, whole_milliseconds(remaining)};
   };
   handlers.on_routes = [this](const wire::Routes& routes) {
     if (routes.version > routes_version_) route(routes);
@@ -87,6 +111,8 @@ RankStream::Handlers Sender::primary_handlers() {
 }
 
 void Sender::check_streams() {
+  follow_forecast();
+  if (!due_) return;
   bool healthy = routed_shards_ == flushed_.size();
   size_t granted = 0;
   for (auto& [primary, stream] : streams_) {

@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "client/transport/directions.h"
+#include "client/transport/forecast.h"
 #include "client/transport/leader_request.h"
 #include "client/transport/rank_stream.h"
 
@@ -22,6 +24,7 @@ class Sender {
     std::optional<uint64_t> keep_bytes;
     // Optional. Told the size of each dropped slab. Must not destroy the sender.
     std::function<void(size_t bytes)> on_dropped;
+    uint32_t concurrency = 0;  // see Forecast
   };
 
   // `layout` must outlive the sender. `routes` are those of the admission.
@@ -35,6 +38,8 @@ class Sender {
 
  private:
   void route(const wire::Routes& routes);
+  void follow_forecast();
+  void open_streams();
   void hand_off(const wire::HandOff& order);
   RankStream::Handlers primary_handlers();
   void check_streams();
@@ -47,11 +52,16 @@ class Sender {
   Network& network_;
   Contacts& contacts_;
   const Options options_;
+  const uint32_t fields_;
   Retention retention_;
+  Forecast forecast_;
+  bool due_;
+  Time announced_finish_;
+  std::set<Address> primaries_;
   std::vector<uint32_t> flushed_;  // for each shard of the block
   uint64_t routes_version_ = 0;
   size_t routed_shards_ = 0;
-  std::map<Address, RankStream> streams_;                                    // to primaries
+  std::map<Address, RankStream> streams_;  // to primaries, while due
   std::map<std::pair<Address, std::vector<ShardId>>, RankStream> handoffs_;  // by keeper and shards
   Time doubt_routes_at_;
   bool asking_ = false;

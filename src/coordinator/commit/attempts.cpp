@@ -20,8 +20,6 @@ constexpr uint32_t kLeastBacklog = 64;
 constexpr size_t kLongestReason = 4000;
 constexpr char kNoDescriptors[] = "the servers have no file descriptors to spare";
 
-uint32_t whole_milliseconds(Duration span) { return std::min<int64_t>(span / 1ms, UINT32_MAX); }
-
 }  // namespace
 
 void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attach) {
@@ -213,7 +211,8 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
     watch->second.routes_version = context_.appended().placement_version();
     context_.inbound.send(channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
                                                      protocol::routes_of(context_.appended()),
-                                                     context_.published_head()});
+                                                     context_.published_head(),
+                                                     context_.appended().settings().concurrency});
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
     fence(caller.token, std::move(abandon->reason), abandon->counts);

@@ -18,6 +18,9 @@ using Time = std::chrono::steady_clock::time_point;
 using Task = std::function<void()>;
 
 inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+constexpr uint32_t whole_milliseconds(Duration span) {
+  return std::min<int64_t>(span / std::chrono::milliseconds(1), UINT32_MAX);
+}
 
 // Work in one lane never waits for work in another.
 enum class Lane {

@@ -69,7 +69,8 @@ struct Admitted {
   uint32_t attempt = 0;
   Routes routes;
   Head published;
-  QUORRA_FIELDS(attempt, routes, published)
+  uint32_t concurrency = 0;  // the study's
+  QUORRA_FIELDS(attempt, routes, published, concurrency)
 };
 
 // Send Attach again after this long.
@@ -147,7 +148,9 @@ struct OpenStream {
   // If there are any, the link is to a keeper, which is asked to keep these of the shards. It
   // grants those that it lacks and has room for, and sends no Routes.
   std::vector<ShardId> handoffs;
-  QUORRA_FIELDS(token, shards, routes_version, handoffs)
+  // The run's predicted finish. The message is repeated if that proves wrong.
+  uint32_t finishes_in_ms = 0;
+  QUORRA_FIELDS(token, shards, routes_version, handoffs, finishes_in_ms)
 };
 
 struct Wanted {
@@ -164,12 +167,14 @@ struct Grant {
   QUORRA_FIELDS(shards)
 };
 
-// The payload is one slab's values for the cells of `shards`, in the field's precision.
+// The payload is one slab's values in the field's precision, as a part for each of `shards`
+// (sparse.h).
 struct Values {
   study::ShardRange shards;
   uint32_t sequence = 0;  // 0, 1, ...: the slabs in the order in which the solver sent them
   SlabIndex slab = 0;
-  QUORRA_FIELDS(shards, sequence, slab)
+  std::vector<uint32_t> sizes;  // of the parts
+  QUORRA_FIELDS(shards, sequence, slab, sizes)
 };
 
 // A heartbeat. A rank sends it once a second to its senders, and to any other peer that has opened

@@ -9,6 +9,7 @@
 
 #include "platform/base/readable.h"
 #include "study/descriptors.h"
+#include "study/staged_runs.h"
 
 namespace quorra::study {
 namespace {
@@ -106,6 +107,12 @@ uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& 
   const double budget =
       kSpareMemoryForStaging * spare / with_records(study, std::max(share.here, 1u));
   return static_cast<uint64_t>(std::max(budget, needs.run / share.all));
+}
+
+uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks) {
+  if (study.server.staging_memory) return study.server.staging_memory;
+  return staging_that_pays(
+      static_cast<uint64_t>(needs.run * std::ceil(double(needs.shards) / ranks) / needs.shards));
 }
 
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,

@@ -38,6 +38,8 @@ struct Share {
 unsigned threads_of_rank(const Study& study, const Machine& machine, Share share);
 uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                          Share share);
+// The most of that for runs that their solvers keep: what the study file says, or else what pays.
+uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks);
 
 // The most that one of `ranks` ranks uses, while the shards are spread evenly among them.
 struct RankMemory {

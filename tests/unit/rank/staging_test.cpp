@@ -10,8 +10,9 @@ using testing::ElementsAre;
 class StagingTest : public testing::Test {
  protected:
   void send(Token token, uint32_t sequence, study::ShardRange shards = {0, 2}) {
-    staging.receive(token, {shards, sequence, sequence},
-                    Buffer::allocate(4 * layout.cells_in(shards)));
+    staging.receive(
+        token, {shards, sequence, sequence, std::vector<uint32_t>(shards.end - shards.first, 64)},
+        Buffer::allocate(4 * layout.cells_in(shards)));
   }
   std::vector<Token> with_slots() const {
     std::vector<Token> tokens;
@@ -37,15 +38,15 @@ TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEvictio
   for (uint32_t slab = 0; slab < 2; ++slab) {
     const Buffer payload = Buffer::allocate(4 * layout.cells);
     for (size_t i = 0; i < payload.size(); ++i) payload.data()[i] = std::byte(10 * slab + i / 64);
-    staging.receive(1, {{0, 4}, slab, slab}, payload);
+    staging.receive(1, {{0, 4}, slab, slab, {64, 64, 64, 64}}, payload);
   }
   staging.allot({0, 2}, {.sealed = {1}});
   EXPECT_FALSE(staging.whole(1));
   staging.allot({2}, {.sealed = {1}});
   const RunValues values = staging.values(1, 2);
   staging.allot({2}, {});
-  EXPECT_EQ(values.of(0)[0], std::byte{2});
-  EXPECT_EQ(values.of(1)[63], std::byte{12});
+  EXPECT_EQ(values.part(0)[0], std::byte{2});
+  EXPECT_EQ(values.part(1)[63], std::byte{12});
 }
 
 TEST_F(StagingTest, TheFirstSealedAttemptsEvictTheYoungestButNeverTheProposal) {
@@ -85,7 +86,28 @@ TEST_F(StagingTest, AnAttemptIsWholeOnlyWithEverySlabOfEveryPrimaryShard) {
 
 TEST_F(StagingTest, ValuesOfTheWrongSizeAreRefused) {
   staging.allot({0, 1}, {.streaming = {1}});
-  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, 0}, Buffer::allocate(4)), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, 0, {64, 64}}, Buffer::allocate(4)), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, 0, {2, 2}}, Buffer::allocate(4)), CorruptData);
+}
+
+TEST_F(StagingTest, OnlyUnbufferedAttemptsMayUseTheWholeBudget) {
+  Staging sparing{layout, 8 * layout.run_bytes({0, 2}), 2 * layout.run_bytes({0, 2})};
+  sparing.allot({0, 1}, {.sealed = {1, 2, 3, 4}});
+  EXPECT_EQ(sparing.staged_bytes(), 2 * layout.run_bytes({0, 2}));
+  sparing.allot({0, 1}, {.unbuffered = {5, 6, 7, 8}, .sealed = {1, 2, 3, 4}});
+  EXPECT_EQ(sparing.staged_bytes(), 6 * layout.run_bytes({0, 2}));
+}
+
+TEST_F(StagingTest, TheFoldIsToldOfStagedAttemptsInTheOrderInWhichTheyWillFinish) {
+  staging.allot({0, 1}, {.streaming = {1, 2, 3, 4}});
+  const uint64_t version = staging.foresight_version();
+  staging.allot({0, 1}, {.streaming = {1, 2, 3, 4}});
+  EXPECT_EQ(staging.foresight_version(), version);
+  staging.allot({0, 1}, {.sealed = {3}, .streaming = {2, 3, 4}, .folded = {1}});
+  EXPECT_NE(staging.foresight_version(), version);
+  std::vector<Token> tokens;
+  for (const RunValues& run : staging.foreseen(1)) tokens.push_back(run.token());
+  EXPECT_THAT(tokens, ElementsAre(3, 2));
 }
 
 }  // namespace

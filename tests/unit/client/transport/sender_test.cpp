@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "fake_server.h"
+#include "protocol/wire/sparse.h"
 #include "simulated/directory.h"
 
 namespace quorra::client {
@@ -17,19 +20,22 @@ constexpr size_t kShardBytes = 256 << 10;
 
 // Shards 2 to 5 of a study, of which `left` is first the primary of two and `right` of two.
 struct Sending : testing::Test {
-  void start(std::optional<uint64_t> keep_bytes = {}) {
-    sender.emplace(solver, solver, contacts, layout,
-                   wire::Routes{1, {{{0, 4}, "left"}, {{4, 8}, "right"}}},
-                   Sender::Options{7, {2, 6}, keep_bytes, [this](size_t n) { dropped += n; }});
+  void start(std::optional<uint64_t> keep_bytes = {}, uint32_t concurrency = 0) {
+    sender.emplace(
+        solver, solver, contacts, layout, wire::Routes{1, {{{0, 4}, "left"}, {{4, 8}, "right"}}},
+        Sender::Options{7, {2, 6}, keep_bytes, [this](size_t n) { dropped += n; }, concurrency});
     world.run_for(100ms);
   }
 
-  // Every byte tells its slab and shard.
+  // The first and last bytes of each part tell its slab and shard. No value repeats.
   void add(std::initializer_list<SlabIndex> slabs) {
     for (const SlabIndex slab : slabs) {
       const Buffer values = Buffer::allocate(4 * kShardBytes);
+      std::iota(reinterpret_cast<int*>(values.data()),
+                reinterpret_cast<int*>(values.data()) + kShardBytes, 0);
       for (int shard = 2; shard < 6; ++shard) {
-        std::memset(values.data() + (shard - 2) * kShardBytes, 10 * slab + shard, kShardBytes);
+        const MutableBytes part = values.writable().subspan((shard - 2) * kShardBytes, kShardBytes);
+        part.front() = part.back() = std::byte(10 * slab + shard);
       }
       sender->add({{slab, values}});
     }
@@ -60,6 +66,38 @@ struct Sending : testing::Test {
   std::optional<Sender> sender;
   size_t dropped = 0;
 };
+
+TEST_F(Sending, DryCellsHardlyTravelAndWetOnesArriveIntact) {
+  start();
+  std::vector<float> depths(kShardBytes);
+  std::iota(depths.begin() + 65000, depths.begin() + 2 * 65536, 1.f);  // and so all of shard 3
+  sender->add({{0, Buffer::copy_of(std::as_bytes(std::span(depths)))}});
+  left.say(wire::Grant{{{2, 0}, {3, 0}}});
+  world.run_for(1s);
+  const auto sent = left.take<wire::Values>();
+  ASSERT_THAT(sent, SizeIs(1));
+  const auto& [values, payload] = sent[0];
+  ASSERT_THAT(values.sizes, ElementsAre(testing::Lt(kShardBytes / 30), kShardBytes));
+  Bytes scratch;
+  const std::byte* first =
+      protocol::values_of_part(payload.view().first(values.sizes[0]), 65536, 4, scratch);
+  EXPECT_EQ(std::memcmp(first, depths.data(), kShardBytes), 0);
+  EXPECT_EQ(std::memcmp(payload.data() + values.sizes[0], &depths[65536], kShardBytes), 0);
+}
+
+TEST_F(Sending, ARunOfALargeStudyCallsNoRankUntilItIsDue) {
+  start({}, 300);
+  for (SlabIndex slab = 0; slab < 7; ++slab) {
+    EXPECT_EQ(left.links, 0);
+    world.run_for(20s);
+    add({slab});
+  }
+  world.run_for(1s);
+  const auto openings = left.take<wire::OpenStream>();
+  ASSERT_THAT(openings, SizeIs(1));
+  EXPECT_NEAR(std::get<0>(openings[0]).finishes_in_ms, 40000, 1000);
+  EXPECT_EQ(leader.links, 0);
+}
 
 TEST_F(Sending, NothingGoesWithoutCreditAndNeighboursShareAFrame) {
   start();

@@ -1,0 +1,22 @@
+// How one shard's values of one slab travel and are staged. Such a *part* is dense, one value for
+// each cell, or else sparse: it leaves out the repeats of dry or otherwise constant cells. A part
+// is sparse if and only if it is shorter than its values (docs/internals/formats.md).
+#pragma once
+
+#include "platform/base/bytes.h"
+
+namespace quorra::protocol {
+
+// In all of these, `width` is the size of a value, 4 or 8, and the bytes are aligned to it.
+
+// Judged from a small sample, so that values which never repeat are hardly read.
+bool seems_sparse(ByteView values, size_t width);
+// Returns the part: in `scratch` if it is sparse, and otherwise `values` themselves.
+ByteView make_sparse(ByteView values, size_t width, Bytes& scratch);
+
+// Throws CorruptData unless this is a part for so many cells, dense or sparse.
+void check_part(ByteView part, size_t cells, size_t width);
+// Returns the values of a checked part: in `scratch` if it is sparse, and otherwise where they are.
+const std::byte* values_of_part(ByteView part, size_t cells, size_t width, Bytes& scratch);
+
+}  // namespace quorra::protocol

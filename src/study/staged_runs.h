@@ -1,0 +1,20 @@
+// How many runs it pays to stage (journal/staging.md).
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace quorra::study {
+
+// A fold classifies its run together with those that will finish next, which saves nothing beyond
+// about 16 of them. A quarter of the slots is kept for runs that finish unforeseen.
+constexpr uint32_t kRunsStaged = 24;
+// More than that ask to be staged, so that a slot is filled as soon as it is free.
+constexpr uint32_t kRunsDue = 32;
+
+// Small runs finish in large batches, and their staging costs little.
+constexpr uint64_t staging_that_pays(uint64_t bytes_per_run) {
+  return std::max(kRunsStaged * bytes_per_run, uint64_t{512} << 20);
+}
+
+}  // namespace quorra::study
