@@ -354,7 +354,7 @@ def test_study_without_geometry_shows_every_cell_against_time(
     assert number(page.rows("cell-body")[1][1]) == pytest.approx(expected[0, 40], rel=DIGITS)
 
 
-def test_cells_at_float32s_resolution_do_not_set_the_scale_of_the_rank_error(
+def test_cells_at_float32s_resolution_are_pointed_out_on_the_map_of_the_rank_error(
     make_cluster: MakeCluster, page: Browser
 ) -> None:
     cluster = make_cluster(GRID | {"steps": 1}).up()
@@ -369,6 +369,5 @@ def test_cells_at_float32s_resolution_do_not_set_the_scale_of_the_rank_error(
     page.wait_for_caption("20% at float32's resolution")
     assert 'precision = "float64"' in page.caption
     dry, wet = reading_at(page, 0.1, 0.5), reading_at(page, 0.7, 0.5)
-    assert (dry.value, wet.value) == (50, 10)
+    assert (dry.value, wet.value) == (0, 0)
     assert "seven digits" in dry.text and "seven digits" not in wet.text
-    assert wet.colour == dry.colour  # the colour bar ends at 10

@@ -121,6 +121,7 @@ with quorra.attach(cells, comm) as run:
         run.send("depth", step, np.where((cells == 2) & (step == 1), 1 / 3, 0.0))
 """
     cluster = make_cluster().up()
-    mpirun(cluster, 3, sys.executable, "-c", solver, QUORRA_RUN="0")
+    for run in "01":
+        mpirun(cluster, 3, sys.executable, "-c", solver, QUORRA_RUN=run)
     doubtful = quorra.open(cluster.dir).depth_rank_error.sel(percentile=50).values
     assert np.argwhere(doubtful).tolist() == [[1, 2]]

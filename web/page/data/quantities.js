@@ -74,7 +74,7 @@ export const QUANTITIES = {
     needs: ["statistic"],
     guaranteed: true,
     ask: ({ statistic }) => ({ statistics: statistic, planes: "rank_error,estimate,lower,upper" }),
-    value: (i, [bound]) => 100 * bound[i],
+    value: (i, [bound]) => (atResolution(i, [bound]) ? 0 : 100 * bound[i]),
     apart: atResolution,
     title: ({ field, statistic }) =>
       `${field}, guaranteed bound on the rank error of the ${statisticName(statistic)}`,
