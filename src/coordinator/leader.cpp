@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/copies.h"
 #include "coordinator/describe.h"
 #include "protocol/wire/routes.h"
 #include "study/timeouts.h"
@@ -171,6 +172,9 @@ void Leader::record_silent_ranks() {
 
 void Leader::direct_ranks(bool always) {
   const std::vector<Token>& sealed = attempts_.sealed();
+  const Epoch published = context_.published().epoch();
+  const Epoch replicated = Copies(context_.appended(), sessions_.views())
+                               .replicated(published, context_.config.replicas);
   wire::Directive directive{
       .term = context_.term,
       .sequence = sequence_,
@@ -179,7 +183,9 @@ void Leader::direct_ranks(bool always) {
       .sealed = {sealed.begin(),
                  sealed.begin() + std::min<ptrdiff_t>(kMostSealedListed, std::ssize(sealed))},
       .pins = readers_.pins(),
-      .settled = context_.serving() && placement_.settled()};
+      // A former holder's copy may be one that a commit counted, until the new holders have that.
+      .settled = context_.serving() && placement_.settled() && replicated == published,
+      .replicated = replicated};
   for (auto& [name, rank] : sessions_.views()) {
     directive.copies = placement_.copies_for(name);
     sessions_.direct(rank, directive, always);

@@ -18,6 +18,19 @@ const wire::Holding* RankView::holding(ShardId shard) const {
   return found != report.holdings.end() && found->shard == shard ? &*found : nullptr;
 }
 
+bool RankView::has_whole(Token token) const {
+  return up() && std::ranges::binary_search(report.whole, token);
+}
+
+bool RankView::has_prepared(ShardId shard, ProposalId proposal) const {
+  const wire::Holding* copy = up() ? holding(shard) : nullptr;
+  return copy && proposal != 0 && copy->prepared == proposal;
+}
+
+bool RankView::keeps(Token token, ShardId shard) const {
+  return up() && std::ranges::binary_search(report.handoffs, wire::HandoffId{token, shard});
+}
+
 RankView* RankSessions::rank_on(protocol::ChannelId channel_id) {
   const auto found = names_.find(channel_id);
   return found == names_.end() ? nullptr : &views_.at(found->second);

@@ -30,8 +30,6 @@ struct RankView {
   bool slow = false;
   bool blocking = false;  // slow, and nothing has been committed since that was found
   bool registered = false;
-  // Since when it has, without a break, been the cause of some late copy.
-  std::optional<Time> late_since;
 
   // What has been sent on the present channel.
   std::optional<protocol::Head> ledger_sent;
@@ -42,7 +40,15 @@ struct RankView {
   bool down() const { return state == State::kDown; }
   bool missed() const { return down() || quiet; }
   const wire::Holding* holding(ShardId shard) const;
+  // These three are false unless it is up.
+  // It has the sealed attempt's values for all its primary shards, or has folded them.
+  bool has_whole(Token token) const;
+  // Its log of the shard is unbroken, and ends with this proposal's record.
+  bool has_prepared(ShardId shard, ProposalId proposal) const;
+  bool keeps(Token token, ShardId shard) const;
 };
+
+using RankViews = std::map<RankName, RankView>;
 
 // The leader's channels to the ranks, and their last reports.
 class RankSessions {
@@ -69,8 +75,8 @@ class RankSessions {
   // A report that echoes a higher sequence number was made after this moment.
   uint64_t last_sequence() const { return last_sequence_; }
 
-  std::map<RankName, RankView>& views() { return views_; }
-  const std::map<RankName, RankView>& views() const { return views_; }
+  RankViews& views() { return views_; }
+  const RankViews& views() const { return views_; }
   // Members of the appended ledger have a view after refresh().
   const RankView& at(const RankName& name) const { return views_.at(name); }
   RankView* rank_on(protocol::ChannelId channel_id);
@@ -101,7 +107,7 @@ class RankSessions {
   LeaderContext& context_;
   const Time since_;
   uint64_t last_sequence_ = 0;
-  std::map<RankName, RankView> views_;
+  RankViews views_;
   std::map<protocol::ChannelId, RankName> names_;
 };
 

@@ -41,7 +41,7 @@ void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)>
       if (!error.empty()) return fail(error);
     }
     if (job->done) std::exchange(job->done, nullptr)(job->sound);
-    const bool awaited = lane == Lane::kCompute || lane == Lane::kCommitDisk;
+    const bool awaited = lane != Lane::kBackground && lane != Lane::kQuery;
     awaited&& jobs_running[lane] + jobs_running[Lane::kCompute] == 0 ? hurry() : changed();
   };
   for (size_t part = 0; part < parts; ++part) {

@@ -70,7 +70,7 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
     }
     done(sound);
   };
-  context_.run_parts(urgent ? Lane::kCompute : Lane::kBackground, groups.size(), rebuild,
+  context_.run_parts(urgent ? Lane::kLoad : Lane::kBackground, groups.size(), rebuild,
                      lifetime_.guard(finish));
 }
 

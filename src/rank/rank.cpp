@@ -230,14 +230,17 @@ class RankNode : public Rank {
 
   void report_preparation(const protocol::Commit& proposal, wire::Report& report) const {
     report.folded = report.prepared = proposal.proposal;
-    for (const auto& [id, shard] : shards_) {
-      if (shard.stored() + 1 == proposal.epoch &&
-          shard.store()->record(proposal.epoch, proposal.proposal)) {
+    for (wire::Holding& holding : report.holdings) {
+      if (holding.stored + 1 == proposal.epoch &&
+          shards_.at(holding.shard).store()->record(proposal.epoch, proposal.proposal)) {
+        holding.prepared = proposal.proposal;
         continue;
       }
-      if (context_.is_primary(id)) report.folded = 0;
-      if (context_.appended().holds(context_.name(), id)) report.prepared = 0;
+      if (context_.is_primary(holding.shard)) report.folded = 0;
+      if (context_.appended().holds(context_.name(), holding.shard)) report.prepared = 0;
     }
+    if (report.prepared != 0 || context_.directive.proposal->itemize) return;
+    for (wire::Holding& holding : report.holdings) holding.prepared = 0;
   }
 
   bool is_caught_up() {
@@ -271,9 +274,13 @@ class RankNode : public Rank {
       report.record_bytes_per_run =
           std::max(report.record_bytes_per_run, shard.record_bytes_per_run());
     }
+    const std::vector<Token> folded =
+        has_folded() ? context_.proposal()->tokens : std::vector<Token>{};
     for (Token token : directive.sealed) {
-      if (intake_.staging().whole(token)) report.whole.push_back(token);
+      if (intake_.staging().whole(token) || std::ranges::count(folded, token) > 0)
+        report.whole.push_back(token);
     }
+    std::ranges::sort(report.whole);
     if (const protocol::Commit* proposal = context_.proposal())
       report_preparation(*proposal, report);
     if (Bytes news = encode(report); news != last_report_) {

@@ -22,6 +22,8 @@ constexpr Duration kProposalTimeout = 60s;
 // Fewer late backups than this may have a primary in common by chance.
 constexpr size_t kFewestLateBackups = 4;
 constexpr Duration kLateRecord = 500ms;
+// Until then nobody asks which shards are behind, which saves each rank many reports.
+constexpr Duration kItemizeAfter = 200ms;
 constexpr size_t kRatesRemembered = 16;
 
 Duration doubled(Duration duration, uint32_t times) {
@@ -60,6 +62,7 @@ void Epochs::commit_or_give_up() {
     if (rank.report.refused == commit.proposal)
       return give_up(name + " lacks one of its attempts, or room for its records");
   }
+  if (context_.now() - proposed_at_ > kItemizeAfter) proposal_->itemize = true;
   if (every_holder_has_prepared()) {
     commit_ticket_ = sequencer_.submit(commit);
   } else if (!every_copy_is_ready()) {

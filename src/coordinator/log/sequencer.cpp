@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/copies.h"
+
 namespace quorra::coordinator {
 namespace {
 
@@ -59,13 +61,6 @@ void Sequencer::append_if_due() {
   });
 }
 
-uint64_t Sequencer::persisted_by_all(const std::vector<RankName>& ranks) const {
-  uint64_t least = UINT64_MAX;
-  for (const RankName& rank : ranks)
-    least = std::min(least, sessions_.persisted(sessions_.at(rank)));
-  return least;
-}
-
 // A voter that is not caught up may have forgotten a promise to a later leader. A process votes
 // only on entries from its own Register on. So any disks that an entry's voters have lost were all
 // lost at one moment, when the limit of replicas - 1 applied.
@@ -94,13 +89,13 @@ uint64_t Sequencer::persisted_by_safe_quorum(const protocol::VoterSet& voter_set
   return 0;
 }
 
-// Every holder had synced the epoch when it was appended, but one may have lost its disk since.
-bool Sequencer::newest_epoch_is_replicated() const {
-  const protocol::LedgerState& ledger = context_.appended();
-  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
-    for (const RankName& holder : ledger.holders(shard)) {
-      if (!sessions_.current(sessions_.at(holder), shard)) return false;
-    }
+// The copies were counted when the epoch was appended, and are not counted again: a rank that has
+// died since would hold up the acknowledgment until it was replaced. But a leader that adopted the
+// entry must not show an epoch that it cannot read.
+bool Sequencer::newest_epoch_is_rebuildable() const {
+  const Copies copies(context_.appended(), sessions_.views());
+  for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
+    if (!copies.rebuildable(shard)) return false;
   }
   return true;
 }
@@ -114,12 +109,12 @@ void Sequencer::publish_if_persisted() {
   for (size_t i = 0; i < voter_sets.size(); ++i) {
     const protocol::VoterSet& voter_set = voter_sets[i];
     allowed = std::min(allowed, persisted_by_safe_quorum(voter_set));
-    uint64_t index = std::min(allowed, persisted_by_all(voter_set.holders));
+    uint64_t index = allowed;
     if (i + 1 < voter_sets.size()) index = std::min(index, voter_sets[i + 1].from - 1);
     if (index >= voter_set.from) best = index;
   }
   const protocol::LedgerState& appended = ledger.appended();
-  if (appended.epoch() > ledger.published().epoch() && !newest_epoch_is_replicated()) {
+  if (appended.epoch() > ledger.published().epoch() && !newest_epoch_is_rebuildable()) {
     best = std::min(best, appended.at(ledger.published().epoch() + 1).index - 1);
   }
   if (best <= ledger.published().index() || ledger.head_at(best).term != context_.term) return;

@@ -9,7 +9,7 @@
 namespace quorra::coordinator {
 
 // Takes operations through the ledger's three stages. They are appended to etcd in entries, then
-// persisted by the ranks, and published once every holder and a safe quorum have done so.
+// persisted by the ranks, and published once a safe quorum has done so.
 class Sequencer {
  public:
   // An operation's number, in order of submission.
@@ -34,9 +34,8 @@ class Sequencer {
 
  private:
   bool append_due();
-  uint64_t persisted_by_all(const std::vector<RankName>& ranks) const;
   uint64_t persisted_by_safe_quorum(const protocol::VoterSet& voter_set) const;
-  bool newest_epoch_is_replicated() const;
+  bool newest_epoch_is_rebuildable() const;
 
   LeaderContext& context_;
   const RankSessions& sessions_;

@@ -29,6 +29,7 @@ unsigned usable_cores() {
 struct OsLoop::Parts {
   explicit Parts(LaneSizes sizes)
       : lanes{{"compute", sizes.compute ? sizes.compute : usable_cores()},
+              {"load", sizes.compute ? sizes.compute : usable_cores()},
               {"commit-disk", sizes.commit_disk},
               {"background", sizes.background, kLowPriority},
               {"query", sizes.query, kLowPriority}} {}
@@ -65,7 +66,7 @@ struct OsLoop::Parts {
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   asio::steady_timer alarm{context};
   std::multimap<Time, Task> timed_tasks;  // Unlike Asio's timers, it keeps ties in order.
-  ThreadPool lanes[4];                    // by Lane
+  ThreadPool lanes[5];                    // by Lane
   ThreadPool lookups{"lookup", kLookupThreads};
 };
 

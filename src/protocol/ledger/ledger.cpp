@@ -18,8 +18,7 @@ void Ledger::append(Entry entry) {
   appended_.apply(entry);
   if (appended_.placement_version() == head().index && !appended_.loads().empty()) {
     VoterSet voter_set = VoterSet::of(appended_);
-    if (voter_sets_.empty() || voter_sets_.back().voters != voter_set.voters ||
-        voter_sets_.back().holders != voter_set.holders) {
+    if (voter_sets_.empty() || voter_sets_.back().voters != voter_set.voters) {
       voter_sets_.push_back(std::move(voter_set));
     }
   }

@@ -61,6 +61,12 @@ class LedgerState {
     return epoch < epochs_.size() && epochs_[epoch].proposal == proposal;
   }
   std::span<const RunId> manifest(Epoch epoch) const { return {manifest_.data(), at(epoch).runs}; }
+  // The runs that the epochs after `after`, and up to `through`, added to the manifest.
+  std::span<const RunId> runs_between(Epoch after, Epoch through) const {
+    return manifest(through).subspan(at(after).runs);
+  }
+  // The attempt by which a run of the manifest got there.
+  Token counted_token(RunId run) const { return attempts_at(run).back().token; }
 
   // The fields in which some run of that epoch's manifest had a value rounded to float32.
   std::set<uint32_t> rounded_fields(Epoch epoch) const;

@@ -5,10 +5,9 @@
 namespace quorra::protocol {
 
 VoterSet VoterSet::of(const LedgerState& state) {
-  VoterSet voter_set{.from = state.index()};
-  for (const auto& [name, shards] : state.loads()) voter_set.holders.push_back(name);
-  std::ranges::set_union(voter_set.holders, state.arbiters(), std::back_inserter(voter_set.voters));
-  return voter_set;
+  std::set<RankName> voters = state.arbiters();
+  for (const auto& [name, shards] : state.loads()) voters.insert(name);
+  return {state.index(), {voters.begin(), voters.end()}};
 }
 
 size_t VoterSet::quorum(uint32_t replicas) const {

@@ -10,8 +10,7 @@ namespace quorra::protocol {
 // docs/internals/protocol.md argues for these rules.
 struct VoterSet {
   uint64_t from = 0;
-  std::vector<RankName> holders;  // of any shard
-  std::vector<RankName> voters;   // the holders and the arbiters
+  std::vector<RankName> voters;  // the holders of any shard, and the arbiters
 
   static VoterSet of(const LedgerState& state);
 

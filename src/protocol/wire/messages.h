@@ -216,7 +216,17 @@ struct Proposal {
   uint64_t placement_version = 0;
   // A rank refuses a proposal of several runs if the record of any shard would be larger.
   uint64_t most_record_bytes = 0;
-  QUORRA_FIELDS(commit, placement_version, most_record_bytes)
+  // Report each shard as it is prepared. Otherwise one report, when all are, is enough.
+  bool itemize = false;
+  QUORRA_FIELDS(commit, placement_version, most_record_bytes, itemize)
+};
+
+// Names a handoff: one attempt's values for one shard, in a file on any rank.
+struct HandoffId {
+  Token token = 0;
+  ShardId shard = 0;
+  auto operator<=>(const HandoffId&) const = default;
+  QUORRA_FIELDS(token, shard)
 };
 
 // An order to bring a shard up to date from `source`, and to keep it even though the placement may
@@ -240,7 +250,8 @@ struct Directive {
   std::vector<Copy> copies;
   std::vector<Epoch> pins;  // keep what is needed to read these epochs
   bool settled = false;     // every shard has all its copies, so stray ones may be deleted
-  QUORRA_FIELDS(term, sequence, published, proposal, sealed, copies, pins, settled)
+  Epoch replicated = 0;     // every holder of every shard has this published epoch
+  QUORRA_FIELDS(term, sequence, published, proposal, sealed, copies, pins, settled, replicated)
 };
 
 // How up to date one rank's copy of one shard is.
@@ -250,7 +261,8 @@ struct Holding {
   std::optional<Epoch> loaded;  // the appended epoch that is in memory
   uint64_t downloaded = 0;      // bytes so far, of a checkpoint that it lacks
   uint32_t rebuilt = 0;         // slabs so far, of a state that it is loading
-  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt)
+  ProposalId prepared = 0;      // this proposal's record follows `stored`, and is synced
+  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared)
 };
 
 // Totals since the rank's process began, and present levels.
@@ -286,9 +298,11 @@ struct Report {
   Head persisted;                   // its ledger on disk
   bool caught_up = false;  // this process has persisted a published ledger that registers it
   std::vector<Holding> holdings;
-  std::vector<Token> whole;  // sealed attempts that are fully staged for all its primary shards
-  ProposalId folded = 0;     // its primary shards have this proposal's record, synced
-  ProposalId prepared = 0;   // every shard that it holds has this proposal's record, synced
+  // The sealed attempts that all its primary shards have staged whole, or have folded; ascending.
+  std::vector<Token> whole;
+  std::vector<HandoffId> handoffs;  // synced; ascending
+  ProposalId folded = 0;            // its primary shards have this proposal's record, synced
+  ProposalId prepared = 0;          // every shard that it holds has this proposal's record, synced
   ProposalId refused = 0;
   uint64_t record_budget = 0;            // its memory for one epoch's records, of all its shards
   uint64_t record_bytes_per_run = 0;     // the most in any primary shard's last fold; 0 before any
@@ -297,8 +311,8 @@ struct Report {
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, caught_up, holdings, whole,
-                folded, prepared, refused, record_budget, record_bytes_per_run, most_senders,
-                unreachable, problem, stats)
+                handoffs, folded, prepared, refused, record_budget, record_bytes_per_run,
+                most_senders, unreachable, problem, stats)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -89,14 +89,15 @@ TEST(Durability, SpareThatHoldsNothingLetsOneOfTwoHoldersBeReplaced) {
   study.complete_runs(2, 4);
 }
 
-// Rank 1 syncs the epoch, loses its disk before the commit reaches it, and cannot copy it again.
-TEST(Durability, AcknowledgmentWaitsForACopyLostAfterItWasPrepared) {
+// Rank 1 syncs the epoch, and loses its disk before the commit reaches it. That is one lost disk,
+// as it would have been a moment after the acknowledgment. No further run may rest on one copy.
+TEST(Durability, CopyLostAfterItWasPreparedLosesNothingAndIsNotCountedAgain) {
   SimulatedStudy study({.ranks = 2});
   study.complete_runs(0, 2);
   study.world.run_for(1s);
   const Address leader = study.leader()->node().address();
   const Address forgetful = study.ranks[1].node().address();
-  Solver& waiting = study.launch(2);
+  Solver& prepared = study.launch(2);
   await_preparation(study, study.ranks[1]);
   study.fabric.cut(leader, forgetful);
   study.world.run_for(500ms);
@@ -105,11 +106,18 @@ TEST(Durability, AcknowledgmentWaitsForACopyLostAfterItWasPrepared) {
   study.fabric.heal();
   study.fabric.cut(study.ranks[0].node().address(), forgetful);
   study.ranks[1].start();
+  Solver& next = study.launch(3);
+  study.fabric.cut(next.node().address(), forgetful);
   study.world.run_for(30s);
-  EXPECT_FALSE(waiting.outcome());
+  EXPECT_FALSE(next.outcome());
 
   study.fabric.heal();
-  EXPECT_TRUE(study.finish(waiting).counted);
+  EXPECT_TRUE(study.finish(prepared).counted);
+  EXPECT_TRUE(study.finish(next).counted);
+  study.await_rest();
+  lose_disk(study, 0);
+  study.ranks[0].start();
+  EXPECT_THAT(study.query().manifest, SizeIs(4));
 }
 
 TEST(Durability, OldDiskCatchesUpAndThenCarriesTheStudyAlone) {

@@ -1,0 +1,57 @@
+#include "coordinator/copies.h"
+
+#include <algorithm>
+
+namespace quorra::coordinator {
+
+std::optional<Epoch> Copies::stored(const RankView& rank, ShardId shard) const {
+  const wire::Holding* holding = rank.up() ? rank.holding(shard) : nullptr;
+  if (!holding || holding->stored > ledger_.epoch()) return std::nullopt;
+  return holding->stored + ledger_.appended(holding->stored + 1, holding->prepared);
+}
+
+std::vector<const RankView*> Copies::keepers(Token token, ShardId shard) const {
+  std::vector<const RankView*> found;
+  for (const auto& [name, rank] : ranks_) {
+    if (rank.keeps(token, shard)) found.push_back(&rank);
+  }
+  return found;
+}
+
+bool Copies::kept_after(Epoch epoch, ShardId shard) const {
+  const auto is_kept = [&](RunId run) {
+    const Token token = ledger_.counted_token(run);
+    return std::ranges::any_of(ranks_, [&](auto& rank) { return rank.second.keeps(token, shard); });
+  };
+  return std::ranges::all_of(ledger_.runs_between(epoch, ledger_.epoch()), is_kept);
+}
+
+bool Copies::sufficient(const RankView& rank, ShardId shard) const {
+  const std::optional<Epoch> epoch = stored(rank, shard);
+  return epoch && kept_after(*epoch, shard);
+}
+
+bool Copies::rebuildable(ShardId shard) const {
+  for (const RankName& holder : ledger_.holders(shard)) {
+    if (stored(ranks_.at(holder), shard) == ledger_.epoch()) return true;
+  }
+  std::optional<Epoch> furthest;
+  for (const auto& [name, rank] : ranks_) furthest = std::max(furthest, stored(rank, shard));
+  return furthest && kept_after(*furthest, shard);
+}
+
+Epoch Copies::replicated(Epoch published, uint32_t replicas) const {
+  Epoch least = published;
+  for (ShardId shard = 0; shard < ledger_.shards() && least > 0; ++shard) {
+    if (ledger_.holders(shard).size() < replicas) return 0;
+    for (const RankName& holder : ledger_.holders(shard)) {
+      const RankView& rank = ranks_.at(holder);
+      // Under an older placement it may still obey an old order to delete this copy.
+      if (rank.report.head.index < ledger_.placement_version()) return 0;
+      least = std::min(least, stored(rank, shard).value_or(0));
+    }
+  }
+  return least;
+}
+
+}  // namespace quorra::coordinator
