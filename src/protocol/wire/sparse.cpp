@@ -23,7 +23,7 @@ enum class Kind : uint8_t {
 
 // Expanding a mixed group is slower than copying one, so it must save at least half.
 constexpr int kMostInMask = kGroup / 2;
-constexpr size_t kSampleStride = 1024;
+constexpr size_t kSampleStride = 1021;  // a prime, so as not to follow one column of a grid
 
 size_t kind_bytes(size_t cells) {
   return (cells / kGroup + sizeof(Mask) - 1) / sizeof(Mask) * sizeof(Mask);
