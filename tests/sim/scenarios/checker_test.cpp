@@ -196,6 +196,7 @@ TEST_P(SolversThatQueue, AreNoHang) {
 
 TEST_P(SolversThatQueue, HideNoHangOfTheServers) {
   study.world.run_for(5s);
+  study.world.run_until([&] { return std::ranges::any_of(study.solvers, &Solver::computing); }, 5s);
   const auto at_work = std::ranges::find_if(study.solvers, &Solver::computing);
   ASSERT_NE(at_work, study.solvers.end());
   const Solver& solver = *at_work;
