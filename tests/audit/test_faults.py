@@ -46,7 +46,8 @@ SCENARIOS = {
     "partitions": """host_cut_off leader_cut_off_with_the_clients host_deaf host_mute
         two_hosts_cut_apart every_host_cut_off""",
     "storms": "storm_of_crashes_and_cuts storm_with_one_forgetful_rank storm_while_shards_move",
-    "unreachable": "host_cut_from_the_clients leader_cut_from_the_clients",
+    "unreachable": """host_cut_from_the_clients leader_cut_from_the_clients
+        host_cut_from_the_servers""",
     "membership": """rank_joins_and_one_is_drained as_many_disks_lost_as_allowed
         oldest_host_replaced oldest_host_replaced oldest_host_replaced
         host_destroyed_and_replaced""",

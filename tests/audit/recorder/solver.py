@@ -14,9 +14,12 @@ from pathlib import Path
 from typing import Any
 
 from audit.recorder.events import Log
+from audit.recorder.ranks import Ranks
 from audit.recorder.values import POISON, noise, salt_of
 
 STATUSES = ("counted", "bad-input", "refused", "abandoned", "unknown", "failed")
+# With twelve, most of them send to a single server rank, and hear nothing from any other.
+RANK_COUNTS = (1, 2, 12)
 
 # These must never count, and send poison.
 POISONED = {
@@ -56,7 +59,12 @@ def load_library() -> ctypes.CDLL:
     for name in ("attempt", "epoch", "cell_count", "step_count"):
         getattr(library, f"quorra_{name}").restype = c_int64
     library.quorra_error.restype = library.quorra_field_name.restype = c_char_p
+    library.quorra_abandon.restype = None
     return library
+
+
+def span(items: "array[Any]") -> tuple[c_void_p, c_size_t]:
+    return c_void_p(items.buffer_info()[0]), c_size_t(len(items))
 
 
 def die() -> None:
@@ -67,10 +75,13 @@ class Attempt:
     def __init__(self, log: Log, plan: str, cells: int) -> None:
         self._log, self._plan, self._cells = log, plan, cells
         self._library = load_library()
-        self._handle = c_void_p()
+        self._ranks = Ranks(random.choice(RANK_COUNTS))
+        self._handles = [c_void_p() for _ in range(self._ranks.size)]
+        self._handle = self._handles[0]
         self._who: dict[str, Any] = {
             "process": os.urandom(6).hex(),
             "plan": plan,
+            "ranks": self._ranks.size,
             "run": int(os.environ["QUORRA_RUN"]),
             "claim": int(os.environ.get("QUORRA_ATTEMPT", 0)),
         }
@@ -82,22 +93,24 @@ class Attempt:
         error = self._library.quorra_error().decode(errors="replace") if status else ""
         epoch = 0 if status else self._library.quorra_epoch(self._handle)
         self._note("outcome", status=STATUSES[status], epoch=epoch, error=error)
-        self._library.quorra_detach(self._handle)
+        for handle in self._handles:
+            self._library.quorra_detach(handle)
         return not status
 
     def _note(self, kind: str, **members: Any) -> None:
         self._log.write(kind, **self._who, **members)
 
     def _attach(self) -> int:
-        ids = array("q", range(self._cells))
         options = Options(ctypes.sizeof(Options), run=-1, memory_bytes=self._plan == "forgetful")
-        status = self._library.quorra_attach(
-            ctypes.byref(options),
-            None,
-            c_void_p(ids.buffer_info()[0]),
-            c_size_t(len(ids)),
-            ctypes.byref(self._handle),
-        )
+
+        def attach(rank: int) -> int:
+            ids = array("q", range(rank, self._cells, self._ranks.size))
+            group, handle = ctypes.byref(self._ranks.groups[rank]), ctypes.byref(
+                self._handles[rank]
+            )
+            return self._library.quorra_attach(ctypes.byref(options), group, *span(ids), handle)
+
+        status = self._ranks.each(attach)
         if not status:
             attempt = self._library.quorra_attempt(self._handle)
             mark = self._who["process"] if self._plan == "twin" else ""
@@ -118,14 +131,20 @@ class Attempt:
                 values = self._values(field.decode(), step)
                 if self._plan == "sends-nan" and step == steps - 1:
                     values[-1] = float("nan")
-                address, count = c_void_p(values.buffer_info()[0]), c_size_t(len(values))
-                if status := self._library.quorra_send_f64(
-                    self._handle, field, c_int64(step), address, count
-                ):
+                if status := self._send(field, step, values):
                     return status
             if step == fatal_step and self._misbehave():
                 return STATUSES.index("abandoned")
         return 0
+
+    def _send(self, field: bytes, step: int, values: "array[float]") -> int:
+        def send(rank: int) -> int:
+            own = values[rank :: self._ranks.size]
+            return self._library.quorra_send_f64(
+                self._handles[rank], field, c_int64(step), *span(own)
+            )
+
+        return self._ranks.each(send)
 
     def _values(self, field: str, step: int) -> "array[float]":
         if self._plan in POISONED:
@@ -141,14 +160,15 @@ class Attempt:
         elif self._plan == "zombie":
             os.kill(os.getpid(), signal.SIGSTOP)
         elif self._plan == "abandons":
-            self._library.quorra_abandon(self._handle, b"as planned")
+            abandon = self._library.quorra_abandon
+            self._ranks.each(lambda rank: abandon(self._handles[rank], b"as planned"))
         return self._plan == "abandons"
 
     def _finish(self) -> int:
         self._note("finishing")
         if self._plan == "dies-finishing":
             threading.Timer(random.expovariate(20), die).start()
-        return self._library.quorra_finish(self._handle)
+        return self._ranks.each(lambda rank: self._library.quorra_finish(self._handles[rank]))
 
 
 def main() -> None:

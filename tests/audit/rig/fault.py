@@ -1,7 +1,7 @@
 """A fault begins and ends with a healthy study, and stays within what is promised.
 
-A fault that the study should ride out is held until a new run has been acknowledged, so that it is
-never a restart that ends the outage.
+A fault that the study should ride out is held until a new run has been acknowledged, and all
+those that were under way, so that it is never a restart that ends the outage.
 """
 
 import contextlib
@@ -29,6 +29,7 @@ class Fault:
             with contextlib.contextmanager(self.steps)(rig):
                 rig.log.write("fault", fault=self.name, scope=self.scope)
                 rig.await_acknowledgment()
+                rig.await_runs_under_way()
             rig.await_health()
         except TimeoutError as error:
             raise TimeoutError(f"{self.name}: {error}") from error

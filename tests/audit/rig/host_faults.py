@@ -95,6 +95,17 @@ def leader_cut_off_with_the_clients(rig: Rig) -> Iterator[None]:
 
 
 @fault("host", needs_root=True)
+def host_cut_from_the_servers(rig: Rig) -> Iterator[None]:
+    """Its ranks look well to the solvers, and never learn that their shards have moved."""
+    host = rig.any("standby").host
+    rig.await_wide_run()
+    with cut(host, others(rig, host)):
+        yield
+        time.sleep(2 * VIEWER_TIMEOUT_S)
+        rig.await_runs_under_way()
+
+
+@fault("host", needs_root=True)
 def host_deaf(rig: Rig) -> Iterator[None]:
     host = rig.random.choice(rig.hosts)
     with one_way(others(rig, host) + [rig.clients], [host]):

@@ -12,6 +12,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional
 
 from audit.checker.history import History
 from audit.recorder.events import Event, Log, parse, read_folder
+from audit.recorder.solver import RANK_COUNTS
 from audit.rig.disk import why_no_disks
 from audit.rig.host import Host, Target
 from audit.rig.network import Network, why_no_namespaces
@@ -52,6 +53,7 @@ class Rig:
         self._network = None if why_not_isolated() else Network()
         self._recorder: Optional[subprocess.Popen[bytes]] = None
         self._read_to: dict[Path, int] = {}
+        self._under_way: set[str] = set()  # the processes of honest attempts
         self._host_count = 0
         self.hosts: list[Host] = []
 
@@ -108,10 +110,27 @@ class Rig:
         if self._recorder and self._recorder.poll() is None:
             os.killpg(self._recorder.pid, signal.SIGKILL)
             self._recorder.wait()
+            self._news()
+            self._under_way.clear()
 
     def await_acknowledgment(self) -> None:
         """Of a run that calls finish from now on."""
         self._await(History.first_acknowledgment_begun_after, "an acknowledgment")
+
+    def await_wide_run(self) -> None:
+        """Until an honest one with the most ranks has just attached."""
+
+        def attached(history: History, _: float) -> bool:
+            wide = ("honest", max(RANK_COUNTS))
+            return any((event["plan"], event["ranks"]) == wide for event in history["attached"])
+
+        self._await(attached, "a run of many ranks")
+
+    def await_runs_under_way(self) -> None:
+        """Every honest one, since a fault may hold up some runs and let the others through."""
+        self._news()
+        awaited = set(self._under_way)
+        self._await(lambda *_: not awaited & self._under_way, "every run that was under way")
 
     def await_map(self, term: int) -> None:
         """The newest, asked for from now on. It is owed only while the leader of `term` lasts."""
@@ -164,8 +183,16 @@ class Rig:
         for file in self.records.glob("*.jsonl"):
             with file.open("rb") as stream:
                 stream.seek(self._read_to.get(file, 0))
-                events += parse(stream.read())
-                self._read_to[file] = stream.tell()
+                text = stream.read()
+                last_line = text.rpartition(b"\n")[2]
+                events += parse(text)
+                # One that is still being written is read again.
+                self._read_to[file] = stream.tell() - (0 if parse(last_line) else len(last_line))
+        for event in events:
+            if event["kind"] == "attached" and event["plan"] == "honest":
+                self._under_way.add(event["process"])
+            elif event["kind"] == "outcome":
+                self._under_way.discard(event["process"])
         return events
 
     def _record(self, *arguments: object) -> "subprocess.Popen[bytes]":
