@@ -81,7 +81,7 @@ class Slab:
             return np.zeros(sent.shape[1], bool)
         estimate, lower, upper, bound = shown.transpose(1, 0, 2)
         exact = exact_quantiles(sent, percentiles)
-        held = sent[:, None, :]
+        held = sent.astype(shown.dtype)[:, None, :]  # ranks are among the values as rounded
         wanted = np.array(percentiles)[:, None] / 100
         below, up_to = (held < estimate).mean(axis=0), (held <= estimate).mean(axis=0)
         error = np.maximum(below - wanted, wanted - up_to)
