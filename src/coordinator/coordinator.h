@@ -40,6 +40,13 @@ struct RankHealth {
   wire::RankStats stats;
 };
 
+// The shards of which some copy lacks committed runs because of one rank.
+struct LateShards {
+  RankName cause;
+  std::vector<ShardId> shards;  // ascending
+  Duration duration{};          // for which that rank has kept some shard late
+};
+
 // One coordinator's opinion at this moment. For display and pacing, never for answers.
 struct Health {
   bool leading = false;
@@ -54,6 +61,7 @@ struct Health {
   uint32_t committed = 0;
   bool fully_replicated = false;
   std::vector<RankHealth> ranks;
+  std::vector<LateShards> late_shards;
   std::map<RunId, uint32_t> slabs_sent;  // of each live attempt
   uint32_t sealed = 0;                   // attempts that wait for their acknowledgment
   double commit_capacity = 0;            // runs a second that commits could sustain; 0 if unknown

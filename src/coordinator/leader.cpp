@@ -101,6 +101,7 @@ void Leader::tick() {
     attempts_.exclude_outage(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
+  if (takeover_.complete() && founded()) stragglers_.tick(epochs_.proposal());
   if (++ticks_ % (study::kLeaderHeartbeat / study::kLeaderTick) == 0) send_heartbeats();
   yield_if_isolated();
 }
@@ -135,12 +136,6 @@ void Leader::step_after_takeover() {
     arbiters_.step();
     record_silent_ranks();
     if (context_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
-    std::vector<RankName> busy = epochs_.unprepared();
-    stragglers_.step({.runs = !attempts_.sealed().empty(),
-                      .busy = busy.empty() ? sequencer_.unpersisted() : std::move(busy),
-                      .starved = epochs_.starved(),
-                      .stuck = placement_.stuck(),
-                      .arriving = placement_.arriving()});
   } else if (!std::exchange(founding_, true)) {
     const size_t ranks = std::ranges::count_if(
         sessions_.views(), [](const auto& view) { return view.second.registered; });
@@ -270,10 +265,9 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   health.state = context_.published().retired(name) ? State::kRetired
                  : !rank.up()                       ? State::kDown
                  : draining                         ? State::kDraining
-                 : rank.slow                        ? State::kSlow
+                 : rank.shed                        ? State::kSlow
                  : current                          ? State::kUp
                                                     : State::kCatchingUp;
-  if (context_.now() < rank.suspected_until) health.problem = rank.suspicion;
   return health;
 }
 
@@ -295,6 +289,7 @@ void Leader::describe(Health& health) const {
         return sessions_.at(holder.first).up() && sessions_.at(holder.first).channel_id != 0;
       });
   for (const auto& [name, rank] : sessions_.views()) health.ranks.push_back(health_of(name, rank));
+  health.late_shards = stragglers_.late_shards();
   health.slabs_sent = attempts_.slabs_sent();
   health.sealed = static_cast<uint32_t>(attempts_.sealed().size());
   health.commit_capacity = epochs_.capacity();

@@ -100,8 +100,7 @@ void RankSessions::refresh() {
     if (rank.channel_id != 0 && now - rank.silent_since > context_.config.rank_timeout) {
       disconnect(rank, {});
     }
-    const bool faulty = !rank.report.problem.empty() || now < rank.suspected_until;
-
+    const bool faulty = !rank.report.problem.empty();
     const bool just_arrived =
         rank.channel_id != 0 && now < rank.give_up_at + context_.config.rank_timeout;
     RankView::State state = RankView::State::kDown;
@@ -114,7 +113,6 @@ void RankSessions::refresh() {
       spdlog::info("{} is {}", name, rank.up() ? "up" : "down");
     }
   }
-  note_the_quiet();
 }
 
 void RankSessions::await_first_word(RankView& rank, const protocol::Member& member) {
@@ -134,18 +132,6 @@ std::vector<protocol::SilenceTimer> RankSessions::timers_to_record() const {
     if (silent_ms != member.silent_ms) timers.push_back({name, silent_ms});
   }
   return timers;
-}
-
-void RankSessions::note_the_quiet() {
-  const Duration limit = study::quiet_after(context_.config.rank_timeout);
-  size_t quiet = 0;
-  for (auto& [name, rank] : views_) {
-    // It stays quiet while it is absent on its way down, or the work done meanwhile would be lost.
-    const bool awaited = rank.up() || (rank.quiet && !rank.down());
-    quiet += rank.quiet = awaited && context_.now() - rank.silent_since > limit;
-  }
-  if (3 * quiet <= views_.size()) return;
-  for (auto& [name, rank] : views_) rank.quiet = false;  // more likely, this process hears badly
 }
 
 void RankSessions::announce_term() {
@@ -177,6 +163,10 @@ void RankSessions::direct(RankView& rank, wire::Directive directive, bool always
   rank.directive_sent_at = context_.now();
   directive.sequence = sequence;
   context_.inbound.send(rank.channel_id, std::move(directive));
+}
+
+bool RankSessions::heard_lately(const RankView& rank) const {
+  return rank.up() && context_.now() - rank.last_report <= study::kRecentReport;
 }
 
 bool RankSessions::promised(const RankView& rank) const {

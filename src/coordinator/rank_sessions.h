@@ -24,12 +24,10 @@ struct RankView {
   Time silent_since;  // moved on by each pause of this process, so it is no sign of life
   std::optional<Duration> earlier_silence;  // under earlier leaders, until this one hears it
   Time give_up_at;                          // when absent becomes down
-  Time suspected_until;                     // treated as down until then, although it answers
-  std::string suspicion;                    // why
-  bool quiet = false;  // not down, but it has missed heartbeats, and may soon be
-  bool slow = false;
-  bool blocking = false;  // slow, and nothing has been committed since that was found
   bool registered = false;
+  // From the Shedder.
+  bool shed = false;  // it answers, but is to give up its shards
+  double lateness = 0;
 
   // What has been sent on the present channel.
   std::optional<protocol::Head> ledger_sent;
@@ -38,7 +36,6 @@ struct RankView {
 
   bool up() const { return state == State::kUp; }
   bool down() const { return state == State::kDown; }
-  bool missed() const { return down() || quiet; }
   const wire::Holding* holding(ShardId shard) const;
   // These three are false unless it is up.
   // It has the sealed attempt's values for all its primary shards, or has folded them.
@@ -82,6 +79,8 @@ class RankSessions {
   RankView* rank_on(protocol::ChannelId channel_id);
   size_t count_up() const;
 
+  // It is up, and has not missed its last few reports.
+  bool heard_lately(const RankView& rank) const;
   // Its last report says that it has synced a promise to follow this leader's term.
   bool promised(const RankView& rank) const;
   // It is connected, has promised, and has a ledger that agrees.
@@ -101,7 +100,6 @@ class RankSessions {
 
  private:
   void await_first_word(RankView& rank, const protocol::Member& member);
-  void note_the_quiet();
   void disconnect(RankView& rank, Duration grace);
 
   LeaderContext& context_;

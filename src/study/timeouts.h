@@ -91,17 +91,15 @@ constexpr Duration kRecentReport = 3 * kReportPeriod;
 // A rank whose connection has closed is awaited for this long. One that was killed is often back by
 // then, with its files.
 constexpr Duration kRankRestartGrace = 1s;
+// A rank that has been late for most of this time loses its shards, although it answers.
+constexpr Duration kLatenessWindow = 5s;
 
-// A rank that is silent for this long is quiet: the leader prepares for its loss.
-constexpr Duration quiet_after(Duration rank_timeout) {
-  return std::max(kRecentReport, rank_timeout / 3);
-}
 // The longest that a new leader awaits a rank's first word. At least half of the rank's time is
 // taken to have passed in the election, or under earlier leaders.
 constexpr Duration first_word_within(Duration rank_timeout) { return rank_timeout / 2; }
 
-static_assert(quiet_after(kDefaultRankTimeout) < kDefaultRankTimeout,
-              "A rank must become quiet before it is given up, or nothing is prepared.");
+static_assert(kRecentReport < kLatenessWindow / 2,
+              "The last report of a rank that is cut off must not be enough to shed another.");
 static_assert(
     kLeaderPausedAfter + kReportPeriod < kDefaultRankTimeout,
     "A pause of the leader that is too short to be noticed must not cost a rank its shards.");

@@ -237,6 +237,29 @@ void Checker::note_repaired_disks() {
   }
 }
 
+std::string Checker::crowding(const protocol::LedgerState& ledger) const {
+  const auto host = [&](const RankName& rank) { return ledger.members().at(rank).card.host; };
+  for (const auto& [rank, shards] : ledger.loads()) {
+    if (ledger.members().at(rank).draining) return {};  // too few ranks are left to choose from
+  }
+  for (const auto& [primary, shards] : ledger.primaries()) {
+    std::map<RankName, size_t> backed_up;
+    for (ShardId shard : shards) {
+      for (const RankName& backup : std::span(ledger.holders(shard)).subspan(1))
+        ++backed_up[backup];
+    }
+    const size_t copies = shards.size() * (cluster_.shape.replicas - 1);
+    const size_t peers = std::ranges::count_if(
+        ledger.loads(), [&, own = host(primary)](auto& rank) { return host(rank.first) != own; });
+    for (const auto& [backup, count] : backed_up) {
+      if (peers * (count - 1) < copies) continue;
+      return fmt::format("{} backs up {} of the {} shards of {}, which has {} peers", backup, count,
+                         shards.size(), primary, peers);
+    }
+  }
+  return {};
+}
+
 std::string Checker::untidiness() const {
   const Autopsy disks(cluster_);
   if (!disks.fully_replicated()) return "a copy is missing";
@@ -266,7 +289,7 @@ std::string Checker::untidiness() const {
                          state, fmt::join(rank.disk().list(), " "));
     }
   }
-  return {};
+  return crowding(ledger);
 }
 
 }  // namespace quorra::simulated

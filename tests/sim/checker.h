@@ -63,6 +63,8 @@ class Checker {
   std::string untidiness() const;
 
  private:
+  // Names a rank that backs up more than its share of one primary's shards, if there is one.
+  std::string crowding(const protocol::LedgerState& ledger) const;
   struct AttemptRecord {
     RunId run = 0;
     Epoch run_counted_in = 0;  // before this attempt started; or 0

@@ -19,9 +19,6 @@ constexpr double kRecordMargin = 1.15;
 // These two double each time that they expire, until an epoch commits.
 constexpr Duration kStall = 4s;
 constexpr Duration kProposalTimeout = 60s;
-// Fewer late backups than this may have a primary in common by chance.
-constexpr size_t kFewestLateBackups = 4;
-constexpr Duration kLateRecord = 500ms;
 // Until then nobody asks which shards are behind, which saves each rank many reports.
 constexpr Duration kItemizeAfter = 200ms;
 constexpr size_t kRatesRemembered = 16;
@@ -174,66 +171,6 @@ void Epochs::note_stall() {
 bool Epochs::ranks_are_waiting() const {
   if (!proposal_) return context_.published().epoch() != context_.appended().epoch();
   return every_holder_has_prepared();
-}
-
-std::vector<RankName> Epochs::unprepared() const {
-  if (!proposal_) return {};
-  const auto short_of = [this](ProposalId wire::Report::*stage) {
-    std::vector<RankName> names;
-    for (const auto& [name, shards] : context_.appended().loads()) {
-      if (sessions_.at(name).report.*stage != proposal_->commit.proposal) names.push_back(name);
-    }
-    return names;
-  };
-  // A backup cannot prepare until its primaries have folded, and have sent their records.
-  if (std::vector<RankName> late = short_of(&wire::Report::folded); !late.empty()) return late;
-  const std::vector<RankName> late = short_of(&wire::Report::prepared);
-  const std::optional<RankName> supplier = common_supplier(late);
-  return supplier ? std::vector{*supplier} : late;
-}
-
-std::optional<RankName> Epochs::common_supplier(const std::vector<RankName>& late) const {
-  const protocol::LedgerState& ledger = context_.appended();
-  if (late.size() < kFewestLateBackups || 2 * late.size() > ledger.loads().size() ||
-      context_.now() - proposed_at_ < kLateRecord) {
-    return std::nullopt;
-  }
-  std::map<RankName, std::set<RankName>> circles;  // each primary with its backups
-  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
-    const std::vector<RankName>& holders = ledger.holders(shard);
-    circles[holders.front()].insert(holders.begin(), holders.end());
-  }
-  std::optional<RankName> found;
-  for (const auto& [primary, circle] : circles) {
-    if (2 * late.size() <= circle.size() || !std::ranges::includes(circle, late)) continue;
-    if (std::exchange(found, primary)) return std::nullopt;
-  }
-  return found;
-}
-
-std::vector<RankName> Epochs::starved() const {
-  std::vector<RankName> names;
-  if (!stalled_since_) return names;
-  const protocol::LedgerState::Primaries ranks = context_.appended().primaries();
-  std::map<Token, size_t> whole = count_whole(ranks);
-  const size_t up = sessions_.count_up();
-  for (const auto& [name, shards] : ranks) {
-    const std::vector<Token>& held = sessions_.at(name).report.whole;
-    const std::set<Token> has(held.begin(), held.end());
-    // One late attempt may be its solver's fault. Several are not, nor is one whose senders say
-    // that they cannot reach a rank.
-    size_t late = 0;
-    bool complaint = false;
-    for (Token token : attempts_.sealed()) {
-      if (has.contains(token) || !attempts_.in_touch(token)) continue;
-      late += 2 * whole[token] > ranks.size();
-      // A small mesh has too few primaries to compare, so ranks that have none count as well.
-      complaint =
-          complaint || (attempts_.complaining(token) && 2 * (ranks.size() - whole[token]) < up);
-    }
-    if (late >= 3 || complaint) names.push_back(name);
-  }
-  return names;
 }
 
 double Epochs::capacity() const {

@@ -23,10 +23,6 @@ class Epochs {
   const std::optional<wire::Proposal>& proposal() const { return proposal_; }
   // Every rank has prepared an epoch, and has nothing to fold until it is published.
   bool ranks_are_waiting() const;
-  // The ranks that the proposal is waiting for, less those that are only waiting for another rank.
-  std::vector<RankName> unprepared() const;
-  // While there is nothing to propose: the ranks that lack attempts which most others have.
-  std::vector<RankName> starved() const;
   // How many runs a second recent commits could sustain; 0 until known.
   double capacity() const;
 
@@ -37,9 +33,6 @@ class Epochs {
   std::map<Token, size_t> count_whole(const protocol::LedgerState::Primaries& primaries) const;
   uint64_t most_record_bytes() const;
   size_t runs_in_a_record() const;
-  // The primary that explains why the `late` ranks are late, if there is exactly one: they are all
-  // among it and its backups, and are most of those.
-  std::optional<RankName> common_supplier(const std::vector<RankName>& late) const;
   size_t batch_limit() const;
   size_t awaited_batch() const;
   bool worth_waiting(size_t ready);

@@ -34,7 +34,7 @@ bool Arbiters::may_be_arbiter(const RankName& name) const {
   const protocol::LedgerState& ledger = context_.appended();
   if (ledger.members().at(name).draining || !rank.report.problem.empty()) return false;
   if (ledger.arbiters().contains(name)) return !rank.down() || sessions_.follows(rank);
-  return sessions_.follows(rank) && rank.report.caught_up && !rank.quiet;
+  return sessions_.follows(rank) && rank.report.caught_up && sessions_.heard_lately(rank);
 }
 
 // A host that fails should take as few voters with it as may be.

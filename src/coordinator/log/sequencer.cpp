@@ -146,14 +146,4 @@ std::vector<RankName> Sequencer::missing_voters() const {
   return {names.begin(), names.end()};
 }
 
-std::vector<RankName> Sequencer::unpersisted() const {
-  std::vector<RankName> names;
-  for (const auto& [name, shards] : context_.appended().loads()) {
-    // One that has persisted nothing yet is waiting for its Register to be appended.
-    const uint64_t persisted = sessions_.persisted(sessions_.at(name));
-    if (0 < persisted && persisted < context_.ledger.head().index) names.push_back(name);
-  }
-  return names;
-}
-
 }  // namespace quorra::coordinator

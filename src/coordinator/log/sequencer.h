@@ -27,8 +27,6 @@ class Sequencer {
   bool is_published(Ticket ticket) const { return ticket <= published_; }
   // Whether the epoch, the placement or the set of arbiters is about to change.
   bool reshaping() const { return !is_appended(last_reshaping_); }
-  // The holders that have yet to persist the last entry.
-  std::vector<RankName> unpersisted() const;
   // Voters that are down, and without which nothing more can be published.
   std::vector<RankName> missing_voters() const;
 

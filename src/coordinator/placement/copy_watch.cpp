@@ -6,7 +6,8 @@
 namespace quorra::coordinator {
 namespace {
 
-constexpr Duration kDeadline = 30s;
+constexpr Duration kDeadline = 26s;
+constexpr Duration kDoubtSourceAfter = 15s;
 // Of a longer time between two steps, this process may have been paused for the rest.
 constexpr Duration kLongestStep = 1s;
 constexpr Duration kRecordingStep = 3s;
@@ -81,7 +82,7 @@ CopyWatch::Worker CopyWatch::follow(Worker before, const RankView& rank,
     best = {std::max(best.downloaded, now.downloaded), std::max(best.rebuilt, now.rebuilt),
             std::min(best.stored_lag, now.stored_lag), std::min(best.loaded_lag, now.loaded_lag),
             best.doubts_source};
-    if (before.idle > kDeadline / 2 && now.stored_lag != 0 &&
+    if (before.idle > kDoubtSourceAfter && now.stored_lag != 0 &&
         !std::exchange(best.doubts_source, true)) {
       best.downloaded = 0;  // from another source, it begins again
     }
@@ -98,12 +99,9 @@ bool CopyWatch::doubts_source(const RankName& rank, ShardId shard) const {
   return copy != worker->second.copies.end() && copy->second.doubts_source;
 }
 
-std::vector<RankName> CopyWatch::stuck() const {
-  std::vector<RankName> names;
-  for (const auto& [name, worker] : workers_) {
-    if (worker.idle > kDeadline) names.push_back(name);
-  }
-  return names;
+bool CopyWatch::is_stuck(const RankName& rank) const {
+  const auto worker = workers_.find(rank);
+  return worker != workers_.end() && worker->second.idle > kDeadline;
 }
 
 }  // namespace quorra::coordinator

@@ -10,7 +10,7 @@ namespace quorra::coordinator {
 // Gives the copying and loading of shards a deadline that depends on progress, not on size.
 // Progress means that some copy has come further than ever before, so work that keeps starting
 // over, or never catches up with the commits, makes none. A rank with unfinished work and no
-// progress for half a minute is stuck. The timer is kept in the ledger, so a change of leader does
+// progress for 26 s is stuck. The timer is kept in the ledger, so a change of leader does
 // not restart it.
 class CopyWatch {
  public:
@@ -22,9 +22,9 @@ class CopyWatch {
   // `work` is all that ranks should be copying or loading now.
   void step(const Work& work);
 
-  // True from halfway to the deadline: the fault may be the source's, so another should be tried.
+  // True from about halfway: the fault may be the source's, so another should be tried.
   bool doubts_source(const RankName& rank, ShardId shard) const;
-  std::vector<RankName> stuck() const;
+  bool is_stuck(const RankName& rank) const;
 
  private:
   // The furthest that one copy has come, by each measure.

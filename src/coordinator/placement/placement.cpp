@@ -1,13 +1,23 @@
 #include "coordinator/placement/placement.h"
 
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <ranges>
 
 namespace quorra::coordinator {
 namespace {
 
 constexpr Epoch kNearlyCurrent = 2;
+// How long a step waits for the reports that follow an epoch or a move.
+constexpr Duration kReportsDue = 500ms;
+// A rank that is late for this share of the time is given no more shards, until it is less so.
+constexpr double kBusyLateness = 0.25;
+constexpr Duration kBalanceRetry = 1s;
+constexpr Duration kCatchingUpWorthLogging = 1s;
 
-bool holds_up_commits(const RankView& rank) { return rank.missed() || rank.blocking; }
+bool has_failed(const RankView& rank) { return rank.down() || rank.shed; }
 
 }  // namespace
 
@@ -22,8 +32,12 @@ void Placement::found() {
   }
 }
 
-bool Placement::slow_or_draining(const RankName& rank) const {
-  return sessions_.at(rank).slow || context_.appended().members().at(rank).draining;
+bool Placement::is_leaving(const RankName& rank) const {
+  return has_failed(sessions_.at(rank)) || context_.appended().members().at(rank).draining;
+}
+
+bool Placement::is_current(ShardId shard, const RankName& rank) const {
+  return copies_.stored(sessions_.at(rank), shard) == context_.appended().epoch();
 }
 
 std::string Placement::rank_states() const {
@@ -31,7 +45,7 @@ std::string Placement::rank_states() const {
   for (const auto& [name, member] : context_.appended().members()) {
     const RankView& rank = sessions_.at(name);
     const bool fit = rank.up() && sessions_.persisted(rank) > 0;
-    text += rank.missed() || slow_or_draining(name) ? '-' : fit ? '+' : '?';
+    text += is_leaving(name) ? '-' : fit ? '+' : '?';
   }
   return text;
 }
@@ -40,9 +54,9 @@ TargetChooser::Candidates Placement::candidates() const {
   TargetChooser::Candidates ranks;
   for (const auto& [name, member] : context_.appended().members()) {
     const RankView& rank = sessions_.at(name);
-    if (!rank.up() || rank.quiet || slow_or_draining(name) || sessions_.persisted(rank) == 0)
-      continue;
+    if (!rank.up() || is_leaving(name) || sessions_.persisted(rank) == 0) continue;
     TargetChooser::Candidate& candidate = ranks[name] = {member.card.host};
+    candidate.busy = rank.lateness > kBusyLateness;
     for (const wire::Holding& holding : rank.report.holdings) {
       candidate.copies[holding.shard] = holding.stored;
     }
@@ -58,40 +72,58 @@ void Placement::choose_targets() {
     balanced_at_version_ = 0;
     std::set<RankName> keep, failed;
     for (const auto& [name, member] : ledger.members()) {
-      if (!sessions_.at(name).missed() && !slow_or_draining(name)) keep.insert(name);
-      if (sessions_.at(name).missed() || sessions_.at(name).slow) failed.insert(name);
+      if (!is_leaving(name)) keep.insert(name);
+      if (has_failed(sessions_.at(name))) failed.insert(name);
     }
     targets_ = TargetChooser(ledger, candidates(), context_.config.replicas).repair(keep, failed);
-    // A rank that is only slow or draining is a better primary than one that is down.
+    // A rank that is only shed or draining is a better primary than one that is down.
     for (auto& [shard, target] : targets_) {
       std::ranges::stable_partition(target,
-                                    [&](const RankName& r) { return !sessions_.at(r).missed(); });
+                                    [&](const RankName& r) { return !sessions_.at(r).down(); });
     }
   }
   std::erase_if(targets_,
                 [&](const auto& move) { return ledger.holders(move.first) == move.second; });
-  if (!targets_.empty() || !short_.empty() ||
-      std::exchange(balanced_at_version_, ledger.placement_version()) ==
-          ledger.placement_version()) {
+  if (targets_.empty() && short_.empty()) balance();
+}
+
+void Placement::balance() {
+  const protocol::LedgerState& ledger = context_.appended();
+  if (std::exchange(balanced_at_version_, ledger.placement_version()) ==
+          ledger.placement_version() &&
+      context_.now() < balance_again_at_) {
     return;
   }
   const TargetChooser::Candidates ranks = candidates();
+  const bool any_busy =
+      std::ranges::any_of(std::views::values(ranks), &TargetChooser::Candidate::busy);
+  balance_again_at_ = any_busy ? context_.now() + kBalanceRetry : Time::max();
   const auto is_candidate = [&](const auto& holder) { return ranks.contains(holder.first); };
   if (std::ranges::all_of(ledger.loads(), is_candidate)) {
     targets_ = TargetChooser(ledger, ranks, context_.config.replicas).balance();
   }
 }
 
-const RankName* Placement::source_for(ShardId shard) const {
-  const RankName* source = nullptr;
-  for (const RankName& holder : context_.appended().holders(shard)) {
-    if (!sessions_.current(sessions_.at(holder), shard)) continue;
-    if (!sessions_.at(holder).slow && !sessions_.at(holder).quiet) return &holder;
-    if (!source || !sessions_.at(holder).quiet) source = &holder;
+// A change of source restarts a download, so an epoch or two does not put one rank before another.
+const RankName* Placement::furthest_on(ShardId shard, std::span<const RankName> ranks) const {
+  const RankName* best = nullptr;
+  std::pair<bool, Epoch> to_beat;
+  for (const RankName& name : ranks) {
+    const RankView& rank = sessions_.at(name);
+    if (!copies_.sufficient(rank, shard)) continue;
+    const std::pair merit(!rank.shed, *copies_.stored(rank, shard));
+    if (best && merit <= to_beat) continue;
+    best = &name;
+    to_beat = {merit.first, merit.second + kNearlyCurrent};
   }
-  if (source) return source;
+  return best;
+}
+
+const RankName* Placement::source_for(ShardId shard) const {
+  if (const RankName* holder = furthest_on(shard, context_.appended().holders(shard)))
+    return holder;
   for (const auto& [name, member] : context_.appended().members()) {
-    if (sessions_.current(sessions_.at(name), shard)) return &name;
+    if (copies_.sufficient(sessions_.at(name), shard)) return &name;
   }
   return nullptr;
 }
@@ -99,7 +131,7 @@ const RankName* Placement::source_for(ShardId shard) const {
 const RankName& Placement::other_source(ShardId shard, const RankName& source) const {
   for (const RankName& holder : context_.appended().holders(shard)) {
     const RankView& rank = sessions_.at(holder);
-    if (holder != source && sessions_.current(rank, shard) && !rank.slow) return holder;
+    if (holder != source && copies_.sufficient(rank, shard) && !rank.shed) return holder;
   }
   return source;
 }
@@ -115,21 +147,22 @@ Epoch Placement::lag(ShardId shard, const Holders& target) const {
     const RankView& rank = sessions_.at(name);
     if (!rank.up() && ledger.holds(name, shard) && name != target.front())
       continue;  // irreplaceable
-    const wire::Holding* holding = rank.up() ? rank.holding(shard) : nullptr;
-    if (!holding) return UINT32_MAX;
-    lag = std::max(lag, ledger.epoch() - holding->stored);
+    const std::optional<Epoch> stored = copies_.stored(rank, shard);
+    if (!stored) return UINT32_MAX;
+    lag = std::max(lag, ledger.epoch() - *stored);
     if (must_load && name == target.front()) {
-      lag = std::max(lag, holding->loaded ? ledger.epoch() - *holding->loaded : UINT32_MAX);
+      const std::optional<Epoch> loaded = rank.holding(shard)->loaded;
+      lag = std::max(lag, loaded ? ledger.epoch() - *loaded : UINT32_MAX);
     }
   }
   return lag;
 }
 
-bool Placement::can_leave_slow_ranks() const {
-  const auto is_slow = [this](const RankName& rank) { return sessions_.at(rank).slow; };
+bool Placement::can_leave_shed_ranks() const {
+  const auto is_shed = [this](const RankName& rank) { return sessions_.at(rank).shed; };
   bool any = false;
   for (const auto& [shard, target] : targets_) {
-    if (std::ranges::none_of(context_.appended().holders(shard), is_slow)) continue;
+    if (std::ranges::none_of(context_.appended().holders(shard), is_shed)) continue;
     if (lag(shard, target) != 0) return false;
     any = true;
   }
@@ -138,15 +171,13 @@ bool Placement::can_leave_slow_ranks() const {
 
 void Placement::order_copies(ShardId shard, const Holders& target, const RankName& source) {
   const Holders& holders = context_.appended().holders(shard);
-  const auto is_current = [&](const RankName& rank) {
-    return sessions_.current(sessions_.at(rank), shard);
-  };
+  const auto is_current = std::bind_front(&Placement::is_current, this, shard);
   const bool urgent = std::ranges::any_of(holders, [&](const RankName& rank) {
-    return holds_up_commits(sessions_.at(rank)) || !is_current(rank);
+    return has_failed(sessions_.at(rank)) || !is_current(rank);
   });
   const auto order = [&](const RankName& rank, bool load) {
     const bool doubted = watch_.doubts_source(rank, shard);
-    copies_[rank].push_back({shard, doubted ? other_source(shard, source) : source, load, urgent});
+    orders_[rank].push_back({shard, doubted ? other_source(shard, source) : source, load, urgent});
   };
   for (const RankName& rank : holders) {
     if (!is_current(rank) && std::ranges::count(target, rank) == 0) order(rank, false);
@@ -158,17 +189,11 @@ void Placement::order_copies(ShardId shard, const Holders& target, const RankNam
   }
 }
 
-bool Placement::in_suspense(ShardId shard) const {
-  return std::ranges::any_of(context_.appended().holders(shard), [this](const RankName& rank) {
-    return sessions_.at(rank).quiet && !slow_or_draining(rank);
-  });
-}
-
 std::set<RankName> Placement::voters_after_moves() const {
   const protocol::LedgerState& ledger = context_.appended();
   std::map<RankName, uint32_t> loads = ledger.loads();
   for (const auto& [shard, target] : targets_) {
-    if (lag(shard, target) != 0 || in_suspense(shard)) continue;
+    if (lag(shard, target) != 0) continue;
     for (const RankName& rank : target) ++loads[rank];
     for (const RankName& rank : ledger.holders(shard)) --loads[rank];
   }
@@ -179,95 +204,138 @@ std::set<RankName> Placement::voters_after_moves() const {
   return voters;
 }
 
-void Placement::step_shard(ShardId shard, bool may_move, bool& nearly_ready) {
-  const protocol::LedgerState& ledger = context_.appended();
-  const Holders& holders = ledger.holders(shard);
-  const auto is_current = [&](const RankName& rank) {
-    return sessions_.current(sessions_.at(rank), shard);
-  };
+// Any backup may take over, however late it is, provided that it can catch up without the primary.
+void Placement::replace_failed_primary(ShardId shard, const Holders& target) {
+  const Holders& holders = context_.appended().holders(shard);
+  const RankView& primary = sessions_.at(holders.front());
+  const bool damaged =
+      primary.up() && sessions_.informed(primary) && !copies_.sufficient(primary, shard);
+  if (!has_failed(primary) && !damaged) return;
+  Holders backups(holders.begin() + 1, holders.end());
+  std::ranges::stable_partition(backups, [&](const RankName& r) { return r == target.front(); });
+  const RankName* heir = furthest_on(shard, backups);
+  if (!heir || (sessions_.at(*heir).shed && !primary.down() && !damaged)) return;
+  spdlog::info("{} takes over shard {} from {}, which is {}", *heir, shard, holders.front(),
+               primary.down() ? "down"
+               : damaged      ? "without a sound copy"
+                              : "shed");
+  Holders promoted = holders;
+  std::iter_swap(promoted.begin(), std::ranges::find(promoted, *heir));
+  sequencer_.submit(protocol::Place{shard, std::move(promoted)});
+}
+
+void Placement::step_shard(ShardId shard, bool may_move) {
+  const Holders& holders = context_.appended().holders(shard);
+  const auto is_current = std::bind_front(&Placement::is_current, this, shard);
   if (std::ranges::count_if(holders, is_current) < context_.config.replicas)
     short_.push_back(shard);
   const RankName* source = source_for(shard);
-  if (!source && !in_suspense(shard)) lost_.push_back(shard);
-  if (!source) return;
+  if (!source) return lost_.push_back(shard);
 
   const auto planned = targets_.find(shard);
   const Holders& target = planned == targets_.end() ? holders : planned->second;
   order_copies(shard, target, *source);
-  if (in_suspense(shard)) return;
 
   const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
-  const RankView& primary = sessions_.at(holders.front());
   if (behind == 0 && may_move) {
+    spdlog::info("moved shard {} from {} to {}, after {:.1f} s", shard, fmt::join(holders, "+"),
+                 fmt::join(target, "+"), seconds(context_.now() - moving_since_.at(shard)));
     sequencer_.submit(protocol::Place{shard, target});
-  } else if ((primary.down() || (primary.up() && !is_current(holders.front()))) &&
-             ledger.holds(*source, shard)) {
-    Holders promoted = holders;
-    std::iter_swap(promoted.begin(), std::ranges::find(promoted, *source));
-    sequencer_.submit(protocol::Place{shard, std::move(promoted)});
-  } else if (behind <= kNearlyCurrent) {
-    nearly_ready = true;
+    return;
   }
+  replace_failed_primary(shard, target);
+  nearly_ready_ |= behind <= kNearlyCurrent && is_current(*source);
 }
 
 void Placement::step(bool proposal_open) {
-  // Reports from before the last epoch or placement would make every copy look old. Only a rank
-  // that is being given up is not waited for.
-  const auto& views = sessions_.views();
-  if (sequencer_.reshaping() || std::ranges::any_of(views, [this](const auto& view) {
-        return view.second.up() && !holds_up_commits(view.second) &&
-               context_.appended().loads().contains(view.first) && !sessions_.informed(view.second);
-      })) {
-    return;
-  }
+  const protocol::LedgerState& ledger = context_.appended();
+  const Time now = context_.now();
+  if (proposal_open || !nearly_ready_) holding_since_ = now;
+  // Reports from before the last epoch or placement would make every copy look old.
+  const bool informed = std::ranges::all_of(ledger.loads(), [this](const auto& holder) {
+    return !sessions_.at(holder.first).up() || sessions_.informed(sessions_.at(holder.first));
+  });
+  if (informed) informed_at_ = now;
+  if (sequencer_.reshaping() || (!informed && now - informed_at_ < kReportsDue)) return;
+
   choose_targets();
+  std::erase_if(moving_since_, [this](const auto& move) { return !targets_.contains(move.first); });
+  for (const auto& [shard, target] : targets_) moving_since_.try_emplace(shard, now);
   const bool was_short = !short_.empty();
-  copies_.clear();
+  orders_.clear();
   short_.clear();
   lost_.clear();
-  // A move undoes the open proposal. That is a saving only if the next need not wait for a slow
+  nearly_ready_ = false;
+  // A move undoes the open proposal. That is a saving only if the next need not wait for a shed
   // rank.
-  const bool may_move = !targets_.empty() && (!proposal_open || can_leave_slow_ranks()) &&
+  const bool may_move = !targets_.empty() && (!proposal_open || can_leave_shed_ranks()) &&
                         voters_.allows(voters_after_moves());
-  bool nearly_ready = false;
-  for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
-    step_shard(shard, may_move, nearly_ready);
-  }
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) step_shard(shard, may_move);
   watch_progress();
-  settled_ = targets_.empty() && short_.empty() && !was_short;
-  if (!nearly_ready || proposal_open) {
-    holding_since_.reset();
-  } else if (!holding_since_) {
-    holding_since_ = context_.now();
-  }
+  log_finished_copies();
+  settled_ = informed && targets_.empty() && short_.empty() && !was_short;
 }
 
 void Placement::watch_progress() {
-  CopyWatch::Work work = copies_;
+  work_.clear();
+  for (const auto& [name, copies] : orders_) {
+    for (const wire::Copy& copy : copies) {
+      // A rank that has all that its source has is not to blame if that is too little.
+      if (copy.load || copies_.stored(sessions_.at(name), copy.shard) <
+                           copies_.stored(sessions_.at(copy.source), copy.shard)) {
+        work_[name].push_back(copy);
+      }
+    }
+  }
   for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
     const RankName& primary = context_.appended().holders(shard).front();
     const RankView& rank = sessions_.at(primary);
-    if (sessions_.current(rank, shard) && !sessions_.loaded(rank, shard)) {
-      work[primary].push_back({.shard = shard, .load = true});
+    if (copies_.sufficient(rank, shard) && !rank.holding(shard)->loaded) {
+      work_[primary].push_back({shard, primary, true, true});
     }
   }
-  watch_.step(work);
+  watch_.step(work_);
 }
 
-std::set<RankName> Placement::arriving() const {
-  std::set<RankName> names;
-  for (const auto& [shard, target] : targets_) {
-    for (const RankName& rank : target) {
-      if (!context_.appended().holds(rank, shard)) names.insert(rank);
+void Placement::log_finished_copies() {
+  const protocol::LedgerState& ledger = context_.appended();
+  std::erase_if(copying_since_, [&](const auto& entry) {
+    const auto& [name, shard] = entry.first;
+    const Duration taken = context_.now() - entry.second;
+    if (!is_current(shard, name)) return !orders_.contains(name);
+    if (!ledger.holds(name, shard) || taken >= kCatchingUpWorthLogging) {
+      spdlog::info("{} has a current copy of shard {}, after {:.1f} s", name, shard,
+                   seconds(taken));
     }
-    if (target.front() != context_.appended().holders(shard).front()) names.insert(target.front());
+    return true;
+  });
+  for (const auto& [name, copies] : orders_) {
+    for (const wire::Copy& copy : copies) {
+      const std::optional<Epoch> stored = copies_.stored(sessions_.at(name), copy.shard);
+      if (sessions_.at(name).up() && (!stored || *stored + kNearlyCurrent < ledger.epoch())) {
+        copying_since_.try_emplace({name, copy.shard}, context_.now());
+      }
+    }
   }
-  return names;
+}
+
+bool Placement::is_rebuilding(const RankName& name) const {
+  const auto found = work_.find(name);
+  return found != work_.end() && std::ranges::any_of(found->second, [&](const wire::Copy& copy) {
+           const wire::Holding* holding = sessions_.at(name).holding(copy.shard);
+           const bool only_behind = context_.appended().holds(name, copy.shard) && !copy.load &&
+                                    holding && holding->downloaded == 0;
+           return copy.urgent && !only_behind;
+         });
+}
+
+std::span<const wire::Copy> Placement::stuck_copies(const RankName& rank) const {
+  return watch_.is_stuck(rank) ? work_.at(rank) : std::span<const wire::Copy>{};
 }
 
 std::vector<wire::Copy> Placement::copies_for(const RankName& rank) const {
-  const auto found = copies_.find(rank);
-  return found == copies_.end() ? std::vector<wire::Copy>{} : found->second;
+  const auto found = orders_.find(rank);
+  return found == orders_.end() ? std::vector<wire::Copy>{} : found->second;
 }
 
 }  // namespace quorra::coordinator

@@ -37,6 +37,11 @@ void TargetChooser::count(const Holders& holders, int weight) {
   }
 }
 
+int TargetChooser::pairing(const RankName& primary, const RankName& backup) const {
+  const auto found = pairings_.find({primary, backup});
+  return found == pairings_.end() ? 0 : found->second;
+}
+
 bool TargetChooser::shares_host(const RankName& rank, const Holders& others) const {
   return std::ranges::any_of(others, [&](const RankName& other) {
     return other != rank && candidates_.contains(other) &&
@@ -52,15 +57,15 @@ int TargetChooser::clashes(const Holders& holders) const {
 std::optional<RankName> TargetChooser::pick_backup(ShardId shard, const Holders& holders,
                                                    bool urgent) const {
   std::optional<RankName> best;
-  std::tuple<bool, int64_t, int, int, int> lowest;
+  std::tuple<bool, bool, int64_t, int, int> lowest;
   for (const auto& [name, candidate] : candidates_) {
     if (among(name, holders)) continue;
     const auto copy = candidate.copies.find(shard);
-    const auto pairing = pairings_.find({holders.empty() ? "" : holders.front(), name});
-    const std::tuple cost{shares_host(name, holders),
+    const int paired = holders.empty() ? 0 : pairing(holders.front(), name);
+    const std::tuple cost{shares_host(name, holders), candidate.busy,
                           copy == candidate.copies.end() ? 1 : -int64_t{copy->second},
-                          urgent ? loads_.at(name).rebuilding : 0, loads_.at(name).backups,
-                          pairing == pairings_.end() ? 0 : pairing->second};
+                          paired * kWorkToReceive + (urgent ? loads_.at(name).rebuilding : 0),
+                          loads_.at(name).backups};
     if (!best || cost < lowest) std::tie(best, lowest) = std::pair(name, cost);
   }
   return best;
@@ -97,6 +102,11 @@ std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
     std::ranges::copy_if(present, std::back_inserter(staying[shard]), [&](const RankName& rank) {
       return candidates_.contains(rank) || keep.contains(rank);
     });
+    if (staying[shard].size() > 1 && staying[shard].front() != present.front()) {
+      std::ranges::stable_sort(staying[shard], {},
+                               [this](const RankName& rank) { return loads_[rank].inherited; });
+      ++loads_[staying[shard].front()].inherited;
+    }
     urgent[shard] =
         std::ranges::any_of(present, [&](const RankName& rank) { return failed.contains(rank); });
     if (!urgent[shard] || staying[shard].empty()) continue;
@@ -134,31 +144,61 @@ void TargetChooser::move(ShardId shard, Holders holders, const RankName& receive
   moves_[shard] = std::move(holders);
 }
 
+bool TargetChooser::has_room(const RankName& rank) const {
+  return !candidates_.at(rank).busy && loads_.at(rank).arriving < kMostArriving;
+}
+
+// Unless the receiver is a holder already, one must make way: one on its host, or else the one that
+// backs it up most often. That keeps the backups spread while a rank is still taking its share.
+Holders TargetChooser::with_primary(const RankName& receiver, const Holders& present) const {
+  const auto leaving = std::ranges::max_element(present, {}, [&](const RankName& rank) {
+    return std::tuple(rank == receiver, shares_host(receiver, {rank}), pairing(receiver, rank),
+                      loads_.at(rank).backups);
+  });
+  Holders holders = without(present, *leaving);
+  holders.insert(holders.begin(), receiver);
+  return holders;
+}
+
 bool TargetChooser::move_a_primary() {
-  const auto neediest = std::ranges::min_element(
-      candidates_, {}, [this](const auto& rank) { return loads_.at(rank.first).primaries; });
+  const auto neediest = std::ranges::min_element(candidates_, {}, [this](const auto& rank) {
+    return std::tuple(rank.second.busy, loads_.at(rank.first).primaries);
+  });
   const RankName& receiver = neediest->first;
-  if (loads_[receiver].arriving >= kMostArriving) return false;
+  if (!has_room(receiver)) return false;
   std::optional<protocol::Place> best;
-  std::tuple<bool, int, bool, bool> highest;
+  std::tuple<bool, int, bool, int, bool> highest;
   for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
     const Holders& present = ledger_.holders(shard);
     const int donor_load = loads_[present.front()].primaries;
     if (moves_.contains(shard) || donor_load < loads_[receiver].primaries + 2) continue;
-    // The receiver takes its own place, or that of a holder on its host, or the primary's.
-    const auto neighbour = std::ranges::find_if(
-        present, [&](const RankName& rank) { return shares_host(receiver, {rank}); });
-    Holders holders = without(present, among(receiver, present)     ? receiver
-                                       : neighbour != present.end() ? *neighbour
-                                                                    : present.front());
-    holders.insert(holders.begin(), receiver);
+    const Holders holders = with_primary(receiver, present);
     const std::tuple merit{ledger_.home(shard) == receiver, donor_load,
-                           ledger_.home(shard) != present.front(), among(receiver, present)};
+                           ledger_.home(shard) != present.front(),
+                           -pairing(receiver, holders.back()), among(receiver, present)};
     if (!best || merit >= highest)
       std::tie(best, highest) = std::pair(protocol::Place{shard, holders}, merit);
   }
   if (best) move(best->shard, std::move(best->holders), receiver);
   return best.has_value();
+}
+
+// Each shard that is away from home costs every run a flow. If its return overloads the home, the
+// next round passes on a shard that does not belong there, so fewer are away each time.
+void TargetChooser::send_primaries_home() {
+  std::map<RankName, int> guests;
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    const RankName& primary = ledger_.holders(shard).front();
+    guests[primary] += ledger_.home(shard) != primary;
+  }
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    const Holders& present = ledger_.holders(shard);
+    const RankName& home = ledger_.home(shard);
+    if (home == present.front() || !candidates_.contains(home) || !has_room(home)) continue;
+    if (guests[home]-- > 0 || loads_[home].primaries < loads_[present.front()].primaries) {
+      move(shard, with_primary(home, present), home);
+    }
+  }
 }
 
 void TargetChooser::move_backups() {
@@ -168,9 +208,12 @@ void TargetChooser::move_backups() {
       Holders holders = without(present, present[i]);
       const RankName receiver = *pick_backup(shard, holders);
       holders.push_back(receiver);
-      const bool evens = loads_[present[i]].backups >= loads_[receiver].backups + 2;
-      const int gain = clashes(present) - clashes(holders);
-      if ((gain > 0 || (gain == 0 && evens)) && loads_[receiver].arriving < kMostArriving) {
+      // Each as it would be after the move, or is without it.
+      const auto cost = [&](const Holders& all, const RankName& backup, int added) {
+        return std::tuple(clashes(all), pairing(all.front(), backup) + added,
+                          loads_[backup].backups + added);
+      };
+      if (cost(holders, receiver, 1) < cost(present, present[i], 0) && has_room(receiver)) {
         move(shard, std::move(holders), receiver);
       }
     }
@@ -180,6 +223,7 @@ void TargetChooser::move_backups() {
 std::map<ShardId, Holders> TargetChooser::balance() {
   for (auto& [name, candidate] : candidates_) candidate.copies.clear();  // only loads matter here
   while (move_a_primary()) continue;
+  if (moves_.empty()) send_primaries_home();
   if (moves_.empty()) move_backups();
   return moves_;
 }

@@ -104,33 +104,13 @@ TEST_F(Moving, CommitsGoOnWhileASlowRanksBackupsLoad) {
   EXPECT_LT(seconds(study.world.now() - shed), 10);
 }
 
-TEST_F(Moving, QuietRanksShardsAreCopiedBeforeItIsDownButMovedOnlyAfter) {
+TEST_F(Moving, RankThatIsSilentForLessThanItsTimeoutKeepsItsShards) {
   const uint64_t version = placement_version(study);
-  const size_t files = study.ranks[1].disk().list().size();
   study.ranks[0].node().pause();
   study.world.run_for(2300ms);
-  EXPECT_GT(study.ranks[1].disk().list().size(), files);
-
   study.ranks[0].node().resume();
   study.await_rest();
   EXPECT_EQ(placement_version(study), version);
-}
-
-TEST_F(Moving, WhatWasLoadedForAQuietRankIsKeptUntilItIsDown) {
-  Node& victim = study.ranks[0].node();
-  victim.pause();
-  study.world.run_for(2s);
-  int orders_withdrawn = 0;
-  study.fabric.on_send = [&, next = study.fabric.on_send](const Node& from, const std::string& to,
-                                                          ByteView head, const Buffer& payload) {
-    const auto message = decode<wire::Message>(head);
-    const auto* directive = std::get_if<wire::Directive>(&message);
-    orders_withdrawn += directive && to != victim.address() && directive->copies.empty();
-    next(from, to, head, payload);
-  };
-  victim.kill();
-  study.world.run_for(900ms);
-  EXPECT_EQ(orders_withdrawn, 0);
 }
 
 TEST_F(Moving, CopiesThatCommitsWaitForOvertakeBackgroundWork) {

@@ -2,13 +2,17 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "protocol/wire/routes.h"
 
 namespace quorra::coordinator {
 namespace {
 
-class TargetsTest : public testing::Test {
- protected:
+class Ranks {
+ public:
+  explicit Ranks(uint32_t shards = 768) : ledger(shards) {}
+
   void add(const RankName& name, const std::string& host) {
     ranks[name].host = host;
     ledger.apply({1, {protocol::Register{{.name = name, .address = name, .host = host}}}});
@@ -32,8 +36,9 @@ class TargetsTest : public testing::Test {
     return most;
   }
   // Returns the number of moves.
-  size_t balance() {
-    for (size_t moves = 0; moves < 10 * kShards;) {
+  size_t balance(size_t rounds = SIZE_MAX) {
+    for (size_t moves = 0; moves < 10 * ledger.shards();) {
+      if (rounds-- == 0) return moves;
       const auto round = chooser().balance();
       if (round.empty()) return moves;
       for (const auto& [shard, holders] : round)
@@ -47,22 +52,39 @@ class TargetsTest : public testing::Test {
   int most_primaries() const {
     std::map<RankName, int> counts;
     int most = 0;
-    for (ShardId shard = 0; shard < kShards; ++shard)
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard)
       most = std::max(most, ++counts[ledger.holders(shard)[0]]);
     return most;
   }
   bool on_separate_hosts() const {
-    for (ShardId shard = 0; shard < kShards; ++shard) {
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
       const Holders& holders = ledger.holders(shard);
       if (ranks.at(holders[0]).host == ranks.at(holders[1]).host) return false;
     }
     return true;
   }
 
-  static constexpr uint32_t kShards = 768;
-  protocol::LedgerState ledger{kShards};
+  // The most primaries that one rank would inherit from another.
+  int largest_inheritance() const {
+    std::map<std::pair<RankName, RankName>, int> counts;
+    int most = 0;
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard)
+      most = std::max(most, ++counts[{ledger.holders(shard)[0], ledger.holders(shard)[1]}]);
+    return most;
+  }
+  // The links that one run needs, if it has a sender for each rank's home shards.
+  size_t flows() const {
+    std::set<std::pair<RankName, RankName>> links;
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard)
+      links.emplace(ledger.home(shard), ledger.holders(shard)[0]);
+    return links.size();
+  }
+
+  protocol::LedgerState ledger;
   TargetChooser::Candidates ranks;
 };
+
+struct TargetsTest : Ranks, testing::Test {};
 
 TEST_F(TargetsTest, AStudyBeginsContiguousEvenAndOnSeparateHosts) {
   found(48, 12);
@@ -94,12 +116,68 @@ TEST_F(TargetsTest, ARankThatComesBackGetsItsOwnShards) {
   EXPECT_EQ(protocol::routes_of(ledger).routes.size(), 48);
 }
 
+TEST_F(TargetsTest, ABusyRankIsGivenNothingForBalance) {
+  found(48, 48);
+  balance();
+  add("newcomer", "elsewhere");
+  ranks["newcomer"].busy = true;
+  EXPECT_EQ(balance(), 0);
+}
+
+// Ranks fail and return, one or two at a time, often before the moves after the last have ended.
+TEST(Targets, BackupsStaySpreadAndShardsGoHomeThroughAnyHistory) {
+  int worst = 0;
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 dice(seed);
+    Ranks study(8 * 16);
+    study.found(8, 8);
+    const auto bring_back = [&](uint32_t i) {
+      study.add("rank-" + std::to_string(i), std::to_string(i));
+    };
+    for (int fault = 0; fault < 30; ++fault) {
+      const uint32_t victims[] = {uint32_t(dice() % 8), uint32_t(dice() % 32)};
+      for (uint32_t i : victims) study.lose("rank-" + std::to_string(i));
+      study.balance(dice() % 4);
+      for (uint32_t i : victims) {
+        if (i < 8) bring_back(i);
+      }
+      for (uint32_t rounds = dice() % 10; rounds > 0; --rounds) {
+        study.balance(1);
+        worst = std::max(worst, study.largest_inheritance());
+      }
+    }
+    study.balance();
+    EXPECT_EQ(study.largest_inheritance(), 3) << "seed " << seed;
+    EXPECT_EQ(study.flows(), 8) << "seed " << seed;
+  }
+  EXPECT_LE(worst, 8) << "even while it is out of balance";
+}
+
+TEST(Targets, BalancingEndsWhateverTheShape) {
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    std::mt19937 dice(seed);
+    Ranks study(1 + dice() % 60);
+    const uint32_t count = 2 + dice() % 7, hosts = 1 + dice() % count;
+    study.found(count, hosts);
+    for (int change = 0; change < 10; ++change) {
+      const uint32_t i = dice() % (count + 3);
+      const RankName name = "rank-" + std::to_string(i);
+      if (!study.ranks.contains(name)) {
+        study.add(name, std::to_string(i % hosts));
+      } else if (study.ranks.size() > 2) {
+        study.lose(name);
+      }
+      study.balance();
+    }
+  }
+}
+
 TEST_F(TargetsTest, ASecondHostGetsACopyOfEveryShard) {
   found(3, 1);
   add("newcomer", "elsewhere");
   balance();
   EXPECT_TRUE(on_separate_hosts());
-  EXPECT_EQ(most_primaries(), kShards / 4);
+  EXPECT_EQ(most_primaries(), ledger.shards() / 4);
 }
 
 TEST_F(TargetsTest, AHolderThatCannotBeReplacedKeepsItsPlace) {

@@ -1,0 +1,156 @@
+#include "coordinator/placement/shedder.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "study/timeouts.h"
+
+namespace quorra::coordinator {
+namespace {
+
+// A rank with twice the work of its peers stays below this; one at a third of their speed does not.
+constexpr double kMostLateness = 0.6;
+// When epochs are long, a rank that is only a little slower is late for seconds at a stretch.
+constexpr int kEpochsOfEvidence = 4;
+// Somebody is always last. A younger delay than this counts neither for a rank nor against it.
+constexpr Duration kNoticeable = 50ms;
+// Doubles with each offence, so that a rank which seems to have recovered cannot flap for long.
+constexpr Duration kLeastAbsence = 10s;
+constexpr uint32_t kMostDoublings = 6;
+constexpr Duration kOffencesForgotten = 10min;
+
+Duration window(const Observation& seen) {
+  return std::max(study::kLatenessWindow, kEpochsOfEvidence * seen.epoch_time);
+}
+
+// The age that a majority of the holders do not exceed, or one of only two. Nothing, if they cause
+// no delay.
+std::optional<Duration> usual_age(const Observation& seen,
+                                  const std::map<RankName, Duration>& oldest) {
+  std::vector<std::optional<Duration>> ages;
+  for (const auto& [name, rank] : seen.ranks) {
+    if (!rank.holder || rank.down) continue;
+    ages.push_back(oldest.contains(name) ? std::optional(oldest.at(name)) : std::nullopt);
+  }
+  if (ages.size() < 2) return std::nullopt;
+  std::ranges::sort(ages);
+  return ages[ages.size() == 2 ? 0 : ages.size() / 2];
+}
+
+}  // namespace
+
+std::vector<RankName> Shedder::observe(Time now, const Observation& seen) {
+  std::vector<RankName> causes = find_causes(seen);
+  const Duration elapsed = now - std::exchange(observed_at_, now).value_or(now);
+  // After a pause of this process, nobody can be blamed for the time that has passed.
+  if (elapsed < study::kLeaderPausedAfter) add_up(elapsed, seen, causes);
+  shed_the_latest(now, seen);
+  recall_if_needed(seen);
+  return causes;
+}
+
+// A delay between two ranks may be the fault of either. It goes to one that is known to be in
+// trouble, or else to the one that has such delays with more ranks. The oldest are judged first, so
+// that the short waits of every epoch have no say in them.
+std::vector<RankName> Shedder::find_causes(const Observation& seen) const {
+  const std::vector<Delay>& delays = seen.delays;
+  std::map<RankName, std::map<RankName, Duration>> oldest_with;  // its own delays are with ""
+  for (const Delay& delay : delays) {
+    Duration& age = oldest_with[delay.rank][delay.source];
+    oldest_with[delay.source][delay.rank] = age = std::max(age, delay.age);
+  }
+  std::vector<size_t> order(delays.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [&](size_t i) { return delays[i].age; });
+
+  std::vector<RankName> causes(delays.size());
+  std::set<RankName> found;
+  for (const size_t i : order) {
+    const Delay& delay = delays[i];
+    const auto evidence = [&](const RankName& name) {
+      const auto others = std::ranges::count_if(oldest_with.at(name), [&](const auto& other) {
+        return 2 * other.second >= delay.age && !found.contains(other.first);
+      });
+      const Observation::Rank& rank = seen.ranks.at(name);
+      // Where nothing else tells two ranks apart, the last term keeps the choice from wavering.
+      return std::tuple(is_shed(name) || !rank.heard, rank.recovering && !delay.fault,
+                        found.contains(name), others, lateness(name));
+    };
+    causes[i] = delay.rank;
+    if (delay.source.empty()) continue;
+    if (evidence(delay.source) > evidence(delay.rank)) causes[i] = delay.source;
+    found.insert(causes[i]);
+  }
+  return causes;
+}
+
+void Shedder::add_up(Duration elapsed, const Observation& seen, std::span<const RankName> causes) {
+  std::map<RankName, Duration> oldest;
+  std::set<RankName> at_fault;
+  for (size_t i = 0; i < causes.size(); ++i) {
+    oldest[causes[i]] = std::max(oldest[causes[i]], seen.delays[i].age);
+    if (seen.delays[i].fault) at_fault.insert(causes[i]);
+  }
+  const std::optional<Duration> usual = usual_age(seen, oldest);
+  const double weight = 1 - std::exp(-seconds(elapsed) / seconds(window(seen)));
+  for (const auto& [name, rank] : seen.ranks) {
+    double& lateness = records_[name].lateness;
+    const bool stands_out = oldest.contains(name) && oldest.at(name) > usual;
+    if (rank.down || is_shed(name)) {
+      lateness = 0;  // it loses its shards anyway, and will begin afresh
+    } else if (!at_fault.contains(name) && !stands_out) {
+      lateness -= weight * lateness;
+    } else if (at_fault.contains(name) || (oldest.at(name) >= kNoticeable && !rank.recovering)) {
+      lateness += weight * (1 - lateness);
+    }
+  }
+}
+
+void Shedder::shed_the_latest(Time now, const Observation& seen) {
+  size_t healthy = 0, shed = 0;
+  Record* latest = nullptr;
+  for (const auto& [name, rank] : seen.ranks) {
+    Record& record = records_[name];
+    shed += record.shed && !rank.down;
+    if (record.shed || !rank.up) continue;
+    healthy += !rank.draining;
+    if (!latest || record.lateness > latest->lateness) latest = &record;
+  }
+  if (!latest || latest->lateness < kMostLateness) return;
+  // Enough must remain to hold every copy, and only a minority can be slower than the rest.
+  if (healthy <= replicas_ || healthy <= shed + 1) return;
+  if (now - latest->forgiven_at > kOffencesForgotten) latest->offences = 0;
+  latest->shed = true;
+  latest->earliest_return = now + std::max(kLeastAbsence, 2 * window(seen)) *
+                                      (1 << std::min(latest->offences++, kMostDoublings));
+}
+
+// A slow rank is better than none, once others have failed.
+void Shedder::recall_if_needed(const Observation& seen) {
+  const size_t usable = std::ranges::count_if(seen.ranks, [this](const auto& rank) {
+    return !rank.second.down && !rank.second.draining && !is_shed(rank.first);
+  });
+  if (usable >= replicas_) return;
+  for (auto& [name, record] : records_) record.shed = false;
+}
+
+void Shedder::forgive(Time now, const RankName& rank) {
+  Record& record = records_[rank];
+  if (!record.shed || now < record.earliest_return) return;
+  record.shed = false;
+  record.forgiven_at = now;
+}
+
+bool Shedder::is_shed(const RankName& rank) const {
+  const auto found = records_.find(rank);
+  return found != records_.end() && found->second.shed;
+}
+
+double Shedder::lateness(const RankName& rank) const {
+  const auto found = records_.find(rank);
+  return found == records_.end() ? 0 : found->second.lateness;
+}
+
+}  // namespace quorra::coordinator

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "platform/env/loop.h"
+#include "study/ids.h"
+
+namespace quorra::coordinator {
+
+// Something that a rank owes, and could have had by now.
+struct Delay {
+  RankName rank;
+  RankName source;  // the rank that has it, if it is to come from one
+  Duration age{};
+  // No study is so busy as to explain it, as when two ranks cannot reach each other at all.
+  bool fault = false;
+  std::optional<ShardId> late_shard;  // if a copy of this shard lacks what is already committed
+};
+
+// What is seen of the study at one moment.
+struct Observation {
+  struct Rank {
+    bool holder = false;
+    bool up = false;
+    bool down = false;
+    bool heard = false;  // lately enough for its report to be held against another rank
+    bool draining = false;
+    bool recovering = false;  // it is rebuilding copies, or is gaining on the study
+  };
+
+  std::map<RankName, Rank> ranks;
+  std::vector<Delay> delays;
+  Duration epoch_time{};  // how long most ranks have lately needed to prepare an epoch
+};
+
+// The one rule for taking a rank's shards away although it answers. It only computes.
+//
+// Each delay is put down to one rank, its cause. A rank is late while it causes an older delay than
+// most holders do, and it is shed once it has been late for most of the last few seconds.
+class Shedder {
+ public:
+  explicit Shedder(uint32_t replicas) : replicas_(replicas) {}
+
+  // Call it at even intervals, of much less than a second. Returns the cause of each delay.
+  std::vector<RankName> observe(Time now, const Observation& seen);
+  // Takes a shed rank back, unless it has not been out for long enough yet.
+  void forgive(Time now, const RankName& rank);
+
+  bool is_shed(const RankName& rank) const;
+  // The share of the last few seconds for which the rank has been late.
+  double lateness(const RankName& rank) const;
+
+ private:
+  struct Record {
+    double lateness = 0;
+    bool shed = false;
+    uint32_t offences = 0;
+    Time forgiven_at;
+    Time earliest_return;
+  };
+
+  std::vector<RankName> find_causes(const Observation& seen) const;
+  void add_up(Duration elapsed, const Observation& seen, std::span<const RankName> causes);
+  void shed_the_latest(Time now, const Observation& seen);
+  void recall_if_needed(const Observation& seen);
+
+  uint32_t replicas_;
+  std::optional<Time> observed_at_;
+  std::map<RankName, Record> records_;
+};
+
+}  // namespace quorra::coordinator

@@ -1,0 +1,170 @@
+#include "coordinator/placement/shedder.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+namespace quorra::coordinator {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using Delays = std::vector<Delay>;
+
+class ShedderTest : public testing::Test {
+ protected:
+  ShedderTest() { set_ranks("abcdefgh"); }
+
+  void set_ranks(const std::string& names) {
+    seen.ranks.clear();
+    for (char name : names) seen.ranks[{name}] = {.holder = true, .up = true, .heard = true};
+  }
+  // `delays` is given the time since this call began.
+  void watch(Duration duration, const std::function<Delays(Duration)>& delays) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      seen.delays = delays(elapsed);
+      shedder.observe(now += 100ms, seen);
+    }
+  }
+  void watch(Duration duration, const Delays& delays = {}) {
+    watch(duration, [&](Duration) { return delays; });
+  }
+  // Epochs follow one another without a break. Most ranks need `usual` for each, and "a" `slow`.
+  void saturate(Duration duration, Duration usual, Duration slow) {
+    seen.epoch_time = usual;
+    watch(duration, [&](Duration elapsed) {
+      return elapsed % slow < usual ? all_owe(elapsed % slow) : Delays{{"a", "", elapsed % slow}};
+    });
+  }
+  Delays all_owe(Duration age) const {
+    Delays delays;
+    for (const auto& [name, rank] : seen.ranks) {
+      delays.push_back({name, "", age});
+      for (const auto& [source, other] : seen.ranks) {
+        if (source != name) delays.push_back({name, source, age});
+      }
+    }
+    return delays;
+  }
+  std::vector<RankName> shed() const {
+    std::vector<RankName> names;
+    for (const auto& [name, rank] : seen.ranks) {
+      if (shedder.is_shed(name)) names.push_back(name);
+    }
+    return names;
+  }
+
+  Shedder shedder{2};
+  Observation seen;
+  Time now = Time{} + 1h;
+};
+
+TEST_F(ShedderTest, ARankThatStaysLateIsShedWithinSecondsButNotForAHiccup) {
+  watch(3s, {{"c", "", 1s}});
+  watch(20s);
+  EXPECT_THAT(shed(), IsEmpty());
+  watch(5s, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
+TEST_F(ShedderTest, CatchingUpForAMomentDoesNotClearARank) {
+  watch(8s, [](Duration elapsed) {
+    return elapsed % 1s < 800ms ? Delays{{"c", "", 1s}} : Delays{};
+  });
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
+TEST_F(ShedderTest, APrimaryThatSendsSlowlyIsShedAndItsBackupsAreNot) {
+  watch(60s, {{"a", "e", 1s}, {"b", "e", 2s}, {"c", "e", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("e"));
+}
+
+TEST_F(ShedderTest, ABackupThatReceivesSlowlyIsShedAndItsPrimariesAreNot) {
+  watch(60s, {{"e", "a", 1s}, {"e", "b", 2s}, {"e", "c", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("e"));
+}
+
+TEST_F(ShedderTest, OneOfTwoRanksThatCannotTalkIsShed) {
+  watch(60s, {{"a", "b", 3s, true}, {"b", "a", 3s, true}});
+  EXPECT_THAT(shed(), SizeIs(1));
+}
+
+TEST_F(ShedderTest, ACutBetweenTwoHostsShedsTheRanksOfOnlyOne) {
+  set_ranks("abyz");
+  watch(60s,
+        {{"a", "y", 3s, true}, {"z", "a", 3s, true}, {"y", "b", 3s, true}, {"b", "z", 3s, true}});
+  EXPECT_THAT(shed(), testing::AnyOf(ElementsAre("a", "b"), ElementsAre("y", "z")));
+}
+
+TEST_F(ShedderTest, TheLastReportsOfRanksThatAreCutOffAreNotHeldAgainstTheirPeer) {
+  const Delays accusations = {{"a", "e", 3s, true}, {"b", "e", 3s, true}};
+  watch(1500ms, accusations);
+  seen.ranks["a"].heard = seen.ranks["b"].heard = false;
+  watch(60s, accusations);
+  EXPECT_FALSE(shedder.is_shed("e"));
+}
+
+TEST_F(ShedderTest, NobodyIsShedFromASaturatedStudy) {
+  watch(10min, [&](Duration elapsed) { return all_owe(elapsed % 30s); });
+  EXPECT_THAT(shed(), IsEmpty());
+}
+
+TEST_F(ShedderTest, TwiceTheWorkIsNoReasonHoweverLongTheEpochs) {
+  for (const Duration usual : {300ms, 2000ms, 20000ms}) saturate(100 * usual, usual, 2 * usual);
+  EXPECT_THAT(shed(), IsEmpty());
+}
+
+TEST_F(ShedderTest, ARankThatHoldsASaturatedStudyToAFifthOfItsSpeedIsShed) {
+  saturate(8s, 200ms, 1s);
+  EXPECT_THAT(shed(), ElementsAre("a"));
+}
+
+TEST_F(ShedderTest, ARankThatFallsBehindASaturatedStudyIsShed) {
+  watch(6s, [&](Duration elapsed) {
+    Delays delays = all_owe(elapsed % 500ms);
+    for (const char* backup : {"a", "b", "c"}) delays.push_back({backup, "e", 1s + elapsed});
+    return delays;
+  });
+  EXPECT_THAT(shed(), ElementsAre("e"));
+}
+
+TEST_F(ShedderTest, ARankThatIsRecoveringIsSparedAndSoIsItsSource) {
+  seen.ranks["a"].recovering = seen.ranks["b"].recovering = true;
+  watch(60s, {{"a", "", 9s}, {"a", "e", 9s}, {"b", "e", 9s}});
+  EXPECT_THAT(shed(), IsEmpty());
+  watch(5s, {{"a", "", 9s, true}});
+  EXPECT_THAT(shed(), ElementsAre("a"));
+}
+
+TEST_F(ShedderTest, APauseOfTheLeaderCountsAgainstNobody) {
+  watch(1s, {{"a", "", 1s}});
+  now += 1min;
+  watch(1s, {{"a", "", 1s}});
+  EXPECT_THAT(shed(), IsEmpty());
+}
+
+TEST_F(ShedderTest, EnoughRanksAreAlwaysLeftToHoldEveryCopy) {
+  set_ranks("abc");
+  watch(10s, {{"a", "", 1s}});
+  watch(60s, {{"b", "", 1s, true}});
+  EXPECT_THAT(shed(), ElementsAre("a"));
+  seen.ranks["c"] = {.down = true};
+  watch(100ms);
+  EXPECT_THAT(shed(), IsEmpty());
+}
+
+TEST_F(ShedderTest, EachOffenceDoublesTheAbsence) {
+  for (const Duration absence : {10s, 20s, 40s}) {
+    watch(5s, {{"a", "", 1s}});
+    watch(absence - 1s);
+    shedder.forgive(now, "a");
+    EXPECT_THAT(shed(), ElementsAre("a"));
+    watch(1s);
+    shedder.forgive(now, "a");
+    EXPECT_THAT(shed(), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace quorra::coordinator
