@@ -71,6 +71,7 @@ def measure(workload: Overload) -> Figures:
             "offered_runs_per_s": offered,
             "staging_bytes": staging_mb * _MB,
             "evictions": study.rank_totals()["evictions"],
+            "handed_off_share": study.handed_off_share(),
             "most_attached": attempts.most_attached(),
             **attempts.figures(),
             **viewers.stop(),

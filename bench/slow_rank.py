@@ -79,18 +79,21 @@ def measure(workload: SlowRank) -> Figures:
         capacity = study.throughput(length, concurrency=workload.concurrency // 3)
         # The burst faults in all the memory that the host will use. Otherwise a send's time would
         # depend on whether an earlier run had left it warm pages, which no real solver is given.
+        # Half of the capacity is left to work it off, and the first phase waits until that is done.
+        lead_in = length + 1.5 * workload.concurrency / (capacity / 2)
         hosts = study.start_runs(
             rate=capacity / 2,
             burst=workload.concurrency,
             seconds=workload.seconds,
             tail_index=2,
-            stop_after=7.1 * length,
+            stop_after=lead_in + 6.1 * length,
         )
         viewers = Viewers(study, 4)
-        time.sleep(length)
+        time.sleep(lead_in)
         phases = play_phases(study, slowness(study, workload.slow, capacity), length)
         attempts = study.wait_for(hosts)
-        figures = {**attempts.figures(), **viewers.stop(), **study.check()}
+        figures = attempts.ending(phases["healthy"].start).figures()
+        figures |= {"runs_lost": attempts.figures()["runs_lost"], **viewers.stop(), **study.check()}
 
     by_phase = {name: phase.figures(attempts) for name, phase in phases.items()}
     healthy = by_phase["healthy"]

@@ -33,9 +33,9 @@ _LONGEST_RECOVERY_S = 300
 class Tail(Workload):
     earlier_runs: int = 400  # which make the logs nearly as long as they get
     seconds: float = 10  # of each run
-    calm_s: float = 45
+    calm_s: float = 40
     hold_s: float = 25  # how long a fault lasts
-    rest_s: float = 15  # at least, after each repair
+    rest_s: float = 10  # at least, after each repair
     cores_each: int = 3  # of each host; with 0, or too few cores, all are shared
     faults: str = ",".join(name for name in FAULTS if name not in ("deaf", "mute"))
     records: str = ""

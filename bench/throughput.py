@@ -11,7 +11,7 @@ def measure(workload: Workload) -> Figures:
         attempts = study.wait_for(hosts)
         study.meter.stop()
         epochs = study.api.status()["epoch"]
-        checked = study.check()
+        checked = {"handed_off_share": study.handed_off_share(), **study.check()}
 
     values = len(attempts.counted) * workload.values_per_run
     server = study.meter.total()

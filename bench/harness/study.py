@@ -143,6 +143,11 @@ class Study:
         stats = [node["stats"] for node in self.api.status()["nodes"] if node.get("stats")]
         return {name: sum(rank[name] for rank in stats) for name in stats[0]} if stats else {}
 
+    def handed_off_share(self) -> float:
+        """Of all the acknowledged values. It leaves out what a rank kept before it restarted."""
+        values = self.api.status()["committed"] * self.workload.values_per_run
+        return self.rank_totals().get("values_kept", 0) / values
+
     def planned_rank_bytes(self) -> int:
         """The most memory that `quorra plan` allows a rank."""
         plan = subprocess.check_output([QUORRA, "plan", self.cluster.study_file, "--json"])
