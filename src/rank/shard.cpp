@@ -29,7 +29,20 @@ void Shard::undo_failed_fold() {
   if (live_.label() != loaded(context_.appended())) live_.undo();
 }
 
+// Damage to a leftover costs no shard a copy, so nothing waits for its repair, and another disk may
+// be lost meanwhile. It must be found before the shard is placed here again.
+void Shard::reread_if_wanted_again() {
+  const wire::Copy* order = context_.copy_order(id_);
+  const bool arriving = order && !context_.appended().holds(context_.name(), id_);
+  if (std::exchange(arriving_, arriving) || !arriving || store_->file_count() == 0) return;
+  ++rereadings_;
+  context_.run(
+      order->urgent ? Lane::kCommitDisk : Lane::kBackground, [store = store_] { store->scrub(); },
+      lifetime_.guard([this](bool) { --rereadings_; }));
+}
+
 void Shard::reconcile() {
+  reread_if_wanted_again();
   stored_ = store_->stored(context_.appended());
   if (fresh_record_.proposal != 0 && !context_.proposal()) fresh_record_ = {};
 
@@ -174,7 +187,9 @@ wire::Holding Shard::holding() const {
   return {.shard = id_,
           .stored = stored_,
           .loaded = label ? std::optional(label->epoch) : std::nullopt,
-          .rebuilt = live_.slabs_loaded()};
+          .rebuilt = live_.slabs_loaded(),
+          .unchecked =
+              !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0)};
 }
 
 Epoch Shard::checkpoint_epoch() const {

@@ -68,6 +68,7 @@ class Shard {
   // The newest state in memory that this ledger has.
   std::optional<Label> loaded(const protocol::LedgerState& ledger) const;
   void undo_failed_fold();
+  void reread_if_wanted_again();
   void load(bool urgent);
   void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;
@@ -79,6 +80,8 @@ class Shard {
   Epoch stored_ = 0;
   LiveShard live_{context_, id_};
   uint64_t foresight_version_ = 0;
+  bool arriving_ = false;  // this rank is a target of the shard, and not yet a holder
+  size_t rereadings_ = 0;  // jobs that reread_if_wanted_again() has begun
   FreshRecord fresh_record_;
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;

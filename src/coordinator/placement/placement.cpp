@@ -148,7 +148,7 @@ Epoch Placement::lag(ShardId shard, const Holders& target) const {
     if (!rank.up() && ledger.holds(name, shard) && name != target.front())
       continue;  // irreplaceable
     const std::optional<Epoch> stored = copies_.stored(rank, shard);
-    if (!stored) return UINT32_MAX;
+    if (!stored || rank.holding(shard)->unchecked) return UINT32_MAX;
     lag = std::max(lag, ledger.epoch() - *stored);
     if (must_load && name == target.front()) {
       const std::optional<Epoch> loaded = rank.holding(shard)->loaded;

@@ -262,7 +262,8 @@ struct Holding {
   uint64_t downloaded = 0;      // bytes so far, of a checkpoint that it lacks
   uint32_t rebuilt = 0;         // slabs so far, of a state that it is loading
   ProposalId prepared = 0;      // this proposal's record follows `stored`, and is synced
-  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared)
+  bool unchecked = false;       // a leftover, which has not been reread since it was wanted again
+  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared, unchecked)
 };
 
 // Totals since the rank's process began, and present levels.

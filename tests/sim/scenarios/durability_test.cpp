@@ -63,6 +63,30 @@ TEST(Durability, ThreeReplicasSurviveTwoMachinesLostAtOnce) {
   study.await_rest();
 }
 
+// Nobody missed these copies when they were damaged, so nothing says that the disk needs repair.
+TEST(Durability, ShardsDoNotMoveBackToLeftoversThatAreDamaged) {
+  SimulatedStudy study({.shards = 24});
+  study.complete_runs(0, 2);
+  RankMachine& away = study.ranks[0];
+  const auto holds_shards = [&](const Autopsy& disks) {
+    return disks.ledger().appended().loads().contains(away.name());
+  };
+  away.node().pause();
+  study.world.run_for(10s);
+  ASSERT_FALSE(holds_shards(Autopsy(study)));
+  for (const std::string& name : away.disk().list()) {
+    if (name.starts_with("shard")) away.disk().flip_bit(name);
+  }
+
+  away.node().resume();
+  for (int checks = 0; checks < 40; ++checks) {
+    study.world.run_for(100ms);
+    ASSERT_TRUE(Autopsy(study).fully_replicated());
+  }
+  study.await_rest();
+  EXPECT_TRUE(holds_shards(Autopsy(study)));
+}
+
 TEST(Durability, CommitsWaitForACopyButReadsDoNot) {
   SimulatedStudy study({.ranks = 2});
   study.complete_runs(0, 2);
