@@ -223,6 +223,8 @@ void Checker::note_repaired_disks() {
   if (harmed_.empty()) return;
   const Autopsy disks(cluster_);
   if (disks.ledger().head().index < index_ || !disks.fully_replicated()) return;
+  // A file that has been deleted is no copy, even if a power cut could still bring it back.
+  if (!Autopsy(cluster_, Autopsy::Scope::kPresent).fully_replicated()) return;
   for (const RankMachine& rank : cluster_.ranks) {
     const Node& node = rank.node();
     // A process that lived through the harm may have reported a record that is now damaged, of an

@@ -21,6 +21,25 @@ bool stop_is_excused(SimulatedStudy& study) {
   return may_stop(study, Violation("progress", "waited in vain"));
 }
 
+// As when a new checkpoint is damaged, just after the files that it replaces were deleted.
+TEST(Checker, DiskIsNotRepairedByFilesThatOnlyAPowerCutWouldBringBack) {
+  SimulatedStudy study({});
+  study.complete_runs(0, 1);
+  study.world.run_for(2s);
+  RankMachine& rank = study.ranks[0];
+  study.checker.harm(rank);
+  study.world.run_for(2s);
+  for (const std::string& name : rank.disk().list()) {
+    if (name.starts_with("shard")) rank.disk().remove(name);
+  }
+  study.checker.note_repaired_disks();
+  EXPECT_TRUE(study.checker.harmed().contains(rank.name()));
+
+  study.world.run_for(10s);
+  study.checker.note_repaired_disks();
+  EXPECT_FALSE(study.checker.harmed().contains(rank.name()));
+}
+
 TEST(Checker, StopIsExcusedOnlyOnceNoDiskHasAShard) {
   SimulatedStudy study({.ranks = 2});
   study.complete_runs(0, 1);
