@@ -5,6 +5,15 @@
 #include "rank/rank.h"
 
 namespace quorra::simulated {
+namespace {
+
+// scripts/scenarios sets it, to show that no scenario holds only by the luck of its seeds.
+uint64_t seed_offset() {
+  const char* variation = std::getenv("SCENARIO_VARIATION");
+  return variation ? std::stoull(variation) << 32 : 0;
+}
+
+}  // namespace
 
 RankMachine::RankMachine(Cluster& cluster, size_t index)
     : cluster_(cluster),
@@ -96,7 +105,8 @@ void CoordinatorMachine::call(std::function<void(coordinator::Coordinator&)> tas
   node_.after({}, [this, task = std::move(task)] { task(*coordinator_); });
 }
 
-Cluster::Cluster(const Shape& study) : shape(study), layout(study.layout()), world(study.seed) {
+Cluster::Cluster(const Shape& study)
+    : shape(study), layout(study.layout()), world(study.seed + seed_offset()) {
   if (!shape.high_water_mark_rises) high_water_mark.ceiling = 1;
   while (coordinators.size() < shape.coordinators) {
     coordinators.emplace_back(*this, fmt::format("coordinator-{}", coordinators.size())).start();
