@@ -66,7 +66,7 @@ void Node::after(Duration delay, Task task) {
 }
 
 void Node::offload(Lane lane, Task work, Task done) {
-  const Duration typical = work_time * (lane == Lane::kBackground ? background_slowdown : 1);
+  const Duration typical = work_time * (lane == Lane::kBackground ? 10 : 1);
   // Bounded, so that the last job of a slow period does not outlast it by minutes.
   const auto wait = [this, typical] { return std::min<Duration>(world().around(typical), 50s); };
   const Duration delay = lane == Lane::kBackground ? background_delay : Duration{};

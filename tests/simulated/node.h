@@ -44,7 +44,6 @@ class Node final : public Loop, public Network {
 
   // How long offloaded work typically waits to run, and then again to report.
   Duration work_time = 500us;
-  int background_slowdown = 10;
   Duration background_delay{};  // added to the first of those waits
 
   Time now() const override { return world().now() - time_lost_; }

@@ -97,24 +97,31 @@ TEST(Commit, DiskUseDoesNotGrowWithTheRunCount) {
   study.await_rest();
 }
 
+// The delay is fixed, since drawn ones can add up to any wait. With a third rank shards move, and
+// have extra copies meanwhile, so the disk is measured for each copy.
 TEST(Commit, CheckpointsThatFallBehindHoldUpCommitsAndNeverFillTheDisk) {
-  const auto peak_bytes = [](int background_slowdown) {
-    SimulatedStudy study({.runs = 400, .estimator = estimator::EstimatorKind::kCompact});
-    for (RankMachine& rank : study.ranks) rank.node().background_slowdown = background_slowdown;
+  const auto peak_bytes = [](uint32_t ranks, Duration delay) {
+    SimulatedStudy study(
+        {.ranks = ranks, .runs = 400, .estimator = estimator::EstimatorKind::kCompact});
+    for (RankMachine& rank : study.ranks) rank.node().background_delay = delay;
     uint64_t peak = 0;
     for (RunId run = 0; run < 400; ++run) {
       study.complete_runs(run, run + 1);
       uint64_t bytes = 0;
+      std::set<std::string> copies;
       for (const RankMachine& rank : study.ranks) {
         for (const auto& [name, contents] : rank.disk().image()) {
-          if (name.starts_with("shard-")) bytes += contents.size();
+          if (!name.starts_with("shard-")) continue;
+          bytes += contents.size();
+          copies.insert(rank.name() + name.substr(0, name.rfind('-')));
         }
       }
-      peak = std::max(peak, bytes);
+      peak = std::max(peak, bytes / copies.size());
     }
     return peak;
   };
-  EXPECT_LT(peak_bytes(2000), 2 * peak_bytes(10));
+  EXPECT_LT(peak_bytes(2, 3s), 1.6 * peak_bytes(2, 0s));
+  EXPECT_LT(peak_bytes(3, 3s), 2 * peak_bytes(3, 0s));
 }
 
 TEST(Reading, SnapshotInUseIsNotDisplacedByNewerOnesThatAreIdle) {
