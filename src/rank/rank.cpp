@@ -298,14 +298,15 @@ class RankNode : public Rank {
     return stats;
   }
 
-  // Waits until the ledger itself records that the new placement was published. Before that, a
-  // takeover would still ask for this rank's vote.
+  // Waits until the ledger itself records that the new placement and voters were published.
+  // Before that, a takeover would still ask for this rank's vote.
   void retire_if_drained() {
     const protocol::Ledger& ledger = context_.ledger;
     const protocol::LedgerState& published = ledger.published();
     if (!is_caught_up() || !shards_.empty() || !published.retired(context_.name()) ||
         !ledger.appended().retired(context_.name()) ||
-        ledger.entry(published.index()).published < published.placement_version()) {
+        ledger.entry(published.index()).published <
+            std::max(published.placement_version(), ledger.voter_sets().front().from)) {
       return;
     }
     if (context_.jobs_running[Lane::kBackground] > 0) return;  // its shards are being deleted

@@ -33,8 +33,10 @@ Autopsy::Autopsy(const Cluster& cluster, Scope scope)
     protocol::Ledger persisted(cluster.layout.shards());
     const rank::LedgerFile file(copy, kStudyId, rank.name(), persisted);
     heads_[rank.name()] = persisted.head();
-    for (const protocol::VoterSet& voter_set : persisted.voter_sets()) {
-      voters_known_to_[rank.name()].insert(voter_set.voters.begin(), voter_set.voters.end());
+    for (const auto& sets : {persisted.voter_sets(), persisted.nominations()}) {
+      for (const protocol::VoterSet& voter_set : sets) {
+        voters_known_to_[rank.name()].insert(voter_set.voters.begin(), voter_set.voters.end());
+      }
     }
     if (is_newer(persisted.head(), ledger_.head())) ledger_ = std::move(persisted);
   }
@@ -84,8 +86,9 @@ std::set<RankName> Autopsy::missing(uint64_t published) const {
     if (std::ranges::any_of(heads_, has_copy)) continue;
     names.insert(state.holders(shard).begin(), state.holders(shard).end());
   }
+  // Every voter set was named by a published entry, except perhaps the study's first.
+  if (std::max(published, ledger_.published().index()) == 0) return names;
   for (const protocol::VoterSet& voter_set : ledger_.voter_sets()) {
-    if (voter_set.from > std::max(published, ledger_.published().index())) break;
     std::set<RankName> empty;
     for (const RankName& voter : voter_set.voters) {
       if (heads_.at(voter).index == 0) empty.insert(voter);

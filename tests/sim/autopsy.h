@@ -26,7 +26,7 @@ class Autopsy {
   // Whether a takeover that adopts any present holder's ledger might ask for the rank's vote.
   bool votes(const RankName& rank) const;
   // The ranks whose directories the study cannot do without: the holders of each shard that no disk
-  // can rebuild, and the empty voters of a published entry, if they make up a quorum.
+  // can rebuild, and the empty voters that a published entry named, if they make up a quorum.
   // `published` is the last entry that the caller knows to be so.
   std::set<RankName> missing(uint64_t published) const;
 

@@ -31,6 +31,10 @@ bool Sequencer::append_due() {
   const protocol::Ledger& ledger = context_.ledger;
   const Duration idle = context_.now() - last_append_;
   if (ledger.head().term != context_.term || reshaping()) return true;
+  const std::span<const protocol::VoterSet> voter_sets = ledger.voter_sets();
+  if (!voter_sets.empty() && ledger.nominations().front().voters != voter_sets.back().voters) {
+    return true;  // the new voters take over with the next entry
+  }
   if (!queue_.empty()) {
     const bool due = idle >= gathering(ledger.appended().running().size());
     if (!due) wake_.request();
@@ -39,7 +43,8 @@ bool Sequencer::append_due() {
   const uint64_t published = ledger.published().index();
   if (idle < kQuiet || published < ledger.head().index) return false;
   const protocol::Entry& last = ledger.entry(published);
-  return !last.operations.empty() || last.published + 1 < published;
+  return !last.operations.empty() || last.published + 1 < published ||
+         (!voter_sets.empty() && voter_sets.back().from == published);
 }
 
 void Sequencer::append_if_due() {

@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace quorra::protocol {
+namespace {
+
+void add_if_changed(std::vector<VoterSet>& sets, VoterSet next) {
+  if (sets.empty() || sets.back().voters != next.voters) sets.push_back(std::move(next));
+}
+
+// The last set that begins at or before `index`, if there is one, and all that follow.
+std::span<const VoterSet> since(std::span<const VoterSet> sets, uint64_t index) {
+  size_t first = sets.size();
+  while (first > 0 && sets[--first].from > index) continue;
+  return sets.subspan(first);
+}
+
+}  // namespace
 
 Head Ledger::next_head(const Head& previous, const Entry& entry) {
   return {previous.index + 1, entry.term, checksum(encode(entry), previous.hash)};
@@ -17,19 +31,22 @@ void Ledger::append(Entry entry) {
   heads_.push_back(next_head(head(), entry));
   appended_.apply(entry);
   if (appended_.placement_version() == head().index && !appended_.loads().empty()) {
-    VoterSet voter_set = VoterSet::of(appended_);
-    if (voter_sets_.empty() || voter_sets_.back().voters != voter_set.voters) {
-      voter_sets_.push_back(std::move(voter_set));
-    }
+    add_if_changed(nominations_, VoterSet::of(appended_));
+  }
+  if (!nominations_.empty()) {
+    add_if_changed(voter_sets_,
+                   {head().index, since(nominations_, entry.published).front().voters});
   }
   publish_through(std::min(entry.published, head().index - 1));
   entries_.push_back(std::move(entry));
 }
 
+std::span<const VoterSet> Ledger::nominations() const {
+  return since(nominations_, published_.index());
+}
+
 std::span<const VoterSet> Ledger::voter_sets() const {
-  size_t first = voter_sets_.size();
-  while (first > 0 && voter_sets_[--first].from > published_.index()) continue;
-  return std::span(voter_sets_).subspan(first);
+  return since(voter_sets_, published_.index());
 }
 
 std::optional<uint64_t> Ledger::merge(const Excerpt& excerpt) {
@@ -55,7 +72,9 @@ void Ledger::publish_through(uint64_t index) {
 void Ledger::truncate(uint64_t length) {
   entries_.resize(length);
   heads_.resize(length + 1);
-  std::erase_if(voter_sets_, [&](const VoterSet& later) { return later.from > length; });
+  for (std::vector<VoterSet>* sets : {&nominations_, &voter_sets_}) {
+    std::erase_if(*sets, [&](const VoterSet& later) { return later.from > length; });
+  }
   appended_ = LedgerState(shards_);
   for (const Entry& kept : entries_) appended_.apply(kept);
 }

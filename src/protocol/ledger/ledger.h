@@ -30,7 +30,11 @@ class Ledger {
   const LedgerState& appended() const { return appended_; }
   const LedgerState& published() const { return published_; }
 
-  // The voter sets of the last published entry and of all later ones, oldest first.
+  // The ranks that the last published entry, and each later one, want as voters; oldest first.
+  std::span<const VoterSet> nominations() const;
+  // The ranks that do vote on those entries. A nomination takes effect with the first entry that
+  // records it as published, so that no takeover waits for voters that only etcd has heard of. The
+  // study's first takes effect at once.
   std::span<const VoterSet> voter_sets() const;
 
   static Head next_head(const Head& previous, const Entry& entry);
@@ -47,6 +51,7 @@ class Ledger {
   uint32_t shards_;
   std::vector<Entry> entries_;
   std::vector<Head> heads_{1};
+  std::vector<VoterSet> nominations_;
   std::vector<VoterSet> voter_sets_;
   LedgerState appended_;
   LedgerState published_;

@@ -25,6 +25,23 @@ TEST(Voters, SpareThatDiesWhileAHolderIsMissingIsNotNeededOnceThatIsBack) {
   }
 }
 
+// After a power cut nobody is caught up, so two voters of three would be too few.
+TEST(Voters, TakeoverDoesNotWaitForAnArbiterThatOnlyEtcdHasHeardOf) {
+  SimulatedStudy study({.ranks = 2, .shards = 1});
+  study.complete_runs(0, 2);
+  RankMachine& spare = study.add_rank();
+  study.await("its appointment", [&] {
+    return Autopsy(study, Autopsy::Scope::kPresent).ledger().appended().arbiters().size() == 3;
+  });
+  study.cut_all_power();
+  spare.destroy();
+  ASSERT_FALSE(Autopsy(study).votes(spare.name()));
+
+  for (const size_t holder : {0, 1}) study.ranks[holder].start();
+  study.coordinators[0].start();
+  study.complete_runs(2, 4);
+}
+
 TEST(Voters, ArbiterIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
   SimulatedStudy study({.ranks = 3, .shards = 1});
   study.complete_runs(0, 2);
