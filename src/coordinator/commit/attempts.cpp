@@ -92,7 +92,9 @@ void Attempts::warn_of_descriptors(const std::string& node) {
 }
 
 void Attempts::receive(protocol::ChannelId channel_id, const wire::Abandon& abandon) {
-  Caller& caller = callers_[channel_id];
+  // If there is no caller yet, its Attach was told to wait for a descriptor.
+  Caller& caller =
+      callers_.try_emplace(channel_id, Caller{.told_to_wait = context_.now()}).first->second;
   caller.token = abandon.token;
   caller.abandon = abandon;
   context_.changed();

@@ -118,6 +118,19 @@ TEST(Overload, WaitingSolversThatFallSilentGiveUpTheLeadersDescriptors) {
   finish_all(study);
 }
 
+TEST(Overload, WaitingSolverThatGivesUpAndLosesPowerKeepsNoDescriptor) {
+  SimulatedStudy study({.coordinators = 1, .coordinator_descriptors = study::kReservedDescriptors});
+  Solver& first = study.start_run(0, 1);
+  Solver& quitter = study.launch(1);
+  quitter.abandon();
+  study.world.run_for(500ms);
+  ASSERT_FALSE(quitter.outcome()) << "the leader has a descriptor for one attempt only";
+  quitter.node().cut_power();
+
+  EXPECT_TRUE(study.finish(first).counted);
+  study.complete_runs(2, 3);
+}
+
 TEST(Overload, FinishedRunsAreNotBlamedForWaitingBehindAnUnbufferedOne) {
   SimulatedStudy study({.steps = 6, .staged_runs = 1, .step_timeout = 80s});
   Solver& big = study.start_run(0, 0, {.unbuffered = true});
