@@ -94,9 +94,18 @@ void Checker::started(Token token, RunId run, std::optional<MeshId> mesh) {
                       .outcomes_before = told_.size()};
 }
 
+void Checker::admitted(Token token) {
+  attempts_.at(token).admitted = true;
+  attempts_.at(token).times_forgotten = cluster_.etcd.times_forgotten();
+}
+
 // Until a mesh is counted, whichever is live keeps out the others, and only at their admission.
+// One that was not yet published when etcd forgot may have to be asked for again.
 bool Checker::may_meet_another_mesh(const AttemptRecord& attempt) const {
-  if (!attempt.mesh || attempt.mesh_was_counted || attempt.admitted) return false;
+  const bool admission_stands =
+      attempt.admitted &&
+      (attempt.admission_shown || attempt.times_forgotten == cluster_.etcd.times_forgotten());
+  if (!attempt.mesh || attempt.mesh_was_counted || admission_stands) return false;
   const auto ended_before = std::span(told_).first(attempt.outcomes_before);
   return std::ranges::any_of(attempts_, [&](const auto& entry) {
     const auto& [token, other] = entry;
@@ -149,8 +158,9 @@ void Checker::shown(const protocol::LedgerState& ledger, const Floor& floor) {
     require(attempt && !attempt->open(), "stable outcomes", "run {} has lost its outcome",
             attempts_.at(token).run);
   }
-  for (const auto& [token, record] : attempts_) {
+  for (auto& [token, record] : attempts_) {
     const protocol::Attempt* attempt = ledger.find(token);
+    if (attempt && attempt->open()) record.admission_shown = true;
     if (attempt && !attempt->open()) settle(token, attempt->epoch);
   }
   check_durable(ledger.epoch());

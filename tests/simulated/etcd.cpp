@@ -63,6 +63,7 @@ void Etcd::set_available(bool available) {
 }
 
 void Etcd::forget(size_t changes) {
+  times_forgotten_ += changes > 0;
   for (; changes > 0 && !history_.empty(); --changes, history_.pop_back()) {
     Undo ignored;
     for (const auto& [key, value] : history_.back()) {
@@ -75,6 +76,7 @@ void Etcd::forget(size_t changes) {
 }
 
 void Etcd::forget_everything() {
+  ++times_forgotten_;
   values_.clear();
   leases_.clear();
   history_.clear();

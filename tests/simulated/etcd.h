@@ -34,6 +34,7 @@ class Etcd {
   void flip_bit(const std::string& prefix);
   // Like a new cluster.
   void forget_everything();
+  size_t times_forgotten() const { return times_forgotten_; }
 
  private:
   class Client;
@@ -62,6 +63,7 @@ class Etcd {
   std::map<std::string, Value> values_;
   std::map<MetaStore::Lease, Term> leases_;
   std::vector<Undo> history_;
+  size_t times_forgotten_ = 0;
 };
 
 }  // namespace quorra::simulated

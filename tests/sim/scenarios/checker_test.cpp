@@ -184,6 +184,28 @@ TEST(Checker, OtherMeshExcusesNoRefusalAfterAdmissionOrOnceItIsFenced) {
   }
 }
 
+TEST(Checker, ForgottenAdmissionMayBeRefusedForItsMeshButAPublishedOneNever) {
+  SimulatedStudy study({.coordinators = 1});
+  study.await_rest();
+  study.query();
+  for (RankMachine& rank : study.ranks) rank.node().pause();
+  Solver& forgotten = study.start_run(0, 1, {.mesh = 0});
+  forgotten.node().pause();
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  study.start_all();
+  const Solver& published = study.start_run(1, 1, {.mesh = 1});
+  study.query();
+  forgotten.node().resume();
+  const wire::Outcome refusal = study.finish(forgotten);
+  EXPECT_TRUE(is_for_mesh(refusal));
+
+  study.checker.started(2, 2, 0);
+  study.etcd.forget_everything();
+  EXPECT_THAT([&] { study.checker.told(published.token(), refusal); },
+              ThrowsMessage<Violation>(HasSubstr("one mesh")));
+}
+
 // Eight runs of about a minute each, which must take turns.
 struct Queue {
   const char* name;
