@@ -290,6 +290,10 @@ std::string Checker::untidiness() const {
   const double allowance = (cluster_.shape.checkpoint_log_ratio + 3) * double(state + 1024);
   for (const RankMachine& rank : cluster_.ranks) {
     if (!rank.node().running()) continue;
+    const auto caught_up = caught_up_.find(rank.node().address());
+    if (caught_up == caught_up_.end() || caught_up->second != rank.node().process()) {
+      return rank.name() + " has not caught up";
+    }
     if (!disks.ledger_file_sound(rank.name())) return rank.name() + " lacks part of the ledger";
     auto files = rank.disk().image();
     files.erase(rank::LedgerFile::kName);

@@ -127,5 +127,20 @@ TEST(Voters, StudyIsNotAtRestWhileAFailedRankIsAboutToRestart) {
   EXPECT_TRUE(failing.node().running());
 }
 
+// Likewise: it struck while the leader still took a restarted rank for a second process.
+TEST(Voters, StudyIsNotAtRestUntilARestartedRankHasCaughtUp) {
+  SimulatedStudy study({});
+  study.complete_runs(0, 2);
+  study.world.run_for(2s);
+  study.ranks[0].cut_power();
+  study.ranks[0].start_elsewhere();
+
+  study.await_rest();
+  study.ranks[1].kill();
+  Solver& solver = study.launch(2);
+  study.await(
+      "a failover", [&] { return solver.counted(); }, 10s);
+}
+
 }  // namespace
 }  // namespace quorra::simulated
