@@ -71,8 +71,11 @@ void Nemesis::relent() {
   size_t staying = 0;
   for (RankMachine& rank : study_.ranks) {
     staying += !rank.gone() && !drained_.contains(rank.name());
-    const bool needed = !rank.gone() || study_.checker.harmed().contains(rank.name());
-    if (needed && !rank.node().running() && !rank.retired()) rank.start();
+    // One that had gone, and has since been given an old disk, may have the only copy of a shard.
+    const bool has_shards = std::ranges::any_of(
+        rank.disk().image(), [](const auto& file) { return file.first.starts_with("shard-"); });
+    const bool missed = !rank.retired() && study_.checker.harmed().contains(rank.name());
+    if ((!rank.gone() || missed || has_shards) && !rank.node().running()) rank.start();
     if (rank.node().running()) rank.disk().reopen();
   }
   for (; staying < study_.shape.replicas; ++staying) study_.add_rank();
