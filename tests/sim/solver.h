@@ -28,6 +28,7 @@ class Solver {
   RunId run() const { return run_; }
   Token token() const { return token_; }
   uint32_t claim() const { return options_.claim; }
+  bool unbuffered() const { return options_.unbuffered; }
   Node& node() const { return node_; }
   bool admitted() const { return !senders_.empty(); }
   // It is at work on a step, which will end whatever the servers do.

@@ -40,31 +40,40 @@ void Workload::await_end(Duration limit) {
 }
 
 const Solver* Workload::solver_in_the_way() const {
-  if (in_only_slot_ && in_only_slot_->computing()) return in_only_slot_;
-  const auto waits = [](const auto& latest) {
-    return latest.second->node().running() && !latest.second->admitted();
+  const auto at_work = [](const std::vector<const Solver*>& solvers) {
+    const auto found = std::ranges::find_if(solvers, &Solver::computing);
+    return found == solvers.end() ? nullptr : *found;
   };
-  if (!study_.shape.limits_descriptors() || std::ranges::none_of(latest_, waits)) return nullptr;
-  const auto found = std::ranges::find_if(live_, &Solver::computing);
-  return found == live_.end() ? nullptr : *found;
+  bool any_waits = false, unbuffered_waits = false;
+  for (const auto& [run, solver] : latest_) {
+    if (!solver->node().running() || solver->admitted()) continue;
+    any_waits = true;
+    unbuffered_waits = unbuffered_waits || solver->unbuffered();
+  }
+  const bool short_of_slots = slots_ == 1 || (unbuffered_waits && unbuffered_.size() >= slots_ / 2);
+  if (short_of_slots && at_work(unbuffered_)) return at_work(unbuffered_);
+  return study_.shape.limits_descriptors() && any_waits ? at_work(live_) : nullptr;
 }
 
-bool Workload::has_one_slot(const protocol::LedgerState& ledger) const {
-  return std::ranges::any_of(ledger.primaries(), [this](const auto& primary) {
+uint64_t Workload::staging_slots(const protocol::LedgerState& ledger) const {
+  uint64_t slots = UINT64_MAX;
+  for (const auto& [rank, shards] : ledger.primaries()) {
     uint64_t bytes = 0;
-    for (ShardId shard : primary.second) bytes += study_.layout.run_bytes({shard, shard + 1});
-    return 2 * bytes > study_.shape.staging_bytes();
-  });
+    for (ShardId shard : shards) bytes += study_.layout.run_bytes({shard, shard + 1});
+    slots = std::min(slots, study_.shape.staging_bytes() / bytes);
+  }
+  return std::max<uint64_t>(1, slots);
 }
 
 void Workload::note_live_solvers(const protocol::LedgerState& ledger) {
   live_.clear();
-  in_only_slot_ = nullptr;
+  unbuffered_.clear();
+  slots_ = staging_slots(ledger);
   for (const auto& [run, solver] : latest_) {
     const protocol::Attempt* attempt = ledger.find(solver->token());
     if (!attempt || !attempt->open()) continue;
     live_.push_back(solver);
-    if (attempt->unbuffered && has_one_slot(ledger)) in_only_slot_ = solver;
+    if (attempt->unbuffered) unbuffered_.push_back(solver);
   }
 }
 

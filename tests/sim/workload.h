@@ -27,8 +27,9 @@ class Workload {
  private:
   void follow(const protocol::LedgerState& ledger);
   void note_live_solvers(const protocol::LedgerState& ledger);
-  bool has_one_slot(const protocol::LedgerState& ledger) const;
-  // A live solver that computes in the only staging slot, or while another waits for descriptors.
+  uint64_t staging_slots(const protocol::LedgerState& ledger) const;
+  // A live solver that computes in the only staging slot, or while another waits for descriptors or
+  // for one of the slots that unbuffered attempts may have.
   const Solver* solver_in_the_way() const;
   std::optional<MeshId> pick_mesh();
   void launch(RunId run, uint32_t claim);
@@ -39,7 +40,8 @@ class Workload {
   std::map<RunId, Solver*> latest_;
   // As of the last ledger that was shown.
   std::vector<const Solver*> live_;
-  const Solver* in_only_slot_ = nullptr;
+  std::vector<const Solver*> unbuffered_;  // of those
+  uint64_t slots_ = UINT64_MAX;
   std::vector<View> views_;
   bool complete_ = false;
   Ticker ticker_;

@@ -217,7 +217,10 @@ const Queue kQueues[] = {
     {"ForTheOnlySlot", {.runs = 8, .staged_runs = 1}, {.step_time = 20s, .unbuffered_share = 1}},
     {"ForDescriptors",
      {.runs = 8, .rank_descriptors = study::kReservedDescriptors},
-     {.step_time = 20s}}};
+     {.step_time = 20s}},
+    {"ForTheUnbufferedSlot",
+     {.runs = 8, .staged_runs = 2},
+     {.step_time = 20s, .unbuffered_share = 1}}};
 
 void expect_overrun(Workload& workload) {
   EXPECT_THAT([&] { workload.await_end(240s); }, ThrowsMessage<Violation>(HasSubstr("progress")));
