@@ -153,7 +153,8 @@ inline check_nothing_hidden(c) {
   do :: HAS(ever_published, at) -> break :: else -> at = parent[at] od
 }
 
-/* An entry keeps the voters, or names any others. */
+/* An entry keeps the voters, or names any others. The real ones are always those of a published
+ * nomination, which helps only progress. */
 inline append(c) {
   last_entry++;
   parent[last_entry] = co[c].head;

@@ -91,13 +91,18 @@ TEST_F(LedgerTest, AnArbiterVotesWithoutShardsAndRetiresOnlyOnceDismissed) {
   EXPECT_TRUE(ledger.appended().retired("b"));
 }
 
-TEST_F(LedgerTest, OldVotersCountUntilTheirReplacementIsPublished) {
+TEST_F(LedgerTest, NewVotersWaitUntilAnEntryRecordsTheirNominationAsPublished) {
   append({Register{{"a"}}, Register{{"b"}}, Place{0, {"a"}}, Place{1, {"a"}}});
   append({Place{0, {"b"}}, Place{1, {"b"}}});
-  ledger.publish_through(2);
+  ledger.publish_through(3);
+  EXPECT_THAT(ledger.nominations().front().voters, ElementsAre("b"));
+  EXPECT_THAT(ledger.voter_sets().back().voters, ElementsAre("a"));
+
+  // The old voters count until that entry is published too.
+  ledger.append({.term = 1, .published = 3});
   ASSERT_EQ(ledger.voter_sets().size(), 2);
   EXPECT_THAT(ledger.voter_sets()[0].voters, ElementsAre("a"));
-  ledger.publish_through(3);
+  ledger.publish_through(4);
   ASSERT_EQ(ledger.voter_sets().size(), 1);
   EXPECT_THAT(ledger.voter_sets()[0].voters, ElementsAre("b"));
 }
