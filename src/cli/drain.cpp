@@ -70,6 +70,7 @@ void set_state(cluster::Roster& roster, cluster::NodeSpec spec, cluster::NodeSpe
 struct Remaining {
   uint32_t shards = 0;
   bool votes = false;
+  bool handoffs = false;
 };
 
 // Returns what the ranks still have, between them.
@@ -80,6 +81,7 @@ Remaining ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>
       const nlohmann::json answer = api.post("/v1/drain", {{"rank", rank.name}});
       remaining.shards += answer.at("shards").get<uint32_t>();
       remaining.votes |= answer.at("votes").get<bool>();
+      remaining.handoffs |= answer.at("handoffs") != 0;
     } catch (const api::ApiError& error) {
       if (error.status != 404) throw;  // otherwise it never joined, and so holds nothing
     }
@@ -97,7 +99,9 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
     set_state(roster, rank, cluster::NodeSpec::State::kLeaving);
   if (remaining.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", remaining.shards);
   std::fflush(stdout);
-  for (; remaining.votes; remaining = ask_to_leave(api, ranks)) std::this_thread::sleep_for(kPoll);
+  for (; remaining.votes || remaining.handoffs; remaining = ask_to_leave(api, ranks)) {
+    std::this_thread::sleep_for(kPoll);
+  }
   // A takeover asks for their votes until a later entry records that they were given up.
   ask_to_leave(api, ranks);
 }

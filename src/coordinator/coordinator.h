@@ -37,6 +37,7 @@ struct RankHealth {
   std::string problem;
   uint32_t primaries = 0;
   uint32_t backups = 0;
+  uint32_t handoffs = 0;  // none if it is down
   wire::RankStats stats;
 };
 

@@ -262,12 +262,14 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
     current = current && holding.stored + 1 >= ledger.epoch();
   }
   const bool draining = ledger.members().contains(name) && ledger.members().at(name).draining;
-  health.state = context_.published().retired(name) ? State::kRetired
-                 : !rank.up()                       ? State::kDown
-                 : draining                         ? State::kDraining
-                 : rank.shed                        ? State::kSlow
-                 : current                          ? State::kUp
-                                                    : State::kCatchingUp;
+  if (!rank.down()) health.handoffs = static_cast<uint32_t>(rank.report.handoffs.size());
+  const bool retired = context_.published().retired(name) && health.handoffs == 0;
+  health.state = retired      ? State::kRetired
+                 : !rank.up() ? State::kDown
+                 : draining   ? State::kDraining
+                 : rank.shed  ? State::kSlow
+                 : current    ? State::kUp
+                              : State::kCatchingUp;
   return health;
 }
 

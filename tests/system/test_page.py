@@ -282,6 +282,25 @@ def test_page_outlives_its_coordinator_and_says_when_it_is_stale_or_disconnected
     assert "This is epoch 3, with 3 runs" in page.text("warning")
 
 
+def test_page_and_status_name_the_late_shards_and_their_cause(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(GRID).up()
+    play(cluster, [0])
+    page.open(link_at(cluster.leader(), cluster))
+    page.wait_for_text("connection", "Live")
+    assert page.text("late-shards") == ""
+
+    with cluster.held_down("rank-1"):  # of two, so its shards have nowhere to go
+        (late,) = cluster.wait_for(lambda now: now["late_shards"], "late shards")["late_shards"]
+        last = cluster.node("rank-0")["primaries"] + cluster.node("rank-0")["backups"] - 1
+        assert (late["rank"], late["shards"]) == ("rank-1", list(range(last + 1)))
+        sentence = rf"shards 0-{last}, for \d+ s, because of rank-1"
+        assert re.search(sentence, cluster.quorra("status").stdout)
+        wait_until(lambda: re.search(sentence, page.text("late-shards")), "the page to say so")
+    wait_until(lambda: page.text("late-shards") == "", "the shards to catch up")
+
+
 def test_page_leaves_a_coordinator_that_hangs(make_cluster: MakeCluster, page: Browser) -> None:
     cluster = make_cluster(GRID).up()
     leader = cluster.leader()

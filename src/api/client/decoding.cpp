@@ -116,11 +116,20 @@ void check_node(const json& node) {
   for (const json& figure : object(node, "stats")) require(figure.is_number(), "stats", "numbers");
 }
 
+void check_late_shards(const json& late) {
+  text(late, "rank");
+  real(late, "seconds", kHuge);
+  for (const json& shard : list(late, "shards")) {
+    require(shard.is_number_unsigned() && shard.get<uint64_t>() < UINT32_MAX, "shards", "shards");
+  }
+}
+
 void check_status(const json& status) {
   text(status, "name");
   text(status, "waiting_for");
   flag(status, "fully_replicated");
   std::ranges::for_each(list(status, "nodes"), check_node);
+  std::ranges::for_each(list(status, "late_shards"), check_late_shards);
   if (!flag(status, "serving")) {
     for (const char* name : {"epoch", "committed", "runs", "settings"}) {
       require(member(status, name).is_null(), name, "null, though nothing is serving");
@@ -202,6 +211,7 @@ const std::map<std::string_view, void (*)(const json&)> kChecks = {
      [](const json& answer) {
        whole(answer, "shards");
        flag(answer, "votes");
+       whole(answer, "handoffs");
      }},
     {"/v1/leader", [](const json& answer) { flag(answer, "leading"); }},
     {"/v1/runs", check_runs},

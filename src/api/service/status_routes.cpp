@@ -31,6 +31,9 @@ constexpr RankFigure kRankFigures[] = {
     {"staging_budget", &RankStats::staging_budget, "staging_budget_bytes", "Staging budget."},
     {"stored_bytes", &RankStats::stored_bytes, "stored_bytes", "Bytes on disk."},
     {"senders", &RankStats::senders, "senders", "Open data connections."},
+    {"values_kept", &RankStats::values_kept, "values_kept_total", "Values kept for late shards."},
+    {"handoff_bytes", &RankStats::handoff_bytes, "handoff_bytes", "Handoffs on disk."},
+    {"handoff_budget", &RankStats::handoff_budget, "handoff_budget_bytes", "Handoff budget."},
 };
 
 const std::vector<std::string> kRankStates = {"up",   "catching-up", "slow",
@@ -58,6 +61,15 @@ Json nodes_json(const coordinator::Health& health) {
     nodes.push_back(std::move(node));
   }
   return nodes;
+}
+
+Json late_shards_json(const coordinator::Health& health) {
+  Json all = Json::array();
+  for (const coordinator::LateShards& late : health.late_shards) {
+    all.push_back(
+        {{"rank", late.cause}, {"shards", late.shards}, {"seconds", seconds(late.duration)}});
+  }
+  return all;
 }
 
 // Prometheus's text format.
@@ -127,6 +139,10 @@ http::Response metrics(RouteContext& context, const protocol::LedgerState* ledge
   out.single("answers_shared_total", "Requests that shared another's answer.", answers.shared);
   out.single("answer_bytes", "Memory held by answers.", answers.bytes);
   expose_ranks(health.ranks, out);
+  out.family("rank_late_shards", "Shards that are late because of each rank.");
+  for (const coordinator::LateShards& late : health.late_shards) {
+    out.sample(double(late.shards.size()), {{"rank", late.cause}});
+  }
   return {.content_type = "text/plain; version=0.0.4", .text = std::move(out.text)};
 }
 
@@ -153,6 +169,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"runs", nullptr},
           {"settings", nullptr},
           {"fully_replicated", false},
+          {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
           {"nodes", nodes_json(health)}};
 }

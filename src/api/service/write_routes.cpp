@@ -207,8 +207,13 @@ void post_settings(RouteContext& context, const CallPtr& call) {
 void post_drain(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"rank", "draining"});
   const protocol::Drain drain = {body.at("rank"), body.value("draining", true)};
-  const auto confirm = [call, rank = drain.rank](const protocol::LedgerState& ledger) {
+  const auto confirm = [&context, call, rank = drain.rank](const protocol::LedgerState& ledger) {
+    uint32_t handoffs = 0;
+    for (const coordinator::RankHealth& health : context.health().ranks) {
+      if (health.card.name == rank) handoffs = health.handoffs;
+    }
     call->reply(Json{{"rank", rank},
+                     {"handoffs", handoffs},
                      {"draining", ledger.members().at(rank).draining},
                      {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
                      {"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});

@@ -11,6 +11,7 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/supervisor/processes.h"
+#include "coordinator/describe.h"
 #include "platform/base/readable.h"
 #include "platform/os/accounts.h"
 #include "platform/os/files.h"
@@ -66,10 +67,17 @@ std::string StatusReader::full_disk() const {
 }
 
 json StatusReader::ask_coordinators() {
-  json status = {{"name", study_.name},       {"serving", false}, {"url", nullptr},
-                 {"leader", nullptr},         {"epoch", nullptr}, {"committed", nullptr},
-                 {"fully_replicated", false}, {"runs", nullptr},  {"settings", nullptr},
-                 {"nodes", json::array()}};
+  json status = {{"name", study_.name},
+                 {"serving", false},
+                 {"url", nullptr},
+                 {"leader", nullptr},
+                 {"epoch", nullptr},
+                 {"committed", nullptr},
+                 {"fully_replicated", false},
+                 {"runs", nullptr},
+                 {"settings", nullptr},
+                 {"nodes", json::array()},
+                 {"late_shards", json::array()}};
   try {
     status.update(api_.get("/v1/status"));
   } catch (const api::ApiError& error) {
@@ -164,9 +172,15 @@ std::string readable_status(const json& status, const std::string& page) {
         shown(status["epoch"]),
         status["fully_replicated"] == true ? "fully replicated" : "copies are being made", page);
   }
+  for (const json& late : status["late_shards"]) {
+    text += fmt::format("  late    shards {}, for {:.0f} s, because of {}\n",
+                        coordinator::describe_shards(late["shards"].get<std::vector<ShardId>>()),
+                        late["seconds"].get<double>(), shown(late["rank"]));
+  }
   if (status["stopped"] == true) return text;
 
-  Table table = {{"NODE", "STATE", "PID", "ADDRESS", "SHARDS", "STAGED", "ON DISK", ""}};
+  Table table = {
+      {"NODE", "STATE", "PID", "ADDRESS", "SHARDS", "STAGED", "ON DISK", "HANDOFFS", ""}};
   for (const json& node : status["nodes"]) {
     auto& row = table.emplace_back();
     for (const char* key : {"name", "state", "pid", "address"}) row.push_back(shown(node[key]));
@@ -174,6 +188,7 @@ std::string readable_status(const json& status, const std::string& page) {
       row.push_back(shown(node["primaries"]) + "+" + shown(node["backups"]));
       row.push_back(readable_bytes(node["stats"].value("staged_bytes", 0.0)));
       row.push_back(readable_bytes(node["stats"].value("stored_bytes", 0.0)));
+      row.push_back(readable_bytes(node["stats"].value("handoff_bytes", 0.0)));
     }
     row.resize(table.front().size() - 1);
     row.push_back(first_line(node.value("problem", "")));

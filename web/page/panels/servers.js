@@ -13,7 +13,7 @@ export class ServersPanel {
     this.#api = api;
   }
 
-  show({ nodes, serving, fully_replicated }) {
+  show({ nodes, serving, fully_replicated, late_shards }) {
     const ranks = nodes.filter(({ role }) => role === "rank");
     const folded = new Map(ranks.map(({ name, stats }) => [name, stats.values_folded]));
     const time = performance.now();
@@ -22,7 +22,10 @@ export class ServersPanel {
 
     const copies = fully_replicated ? "every shard has all its copies" : "some shards lack a copy";
     fill(byId("replication"), serving ? copies : "");
-    const troubledFirst = ranks.toSorted((a, b) => (a.state === "up") - (b.state === "up"));
+    fill(byId("late-shards"), ...late_shards.map(lateNote));
+    const causes = new Set(late_shards.map(({ rank }) => rank));
+    const isWell = ({ name, state }) => state === "up" && !causes.has(name);
+    const troubledFirst = ranks.toSorted((a, b) => isWell(a) - isWell(b));
     const coordinators = nodes.filter(({ role }) => role === "coordinator");
     const rows = [
       ...troubledFirst.map((rank) => this.#rankRow(rank)),
@@ -35,14 +38,15 @@ export class ServersPanel {
   #rankRow({ name, host, state, problem, primaries, backups, stats }) {
     const [first, last] = [this.#samples[0], this.#samples.at(-1)];
     const rate = (stats.values_folded - first.folded.get(name)) / (last.time - first.time) / 1000;
+    const kept = stats.handoff_bytes
+      ? ` handoffs ${shareOf(stats.handoff_bytes, stats.handoff_budget)} full`
+      : "";
     return [
       html("span", { title: host }, name),
-      html("div", {}, stateBadge(state), ` ${problem}`),
+      html("div", {}, stateBadge(state), ` ${problem}`, kept),
       `${primaries} + ${backups}`,
       rate >= 0 ? `${figure(rate, 3)} M` : "",
-      stats.staging_budget
-        ? `${Math.round((100 * stats.staged_bytes) / stats.staging_budget)}%`
-        : "",
+      shareOf(stats.staged_bytes, stats.staging_budget),
       bytes(stats.stored_bytes),
     ];
   }
@@ -54,3 +58,19 @@ export class ServersPanel {
 }
 
 const stateBadge = (state) => badge(state, TONES[state] ?? "warn");
+const shareOf = (used, budget) => (budget ? `${Math.round((100 * used) / budget)}%` : "");
+
+// As in "0-3, 9".
+function ranges(shards) {
+  const all = new Set(shards);
+  const lasts = shards.filter((shard) => !all.has(shard + 1));
+  return shards
+    .filter((shard) => !all.has(shard - 1))
+    .map((first, i) => (first === lasts[i] ? first : `${first}-${lasts[i]}`))
+    .join(", ");
+}
+
+function lateNote({ rank, shards, seconds }) {
+  const text = ` shards ${ranges(shards)}, for ${Math.round(seconds)} s, because of ${rank}`;
+  return html("p", {}, badge("late", "warn"), text);
+}

@@ -44,8 +44,8 @@ ApiAccess access_to(std::vector<std::string> urls) {
           issue_certificate(kOurs, http::kTlsPurpose, {}).authority};
 }
 
-const http::Response kTruth = {.text = R"({"shards":3,"votes":true})"};
-const http::Response kLie = {.text = R"({"shards":0,"votes":true})"};
+const http::Response kTruth = {.text = R"({"shards":3,"handoffs":0,"votes":true})"};
+const http::Response kLie = {.text = R"({"shards":0,"handoffs":0,"votes":true})"};
 
 TEST(ApiClient, SendsNothingToAnotherStudysCoordinator) {
   const FakeCoordinator stranger(kTheirs, kLie), ours(kOurs, kTruth);
@@ -73,7 +73,8 @@ TEST(ApiClient, DoesNotSpeakToItsCoordinatorThroughAnotherAddress) {
 }
 
 TEST(ApiClient, RefusesAnAnswerThatIsOutOfRange) {
-  const FakeCoordinator ours(kOurs, http::Response{.text = R"({"shards":-1,"votes":true})"});
+  const FakeCoordinator ours(kOurs,
+                             http::Response{.text = R"({"shards":-1,"handoffs":0,"votes":true})"});
   EXPECT_THAT([&] { ApiClient(access_to({ours.url()}), 0ms).post("/v1/drain", {}); },
               ThrowsMessage<ApiError>(HasSubstr("'shards' is not a whole number within range")));
 }
@@ -86,8 +87,9 @@ TEST(ApiClient, InAHurryGivesUpOnAFrozenLeaderWhateverItsTimeout) {
 
 TEST(Standby, PassesRequestsOnOnlyToItsOwnStudysCoordinator) {
   const auto shards_through = [](const FakeCoordinator& leader) {
-    const FakeCoordinator standby(kOurs, http::Response{.text = R"({"shards":7,"votes":true})",
-                                                        .upstream = {leader.url(), "token", 1min}});
+    const FakeCoordinator standby(
+        kOurs, http::Response{.text = R"({"shards":7,"handoffs":0,"votes":true})",
+                              .upstream = {leader.url(), "token", 1min}});
     return ApiClient(access_to({standby.url()})).post("/v1/drain", {})["shards"];
   };
   const FakeCoordinator stranger(kTheirs, kLie), ours(kOurs, kTruth);
