@@ -16,7 +16,7 @@ from support.synthetic import BUILD
 Row = dict[str, Any]
 
 DEFAULT = "bracketed"
-ESTIMATORS = (DEFAULT, "bracketed-wide", "compact", "tuned-classic", "melissa")
+ESTIMATORS = (DEFAULT, "compact", "tuned-classic", "melissa")
 FIELDS = ("alpha", "p", "u")
 REALISTIC = ("random", "completion")
 DATA = Path(__file__).resolve().parents[1] / "tests" / "data" / "dambreak.npz"

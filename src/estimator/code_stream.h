@@ -1,80 +1,112 @@
-// How a batch of runs is written in the log, for one slab: for each tile and each run, sixteen
-// codes and the values that escaped (see observation.h). docs/internals/formats.md has the bytes.
+// How one run is written in the log, for one slab: a code for each cell, and the values that
+// escaped (see escapes.h). It is cut into blocks of tiles, each of which can be read alone.
+// docs/internals/formats.md has the bytes.
 #pragma once
 
 #include <array>
+#include <bit>
+#include <cmath>
+#include <cstring>
 #include <span>
 
+#include "estimator/escapes.h"
 #include "estimator/estimator.h"
 
 namespace quorra::estimator {
 
+constexpr size_t kBlockTiles = 64;
+constexpr size_t blocks_of(size_t tiles) { return (tiles + kBlockTiles - 1) / kBlockTiles; }
+
 // One run's codes for one tile.
 using CodeRow = std::array<uint8_t, kTileCells>;
 
-// Which rows exist. Every tile has `runs` of them; the first `warm_runs` have no codes.
-struct CodeShape {
-  uint32_t tiles;
-  uint32_t runs;
-  uint32_t warm_runs;
-  uint32_t distinct_codes;  // at most 256
+// A word holds four bits of each code of a row: cells 0 to 7 in the low halves of its bytes, and
+// the others in the high halves. Codes above 15 need a second word, for their upper four bits.
+constexpr uint64_t kLowNibbles = 0x0f0f'0f0f'0f0f'0f0f;
+constexpr size_t nibbles_for(size_t distinct_codes) { return distinct_codes > 16 ? 2 : 1; }
+inline uint64_t word_of(const CodeRow& row, size_t nibble = 0) {
+  const auto [first, second] = std::bit_cast<std::array<uint64_t, 2>>(row);
+  return (first >> 4 * nibble & kLowNibbles) | (second >> 4 * nibble & kLowNibbles) << 4;
+}
+inline CodeRow row_of(uint64_t word) {
+  return std::bit_cast<CodeRow>(std::array{word & kLowNibbles, word >> 4 & kLowNibbles});
+}
+
+// One block's words, as [nibble][tile].
+using BlockWords = std::array<std::array<uint64_t, kBlockTiles>, 2>;
+
+// Comes before some escaped values of one tile, which are all of one kind.
+struct EscapeHeader {
+  static constexpr uint8_t kNoMore =
+      0xff;      // in place of a tile; nothing else of the header follows
+  uint8_t tile;  // in its block
+  Escape kind;
+  uint16_t lanes;  // a bit for each cell
 };
 
-// Reuses its thread's memory, so only one may exist at a time on each thread.
-template <class Real>
 class CodeWriter {
  public:
-  explicit CodeWriter(const CodeShape& shape);
+  // Appends to `out`. In the warm-up there are no `nibbles`.
+  CodeWriter(size_t tiles, size_t nibbles, Bytes& out);
 
-  // For each tile in turn: its escapes in the order of their runs, then its rows, one for each run.
-  // `lanes` has a bit for each escaped cell, and `values` are the tile's in that run.
-  void add_escapes(uint32_t run, uint32_t lanes, const std::byte* values);
-  void add_rows(const CodeRow* rows);
-
-  void finish(Bytes& out);
+  // For each block in turn: its escapes, and then its codes. `values` are the whole tile's.
+  template <class Real>
+  void add_escapes(EscapeHeader header, const std::byte* values);
+  void end_block(const BlockWords& words);
 
  private:
-  CodeShape shape_;
-  uint64_t first_row_ = 0;  // of this tile
-  uint64_t last_escape_row_ = 0;
-  std::vector<uint64_t>& nibbles_;
-  size_t nibble_words_ = 0;
-  Bytes& escapes_;
-  size_t escape_bytes_ = 0;
+  size_t tiles_left_;
+  size_t nibbles_;
+  Bytes* out_;
+  size_t next_size_;  // where this block's size goes
+  size_t block_start_;
 };
 
-// Reads consecutive batches as if they were one, of the given shape. Throws CorruptBatch on bytes
-// that no CodeWriter can have written. Like a writer, it reuses its thread's memory.
-template <class Real>
+// Throws CorruptData on bytes that no CodeWriter can have written.
 class CodeReader {
  public:
-  using TileValues = std::array<Real, kTileCells>;
+  CodeReader(size_t tiles, size_t nibbles, ByteView coded);
 
-  CodeReader(const CodeShape& shape, std::span<const CodedBatch> batches);
-
-  // Fills one row for each run, and says whether any value escaped. Of `escaped_lanes` and
-  // `values`, only the entries for escapes are written.
-  bool next_tile(CodeRow* rows, uint16_t* escaped_lanes, TileValues* values);
-
-  void finish() const;
+  // Calls escape(tile in the block, lane, kind, value) for each escape, and fills `words` unless
+  // that is null. It is quickest for ascending blocks.
+  template <class Real>
+  void read(size_t block, auto escape, BlockWords* words) {
+    ByteView rest = seek(block);
+    const size_t tiles = std::min(kBlockTiles, tiles_ - block * kBlockTiles);
+    while (!rest.empty() && uint8_t(rest[0]) != EscapeHeader::kNoMore) {
+      const auto header = take<EscapeHeader>(rest);
+      if (header.tile >= tiles || header.kind >= kEscapeKinds) {
+        throw CorruptData("an escape is of no known tile or kind");
+      }
+      for (uint32_t lanes = header.lanes; lanes != 0; lanes &= lanes - 1) {
+        const Real value = take<Real>(rest);
+        if (!std::isfinite(value)) throw CorruptData("an escape is not finite");
+        escape(header.tile, std::countr_zero(lanes), header.kind, value);
+      }
+    }
+    take<uint8_t>(rest);
+    if (words) unpack(rest, tiles, *words);
+  }
 
  private:
-  // One batch, and how far it has been read.
-  struct Part {
-    CodeShape shape;
-    uint32_t first_run;
-    const uint64_t* nibbles;
-    ByteView escapes;
-    uint64_t escape_row = 0;
-    uint16_t escape_lanes = 0;  // 0 after the last
+  template <class T>
+  static T take(ByteView& bytes) {
+    if (bytes.size() < sizeof(T)) throw CorruptData("the codes are cut short");
+    T value;
+    std::memcpy(&value, bytes.data(), sizeof value);
+    bytes = bytes.subspan(sizeof value);
+    return value;
+  }
 
-    void find_next_escape();
-    void read_rows(uint64_t tile, CodeRow* rows) const;
-    bool read_escapes(uint64_t tile, uint16_t* escaped_lanes, TileValues* values);
-  };
+  size_t size_of(size_t block) const;
+  ByteView seek(size_t block);
+  void unpack(ByteView packed, size_t tiles, BlockWords& words) const;
 
-  std::vector<Part> parts_;
-  uint64_t tile_ = 0;
+  size_t tiles_;
+  size_t nibbles_;
+  ByteView coded_;
+  size_t block_ = 0;
+  size_t offset_;  // of block_
 };
 
 }  // namespace quorra::estimator

@@ -4,8 +4,9 @@
 
 #include <vector>
 
+#include "estimator/escapes.h"
 #include "estimator/markers.h"
-#include "estimator/observation.h"
+#include "estimator/rules.h"
 
 namespace quorra::estimator {
 
@@ -15,7 +16,8 @@ template <class Real>
 struct CompactRules {
   static constexpr int kTieBits = 18;
   static constexpr int kExcessBits = 12;
-  static constexpr int kMostExcess = (1 << (kExcessBits - 1)) - 1;
+  // An excess starts from 0 at each round, so it fits its bits.
+  static constexpr uint32_t kMostBetweenRounds = 1 << (kExcessBits - 2);
   static constexpr uint32_t kMostCodes = 256;
 
   explicit CompactRules(const EstimatorSpec& spec) : percentiles(spec.percentiles) {
@@ -27,13 +29,19 @@ struct CompactRules {
     const size_t bits = size_t{2} * kTieBits + percentiles.size() * kExcessBits;
     return 2 + percentiles.size() + (bits + kWordBits - 1) / kWordBits;
   }
-  uint32_t warm_up() const { return 0; }
   uint32_t codes() const { return percentiles.size() + 3; }
   uint32_t max_runs() const { return (1 << kTieBits) - 1; }
 
   static int excess_bit(size_t i) { return 2 * kTieBits + int(i) * kExcessBits; }
-  static bool steps_at(uint32_t runs, uint32_t phase) {
-    return ((runs + phase) & (std::bit_floor(runs / 16 + 1) - 1)) == 0;
+  // The iterates step at each round. This is the last round up to `runs`, and the one after it.
+  static std::pair<uint32_t, uint32_t> rounds_about(uint32_t step, uint32_t runs) {
+    const auto since_round = [phase = phase_of(step)](uint32_t count) {
+      return (count + phase) & (std::min(std::bit_floor(count / 16 + 1), kMostBetweenRounds) - 1);
+    };
+    uint32_t last = runs, next = runs + 1;
+    while (since_round(last) != 0) --last;
+    while (since_round(next) != 0) ++next;
+    return {last, next};
   }
   int target(size_t i, uint32_t runs) const {
     return runs == 0 ? 0 : target_rank(percentiles[i], runs);
@@ -42,81 +50,72 @@ struct CompactRules {
   std::vector<double> percentiles;
 };
 
-// The same calls as BracketedSeries. The bit fields are unpacked for as long as the view lives.
+// The same calls as BracketedSeries.
 template <class Real>
 class CompactSeries {
  public:
   using Key = KeyOf<Real>;
   using Model = CompactRules<Real>;
 
-  CompactSeries(const Model& rules, std::span<Key> state, uint32_t phase)
+  CompactSeries(const Model& rules, uint32_t step)
       : rules_(rules),
-        min_(state[0]),
-        max_(state[1]),
-        iterates_(state.subspan(2, rules.percentiles.size())),
-        fields_(std::as_writable_bytes(state.subspan(2 + iterates_.size()))),
-        phase_(phase),
-        ties_at_min_(field(0, Model::kTieBits)),
-        ties_at_max_(field(Model::kTieBits, Model::kTieBits)) {
+        step_(step),
+        iterates_(rules.percentiles.size()),
+        excess_(rules.percentiles.size()) {}
+
+  void add(Key x) {
+    if (++runs_ == 1) std::ranges::fill(iterates_, min_ = max_ = x);
+    if (x < min_ || x > max_) escapes_.add(0, x < min_ ? kBelowMin : kAboveMax, x);
+    ties_at_min_ += x == min_, ties_at_max_ += x == max_;
     for (size_t i = 0; i < iterates_.size(); ++i) {
-      const int bits = field(Model::excess_bit(i), Model::kExcessBits);
-      excess_[i] = bits > kMostExcess ? bits - (1 << Model::kExcessBits) : bits;
+      // The maximum has a code of its own, which says nothing of an iterate that lies on it.
+      const bool counted = x <= iterates_[i] && (x != max_ || x == min_);
+      excess_[i] += counted - (rules_.target(i, runs_) - rules_.target(i, runs_ - 1));
     }
-  }
-  CompactSeries(const CompactSeries&) = delete;
-
-  ~CompactSeries() {
-    set_field(0, Model::kTieBits, ties_at_min_);
-    set_field(Model::kTieBits, Model::kTieBits, ties_at_max_);
-    for (size_t i = 0; i < iterates_.size(); ++i)
-      set_field(Model::excess_bit(i), Model::kExcessBits, excess_[i]);
+    if (runs_ < next_round_) return;
+    admit_escapes();
+    step(runs_);
+    next_round_ = Model::rounds_about(step_, runs_).second;
   }
 
-  void prepare(uint32_t) {}
-
-  // The minimum has the lowest code to itself, and the maximum the highest.
-  Observation<Key> classify(Key x, uint32_t runs) const {
-    int code = 1;
-    for (const Key iterate : iterates_) code += iterate < x;
-    if (x == max_) code = rules_.codes() - 1;
-    if (x == min_) code = 0;
-    return {code, runs == 1 || x < min_ || x > max_, x};
+  Reading<Real> read(const StatisticPlan<Real>& plan) const {
+    if (escapes_.count[kBelowMin][0] + escapes_.count[kAboveMax][0] == 0) {
+      return MarkerList<Real>(markers(runs_)).read(plan, /*snaps=*/false);
+    }
+    CompactSeries admitted = *this;
+    admitted.admit_escapes();
+    return admitted.read(plan);
   }
 
-  void apply(const Observation<Key>& seen, uint32_t runs) {
-    if (runs == 1) std::ranges::fill(iterates_, min_ = max_ = seen.key);
-    const bool at_min = seen.escapes ? seen.key <= min_ : seen.code == 0;
-    const bool at_max =
-        seen.escapes ? seen.key >= max_ : seen.code == int(rules_.codes()) - 1 || min_ == max_;
+  // Takes the place of add(), from the words of a series whose escapes have been admitted.
+  void load(std::span<const Key> words, uint32_t runs) {
+    runs_ = runs, min_ = words[0], max_ = words[1];
+    std::ranges::copy(words.subspan(2, iterates_.size()), iterates_.begin());
+    const auto field = [bytes = std::as_bytes(words.subspan(2 + iterates_.size()))](int first_bit,
+                                                                                    int bits) {
+      uint32_t word = 0;
+      for (int i = first_bit / 8, shift = 0; i * 8 < first_bit + bits; ++i, shift += 8) {
+        word |= uint32_t(bytes[i]) << shift;
+      }
+      return int(word >> first_bit % 8 & ((1 << bits) - 1));
+    };
+    ties_at_min_ = field(0, Model::kTieBits);
+    ties_at_max_ = field(Model::kTieBits, Model::kTieBits);
     for (size_t i = 0; i < iterates_.size(); ++i) {
-      const bool counted = seen.escapes ? seen.key <= iterates_[i] : seen.code <= int(i) + 1;
-      const int due = rules_.target(i, runs) - rules_.target(i, runs - 1);
-      excess_[i] = std::clamp(excess_[i] + counted - due, -kMostExcess, kMostExcess);
+      constexpr int kSign = 1 << (Model::kExcessBits - 1);
+      excess_[i] = (field(Model::excess_bit(i), Model::kExcessBits) ^ kSign) - kSign;
     }
-    if (at_min) ties_at_min_ = seen.escapes ? 1 : ties_at_min_ + 1;
-    if (at_max) ties_at_max_ = seen.escapes ? 1 : ties_at_max_ + 1;
-    if (seen.escapes) min_ = std::min(min_, seen.key), max_ = std::max(max_, seen.key);
-    if (Model::steps_at(runs, phase_)) step(runs);
-  }
-
-  Reading<Real> read(const StatisticPlan<Real>& plan, uint32_t runs) const {
-    const std::vector<Marker<Real>> list = markers(runs);
-    return MarkerList<Real>(list).read(plan, /*snaps=*/false);
   }
 
  private:
-  static constexpr int kMostExcess = Model::kMostExcess;
-
-  int field(int first_bit, int bits) const {
-    uint32_t word = 0;
-    for (int i = first_bit / 8, shift = 0; i * 8 < first_bit + bits; ++i, shift += 8) {
-      word |= uint32_t(fields_[i]) << shift;
+  void admit_escapes() {
+    if (escapes_.count[kBelowMin][0] > 0) {
+      min_ = escapes_.key[kBelowMin][0], ties_at_min_ = 1 + escapes_.ties[kBelowMin][0];
     }
-    return word >> first_bit % 8 & ((1 << bits) - 1);
-  }
-  void set_field(int first_bit, int bits, int value) {
-    uint32_t change = ((value ^ field(first_bit, bits)) & ((1 << bits) - 1)) << first_bit % 8;
-    for (int i = first_bit / 8; change != 0; ++i, change >>= 8) fields_[i] ^= std::byte(change);
+    if (escapes_.count[kAboveMax][0] > 0) {
+      max_ = escapes_.key[kAboveMax][0], ties_at_max_ = 1 + escapes_.ties[kAboveMax][0];
+    }
+    escapes_ = {};
   }
 
   // Only the markers at the extremes have known counts.
@@ -145,13 +144,14 @@ class CompactSeries {
   }
 
   const Model& rules_;
-  Key& min_;
-  Key& max_;
-  std::span<Key> iterates_;
-  std::span<std::byte> fields_;
-  uint32_t phase_;
-  int ties_at_min_, ties_at_max_;
-  std::array<int, Model::kMostCodes> excess_;
+  uint32_t step_;
+  uint32_t runs_ = 0;
+  uint32_t next_round_ = 1;
+  Key min_ = 0, max_ = 0;
+  int ties_at_min_ = 0, ties_at_max_ = 0;
+  std::vector<Key> iterates_;
+  std::vector<int> excess_;
+  Escapes<Key, 1> escapes_ = {};
 };
 
 }  // namespace quorra::estimator

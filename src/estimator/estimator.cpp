@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "estimator/accuracy.h"
 #include "estimator/kept_series.h"
@@ -17,6 +18,19 @@ namespace {
 // Fewer float32 steps than this between the extremes, and rounding alone can cost a percentile
 // point of rank error.
 constexpr int kFewestStepsToResolve = 256;
+
+// A backlog is settled at this length, unless a round is near and will do it. A longer one would
+// save little, and would slow reads (journal/frozen-keys.md).
+constexpr uint32_t kBacklogRuns = 64;
+constexpr uint32_t kRunsToNearRound = 24;
+// Or once it takes this share of the state's size, as it soon does if every value escapes.
+constexpr double kBacklogShare = 0.4;
+// In the warm-up each run is whole, so slabs take turns to settle, after this many or up to twice
+// it.
+constexpr uint32_t kWarmBacklogRuns = 6;
+
+// Comes first in each coded run, and counts itself.
+using RunSize = uint32_t;
 
 void check(const Statistic& statistic) {
   const double argument = statistic.argument;
@@ -43,93 +57,230 @@ void check(const MapQuestion& question) {
   if (question.stride == 0) throw UserError("a stride of 0 selects no cells. Use 1 or more.");
 }
 
-// A slab's state is its tiles, then the kept values as [run][kept cell], then zeros up to a
-// multiple of 64 bytes. Its codes are the new kept values, then the sketch's codes.
+// A coded run is its size, the values of the kept series, and then the sketch's codes.
 template <class Real>
 class SlabEstimator final : public Estimator {
  public:
   SlabEstimator(const EstimatorSpec& spec, Precision precision)
       : spec_(spec),
-        sketch_(make_vector_sketch<Real>(spec)),
-        tile_bytes_(sketch_->bytes_per_series() * kTileCells),
+        sketch_(make_sketch<Real>(spec)),
         kept_(spec, precision, sketch_->bytes_per_series()) {}
 
   uint32_t max_runs() const override { return sketch_->max_runs(); }
+  uint32_t next_round(uint32_t step, uint32_t runs) const override {
+    return sketch_->next_round(step, runs);
+  }
 
   size_t state_bytes(const Slab& slab, uint32_t runs) const override {
-    return state_bytes(slab, runs, kept_.in(slab).size());
+    return runs == 0 ? 0 : sketch_bytes(slab) + kept_.in(slab).size() * runs * sizeof(Real);
   }
 
-  void fold(const Slab& slab, uint32_t runs_before, ByteView before,
-            std::span<const std::byte* const> values, MutableBytes after,
-            Bytes& codes) const override {
+  SlabState fold(const Slab& slab, SlabState state, const RunSource& runs, Foresight& foresight,
+                 Bytes& codes) const override {
+    QUORRA_CHECK(slab.first_cell % kTileCells == 0);
+    QUORRA_CHECK(state.runs() + runs.folded() <= max_runs());
     const std::vector<uint32_t> kept = kept_.in(slab);
-    const Advance advance = begin(slab, runs_before, before, values.size(), after, kept.size());
-    const MutableBytes fresh = carry_kept(advance, after, kept.size());
-    std::byte* next = fresh.data();
-    for (const std::byte* run : values) {
-      for (const uint32_t cell : kept) {
-        next = std::copy_n(run + cell * sizeof(Real), sizeof(Real), next);
+    if (should_settle(slab, state)) state = settle(slab, state);
+    for (size_t run = 0; run < runs.folded(); ++run) {
+      if (is_full(slab, state)) state = settle(slab, state);
+      if (const uint32_t round = round_of(slab, state); round != foresight.round) {
+        foresight = {.round = round};
       }
+      const SketchState own(slab, state, prefix_bytes(kept.size()));
+      if (!find(foresight, runs.id(run))) classify(own, kept, runs, run, foresight);
+      Buffer coded = confirmed(own, kept.size(), runs, run, foresight);
+      codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
+      state = state.with(std::move(coded));
     }
-    codes.insert(codes.end(), fresh.begin(), fresh.end());
-    if (!after.empty()) sketch_->fold(advance, values.data(), codes);
+    if (state.runs() <= sketch_->warm_up()) foresight.runs.clear();  // they are large
+    return state;
   }
 
-  void replay(const Slab& slab, uint32_t runs_before, ByteView before,
-              std::span<const CodedBatch> batches, MutableBytes after) const override {
+  bool should_settle(const Slab& slab, const SlabState& state) const override {
+    const uint32_t runs = state.backlog_runs(), to_round = round_of(slab, state) - state.runs();
+    if (to_round == 0) return true;
+    if (state.runs() < sketch_->warm_up()) {
+      return runs >= kWarmBacklogRuns + slab.step % kWarmBacklogRuns;
+    }
+    return (runs >= kBacklogRuns && to_round > kRunsToNearRound) ||
+           double(state.backlog_bytes()) > kBacklogShare * double(sketch_bytes(slab));
+  }
+
+  SlabState settle(const Slab& slab, const SlabState& state) const override {
+    if (state.backlog_runs() == 0) return state;
+    QUORRA_CHECK(state.runs() <= round_of(slab, state));
     const size_t kept = kept_.in(slab).size();
-    uint32_t runs = 0;
-    for (const CodedBatch& batch : batches) runs += batch.runs;
-    const Advance advance = begin(slab, runs_before, before, runs, after, kept);
-    auto fresh = carry_kept(advance, after, kept).begin();
-    std::vector<CodedBatch> rest;
-    for (const auto& [batch_runs, codes] : batches) {
-      const size_t bytes = kept * batch_runs * sizeof(Real);
-      if (codes.size() < bytes) throw CorruptBatch(rest.size(), "the kept values are cut short");
-      fresh = std::copy_n(codes.begin(), bytes, fresh);
-      rest.push_back({batch_runs, codes.subspan(bytes)});
-    }
-    if (!after.empty()) sketch_->replay(advance, rest);
+    Settled settled = sketch_->settle({slab, state, prefix_bytes(kept)});
+    settled.runs = state.runs();
+    settled.kept = kept_values(state, kept);
+    return SlabState(std::move(settled));
   }
 
-  void answer(const Slab& slab, uint32_t runs, ByteView state, const Question& question,
+  SlabState replay(const Slab& slab, SlabState state,
+                   std::span<const CodedBatch> batches) const override {
+    const size_t prefix = prefix_bytes(kept_.in(slab).size());
+    std::vector<size_t> sources;  // the batch of each of the last runs in the backlog
+    const auto settle_all = [&] {
+      try {
+        state = settle(slab, state);
+      } catch (const CorruptRun& error) {
+        const size_t earlier = state.backlog_runs() - sources.size();
+        QUORRA_CHECK(error.index >= earlier);
+        throw CorruptBatch(sources[error.index - earlier], error.what());
+      }
+      sources.clear();
+    };
+    for (size_t index = 0; index < batches.size(); ++index) {
+      const Buffer& codes = batches[index].codes;
+      QUORRA_CHECK(uint64_t{state.runs()} + batches[index].runs <= max_runs());
+      size_t offset = 0;
+      for (uint32_t run = 0; run < batches[index].runs; ++run) {
+        RunSize size = 0;
+        if (codes.size() - offset >= prefix) std::memcpy(&size, codes.data() + offset, sizeof size);
+        if (size < prefix || size > codes.size() - offset) {
+          throw CorruptBatch(index, "a run's codes are cut short");
+        }
+        if (is_full(slab, state)) settle_all();
+        state = state.with(codes.slice(std::exchange(offset, offset + size), size));
+        sources.push_back(index);
+      }
+      if (offset != codes.size()) throw CorruptBatch(index, "codes follow the last run");
+    }
+    settle_all();
+    return state;
+  }
+
+  // The sizes of the parts, and then the parts.
+  void save(const Slab& slab, const SlabState& state, Bytes& out) const override {
+    const SlabState whole = settle(slab, state);
+    const auto& [runs, keys, counts, escapes, kept] = whole.settled();
+    if (runs == 0) return;
+    for (const Buffer* part : {&keys, &counts, &escapes}) Encoder(out).put(uint64_t{part->size()});
+    for (const Buffer* part : {&keys, &counts, &escapes, &kept}) {
+      out.insert(out.end(), part->data(), part->data() + part->size());
+    }
+  }
+
+  // Each part gets memory of its own, so that it can be freed when it alone is replaced.
+  SlabState load(const Slab& slab, uint32_t runs, ByteView saved) const override {
+    if (runs == 0 && saved.empty()) return {};
+    Decoder decoder(saved);
+    const std::array sizes{decoder.next<uint64_t>(), decoder.next<uint64_t>(),
+                           decoder.next<uint64_t>()};
+    ByteView rest = decoder.rest();
+    const auto take = [&rest](size_t size) {
+      if (size > rest.size()) throw CorruptData("a slab's state is cut short");
+      return Buffer::copy_of(std::exchange(rest, rest.subspan(size)).first(size));
+    };
+    Settled settled{runs, take(sizes[0]), take(sizes[1]), take(sizes[2]),
+                    take(kept_.in(slab).size() * runs * sizeof(Real))};
+    if (runs == 0 || runs > max_runs() || !rest.empty()) {
+      throw CorruptData("a slab's state does not fit its run count");
+    }
+    sketch_->check(slab, settled);
+    return SlabState(std::move(settled));
+  }
+
+  void answer(const Slab& slab, const SlabState& given, std::span<const Question> questions,
               Bytes& out) const override {
-    QUORRA_CHECK(state.size() == state_bytes(slab, runs));
-    std::visit([&](const auto& asked) { answer({slab, runs, state}, asked, out); }, question);
+    const SlabState state = given.runs() == round_of(slab, given) ? settle(slab, given) : given;
+    const std::vector<uint32_t> kept = kept_.in(slab);
+    const auto reader =
+        state.runs() > 0 ? sketch_->reader({slab, state, prefix_bytes(kept.size())}) : nullptr;
+    const State whole{slab, state.runs(), state, kept, reader.get()};
+    for (const Question& question : questions) {
+      std::visit([&](const auto& asked) { answer(whole, asked, out); }, question);
+    }
   }
 
  private:
+  // While it answers.
   struct State {
     Slab slab;
     uint32_t runs;
-    ByteView bytes;
+    const SlabState& whole;
+    std::span<const uint32_t> kept;
+    SketchReader<Real>* reader;  // null if there are no runs
   };
 
-  size_t sketch_bytes(const Slab& slab) const { return tiles_in(slab) * tile_bytes_; }
+  size_t sketch_bytes(const Slab& slab) const {
+    return size_t{tiles_in(slab)} * kTileCells * sketch_->bytes_per_series();
+  }
+  static size_t prefix_bytes(size_t kept) { return sizeof(RunSize) + kept * sizeof(Real); }
 
-  size_t state_bytes(const Slab& slab, uint32_t runs, size_t kept) const {
-    return runs == 0 ? 0 : sketch_bytes(slab) + (kept * runs * sizeof(Real) + 63) / 64 * 64;
+  // The run count up to which the state's keys hold.
+  uint32_t round_of(const Slab& slab, const SlabState& state) const {
+    return sketch_->next_round(slab.step, state.runs() - state.backlog_runs());
+  }
+  bool is_full(const Slab& slab, const SlabState& state) const {
+    return state.runs() == round_of(slab, state) || state.backlog_runs() == kLongestBacklog;
   }
 
-  Advance begin(const Slab& slab, uint32_t runs_before, ByteView before, uint32_t runs,
-                MutableBytes after, size_t kept) const {
-    QUORRA_CHECK(slab.first_cell % kTileCells == 0);
-    QUORRA_CHECK(uint64_t{runs_before} + runs <= max_runs());
-    QUORRA_CHECK(before.size() == state_bytes(slab, runs_before, kept));
-    QUORRA_CHECK(after.size() == state_bytes(slab, runs_before + runs, kept));
-    return {slab, runs_before, runs, before.empty() ? nullptr : before.data(), after.data()};
+  static const Buffer* find(const Foresight& foresight, uint64_t id) {
+    const auto found = std::ranges::find(foresight.runs, id, &Foresight::Classified::id);
+    return found == foresight.runs.end() ? nullptr : &found->coded;
   }
 
-  // Copies the values that are already kept. Returns the place for the new ones.
-  MutableBytes carry_kept(const Advance& advance, MutableBytes after, size_t kept) const {
-    if (after.empty()) return {};
-    const size_t start = sketch_bytes(advance.slab);
-    const size_t old_bytes = kept * advance.runs_before * sizeof(Real);
-    const size_t new_bytes = kept * advance.runs * sizeof(Real);
-    if (old_bytes > 0) std::memmove(&after[start], advance.before + start, old_bytes);
-    std::ranges::fill(after.subspan(start + old_bytes + new_bytes), std::byte{0});
-    return after.subspan(start + old_bytes, new_bytes);
+  static Buffer sealed(Bytes& coded) {
+    const auto size = static_cast<RunSize>(coded.size());
+    QUORRA_CHECK(size == coded.size());
+    std::memcpy(coded.data(), &size, sizeof size);
+    return Buffer::copy_of(coded);
+  }
+
+  // Classifies the run `first`, and with it those that are likely to follow before the round, since
+  // reading the keys costs far more than reading a run. Forgets the runs that are no longer to
+  // come.
+  void classify(const SketchState& state, std::span<const uint32_t> kept, const RunSource& runs,
+                size_t first, Foresight& foresight) const {
+    thread_local std::array<Bytes, kMostClassified> scratch, codes;
+    const size_t end = std::min(state.runs() < sketch_->warm_up() ? first + 1 : runs.size(),
+                                first + foresight.round - state.runs());
+    std::vector<Foresight::Classified> known;
+    std::vector<uint64_t> ids;
+    std::vector<const std::byte*> values;
+    for (size_t run = first; run < runs.size(); ++run) {
+      const size_t place = values.size();
+      if (const Buffer* coded = find(foresight, runs.id(run))) {
+        known.push_back({runs.id(run), *coded});
+      } else if (run < end && place < kMostClassified) {
+        const std::byte* const own = runs.values(run, scratch[place]);
+        QUORRA_CHECK(own || run >= runs.folded());
+        if (!own) continue;
+        ids.push_back(runs.id(run)), values.push_back(own);
+        codes[place].resize(prefix_bytes(kept.size()));
+        for (size_t i = 0; i < kept.size(); ++i) {
+          std::memcpy(&codes[place][prefix_bytes(i)], own + kept[i] * sizeof(Real), sizeof(Real));
+        }
+      }
+    }
+    sketch_->classify(state, values, std::span(codes).first(values.size()), foresight.notes);
+    for (size_t i = 0; i < ids.size(); ++i) known.push_back({ids[i], sealed(codes[i])});
+    foresight.runs = std::move(known);
+  }
+
+  Buffer confirmed(const SketchState& state, size_t kept, const RunSource& runs, size_t run,
+                   Foresight& foresight) const {
+    thread_local Bytes scratch, amended;
+    const Buffer& coded = *find(foresight, runs.id(run));
+    amended.assign(coded.data(), coded.data() + prefix_bytes(kept));
+    const auto values = [&runs, run] { return runs.values(run, scratch); };
+    const ByteView codes = coded.view().subspan(prefix_bytes(kept));
+    return sketch_->confirm(state, codes, values, foresight.notes, amended) ? sealed(amended)
+                                                                            : coded;
+  }
+
+  // Of all runs, as [run][kept cell].
+  static Buffer kept_values(const SlabState& state, size_t kept) {
+    const Buffer all = Buffer::allocate(state.runs() * kept * sizeof(Real));
+    if (all.empty()) return all;
+    const Buffer& settled = state.settled().kept;
+    std::byte* next = std::copy_n(settled.data(), settled.size(), all.data());
+    for (const ByteView coded : state.backlog()) {
+      next = std::copy_n(coded.data() + sizeof(RunSize), kept * sizeof(Real), next);
+    }
+    QUORRA_CHECK(next == all.data() + all.size());
+    return all;
   }
 
   static std::vector<StatisticPlan<Real>> plans_for(std::span<const Statistic> statistics,
@@ -141,12 +292,10 @@ class SlabEstimator final : public Estimator {
   }
 
   // With no runs, every plane of every statistic is NaN.
-  void read(const State& state, size_t tile, std::span<const StatisticPlan<Real>> plans,
-            std::span<TileReading<Real>> readings) const {
-    if (state.runs > 0) {
-      sketch_->read(&state.bytes[tile * tile_bytes_], state.runs, plans, readings.data());
-      return;
-    }
+  static void read(const State& state, size_t first, size_t stride, size_t count,
+                   std::span<const StatisticPlan<Real>> plans,
+                   std::span<TileReading<Real>> readings) {
+    if (state.reader) return state.reader->read(first, stride, count, plans, readings.data());
     for (TileReading<Real>& reading : readings) {
       for (auto& plane : reading) plane.fill(std::numeric_limits<Real>::quiet_NaN());
     }
@@ -166,38 +315,17 @@ class SlabEstimator final : public Estimator {
 
     const auto plans = plans_for(question.statistics, state.runs, question.rounded);
     std::vector<TileReading<Real>> readings(plans.size());
-    const Buffer scratch = Buffer::allocate(stride > 1 ? tile_bytes_ : 0);
     for (size_t done = 0, taken; done < count; done += taken) {
       const size_t cell = first - origin + done * stride;
       const size_t lane = stride > 1 ? 0 : cell % kTileCells;
       taken = std::min(count - done, kTileCells - lane);
-      if (stride > 1 && state.runs > 0) {
-        gather_tile(state, cell, stride, taken, scratch.data());
-        sketch_->read(scratch.data(), state.runs, plans, readings.data());
-      } else {
-        read(state, cell / kTileCells, plans, readings);
-      }
+      read(state, cell - lane, stride, lane + taken, plans, readings);
       size_t offset = start + done * sizeof(Real);
       for (const TileReading<Real>& reading : readings) {
         for (const Plane plane : question.planes) {
           copy_lanes(&reading[size_t(plane)][lane], taken, &out[offset]);
           offset += count * sizeof(Real);
         }
-      }
-    }
-  }
-
-  // Makes one tile of scattered cells, since reading a tile costs the same however few are wanted.
-  void gather_tile(const State& state, size_t first, size_t stride, size_t count,
-                   std::byte* tile) const {
-    constexpr size_t kRowBytes = kTileCells * sizeof(Real);
-    const size_t tile_bytes = tile_bytes_;
-    for (size_t lane = 0; lane < kTileCells; ++lane) {
-      const size_t cell = first + std::min(lane, count - 1) * stride;
-      const std::byte* from =
-          &state.bytes[cell / kTileCells * tile_bytes + cell % kTileCells * sizeof(Real)];
-      for (size_t row = 0; row < tile_bytes; row += kRowBytes) {
-        std::memcpy(tile + row + lane * sizeof(Real), from + row, sizeof(Real));
       }
     }
   }
@@ -233,8 +361,8 @@ class SlabEstimator final : public Estimator {
     const auto& maximum = readings[plans.size() - 1][size_t(Plane::kEstimate)];
     const size_t skipped = (stride - state.slab.first_cell / kTileCells % stride) % stride;
     for (size_t tile = skipped; tile < tiles_in(state.slab); tile += stride) {
-      read(state, tile, plans, readings);
       const size_t cells = std::min<size_t>(kTileCells, state.slab.cells - tile * kTileCells);
+      read(state, tile * kTileCells, 1, cells, plans, readings);
       summary.series += cells;
       for (size_t lane = 0; lane < cells; ++lane) {
         const auto low = to_key(minimum[lane]), high = to_key(maximum[lane]);
@@ -258,7 +386,7 @@ class SlabEstimator final : public Estimator {
     for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
       std::ranges::sort(series.values);
       const size_t cell = series.cell - state.slab.first_cell;
-      read(state, cell / kTileCells, plans, readings);
+      read(state, cell - cell % kTileCells, 1, cell % kTileCells + 1, plans, readings);
       for (size_t i = 0; i < summary.percentiles.size(); ++i) {
         const auto plane = [&](Plane p) { return readings[i][size_t(p)][cell % kTileCells]; };
         const double percentile = summary.percentiles[i].percentile;
@@ -275,16 +403,16 @@ class SlabEstimator final : public Estimator {
   }
 
   std::vector<KeptSeries> kept_series(const State& state, uint64_t first, uint64_t end) const {
-    const std::vector<uint32_t> kept = kept_.in(state.slab);
+    const std::span<const uint32_t> kept = state.kept;
+    const Buffer values = kept_values(state.whole, kept.size());
     std::vector<KeptSeries> found;
     for (size_t i = 0; i < kept.size(); ++i) {
       const uint64_t cell = state.slab.first_cell + kept[i];
       if (cell < first || cell >= end) continue;
       KeptSeries& series = found.emplace_back(KeptSeries{.cell = cell});
       for (size_t run = 0; run < state.runs; ++run) {
-        const size_t offset = sketch_bytes(state.slab) + (run * kept.size() + i) * sizeof(Real);
         Real value;
-        std::memcpy(&value, &state.bytes[offset], sizeof value);
+        std::memcpy(&value, values.data() + (run * kept.size() + i) * sizeof(Real), sizeof value);
         series.values.push_back(value);
       }
     }
@@ -293,7 +421,6 @@ class SlabEstimator final : public Estimator {
 
   EstimatorSpec spec_;
   std::unique_ptr<const Sketch<Real>> sketch_;
-  size_t tile_bytes_;
   KeptCells kept_;
 };
 
@@ -304,6 +431,19 @@ std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Preci
     return std::make_unique<SlabEstimator<double>>(spec, precision);
   }
   return std::make_unique<SlabEstimator<float>>(spec, precision);
+}
+
+SlabState state_of(const Estimator& estimator, const Slab& slab,
+                   std::span<const std::byte* const> values) {
+  SlabState state;
+  Foresight foresight;
+  Bytes codes;
+  for (size_t first = 0; first < values.size(); first += kMostClassified, codes.clear()) {
+    const RunList runs(values.subspan(first, std::min(kMostClassified, values.size() - first)),
+                       first);
+    state = estimator.fold(slab, std::move(state), runs, foresight, codes);
+  }
+  return state;
 }
 
 }  // namespace quorra::estimator

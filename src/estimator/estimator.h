@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "estimator/slab_state.h"
 #include "estimator/statistic.h"
 #include "platform/base/bytes.h"
 #include "platform/base/codec.h"
@@ -23,12 +24,11 @@ constexpr const char* name_of(Precision precision) {
 }
 
 enum class EstimatorKind : uint8_t {
-  kBracketed,      // 128 bytes a series in float32, with a guaranteed interval
-  kBracketedWide,  // 256 bytes, with tighter intervals
-  kCompact,        // 40 bytes, one iterate for each percentile, no guarantee
+  kBracketed,  // 128 bytes a series in float32, with a guaranteed interval
+  kCompact,    // 40 bytes, one iterate for each percentile, no guarantee
 };
 constexpr const char* name_of(EstimatorKind kind) {
-  constexpr const char* kNames[] = {"bracketed", "bracketed-wide", "compact"};
+  constexpr const char* kNames[] = {"bracketed", "compact"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -89,10 +89,52 @@ struct KeptSeries {
 
 using Question = std::variant<MapQuestion, AccuracyQuestion, KeptQuestion>;
 
+// The runs of one fold(), in manifest order, and after them any that are likely to follow.
+class RunSource {
+ public:
+  virtual ~RunSource() = default;
+
+  virtual size_t folded() const = 0;
+  virtual size_t size() const = 0;
+  // The same id always stands for the same values.
+  virtual uint64_t id(size_t run) const = 0;
+  // The slab's finite values, in the field's precision and aligned only to a value. They may be put
+  // in `scratch`. Null only for a run that is not folded, if they have not arrived.
+  virtual const std::byte* values(size_t run, Bytes& scratch) const = 0;
+};
+
+// Runs whose values are all at hand, and are all folded.
+class RunList final : public RunSource {
+ public:
+  explicit RunList(std::span<const std::byte* const> values, uint64_t first_id = 0)
+      : values_(values), first_id_(first_id) {}
+
+  size_t folded() const override { return values_.size(); }
+  size_t size() const override { return values_.size(); }
+  uint64_t id(size_t run) const override { return first_id_ + run; }
+  const std::byte* values(size_t run, Bytes&) const override { return values_[run]; }
+
+ private:
+  std::span<const std::byte* const> values_;
+  uint64_t first_id_;
+};
+
+// What one slab's folds remember, to save work: runs that were classified ahead. It decides no bit.
+// Start a new one whenever the state has been loaded or replayed.
+struct Foresight {
+  struct Classified {
+    uint64_t id = 0;
+    Buffer coded;
+  };
+  uint32_t round = 0;  // the run count until which the rest holds
+  std::vector<Classified> runs;
+  Bytes notes;  // see Sketch::classify()
+};
+
 // What one fold() wrote.
 struct CodedBatch {
   uint32_t runs = 0;
-  ByteView codes;
+  Buffer codes;
 };
 
 struct CorruptBatch : CorruptData {
@@ -102,34 +144,49 @@ struct CorruptBatch : CorruptData {
 
 // One field's estimator. Immutable, so any number of threads may share it.
 //
-// A slab's state after n runs is state_bytes(slab, n) bytes, aligned to 64. Every byte of it is a
-// function of the runs' values and their order, whatever the batching or the processor. The state
-// before the first run has no bytes.
+// A slab's keys are frozen between its rounds, so a run can be classified before its turn, and
+// folding it only adds its codes to the state's backlog. What save() and answer() give is a
+// function of the runs' values and their order, whatever the batching, the settling or the
+// processor.
 class Estimator {
  public:
   virtual ~Estimator() = default;
 
   virtual uint32_t max_runs() const = 0;
-  // A multiple of 64.
+  // The first run count above `runs` at which the slabs of this step have a round.
+  virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
+  // About what save() gives if no cell is constant.
   virtual size_t state_bytes(const Slab& slab, uint32_t runs) const = 0;
 
-  // Builds `after` from `before`, the state after `runs_before` runs, and the next runs' finite
-  // values (slab.cells each, in the field's precision, aligned only to a value). Appends to `codes`
-  // what replay() needs to do the same without the values.
-  virtual void fold(const Slab& slab, uint32_t runs_before, ByteView before,
-                    std::span<const std::byte* const> values, MutableBytes after,
-                    Bytes& codes) const = 0;
+  // Appends to `codes` what replay() needs to do the same without the values. It settles the state
+  // first if that is due, and after that only if it must, as when a round falls between two runs.
+  virtual SlabState fold(const Slab& slab, SlabState state, const RunSource& runs,
+                         Foresight& foresight, Bytes& codes) const = 0;
 
-  // Takes the state through all of `batches` in one pass, which costs little more than one of them
-  // if they are small. Throws CorruptBatch if fold() cannot have written one.
-  virtual void replay(const Slab& slab, uint32_t runs_before, ByteView before,
-                      std::span<const CodedBatch> batches, MutableBytes after) const = 0;
+  // Whether a round is due, or the backlog has used up its budget.
+  virtual bool should_settle(const Slab& slab, const SlabState& state) const = 0;
+  // The same state with no backlog, and no round due.
+  virtual SlabState settle(const Slab& slab, const SlabState& state) const = 0;
 
-  // Appends the answer to `out`. Throws UserError if the question makes no sense.
-  virtual void answer(const Slab& slab, uint32_t runs, ByteView state, const Question& question,
+  // Takes the state through all of `batches`, which costs little more than one of them if they are
+  // small, and settles it. Throws CorruptBatch if fold() cannot have written one.
+  virtual SlabState replay(const Slab& slab, SlabState state,
+                           std::span<const CodedBatch> batches) const = 0;
+
+  // For checkpoints. save() appends to `out`, and load() throws CorruptData.
+  virtual void save(const Slab& slab, const SlabState& state, Bytes& out) const = 0;
+  virtual SlabState load(const Slab& slab, uint32_t runs, ByteView saved) const = 0;
+
+  // Appends the answers to `out`. Throws UserError if a question makes no sense. Asking several at
+  // once saves adding up the backlog for each.
+  virtual void answer(const Slab& slab, const SlabState& state, std::span<const Question> questions,
                       Bytes& out) const = 0;
 };
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision);
+
+// The state after these runs, for those who need no log.
+SlabState state_of(const Estimator& estimator, const Slab& slab,
+                   std::span<const std::byte* const> values);
 
 }  // namespace quorra::estimator

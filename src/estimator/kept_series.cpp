@@ -9,7 +9,7 @@
 namespace quorra::estimator {
 
 uint64_t most_gauges(const EstimatorSpec& spec, uint64_t cells) {
-  const size_t series_bytes = make_scalar_sketch<float>(spec)->bytes_per_series();
+  const size_t series_bytes = make_sketch<float>(spec)->bytes_per_series();
   const double values = (0.01 - kSampleShare) * cells * series_bytes / sizeof(float);
   return std::max<uint64_t>(64, values / std::max(spec.planned_runs, 1u));
 }

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "estimator/escapes.h"
 #include "estimator/markers.h"
 #include "estimator/rules.h"
 
@@ -60,57 +61,63 @@ struct WordCodec {
   Real per_fraction;
 };
 
+template <class Key>
+struct PackedMarkers {
+  Key min, max;
+  std::array<Key, kMarkers> keys;
+  std::array<uint32_t, kMarkers> words;
+};
+
 template <class Real>
 class MarkerEditor {
  public:
   using Key = KeyOf<Real>;
 
-  // `state` is the minimum, the maximum, the keys and then the words.
-  MarkerEditor(const Rules<Real>& rules, std::span<const Key> state, uint32_t runs)
-      : codec_(rules.layout()), now_(rules.moment(runs)), size_(rules.markers() + 2) {
-    set(0, state[0] - 1, 0);
-    for (int i = 1; i <= rules.markers(); ++i) set(i, state[1 + i], state[size_ - 1 + i]);
-    set(size_ - 1, state[1], runs);
+  MarkerEditor(const Rules<Real>& rules, const PackedMarkers<Key>& state, uint32_t runs)
+      : codec_(rules.layout()), now_(rules.moment(runs)) {
+    set(0, state.min - 1, 0);
+    for (int i = 1; i <= kMarkers; ++i) set(i, state.keys[i - 1], state.words[i - 1]);
+    set(kTop, state.max, runs);
   }
 
-  void pack(std::span<Key> state) const {
-    state[0] = markers_[0].key + 1;
-    state[1] = markers_[size_ - 1].key;
-    for (int i = 1; i < size_ - 1; ++i) {
-      state[1 + i] = markers_[i].key;
-      state[size_ - 1 + i] = words_[i];
+  PackedMarkers<Key> pack() const {
+    PackedMarkers<Key> state{markers_[0].key + 1, markers_[kTop].key};
+    for (int i = 1; i <= kMarkers; ++i) {
+      state.keys[i - 1] = markers_[i].key;
+      state.words[i - 1] = words_[i];
     }
+    return state;
   }
 
-  // `x` has been counted. It is a new extreme, or the first tie with one.
-  void extend(Key x) {
-    const int top = size_ - 1;
-    const Key min = markers_[0].key + 1, max = markers_[top].key;
-    const Marker<Real> lowest = markers_[1], highest = markers_[top - 1];
-    if (x < min) {
-      markers_[0].key = x - 1;
-      if (lowest.rank > now_.heavy_bottom || lowest.key == min) insert_and_drop(1, min - 1, 1);
-    } else if (x > max) {
-      markers_[top].key = x;
-      if (now_.runs - highest.rank > now_.heavy_top || highest.key >= max - 1) {
-        insert_and_drop(top, max, now_.runs - 1);
+  // Takes in the escapes since the last round, which have been counted already.
+  void admit(const Escapes<Key, 1>& escapes) {
+    const auto count = [&](Escape kind) { return escapes.count[kind][0]; };
+    const Key min = markers_[0].key + 1, max = markers_[kTop].key;
+    if (count(kBelowMin) > 0) markers_[0].key = escapes.key[kBelowMin][0] - 1;
+    if (count(kAboveMax) > 0) markers_[kTop].key = escapes.key[kAboveMax][0];
+    if (count(kWatched) > 0) {
+      const Key under = escapes.under_witness[0], ties = escapes.ties[kWatched][0];
+      move_watcher_onto(escapes.key[kWatched][0], under, ties, count(kWatched) - 1 - under - ties);
+    }
+
+    // Every value beyond an old extreme escaped, so a marker that is put there has an exact count.
+    if (const Marker<Real> lowest = markers_[1]; count(kBelowMin) > 0) {
+      if (lowest.rank > now_.heavy_bottom || lowest.key == min) {
+        insert_and_drop(1, min - 1, count(kBelowMin));
       }
-    } else if (x == min) {
-      insert_and_drop(1, x, codec_.child(markers_[0], lowest, 2, Stage::kObserved));
-    } else {
-      insert_and_drop(top, x - 1,
-                      codec_.child(highest, markers_[top], now_.runs - 2, Stage::kObserved));
+    } else if (const Real ties = count(kAtMin); ties > 0) {
+      insert_and_drop(1, min,
+                      codec_.child({min, ties, ties, ties}, lowest, ties + 1, Stage::kObserved));
     }
-  }
-
-  // The watching marker `i` moves onto the observed value `x`. If x ties with the marker above,
-  // that is an atom (a value that many runs share), and the place that matters is just below it.
-  void move_onto(int i, Key x) {
-    const Marker<Real> a = markers_[i], b = markers_[i + 1];
-    const bool tie = x == b.key;
-    const Real rank =
-        a.rank + (b.rank - a.rank) * (tie ? Real(tuning::kTieShare) : way_through(a.key, x, b.key));
-    set(i, x - tie, codec_.child(a, b, rank, Stage::kObserved));
+    if (const Marker<Real> highest = markers_[kMarkers]; count(kAboveMax) > 0) {
+      if (now_.runs - highest.rank > now_.heavy_top || highest.key >= max - 1) {
+        insert_and_drop(kTop, max, now_.runs - count(kAboveMax));
+      }
+    } else if (count(kAtMax) > 0 && highest.key < max - 1) {
+      const Real rest = now_.runs - count(kAtMax);
+      insert_and_drop(kTop, max - 1,
+                      codec_.child(highest, {max, rest, rest, rest}, rest - 1, Stage::kObserved));
+    }
   }
 
   // Corrects the ranks of young markers, and makes all ranks ascend.
@@ -150,6 +157,7 @@ class MarkerEditor {
   }
 
  private:
+  static constexpr int kTop = kMarkers + 1;
   static constexpr int kNobody = -2;
   struct Split {
     Key key;
@@ -166,8 +174,8 @@ class MarkerEditor {
   void settle(int i) { words_[i] &= ~WordCodec<Real>::kStageBits; }
 
   void insert(int i, Key key, uint32_t word) {
-    std::shift_right(&markers_[i], &markers_[size_ + 1], 1);
-    std::shift_right(&words_[i], &words_[size_ + 1], 1);
+    std::shift_right(&markers_[i], markers_.data() + size_ + 1, 1);
+    std::shift_right(&words_[i], words_.data() + size_ + 1, 1);
     ++size_;
     set(i, key, word);
   }
@@ -177,14 +185,35 @@ class MarkerEditor {
     if (victim != newcomer) {
       for (const int i : {victim - 1, victim + 1, newcomer - 1, newcomer + 1}) settle(i);
     }
-    std::shift_left(&markers_[victim], &markers_[size_], 1);
-    std::shift_left(&words_[victim], &words_[size_], 1);
+    std::shift_left(&markers_[victim], markers_.data() + size_, 1);
+    std::shift_left(&words_[victim], words_.data() + size_, 1);
     --size_;
   }
 
   void insert_and_drop(int i, Key key, uint32_t word) {
     insert(i, key, word);
     drop(least_useful(kNobody), i);
+  }
+
+  // Onto the witness `x`, given on which side of it the later values in that gap fell. A tie shows
+  // an atom (a value that many runs share), which needs a marker just below it too.
+  void move_watcher_onto(Key x, Real under, Real ties, Real over) {
+    int i = kMarkers;
+    while (codec_.stage(words_[i]) != Stage::kWatching) QUORRA_CHECK(--i > 0);
+    const Marker<Real> a = markers_[i], b = markers_[i + 1];
+    // For a marker with so many of the later values on each side, and a share of the earlier ones.
+    const auto word = [&](Real below, Real above, Real share) {
+      const Real from = a.rank + below, to = b.rank - above;
+      return codec_.child({a.key, a.low + below, from, a.high}, {b.key, b.low, to, b.high - above},
+                          from + (to - from) * share, Stage::kObserved);
+    };
+    if (x == b.key) return set(i, x - 1, word(under, ties, Real(tuning::kTieShare)));
+    if (ties == 0 || x - 1 == a.key) {
+      return set(i, x, word(under + ties, over, way_through(a.key, x, b.key)));
+    }
+    const Real seen = under + ties + over + 1;
+    set(i, x, word(under + ties, over, (seen - over) / seen));
+    insert_and_drop(i, x - 1, word(under, ties + over, under / seen));
   }
 
   // A young marker was born with its neighbours' bounds, so the differences since then count the
@@ -295,9 +324,9 @@ class MarkerEditor {
 
   WordCodec<Real> codec_;
   Rules<Real>::Moment now_;
-  int size_;
-  std::array<Marker<Real>, 34> markers_;
-  std::array<uint32_t, 34> words_;
+  int size_ = kMarkers + 2;
+  std::array<Marker<Real>, kMarkers + 3> markers_;
+  std::array<uint32_t, kMarkers + 3> words_;
 };
 
 }  // namespace quorra::estimator

@@ -14,35 +14,30 @@ class Reference {
  public:
   explicit Reference(EstimatorSpec spec) : spec_(std::move(spec)), rules_(spec_) {}
 
-  // What a study must serve for `cell` at `step`, bit for bit, given its values in manifest order.
+  // What a study must serve for a cell at `step`, bit for bit, given its values in manifest order.
   // One reading for each statistic. `rounded` is as in MapQuestion.
-  std::vector<Reading<Real>> read(uint64_t cell, uint32_t step, std::span<const Real> values,
+  std::vector<Reading<Real>> read(uint32_t step, std::span<const Real> values,
                                   std::span<const Statistic> statistics,
                                   bool rounded = false) const {
-    const uint32_t phase = phase_of(cell, step);
     return spec_.kind == EstimatorKind::kCompact
-               ? read<CompactSeries<Real>>(CompactRules<Real>(spec_), phase, values, statistics,
+               ? read<CompactSeries<Real>>(CompactRules<Real>(spec_), step, values, statistics,
                                            rounded)
-               : read<BracketedSeries<Real>>(rules_, phase, values, statistics, rounded);
+               : read<BracketedSeries<Real>>(rules_, step, values, statistics, rounded);
   }
 
  private:
   template <class Series>
-  static std::vector<Reading<Real>> read(const Series::Model& model, uint32_t phase,
+  static std::vector<Reading<Real>> read(const Series::Model& model, uint32_t step,
                                          std::span<const Real> values,
                                          std::span<const Statistic> statistics, bool rounded) {
-    std::vector<KeyOf<Real>> state(model.words());
-    Series series(model, state, phase);
-    uint32_t runs = 0;
-    for (const Real value : values) {
-      series.prepare(++runs);
-      series.apply(series.classify(to_key(value), runs), runs);
-    }
+    Series series(model, step);
+    for (const Real value : values) series.add(to_key(value));
+    const auto runs = static_cast<uint32_t>(values.size());
     constexpr Real kNone = std::numeric_limits<Real>::quiet_NaN();
     std::vector<Reading<Real>> readings;
     for (const Statistic& statistic : statistics) {
       readings.push_back(runs == 0 ? Reading<Real>{kNone, kNone, kNone, kNone}
-                                   : series.read({statistic, runs, rounded}, runs));
+                                   : series.read({statistic, runs, rounded}));
     }
     return readings;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "estimator/tuning.h"
 
@@ -38,23 +39,21 @@ double demand_below(double share, double runs, const std::vector<double>& percen
 
 template <class Real>
 Rules<Real>::Rules(const EstimatorSpec& spec)
-    : markers_(spec.kind == EstimatorKind::kBracketedWide ? 31 : 15),
-      layout_(layout_for(spec.planned_runs)),
-      percentiles_(spec.percentiles) {
+    : layout_(layout_for(spec.planned_runs)), percentiles_(spec.percentiles) {
   QUORRA_CHECK(!percentiles_.empty());
-  const uint32_t rounds_per_growth = (markers_ + 1) / 2;
-  for (uint32_t runs = warm_up() + 1; runs < 2 * max_runs(); runs += runs / rounds_per_growth) {
-    rounds_.push_back(runs);
+  for (uint32_t runs = kWarmUp + 1; runs < 4 * max_runs();) {
+    spans_.push_back(std::exchange(runs, runs + runs / tuning::kRoundsPerGrowth));
   }
 }
 
 template <class Real>
-uint32_t Rules<Real>::next_move(uint32_t runs, uint32_t phase) const {
-  const auto move_in = [phase](auto round) {
-    return round[0] + (round[1] - round[0]) * phase / kPhases;
+uint32_t Rules<Real>::next_round(uint32_t step, uint32_t runs) const {
+  if (runs < kWarmUp) return kWarmUp;
+  const auto round_in = [phase = phase_of(step)](auto span) {
+    return span[0] + (span[1] - span[0]) * phase / kPhases;
   };
-  const auto next = std::ranges::upper_bound(rounds_, runs);
-  return next != rounds_.begin() && move_in(next - 1) > runs ? move_in(next - 1) : move_in(next);
+  const auto next = std::ranges::upper_bound(spans_, runs);
+  return round_in(next != spans_.begin() && round_in(next - 1) > runs ? next - 1 : next);
 }
 
 template <class Real>

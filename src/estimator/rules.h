@@ -10,6 +10,10 @@
 
 namespace quorra::estimator {
 
+constexpr int kMarkers = 15;
+// The first values are all kept, until there are enough to give the extremes and every marker.
+constexpr uint32_t kWarmUp = 2 * kMarkers + 3;
+
 // A young marker still has the neighbours that it was born between.
 enum class Stage : uint32_t {
   kSettled,
@@ -33,11 +37,10 @@ struct WordLayout {
   constexpr uint32_t fraction_mask() const { return (1 << (kStageShift - fraction_shift)) - 1; }
 };
 
-// Tiles move their markers at different run counts, so that no epoch pays for all of them.
-constexpr uint32_t kPhases = 16;
-constexpr uint32_t phase_of(uint64_t cell, uint32_t step) {
-  return (cell / kTileCells + uint64_t{5} * step) % kPhases;
-}
+// Each step has its rounds at other run counts, so that no epoch pays for all of them. Cells play
+// no part in this, so that a slab has one phase wherever it is cut.
+constexpr uint32_t kPhases = 128;
+constexpr uint32_t phase_of(uint32_t step) { return step * 79 % kPhases; }
 
 // Thread-safe.
 template <class Real>
@@ -58,16 +61,11 @@ class Rules {
 
   explicit Rules(const EstimatorSpec& spec);
 
-  int markers() const { return markers_; }
-  // A series is this many keys: its first values, and later the extremes, keys and words.
-  uint32_t words() const { return 2 * markers_ + 2; }
-  uint32_t warm_up() const { return words(); }
-  uint32_t codes() const { return markers_ + 1; }
   uint32_t max_runs() const { return layout_.max_runs; }
   const WordLayout& layout() const { return layout_; }
 
-  // The first run count above `runs` at which markers move.
-  uint32_t next_move(uint32_t runs, uint32_t phase) const;
+  // As in Sketch. The first round ends the warm-up.
+  uint32_t next_round(uint32_t step, uint32_t runs) const;
   Moment moment(uint32_t runs) const;
 
  private:
@@ -77,10 +75,9 @@ class Rules {
     std::vector<Real> demand;
   };
 
-  int markers_;
   WordLayout layout_;
   std::vector<double> percentiles_;
-  std::vector<uint32_t> rounds_;  // each tile moves once from one of these run counts to the next
+  std::vector<uint32_t> spans_;  // each slab has one round from one of these run counts to the next
   mutable std::array<Era, 40> eras_;
 };
 

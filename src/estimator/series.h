@@ -3,91 +3,75 @@
 #pragma once
 
 #include "estimator/marker_editor.h"
-#include "estimator/observation.h"
 
 namespace quorra::estimator {
 
-// A view of one series' state, which is zeros before the first run.
-// In every call, `runs` includes the value at hand.
 template <class Real>
 class BracketedSeries {
  public:
   using Key = KeyOf<Real>;
   using Model = Rules<Real>;
 
-  BracketedSeries(const Model& rules, std::span<Key> state, uint32_t phase)
-      : rules_(rules),
-        state_(state),
-        keys_(state.subspan(2, rules.markers())),
-        words_(state.last(rules.markers())),
-        phase_(phase) {}
+  BracketedSeries(const Model& rules, uint32_t step) : rules_(rules), step_(step) {}
 
-  // To be called before classify() and apply().
-  void prepare(uint32_t runs) {
-    if (runs == rules_.warm_up() + 1) end_warm_up();
-    if (runs > next_move_) next_move_ = rules_.next_move(runs - 1, phase_);
-  }
-
-  Observation<Key> classify(Key x, uint32_t runs) const {
-    if (runs <= rules_.warm_up()) return {0, x != 0, x};
-    int code = 0;
-    for (const Key key : keys_) code += key < x;
-    const Key floor = state_[0] + (keys_.front() > state_[0]);
-    const Key ceiling = state_[1] - (keys_.back() < state_[1] - 1);
-    return {code, x < floor || x > ceiling || watched(code), x};
-  }
-
-  void apply(const Observation<Key>& seen, uint32_t runs) {
-    if (runs <= rules_.warm_up()) return keep_sorted(seen.escapes ? seen.key : 0, runs);
-    for (size_t i = seen.code; i < words_.size(); ++i) ++words_[i];
-    if (seen.escapes) {
-      const bool awaited = watched(seen.code) && seen.key >= state_[0] && seen.key <= state_[1];
-      MarkerEditor<Real> editor(rules_, state_, runs);
-      awaited ? editor.move_onto(seen.code, seen.key) : editor.extend(seen.key);
-      editor.pack(state_);
+  // Between rounds, no key changes: a value is only counted, and noted if it escapes.
+  void add(Key x) {
+    if (++runs_ <= kWarmUp) {
+      sorted_.insert(std::ranges::upper_bound(sorted_, x), x);
+      if (runs_ == kWarmUp) end_warm_up();
+      return;
     }
-    if (runs == next_move_) {
-      MarkerEditor<Real> editor(rules_, state_, runs);
-      editor.move();
-      editor.pack(state_);
-    }
+    const int code = std::ranges::lower_bound(state_.keys, x) - state_.keys.begin();
+    for (int i = code; i < kMarkers; ++i) ++state_.words[i];
+    note_escape(x, code);
+    if (runs_ < next_round_) return;
+    MarkerEditor<Real> editor = edited();
+    editor.move();
+    state_ = editor.pack();
+    escapes_ = {};
+    next_round_ = rules_.next_round(step_, runs_);
   }
 
-  Reading<Real> read(const StatisticPlan<Real>& plan, uint32_t runs) const {
-    if (runs <= rules_.warm_up()) return read_sorted<Real>(state_.first(runs), plan);
-    return MarkerEditor<Real>(rules_, state_, runs).read(plan);
+  Reading<Real> read(const StatisticPlan<Real>& plan) const {
+    return runs_ < kWarmUp ? read_sorted<Real>(sorted_, plan) : edited().read(plan);
   }
 
  private:
-  bool watched(int code) const {
-    return code > 0 && WordCodec<Real>::stage(words_[code - 1]) == Stage::kWatching;
+  void note_escape(Key x, int code) {
+    const auto& [min, max, keys, words] = state_;
+    if (x < min || x > max) return escapes_.add(0, x < min ? kBelowMin : kAboveMax, x);
+    if (x == min && keys.front() > min) return escapes_.add(0, kAtMin, x);
+    if (x == max && keys.back() < max - 1) return escapes_.add(0, kAtMax, x);
+    if (code > 0 && WordCodec<Real>::stage(words[code - 1]) == Stage::kWatching) {
+      escapes_.add(0, kWatched, x);
+    }
   }
 
-  void keep_sorted(Key x, uint32_t runs) {
-    for (Key& kept : state_.first(runs - 1)) {
-      if (x < kept) std::swap(x, kept);
-    }
-    state_[runs - 1] = x;
+  MarkerEditor<Real> edited() const {
+    MarkerEditor<Real> editor(rules_, state_, runs_);
+    editor.admit(escapes_);
+    return editor;
   }
 
   // Every other value becomes an exact marker. The first of several equal ones moves just below its
   // value, so that the atom is isolated by a marker on each side.
   void end_warm_up() {
-    const std::vector<Key> sorted(state_.begin(), state_.end());
-    state_[1] = sorted.back();
-    for (size_t i = 0; i < keys_.size(); ++i) {
-      const Key key = sorted[2 * i + 1];
-      keys_[i] = key - (key == sorted[2 * i + 3] && key != sorted[i == 0 ? 0 : 2 * i - 1]);
-      words_[i] = std::ranges::upper_bound(sorted, keys_[i]) - sorted.begin();
+    state_.min = sorted_.front(), state_.max = sorted_.back();
+    for (int i = 0; i < kMarkers; ++i) {
+      const Key key = sorted_[2 * i + 2];
+      state_.keys[i] = key - (key == sorted_[2 * i + 4] && key != sorted_[2 * i]);
+      state_.words[i] = std::ranges::upper_bound(sorted_, state_.keys[i]) - sorted_.begin();
     }
+    next_round_ = rules_.next_round(step_, runs_);
   }
 
   const Model& rules_;
-  std::span<Key> state_;  // the warm-up's values, sorted; later minimum, maximum, keys and words
-  std::span<Key> keys_;
-  std::span<Key> words_;
-  uint32_t phase_;
-  uint32_t next_move_ = 0;
+  uint32_t step_;
+  uint32_t runs_ = 0;
+  uint32_t next_round_ = 0;
+  std::vector<Key> sorted_;  // the warm-up's values
+  PackedMarkers<Key> state_ = {};
+  Escapes<Key, 1> escapes_ = {};
 };
 
 }  // namespace quorra::estimator

@@ -1,13 +1,13 @@
-// The part of an estimator that differs between kinds: a fixed number of bytes for each series.
-// Estimator adds the kept series, checks its callers and shapes the answers.
+// The part of an estimator that differs between kinds. Estimator adds the kept series, batches the
+// runs, decides when to settle, checks its callers and shapes the answers.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <memory>
 #include <span>
 
-#include "estimator/code_stream.h"
 #include "estimator/statistic_plan.h"
 
 namespace quorra::estimator {
@@ -18,44 +18,93 @@ using TileReading = std::array<std::array<Real, kTileCells>, kPlanes>;
 
 constexpr uint32_t tiles_in(const Slab& slab) { return (slab.cells + kTileCells - 1) / kTileCells; }
 
-// The next runs, and the tiles that they change. `before` is null before the first run.
-struct Advance {
-  Slab slab;
-  uint32_t runs_before = 0;
-  uint32_t runs = 0;
-  const std::byte* before = nullptr;
-  std::byte* after = nullptr;
+// The most runs that a sketch is asked to classify at once, and that a backlog can hold.
+constexpr size_t kMostClassified = 32;
+constexpr size_t kLongestBacklog = 240;
 
-  CodeShape code_shape(const auto& model) const {
-    const uint32_t warm_runs = std::max(model.warm_up(), runs_before) - runs_before;
-    return {tiles_in(slab), runs, std::min(runs, warm_runs), model.codes()};
-  }
+// Thrown for codes that classify() and confirm() cannot have written.
+struct CorruptRun : CorruptData {
+  CorruptRun(size_t which, const char* fault) : CorruptData(fault), index(which) {}
+  size_t index;  // in the backlog
 };
 
-// A tile is laid out as [word][cell]. Cells beyond the end of the slab see zero in every run.
+// A state, with only the sketch's own part of each run in the backlog.
+class SketchState {
+ public:
+  SketchState(const Slab& whose, const SlabState& state, size_t skipped_bytes)
+      : slab(whose), settled(state.settled()), state_(state), skipped_bytes_(skipped_bytes) {}
+
+  uint32_t runs() const { return state_.runs(); }
+  // Costs a cache miss for each run.
+  std::vector<ByteView> backlog() const {
+    std::vector<ByteView> runs = state_.backlog();
+    for (ByteView& coded : runs) coded = coded.subspan(skipped_bytes_);
+    return runs;
+  }
+
+  const Slab slab;
+  const Settled& settled;
+
+ private:
+  const SlabState& state_;
+  size_t skipped_bytes_;
+};
+
+// Reads one state, which must outlive it, on one thread. It is quickest for ascending cells.
+template <class Real>
+class SketchReader {
+ public:
+  virtual ~SketchReader() = default;
+
+  // Fills one reading for each plan. Its first `count` lanes, at most kTileCells, are for the
+  // slab's cells first, first + stride and so on.
+  virtual void read(size_t first, size_t stride, size_t count,
+                    std::span<const StatisticPlan<Real>> plans, TileReading<Real>* readings) = 0;
+};
+
+// Immutable. No series' bits may depend on where its slab begins or ends, on which runs were
+// classified together, or on when a backlog was settled.
 template <class Real>
 class Sketch {
  public:
   virtual ~Sketch() = default;
 
   virtual uint32_t max_runs() const = 0;
+  // Of a typical series that is not constant.
   virtual size_t bytes_per_series() const = 0;
+  // Until this many runs are in, codes hold whole values, and nothing is classified ahead.
+  virtual uint32_t warm_up() const = 0;
+  // The first run count above `runs` that ends with a round, for the slabs of this step.
+  virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
 
-  virtual void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const = 0;
-  virtual void replay(const Advance& advance, std::span<const CodedBatch> batches) const = 0;
+  // Appends to codes[i] the codes of values[i]: slab.cells finite values, aligned only to a value.
+  // They must hold for any run up to the next round, so they may depend only on settled.keys.
+  // No round is due. `notes` are the sketch's own: they start empty, last until the keys change or
+  // a record is replayed, and may have seen runs that never count. So they must decide no bit.
+  virtual void classify(const SketchState& state, std::span<const std::byte* const> values,
+                        std::span<Bytes> codes, Bytes& notes) const = 0;
 
-  // Fills one reading for each plan. `runs` is at least 1.
-  virtual void read(const std::byte* tile, uint32_t runs,
-                    std::span<const StatisticPlan<Real>> plans,
-                    TileReading<Real>* readings) const = 0;
+  // The run that classify() gave `codes` is next in the manifest. If exact counts call for more
+  // escapes, this appends to `amended` all of the codes to log in their place, and returns true.
+  // `values` may have to unpack them, so it should be called only if they are needed.
+  virtual bool confirm(const SketchState& /*state*/, ByteView /*codes*/,
+                       const std::function<const std::byte*()>& /*values*/, Bytes& /*notes*/,
+                       Bytes& /*amended*/) const {
+    return false;
+  }
+
+  // Takes in the backlog, which is not empty, and then holds the round if one is due. It leaves
+  // `runs` and `kept` to its caller, and returns the same `keys` if they have not changed.
+  virtual Settled settle(const SketchState& state) const = 0;
+  // Throws CorruptData unless this, from a checkpoint, is safe to settle and to read.
+  virtual void check(const Slab& slab, const Settled& settled) const = 0;
+
+  // The state has at least one run, and no round is due.
+  virtual std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const = 0;
 };
 
-// Works on one series at a time.
+// Uses the processor's widest vectors, and gives the bits of reference.h.
 template <class Real>
-std::unique_ptr<const Sketch<Real>> make_scalar_sketch(const EstimatorSpec& spec);
-
-// The same bits, from the processor's widest vectors.
-template <class Real>
-std::unique_ptr<const Sketch<Real>> make_vector_sketch(const EstimatorSpec& spec);
+std::unique_ptr<const Sketch<Real>> make_sketch(const EstimatorSpec& spec);
 
 }  // namespace quorra::estimator

@@ -4,6 +4,9 @@
 
 namespace quorra::estimator::tuning {
 
+// A slab has a round each time that the run count has grown by one part in so many.
+constexpr unsigned kRoundsPerGrowth = 4;
+
 // Demand says where markers are wanted: about each percentile, in a narrow core and a broader
 // skirt. Widths add up a multiple of the percentile's own standard error, a drift in ranks (long
 // runs finish late) and a share of the runs.

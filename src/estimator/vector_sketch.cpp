@@ -13,74 +13,111 @@
 #include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
+#include "estimator/kernel/backlog-inl.h"
 #include "estimator/kernel/bracketed-inl.h"
+#include "estimator/kernel/classify-inl.h"
 #include "estimator/kernel/compact-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
 namespace {
 
-// Takes a kernel over the tiles of a slab, and its codes to and from the log.
+// A sketch whose series all have the same size, with the arithmetic of one tile left to a kernel.
+// A tile's lines begin with its minimum and its maximum, once the warm-up is over. A kernel has:
+//
+//   plan(state)        what all tiles share while that state's backlog is added up
+//   code(keys, x)      the code of x; it is 0 if every key equals x
+//   plain_range(keys)  the lowest and the highest value that do not escape for their size
+//   count(...)         adds a tally to a tile's counts
+//   spread(...)        a whole tile from the values of a constant one, counted but for its escapes
+//   warm(...)          adds the backlog's values to a tile, and ends the warm-up after its last run
+//   admit(...)         takes in a tile's escapes
+//   hold_round(...)    moves its keys, and gives the gap that each cell now watches, or 0
 template <class Real, class Kernel>
 class VectorSketch final : public Sketch<Real> {
-  using TileValues = std::array<Real, kTileCells>;
-
  public:
   explicit VectorSketch(const EstimatorSpec& spec) : kernel_(spec) {}
 
-  uint32_t max_runs() const override { return kernel_.model.max_runs(); }
-  size_t bytes_per_series() const override { return kernel_.model.words() * sizeof(Real); }
-
-  void fold(const Advance& advance, const std::byte* const* values, Bytes& codes) const override {
-    CodeWriter<Real> writer(advance.code_shape(kernel_.model));
-    const typename Kernel::Plan plan(kernel_.model, advance);
-    TileLog log(advance.runs);
-    const Lookahead<Real> ahead(values, advance.runs);
-    const size_t whole = advance.slab.cells - advance.slab.cells % kTileCells;
-    for (size_t cell = 0; cell < whole; cell += kTileCells) {
-      fold_tile(advance, plan, cell, {values, cell * sizeof(Real), ahead.share(cell)}, log, writer);
-    }
-    if (whole < advance.slab.cells) {
-      std::vector<TileValues> padded(advance.runs);
-      std::vector<const std::byte*> starts(advance.runs);
-      for (uint32_t run = 0; run < advance.runs; ++run) {
-        std::memcpy(&padded[run], values[run] + whole * sizeof(Real),
-                    (advance.slab.cells - whole) * sizeof(Real));
-        starts[run] = reinterpret_cast<const std::byte*>(&padded[run]);
-      }
-      fold_tile(advance, plan, whole, {starts.data(), 0, ahead.share(0)}, log, writer);
-    }
-    hwy::FlushStream();
-    writer.finish(codes);
+  uint32_t max_runs() const override { return kernel_.max_runs(); }
+  size_t bytes_per_series() const override {
+    return (kernel_.key_lines() + kernel_.count_lines()) * sizeof(Real);
+  }
+  uint32_t warm_up() const override { return kernel_.warm_up(); }
+  uint32_t next_round(uint32_t step, uint32_t runs) const override {
+    return kernel_.next_round(step, runs);
   }
 
-  void replay(const Advance& advance, std::span<const CodedBatch> batches) const override {
-    CodeReader<Real> reader(advance.code_shape(kernel_.model), batches);
-    const typename Kernel::Plan plan(kernel_.model, advance);
-    TileLog log(advance.runs);
-    std::vector<TileValues> escapes(advance.runs);
-    for (size_t cell = 0; cell < advance.slab.cells; cell += kTileCells) {
-      log.any_escaped = reader.next_tile(log.rows.data(), log.escaped.data(), escapes.data());
-      Kernel::update_tile(advance, plan, cell, FromCodes<Real>{escapes.data()}, log);
-      log.clear_escapes();
+  void classify(const SketchState& state, std::span<const std::byte* const> values,
+                std::span<Bytes> codes, Bytes& /*notes*/) const override {
+    if (state.runs() >= warm_up()) {
+      return Classifier<Real, Kernel>(kernel_, shape(state.slab), state, values, codes).run();
     }
-    reader.finish();
+    for (size_t run = 0; run < values.size(); ++run) {
+      write_whole<Real>(state.slab, values[run], codes[run]);
+    }
   }
 
-  void read(const std::byte* tile, uint32_t runs, std::span<const StatisticPlan<Real>> plans,
-            TileReading<Real>* readings) const override {
-    kernel_.read(tile, runs, plans, readings);
+  Settled settle(const SketchState& state) const override {
+    Backlog<Real, Kernel> backlog(kernel_, shape(state.slab), state);
+    const bool frozen = state.settled.runs >= warm_up() &&
+                        state.runs() < next_round(state.slab.step, state.settled.runs);
+    return frozen ? backlog.settle_counts() : backlog.rebuild();
+  }
+
+  void check(const Slab& slab, const Settled& settled) const override {
+    TileStore(shape(slab), settled).check();
+    const auto escapes = std::make_unique<BlockEscapes<KeyOf<Real>>>();
+    const size_t blocks = blocks_of(tiles_in(slab));
+    for (size_t block = 0; block < blocks; ++block) {
+      escapes->load(settled.escapes.view(), blocks, block);
+    }
+  }
+
+  std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const override {
+    return std::make_unique<Reader>(kernel_, shape(state.slab), state);
   }
 
  private:
-  static void fold_tile(const Advance& advance, const Kernel::Plan& plan, size_t cell,
-                        FromValues<Real> source, TileLog& log, CodeWriter<Real>& writer) {
-    Kernel::update_tile(advance, plan, cell, source, log);
-    for (size_t run = 0; (run = log.next_escape(run, advance.runs)) < advance.runs; ++run) {
-      writer.add_escapes(run, log.escaped[run], source.values[run] + source.offset);
+  static constexpr size_t kLineBytes = kTileCells * sizeof(Real);
+
+  class Reader final : public SketchReader<Real> {
+   public:
+    Reader(const Kernel& kernel, const TileShape& shape, const SketchState& state)
+        : kernel_(kernel),
+          runs_(state.runs()),
+          backlog_(kernel, shape, state),
+          gathered_(shape.key_bytes() + shape.count_bytes()) {}
+
+    // Scattered cells are made into one tile, since reading one costs the same however few are
+    // wanted.
+    void read(size_t first, size_t stride, size_t count, std::span<const StatisticPlan<Real>> plans,
+              TileReading<Real>* readings) override {
+      if (stride == 1 && first % kTileCells == 0) {
+        return kernel_.read(backlog_.tile(first / kTileCells, 1), runs_, plans, readings);
+      }
+      const std::byte* tile = nullptr;
+      for (size_t lane = 0, index = SIZE_MAX; lane < kTileCells; ++lane) {
+        const size_t cell = first + std::min(lane, count - 1) * stride;
+        if (std::exchange(index, cell / kTileCells) != cell / kTileCells) {
+          tile = backlog_.tile(index, std::max((cell + stride) / kTileCells - index, size_t{1}));
+        }
+        for (size_t line = 0; line < gathered_.size(); line += kLineBytes) {
+          std::memcpy(&gathered_[line + lane * sizeof(Real)],
+                      tile + line + cell % kTileCells * sizeof(Real), sizeof(Real));
+        }
+      }
+      kernel_.read(gathered_.data(), runs_, plans, readings);
     }
-    log.clear_escapes();
-    writer.add_rows(log.rows.data());
+
+   private:
+    const Kernel& kernel_;
+    const uint32_t runs_;
+    Backlog<Real, Kernel> backlog_;
+    Bytes gathered_;
+  };
+
+  TileShape shape(const Slab& slab) const {
+    return {tiles_in(slab), kLineBytes, kernel_.key_lines(), kernel_.count_lines()};
   }
 
   Kernel kernel_;
@@ -91,10 +128,7 @@ std::unique_ptr<const Sketch<Real>> make(const EstimatorSpec& spec) {
   if (spec.kind == EstimatorKind::kCompact) {
     return std::make_unique<VectorSketch<Real, CompactKernel<Real>>>(spec);
   }
-  if (spec.kind == EstimatorKind::kBracketedWide) {
-    return std::make_unique<VectorSketch<Real, BracketedKernel<Real, 31>>>(spec);
-  }
-  return std::make_unique<VectorSketch<Real, BracketedKernel<Real, 15>>>(spec);
+  return std::make_unique<VectorSketch<Real, BracketedKernel<Real>>>(spec);
 }
 
 [[maybe_unused]] auto make_float32(const EstimatorSpec& spec) { return make<float>(spec); }
@@ -111,12 +145,12 @@ HWY_EXPORT(make_float32);
 HWY_EXPORT(make_float64);
 
 template <>
-std::unique_ptr<const Sketch<float>> make_vector_sketch(const EstimatorSpec& spec) {
+std::unique_ptr<const Sketch<float>> make_sketch(const EstimatorSpec& spec) {
   return HWY_DYNAMIC_DISPATCH(make_float32)(spec);
 }
 
 template <>
-std::unique_ptr<const Sketch<double>> make_vector_sketch(const EstimatorSpec& spec) {
+std::unique_ptr<const Sketch<double>> make_sketch(const EstimatorSpec& spec) {
   return HWY_DYNAMIC_DISPATCH(make_float64)(spec);
 }
 

@@ -8,6 +8,12 @@ namespace quorra::rank {
 namespace {
 
 constexpr Duration kLoadWorthLogging = 500ms;
+// Former states are kept while what they alone hold is within an eighth of the state, or is tiny.
+constexpr size_t kMostFormerStates = 4;
+constexpr uint64_t kStatesPerFormer = 8;
+constexpr uint64_t kTinyBytes = 1 << 20;
+// Loading or settling a slab is about as much work as folding this many runs into it.
+constexpr size_t kRunsOfWork = 32;
 
 // A record in the making.
 struct Codes {
@@ -18,15 +24,21 @@ struct Codes {
   std::atomic<uint64_t> bytes = 0;          // of all the codes, kept or not
 };
 
-std::optional<Label> label_of(const StatePtr& state) {
-  return state ? std::optional(state->label) : std::nullopt;
-}
-
 }  // namespace
 
-std::optional<Label> LiveShard::label() const { return label_of(last_); }
+LiveShard::LiveShard(RankContext& context, ShardId id)
+    : context_(context),
+      id_(id),
+      former_room_(std::max(context.arithmetic.state_bytes(id, 1) / kStatesPerFormer, kTinyBytes)) {
+}
 
-std::optional<Label> LiveShard::label_before_fold() const { return label_of(before_fold_); }
+std::optional<Label> LiveShard::label() const {
+  return last_ ? std::optional(last_->label) : std::nullopt;
+}
+
+std::optional<Label> LiveShard::label_before_fold() const {
+  return undoable_ ? std::optional(former_.front()->label) : std::nullopt;
+}
 
 void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done done) {
   QUORRA_CHECK(!busy_);
@@ -38,25 +50,21 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
       return record->label().epoch <= base->label.epoch;
     });
   }
-  before_fold_ = nullptr;
+  former_.clear();
+  undoable_ = false;
   busy_ = true;
   loading_ = std::make_shared<Loading>();
   const ShardArithmetic& arithmetic = context_.arithmetic;
-  const StatePtr state = arithmetic.allocate(id_, target);
-  const std::vector<SlabGroup> groups = arithmetic.groups(id_);
-  reserves_.resize(target.epoch == 0 ? 2 : 0);
-  for (StatePtr& reserve : reserves_) reserve = arithmetic.allocate(id_, {.runs = 1});
-  const auto rebuild = [&arithmetic, id = id_, base, recipe, state, groups, reserves = reserves_,
+  const auto state = std::make_shared<ShardState>(ShardState{target});
+  state->slabs.resize(arithmetic.layout().slabs());
+  const std::vector<SlabGroup> groups = arithmetic.groups(id_, kRunsOfWork);
+  const auto rebuild = [&arithmetic, id = id_, base, recipe, state, groups,
                         loading = loading_](size_t part) {
     if (loading->unwanted) return;
     const SlabRebuilder rebuilder(arithmetic, id, base, recipe);
     for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
-      const Buffer slab = rebuilder.rebuild(index);
-      QUORRA_CHECK(slab.size() == state->slabs[index].size());
-      std::copy_n(slab.data(), slab.size(), state->slabs[index].data());
-      for (const StatePtr& reserve : reserves) {
-        std::fill_n(reserve->slabs[index].data(), reserve->slabs[index].size(), std::byte{});
-      }
+      state->slabs[index] = rebuilder.rebuild(index);
+      QUORRA_CHECK(state->slabs[index].runs() == state->label.runs);
       ++loading->slabs;
     }
   };
@@ -64,7 +72,10 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
                        epochs = recipe.records.size()](bool sound) {
     busy_ = false;
     if (std::exchange(loading_, nullptr)->unwanted) return;
-    if (sound) last_ = state;
+    if (sound) {
+      last_ = state;
+      foresight_ = std::make_shared<std::vector<estimator::Foresight>>(state->slabs.size());
+    }
     if (const Duration taken = context_.loop.now() - began; sound && taken > kLoadWorthLogging) {
       spdlog::info("loaded shard {} in {:.1f} s, replaying {} epochs", id_, seconds(taken), epochs);
     }
@@ -75,28 +86,30 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
 }
 
 void LiveShard::unload() {
-  last_ = before_fold_ = nullptr;
-  reserves_.clear();
+  last_ = nullptr;
+  former_.clear();
+  undoable_ = false;
+  foresight_ = nullptr;
   if (loading_) loading_->unwanted = true;
 }
 
-void LiveShard::fold(Label next, std::vector<RunValues> runs, uint64_t most_bytes,
+void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t most_bytes,
                      std::function<void(Folded)> done) {
   QUORRA_CHECK(!busy_ && last_ && next.epoch == last_->label.epoch + 1);
   QUORRA_CHECK(next.runs == last_->label.runs + runs.size());
-  before_fold_ = nullptr;
-  if (!reserves_.empty()) reserves_.pop_back();
+  undoable_ = false;
+  forget_costly_states();
   busy_ = true;
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const study::Layout& layout = arithmetic.layout();
   const uint64_t values = runs.size() * layout.cells_in({id_, id_ + 1}) * layout.slabs();
-  const StatePtr after = arithmetic.allocate(id_, next);
-  const std::vector<SlabGroup> groups = arithmetic.groups(id_);
+  const auto after = std::make_shared<ShardState>(ShardState{next, last_->slabs});
+  const std::vector<SlabGroup> groups = arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));
   const auto codes = std::make_shared<Codes>(layout.slabs(), groups.size());
 
-  auto fold = [&arithmetic, id = id_, before = last_, after, runs = std::move(runs), groups, codes,
-               most_bytes](size_t part) {
-    auto pieces = arithmetic.fold(id, groups[part], *before, runs, *after, codes->table);
+  auto fold = [&arithmetic, id = id_, after, ahead = ahead_of(runs), runs, foresight = foresight_,
+               groups, codes, most_bytes](size_t part) {
+    auto pieces = arithmetic.fold(id, groups[part], runs, ahead, *foresight, *after, codes->table);
     for (const Buffer& piece : pieces) codes->bytes += piece.size();
     if (codes->bytes <= most_bytes) codes->pieces[part] = std::move(pieces);
   };
@@ -107,7 +120,10 @@ void LiveShard::fold(Label next, std::vector<RunValues> runs, uint64_t most_byte
     context_.stats.values_folded += values;
     Folded folded{.code_bytes = codes->bytes};
     if (codes->bytes <= most_bytes) {
-      before_fold_ = std::exchange(last_, after);
+      if (last_) {  // or it has been unloaded meanwhile
+        former_.push_front(std::exchange(last_, after));
+        undoable_ = true, settled_ = false;
+      }
       folded.record = {segment_preface(
           context_.config.study_id,
           {SegmentKind::kRecord, id_, next.epoch, next.proposal, next.runs}, codes->table)};
@@ -121,19 +137,82 @@ void LiveShard::fold(Label next, std::vector<RunValues> runs, uint64_t most_byte
 }
 
 void LiveShard::undo() {
-  QUORRA_CHECK(!busy_ && before_fold_);
-  last_ = std::exchange(before_fold_, nullptr);
+  QUORRA_CHECK(!busy_ && undoable_);
+  last_ = std::move(former_.front());
+  former_.pop_front();
+  undoable_ = false;
 }
 
-// This fold puts nothing off, and looks at no run ahead.
-void LiveShard::published(Label) {}
-void LiveShard::foresee(const std::vector<RunValues>&) {}
+void LiveShard::published(Label label) {
+  QUORRA_CHECK(!busy_ && last_ && last_->label == label);
+  undoable_ = false;
+  if (std::exchange(settled_, true)) return;
+  const ShardArithmetic& arithmetic = context_.arithmetic;
+  std::vector<SlabIndex> due;
+  for (SlabIndex index = 0; index < last_->slabs.size(); ++index) {
+    const estimator::Slab slab = arithmetic.layout().slab(id_, index);
+    if (arithmetic.estimator(index).should_settle(slab, last_->slabs[index])) due.push_back(index);
+  }
+  if (due.empty()) return forget_costly_states();
+
+  // Readers keep the state that they have, so none of them sees a slab change.
+  const auto after = std::make_shared<ShardState>(*last_);
+  const size_t share = arithmetic.groups(id_, kRunsOfWork).front().end;
+  const auto settle = [&arithmetic, id = id_, after, due, share](size_t part) {
+    for (size_t i = part * share; i < std::min((part + 1) * share, due.size()); ++i) {
+      const SlabIndex index = due[i];
+      estimator::SlabState& slab = after->slabs[index];
+      slab = arithmetic.estimator(index).settle(arithmetic.layout().slab(id, index), slab);
+    }
+  };
+  const auto finish = [this, after](bool sound) {
+    QUORRA_CHECK(sound);
+    busy_ = false;
+    if (!last_) return;
+    last_ = after;
+    forget_costly_states();
+  };
+  busy_ = true;
+  context_.run_parts(Lane::kCompute, (due.size() + share - 1) / share, settle,
+                     lifetime_.guard(finish));
+}
+
+void LiveShard::forget_costly_states() {
+  QUORRA_CHECK(!undoable_);
+  size_t kept = 0, bytes = 0;
+  for (const ShardState* later = last_.get(); kept < std::min(former_.size(), kMostFormerStates);
+       later = former_[kept++].get()) {
+    for (size_t slab = 0; slab < later->slabs.size(); ++slab) {
+      bytes += former_[kept]->slabs[slab].bytes_apart_from(later->slabs[slab]);
+    }
+    if (bytes > former_room_) break;
+  }
+  former_.resize(kept);
+}
+
+void LiveShard::foresee(const std::vector<RunValues>& staged) {
+  foreseen_.clear();
+  for (const auto& [run, place] : staged) foreseen_.push_back({run, place});
+}
+
+std::vector<RunValues> LiveShard::ahead_of(std::span<const RunValues> runs) const {
+  std::vector<RunValues> ahead;
+  for (const auto& [staged, place] : foreseen_) {
+    RunValues next{staged.lock(), place};
+    if (next.run && std::ranges::count(runs, next.token(), &RunValues::token) == 0) {
+      ahead.push_back(std::move(next));
+    }
+  }
+  return ahead;
+}
 
 StatePtr LiveShard::snapshot(Epoch epoch, ProposalId proposal) const {
-  for (const StatePtr& state : {last_, before_fold_}) {
-    if (state && state->label.epoch == epoch && state->label.proposal == proposal) return state;
-  }
-  return nullptr;
+  const auto is_wanted = [&](const StatePtr& state) {
+    return state && state->label.epoch == epoch && state->label.proposal == proposal;
+  };
+  if (is_wanted(last_)) return last_;
+  const auto found = std::ranges::find_if(former_, is_wanted);
+  return found == former_.end() ? nullptr : *found;
 }
 
 }  // namespace quorra::rank

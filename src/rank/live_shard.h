@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -19,13 +20,13 @@ class LiveShard {
     uint64_t code_bytes = 0;     // even then
   };
 
-  LiveShard(RankContext& context, ShardId id) : context_(context), id_(id) {}
+  LiveShard(RankContext& context, ShardId id);
 
   // Of the last fold or load. Null while nothing is in memory.
   std::optional<Label> label() const;
-  // What undo() would return to. Null unless the last change was a fold.
+  // What undo() would return to. Null unless label() is of a fold that is not yet published.
   std::optional<Label> label_before_fold() const;
-  // Whether a load or a fold is under way. No other may begin meanwhile, nor an undo().
+  // Whether a load, a fold or a settling is under way. No other may begin meanwhile, nor an undo().
   bool busy() const { return busy_; }
 
   // Takes the state to `target`: onwards from label() if the recipe's records reach back that far,
@@ -36,17 +37,18 @@ class LiveShard {
 
   // Folds the runs of the epoch after label(), which can then no longer be undone. If their codes
   // would take more than `most_bytes`, label() stays as it is.
-  void fold(Label next, std::vector<RunValues> runs, uint64_t most_bytes,
+  void fold(Label next, const std::vector<RunValues>& runs, uint64_t most_bytes,
             std::function<void(Folded)> done);
   void undo();
-  // Says that label() will never be undone, so that work which was put off may begin.
+  // Says that label() will never be undone. Slabs whose round or counts are due are then settled,
+  // so that no acknowledgment waits for that.
   void published(Label label);
   // A hint, which changes no bit: these whole or nearly whole runs are likely to be folded next, in
   // this order.
   void foresee(const std::vector<RunValues>& staged);
 
-  // The state of label() or of label_before_fold(), or else null. Nothing changes it, so any thread
-  // may read it for as long as it likes.
+  // The state of label(), of label_before_fold() or of a recent epoch that costs little to keep, or
+  // else null. Nothing changes it, so any thread may read it for as long as it likes.
   StatePtr snapshot(Epoch epoch, ProposalId proposal) const;
 
  private:
@@ -56,12 +58,25 @@ class LiveShard {
     std::atomic<bool> unwanted = false;
   };
 
+  struct Foreseen {
+    std::weak_ptr<const StagedRun> run;  // staging alone decides how long values are kept
+    size_t place;
+  };
+
+  std::vector<RunValues> ahead_of(std::span<const RunValues> runs) const;
+  void forget_costly_states();
+
   RankContext& context_;
   const ShardId id_;
+  const uint64_t former_room_;
   StatePtr last_;
-  StatePtr before_fold_;
-  // Memory for a new study's first two states, touched while no acknowledgment waits for it.
-  std::vector<StatePtr> reserves_;
+  // Newest first. They are kept for readers, who may be an epoch or two behind, and the first for
+  // undo().
+  std::deque<StatePtr> former_;
+  bool undoable_ = false;
+  bool settled_ = false;  // whether published() has seen to last_
+  std::vector<Foreseen> foreseen_;
+  std::shared_ptr<std::vector<estimator::Foresight>> foresight_;  // by slab; only a fold uses it
   bool busy_ = false;
   std::shared_ptr<Loading> loading_;
   Lifetime lifetime_;

@@ -224,7 +224,7 @@ class RankNode : public Rank {
         }
         runs.push_back(staging.values(token, id));
       }
-      shard.prepare(*proposal, std::move(runs), context_.directive.proposal->most_record_bytes);
+      shard.prepare(*proposal, runs, context_.directive.proposal->most_record_bytes);
     }
   }
 

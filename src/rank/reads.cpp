@@ -12,14 +12,28 @@ using Status = wire::Answer::Status;
 // A reader with this much unread is not reading.
 constexpr size_t kMostQueuedBytes = 512 << 20;
 
+constexpr uint32_t kRowsAtOnce = 32;
+
 struct Reply {
   wire::Answer answer;
   Buffer payload;
 };
 
+std::vector<estimator::Question> questions_from(const wire::Read& read, uint64_t row) {
+  std::vector questions(std::min<size_t>(kRowsAtOnce, read.rows - row), read.question);
+  for (estimator::Question& question : questions) {
+    if (auto* map = std::get_if<estimator::MapQuestion>(&question)) {
+      map->first_cell += row * read.row_pitch;
+      map->end_cell += row * read.row_pitch;
+    }
+    ++row;
+  }
+  return questions;
+}
+
 // `state` is null if the slabs must be rebuilt from the recipe.
-void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t runs,
-             const StatePtr& state, const Recipe& recipe, Reply& reply) {
+void compute(const ShardArithmetic& arithmetic, const wire::Read& read, const StatePtr& state,
+             const Recipe& recipe, Reply& reply) {
   const study::Layout& layout = arithmetic.layout();
   const SlabRebuilder slabs(arithmetic, read.shard, state, recipe);
   thread_local Bytes out;  // keeps its pages from one answer to the next
@@ -28,16 +42,11 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, uint32_t
     for (uint32_t step : read.steps) {
       const SlabIndex index = layout.slab_index(read.field, step);
       const size_t start = out.size();
-      const Buffer slab = slabs.rebuild(index);
-      estimator::Question question = read.question;
-      for (uint32_t row = 0; row < read.rows; ++row) {
-        arithmetic.estimator(index).answer(layout.slab(read.shard, index), runs, slab.view(),
-                                           question, out);
+      const estimator::SlabState slab = slabs.rebuild(index);
+      for (uint32_t row = 0; row < read.rows; row += kRowsAtOnce) {
+        arithmetic.estimator(index).answer(layout.slab(read.shard, index), slab,
+                                           questions_from(read, row), out);
         if (out.size() > kMostQueuedBytes) throw UserError("the answer is too large; ask for less");
-        if (auto* map = std::get_if<estimator::MapQuestion>(&question)) {
-          map->first_cell += read.row_pitch;
-          map->end_cell += read.row_pitch;
-        }
       }
       reply.answer.sizes.push_back(static_cast<uint32_t>(out.size() - start));
     }
@@ -79,11 +88,10 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
   ++context.stats.reads;
   context.stats.reads_replayed += !state;
   const auto reply = std::make_shared<Reply>(Reply{{read.id}});
-  const uint32_t runs = ledger.at(read.epoch).runs;
   context.run(
       Lane::kQuery,
-      [&arithmetic = context.arithmetic, read = std::move(read), runs, state, recipe, reply] {
-        compute(arithmetic, read, runs, state, *recipe, *reply);
+      [&arithmetic = context.arithmetic, read = std::move(read), state, recipe, reply] {
+        compute(arithmetic, read, state, *recipe, *reply);
       },
       [&inbound, reader, reply, refuse](bool sound) {
         if (!sound) return refuse(Status::kUnavailable, "its copy is damaged");

@@ -74,13 +74,13 @@ bool Shard::can_prepare(const protocol::Commit& proposal) const {
          !(log_overgrown() && checkpoint_due());
 }
 
-void Shard::prepare(const protocol::Commit& proposal, std::vector<RunValues> runs,
+void Shard::prepare(const protocol::Commit& proposal, const std::vector<RunValues>& runs,
                     uint64_t most_record_bytes) {
   undo_failed_fold();
   fresh_record_ = {};
   const auto count = static_cast<uint32_t>(runs.size());
   const Label next{proposal.epoch, proposal.proposal, live_.label()->runs + count};
-  live_.fold(next, std::move(runs), count > 1 ? most_record_bytes : UINT64_MAX,
+  live_.fold(next, runs, count > 1 ? most_record_bytes : UINT64_MAX,
              [this, next, count](LiveShard::Folded folded) {
                record_bytes_per_run_ = folded.code_bytes / count + 1;
                if (!folded.record.empty()) return log(next.proposal, std::move(folded.record));
@@ -152,15 +152,11 @@ bool Shard::checkpoint_due() const {
 
 void Shard::write_checkpoint(Task done) {
   const Label label = loaded(context_.ledger.published()).value();
-  const auto write = [store = store_, label, state = in_memory(label.epoch, label.proposal),
-                      id = id_, study_id = context_.config.study_id] {
-    std::vector<Section> table;
-    for (const Buffer& slab : state->slabs) table.push_back(Section::of(slab.view()));
-    const Buffer preface = segment_preface(
-        study_id, {SegmentKind::kCheckpoint, id, label.epoch, label.proposal, label.runs}, table);
+  const auto write = [store = store_, state = in_memory(label.epoch, label.proposal), id = id_,
+                      &arithmetic = context_.arithmetic, study_id = context_.config.study_id] {
+    const std::vector<Buffer> pieces = arithmetic.checkpoint(study_id, id, *state);
     const ShardStore::Draft draft = store->begin_checkpoint();
-    store->extend(draft, {&preface, 1});
-    store->extend(draft, state->slabs);
+    store->extend(draft, pieces);
     store->adopt(draft);
   };
   context_.run(Lane::kBackground, write, [&stats = context_.stats, done](bool) {

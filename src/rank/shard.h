@@ -29,7 +29,7 @@ class Shard {
   bool can_prepare(const protocol::Commit& proposal) const;
   // Folds the proposal's runs, and logs the record. If there are several runs and the record would
   // be too large, it does neither, and overflowed() is true.
-  void prepare(const protocol::Commit& proposal, std::vector<RunValues> runs,
+  void prepare(const protocol::Commit& proposal, const std::vector<RunValues>& runs,
                uint64_t most_record_bytes);
   bool overflowed(const protocol::Commit& proposal) const {
     return overflowed_ == proposal.proposal;

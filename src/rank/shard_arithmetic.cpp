@@ -7,9 +7,35 @@
 namespace quorra::rank {
 namespace {
 
-constexpr uint64_t kSeriesPerGroup = 64 << 10;
-// Records are replayed together until they hold this many runs: about half a state of codes.
-constexpr uint32_t kRunsPerReplay = 128;
+constexpr uint64_t kValuesPerGroup = 2 << 20;
+// Records are replayed together until they hold this many runs: nearly a state's size in codes.
+constexpr uint32_t kRunsPerReplay = 200;
+
+class SlabRuns final : public estimator::RunSource {
+ public:
+  SlabRuns(std::span<const RunValues> runs, std::span<const RunValues> ahead, SlabIndex slab)
+      : runs_(runs), ahead_(ahead), slab_(slab) {}
+
+  size_t folded() const override { return runs_.size(); }
+  size_t size() const override { return runs_.size() + ahead_.size(); }
+  uint64_t id(size_t run) const override { return at(run).token(); }
+  const std::byte* values(size_t run, Bytes& scratch) const override {
+    return at(run).of(slab_, scratch);
+  }
+
+ private:
+  const RunValues& at(size_t run) const {
+    return run < runs_.size() ? runs_[run] : ahead_[run - runs_.size()];
+  }
+
+  std::span<const RunValues> runs_, ahead_;
+  SlabIndex slab_;
+};
+
+Bytes& section_scratch() {
+  thread_local Bytes scratch;  // keeps its pages from one job to the next
+  return scratch;
+}
 
 }  // namespace
 
@@ -27,9 +53,9 @@ uint64_t ShardArithmetic::state_bytes(ShardId shard, uint32_t runs) const {
   return bytes;
 }
 
-std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard) const {
+std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard, size_t runs) const {
   const auto size = static_cast<uint32_t>(
-      std::max<uint64_t>(1, kSeriesPerGroup / layout_.cells_in({shard, shard + 1})));
+      std::max<uint64_t>(1, kValuesPerGroup / runs / layout_.cells_in({shard, shard + 1})));
   std::vector<SlabGroup> groups;
   for (SlabIndex first = 0; first < layout_.slabs(); first += size) {
     groups.push_back({first, std::min(first + size, layout_.slabs())});
@@ -37,32 +63,36 @@ std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard) const {
   return groups;
 }
 
-std::shared_ptr<ShardState> ShardArithmetic::allocate(ShardId shard, Label label) const {
-  auto state = std::make_shared<ShardState>(ShardState{label});
-  const Buffer memory = Buffer::allocate(state_bytes(shard, label.runs));
-  size_t offset = 0;
-  for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
-    const size_t bytes = estimator(index).state_bytes(layout_.slab(shard, index), label.runs);
-    state->slabs.push_back(memory.slice(offset, bytes));
-    offset += bytes;
-  }
-  return state;
-}
-
-std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group, const ShardState& before,
-                                          std::span<const RunValues> runs, const ShardState& after,
-                                          std::span<Section> table) const {
-  thread_local Bytes scratch;  // keeps its pages from one fold to the next
-  SectionWriter codes(table.subspan(group.first, group.end - group.first), scratch);
-  std::vector<const std::byte*> values(runs.size());
-  std::vector<Bytes> expanded(runs.size());
+std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
+                                          std::span<const RunValues> runs,
+                                          std::span<const RunValues> ahead,
+                                          std::span<estimator::Foresight> foresight,
+                                          ShardState& state, std::span<Section> table) const {
+  SectionWriter codes(table.subspan(group.first, group.end - group.first), section_scratch());
   for (SlabIndex index = group.first; index < group.end; ++index) {
-    for (size_t i = 0; i < runs.size(); ++i) values[i] = runs[i].of(index, expanded[i]);
-    estimator(index).fold(layout_.slab(shard, index), before.label.runs, before.slabs[index].view(),
-                          values, after.slabs[index].writable(), codes.out());
+    estimator::SlabState& slab = state.slabs[index];
+    slab = estimator(index).fold(layout_.slab(shard, index), std::move(slab),
+                                 SlabRuns(runs, ahead, index), foresight[index], codes.out());
+    QUORRA_CHECK(slab.runs() == state.label.runs);
     codes.end_section();
   }
   return codes.finish();
+}
+
+std::vector<Buffer> ShardArithmetic::checkpoint(uint64_t study_id, ShardId shard,
+                                                const ShardState& state) const {
+  const auto [epoch, proposal, runs] = state.label;
+  std::vector<Section> table(layout_.slabs());
+  SectionWriter sections(table, section_scratch());
+  for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
+    QUORRA_CHECK(state.slabs[index].runs() == runs);
+    estimator(index).save(layout_.slab(shard, index), state.slabs[index], sections.out());
+    sections.end_section();
+  }
+  std::vector<Buffer> pieces = sections.finish();
+  const SegmentLabel label{SegmentKind::kCheckpoint, shard, epoch, proposal, runs};
+  pieces.insert(pieces.begin(), segment_preface(study_id, label, table));
+  return pieces;
 }
 
 SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base,
@@ -72,42 +102,36 @@ SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, S
   for (const SegmentPtr& record : recipe_.records) record_extents_.push_back(record->extents());
 }
 
-Buffer SlabRebuilder::rebuild(SlabIndex index) const {
+estimator::SlabState SlabRebuilder::rebuild(SlabIndex index) const {
   const estimator::Estimator& estimator = arithmetic_.estimator(index);
   const estimator::Slab slab = arithmetic_.layout().slab(shard_, index);
-  Buffer state;
-  uint32_t runs = 0;
+  estimator::SlabState state;
   if (base_) {
     state = base_->slabs[index];
-    runs = base_->label.runs;
   } else if (recipe_.checkpoint) {
-    state = recipe_.checkpoint->read(checkpoint_extents_[index]);
-    runs = recipe_.checkpoint->label().runs;
-    if (state.size() != estimator.state_bytes(slab, runs)) {
+    const Buffer saved = recipe_.checkpoint->read(checkpoint_extents_[index]);
+    try {
+      state = estimator.load(slab, recipe_.checkpoint->label().runs, saved.view());
+    } catch (const CorruptData&) {
       recipe_.checkpoint->set_damaged();
-      throw CorruptData("a checkpoint has the wrong size");
+      throw;
     }
   }
   for (size_t next = 0; next < recipe_.records.size();) {
     const size_t first = next;
-    std::vector<Buffer> codes;
     std::vector<estimator::CodedBatch> batches;
-    uint32_t runs_after = runs;
-    for (; next < recipe_.records.size() && runs_after - runs < kRunsPerReplay; ++next) {
+    for (uint32_t runs = state.runs();
+         next < recipe_.records.size() && runs - state.runs() < kRunsPerReplay; ++next) {
       const StoredSegment& record = *recipe_.records[next];
-      codes.push_back(record.read(record_extents_[next][index]));
-      batches.push_back({record.label().runs - runs_after, codes.back().view()});
-      runs_after = record.label().runs;
+      batches.push_back({record.label().runs - runs, record.read(record_extents_[next][index])});
+      runs = record.label().runs;
     }
-    Buffer after = Buffer::allocate(estimator.state_bytes(slab, runs_after));
     try {
-      estimator.replay(slab, runs, state.view(), batches, after.writable());
+      state = estimator.replay(slab, std::move(state), batches);
     } catch (const estimator::CorruptBatch& error) {
       recipe_.records[first + error.index]->set_damaged();
       throw;
     }
-    state = std::move(after);
-    runs = runs_after;
   }
   return state;
 }

@@ -18,10 +18,11 @@ struct Label {
   bool operator==(const Label&) const = default;
 };
 
-// A shard's estimators at one epoch, appended or only proposed. Immutable once built.
+// A shard's estimators at one epoch, appended or only proposed. Immutable once built. It shares
+// nearly all of its memory with the states before and after it.
 struct ShardState {
   Label label;
-  std::vector<Buffer> slabs;
+  std::vector<estimator::SlabState> slabs;
 };
 using StatePtr = std::shared_ptr<const ShardState>;
 
@@ -40,16 +41,20 @@ class ShardArithmetic {
   const estimator::Estimator& estimator(SlabIndex slab) const {
     return *estimators_[layout_.field_of(slab)];
   }
+  // About what a checkpoint takes, if no cell is constant.
   uint64_t state_bytes(ShardId shard, uint32_t runs) const;
-  std::vector<SlabGroup> groups(ShardId shard) const;
+  // For work that takes each series through about so many runs.
+  std::vector<SlabGroup> groups(ShardId shard, size_t runs) const;
 
-  // A state whose slabs have yet to be filled.
-  std::shared_ptr<ShardState> allocate(ShardId shard, Label label) const;
-
-  // Fills the group's slabs of `after` and its rows of `table`, and returns its codes in pieces.
-  std::vector<Buffer> fold(ShardId shard, SlabGroup group, const ShardState& before,
-                           std::span<const RunValues> runs, const ShardState& after,
+  // Takes the group's slabs of `state` through `runs`, fills its rows of `table`, and returns its
+  // codes in pieces. `ahead` are likely to follow. `foresight` has an entry for each slab.
+  std::vector<Buffer> fold(ShardId shard, SlabGroup group, std::span<const RunValues> runs,
+                           std::span<const RunValues> ahead,
+                           std::span<estimator::Foresight> foresight, ShardState& state,
                            std::span<Section> table) const;
+
+  // A whole checkpoint, in pieces.
+  std::vector<Buffer> checkpoint(uint64_t study_id, ShardId shard, const ShardState& state) const;
 
  private:
   study::Layout layout_;
@@ -62,7 +67,7 @@ class SlabRebuilder {
  public:
   // Starts from `base` if there is one, and otherwise from the recipe's checkpoint.
   SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base, Recipe recipe);
-  Buffer rebuild(SlabIndex index) const;
+  estimator::SlabState rebuild(SlabIndex index) const;
 
  private:
   const ShardArithmetic& arithmetic_;

@@ -53,8 +53,8 @@ void read_each_series(const Request& request) {
       const double sent = request.values[series * request.runs + run];
       values[run] = sizeof(Real) == 4 ? estimator::narrow(sent) : sent;
     }
-    const auto readings = reference.read(request.cells[series], request.steps[series], values,
-                                         statistics, request.rounded);
+    const auto readings =
+        reference.read(request.steps[series], values, statistics, request.rounded);
     out = std::copy(readings.begin(), readings.end(), out);
   }
 }

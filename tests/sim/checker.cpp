@@ -23,7 +23,7 @@ Bytes reference_answer(const study::Layout& layout, std::span<const Token> token
   for (uint64_t cell = question.first_cell; cell < question.end_cell; cell += question.stride) {
     std::vector<Real> values;
     for (Token token : tokens) values.push_back(static_cast<Real>(value_of(token, slab, cell)));
-    cells.push_back(reference.read(cell, slab % layout.steps, values, question.statistics));
+    cells.push_back(reference.read(slab % layout.steps, values, question.statistics));
   }
   Bytes answer;
   for (size_t statistic = 0; statistic < question.statistics.size(); ++statistic) {

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 PERCENTILES = (1, 5, 50, 95, 99)
-ESTIMATORS = ("bracketed", "bracketed-wide", "compact")
+ESTIMATORS = ("bracketed", "compact")
 PRECISIONS = ("float32", "float64")
 STATISTICS = ("percentile", "minimum", "maximum", "exceedance")
 

@@ -74,7 +74,8 @@ Answers without_guarantee(const Estimates& estimates) {
 // Through the same calls as a rank. `series` is [cell][run].
 std::vector<Answers> ask(const estimator::Estimator& estimator, uint32_t first_cell,
                          const std::vector<std::vector<float>>& series) {
-  const estimator::Slab slab{first_cell, uint32_t(series.size()), 0};
+  // Each step has its rounds at other run counts, so each chunk stands for another.
+  const estimator::Slab slab{first_cell, uint32_t(series.size()), first_cell / kChunkCells};
   const uint32_t runs = series[0].size();
   std::vector<float> table(runs * series.size());
   std::vector<const std::byte*> rows(runs);
@@ -83,16 +84,15 @@ std::vector<Answers> ask(const estimator::Estimator& estimator, uint32_t first_c
       table[run * slab.cells + cell] = series[cell][run];
     rows[run] = reinterpret_cast<const std::byte*>(&table[run * slab.cells]);
   }
-  const Buffer state = Buffer::allocate(estimator.state_bytes(slab, runs));
-  Bytes codes, maps;
-  estimator.fold(slab, 0, {}, rows, state.writable(), codes);
+  const estimator::SlabState state = estimator::state_of(estimator, slab, rows);
+  Bytes maps;
 
   using enum estimator::Plane;
   estimator::MapQuestion question{.planes = {kEstimate, kLower, kUpper, kRankErrorBound},
                                   .end_cell = UINT64_MAX};
   for (const double p : kPercentiles)
     question.statistics.push_back({estimator::Statistic::Kind::kPercentile, p});
-  estimator.answer(slab, runs, state.view(), question, maps);
+  estimator.answer(slab, state, {{question}}, maps);
   std::vector<Answers> answers(slab.cells);
   for (size_t i = 0; i < maps.size() / sizeof(float); ++i) {
     const size_t map = i / slab.cells;
@@ -106,7 +106,7 @@ class Trial {
  public:
   Trial(uint32_t runs, uint64_t seed) : seed_(seed), classic_(runs) {
     using enum estimator::EstimatorKind;
-    for (const estimator::EstimatorKind kind : {kBracketed, kBracketedWide, kCompact}) {
+    for (const estimator::EstimatorKind kind : {kBracketed, kCompact}) {
       estimators_[kind] = estimator::make_estimator({.kind = kind, .planned_runs = runs},
                                                     estimator::Precision::kFloat32);
     }

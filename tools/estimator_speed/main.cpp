@@ -1,8 +1,10 @@
-// Times one thread of the estimator alone, over a whole study, and measures its codes.
+// Times one thread of the estimator alone, over a whole study, and measures its codes. It makes the
+// calls that a rank would. With the default sizes, neither the state nor the values fit in a cache.
 #include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
+#include <deque>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -17,12 +19,14 @@ namespace {
 struct Options {
   std::string family = "normal";
   std::string target;
-  uint32_t kind = 0;
+  std::string kind = "bracketed";
   bool float64 = false;
   uint32_t runs = 4000;
-  uint32_t batch = 120;  // as in scripts/bench throughput
-  uint32_t slab_cells = 3920;
-  uint32_t slabs = 32;
+  uint32_t batch = 1;
+  uint32_t ahead = 23;
+  uint32_t slab_cells = 10'496;  // as in Lockgate
+  uint32_t slabs = 16;
+  uint32_t copies = 8;
   uint64_t mesh_cells = 250'000;
   uint32_t steps = 20;
 };
@@ -33,7 +37,20 @@ double cpu_seconds(auto work) {
   return double(std::clock() - start) / CLOCKS_PER_SEC;
 }
 
-// Slabs from all over the mesh and all steps, and their states.
+// One slab's staged runs, of which the first few are folded.
+class Staged final : public estimator::RunSource {
+ public:
+  size_t folded() const override { return folding; }
+  size_t size() const override { return runs.size(); }
+  uint64_t id(size_t run) const override { return first + run; }
+  const std::byte* values(size_t run, Bytes&) const override { return runs[run].data(); }
+
+  std::deque<Buffer> runs;
+  size_t first = 0, folding = 0;
+};
+
+// Slabs from all over the mesh and all steps. Values take longer to draw than to fold, so each
+// slab's are copied to several others, which have their rounds at other times.
 class Trial {
  public:
   explicit Trial(const Options& options)
@@ -41,90 +58,110 @@ class Trial {
         precision_(options.float64 ? estimator::Precision::kFloat64
                                    : estimator::Precision::kFloat32),
         estimator_(estimator::make_estimator(
-            {.kind = estimator::EstimatorKind(options.kind), .planned_runs = options.runs},
+            {.kind = options.kind == "compact" ? estimator::EstimatorKind::kCompact
+                                               : estimator::EstimatorKind::kBracketed,
+             .planned_runs = options.runs},
             precision_)),
         ensemble_{
             .family = synthetic::Family(std::ranges::find(synthetic::kFamilyNames, options.family) -
                                         synthetic::kFamilyNames.begin()),
             .steps = options.steps,
             .cells = options.mesh_cells,
-            .columns = synthetic::default_columns(options.mesh_cells)} {
-    for (uint32_t i = 0; i < options.slabs; ++i) {
-      const uint64_t first = (options.mesh_cells - options.slab_cells) * i / options.slabs;
-      Part& part = parts_.emplace_back();
-      part.slab = {first / estimator::kTileCells * estimator::kTileCells, options.slab_cells,
-                   i * 7 % options.steps};
-      for (Buffer& state : part.states) {
-        state = Buffer::allocate(estimator_->state_bytes(part.slab, options.runs));
-        std::ranges::fill(state.writable(), std::byte{0});
-      }
-      for (uint32_t run = 0; run < options.batch; ++run) {
-        part.values.push_back(
-            Buffer::allocate(options.slab_cells * estimator::value_bytes(precision_)));
-      }
+            .columns = synthetic::default_columns(options.mesh_cells)},
+        parts_(size_t{options.slabs} * options.copies) {
+    for (uint32_t i = 0; i < parts_.size(); ++i) {
+      const uint64_t first =
+          (options.mesh_cells - options.slab_cells) * (i % options.slabs) / options.slabs;
+      parts_[i].slab = {first / estimator::kTileCells * estimator::kTileCells, options.slab_cells,
+                        i};
     }
   }
 
   nlohmann::ordered_json run() {
-    double fold = 0, replay = 0, code_bytes = 0;
-    for (uint32_t runs; done_ < options_.runs; done_ += runs) {
-      runs = std::min(options_.batch, options_.runs - done_);
-      for (Part& part : parts_) generate(part, runs);
+    double fold = 0, settle = 0, replay = 0, code_bytes = 0;
+    for (uint32_t done = 0, runs; done < options_.runs; done += runs) {
+      runs = std::min(options_.batch, options_.runs - done);
+      while (parts_[0].staged.runs.size() < runs + options_.ahead) stage_next_run();
       fold += cpu_seconds([&] {
-        for (Part& part : parts_) fold_part(part, runs);
+        for (Part& part : parts_) code_bytes += fold_part(part, runs);
       });
-      replay += cpu_seconds([&] {
+      settle += cpu_seconds([&] {
         for (Part& part : parts_) {
-          estimator_->replay(part.slab, done_, state(part, 0, done_), {{{runs, part.codes}}},
-                             state(part, 2, done_ + runs));
+          if (!estimator_->should_settle(part.slab, part.state)) continue;
+          part.state = estimator_->settle(part.slab, part.state);
         }
       });
-      for (Part& part : parts_) {
-        QUORRA_CHECK(checksum(state(part, 1, done_ + runs)) ==
-                     checksum(state(part, 2, done_ + runs)));
-        std::swap(part.states[0], part.states[1]);
-        code_bytes += part.codes.size();
+      if (done + runs == options_.runs || done + runs >= parts_[0].replayed.runs() + kReplayed) {
+        replay += cpu_seconds([&] { replay_logs(); });
       }
     }
-    const double series = double(options_.slabs) * options_.slab_cells;
+    const double series = double(parts_.size()) * options_.slab_cells;
     const double values = series * options_.runs;
-    return {{"fold_ns_per_value", 1e9 * fold / values},
-            {"replay_ns_per_value", 1e9 * replay / values},
+    return {{"fold_ns_per_value", 1e9 * (fold + settle) / values},
+            {"of_which_settling", 1e9 * settle / values},
+            {"replay_ns_per_value", 1e9 * replay / values * options_.copies},
             {"code_bytes_per_value", code_bytes / values},
-            {"map_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(); }) / series}};
+            {"map_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(); }) / series},
+            {"state_bytes_per_series", check_replays() / series * options_.copies}};
   }
 
  private:
+  static constexpr uint32_t kReplayed = 200;  // runs at once, as in a rank
+
   struct Part {
     estimator::Slab slab;
-    std::array<Buffer, 3> states;  // current, folded and replayed
-    std::vector<Buffer> values;
-    Bytes codes;
+    Staged staged;
+    estimator::SlabState state, replayed;
+    estimator::Foresight foresight;
+    std::vector<estimator::CodedBatch> log;  // not of the copies
   };
 
-  MutableBytes state(const Part& part, int which, uint32_t runs) const {
-    return part.states[which].writable().first(estimator_->state_bytes(part.slab, runs));
-  }
+  std::span<Part> originals() { return std::span(parts_).first(options_.slabs); }
 
-  void generate(Part& part, uint32_t runs) const {
-    std::vector<uint64_t> ids(part.slab.cells);
-    std::iota(ids.begin(), ids.end(), part.slab.first_cell);
+  void stage_next_run() {
+    std::vector<uint64_t> ids(options_.slab_cells);
     std::vector<double> sent(ids.size());
-    for (uint32_t run = 0; run < runs; ++run) {
-      ensemble_.generate(done_ + run, 0, part.slab.step, ids, sent.data());
-      std::byte* out = part.values[run].data();
-      options_.float64
-          ? void(std::ranges::copy(sent, reinterpret_cast<double*>(out)))
-          : void(std::ranges::transform(sent, reinterpret_cast<float*>(out), estimator::narrow));
+    for (size_t i = 0; Part & part : originals()) {
+      std::iota(ids.begin(), ids.end(), part.slab.first_cell);
+      ensemble_.generate(part.staged.first + part.staged.size(), 0, i * 7 % options_.steps, ids,
+                         sent.data());
+      const Buffer values = Buffer::allocate(ids.size() * estimator::value_bytes(precision_));
+      options_.float64 ? void(std::ranges::copy(sent, reinterpret_cast<double*>(values.data())))
+                       : void(std::ranges::transform(sent, reinterpret_cast<float*>(values.data()),
+                                                     estimator::narrow));
+      for (size_t copy = i++; copy < parts_.size(); copy += options_.slabs) {
+        parts_[copy].staged.runs.push_back(Buffer::copy_of(values.view()));
+      }
     }
   }
 
-  void fold_part(Part& part, uint32_t runs) const {
-    std::vector<const std::byte*> values(runs);
-    for (uint32_t run = 0; run < runs; ++run) values[run] = part.values[run].data();
-    part.codes.clear();
-    estimator_->fold(part.slab, done_, state(part, 0, done_), values, state(part, 1, done_ + runs),
-                     part.codes);
+  size_t fold_part(Part& part, uint32_t runs) {
+    codes_.clear();
+    part.staged.folding = runs;
+    part.state = estimator_->fold(part.slab, part.state, part.staged, part.foresight, codes_);
+    part.staged.runs.erase(part.staged.runs.begin(), part.staged.runs.begin() + runs);
+    part.staged.first += runs;
+    if (part.slab.step < options_.slabs) part.log.push_back({runs, Buffer::copy_of(codes_)});
+    return codes_.size();
+  }
+
+  void replay_logs() {
+    for (Part& part : originals()) {
+      part.replayed = estimator_->replay(part.slab, part.replayed, std::exchange(part.log, {}));
+    }
+  }
+
+  // Returns the size of the states.
+  double check_replays() {
+    double bytes = 0;
+    for (const Part& part : originals()) {
+      Bytes folded, replayed;
+      estimator_->save(part.slab, part.state, folded);
+      estimator_->save(part.slab, part.replayed, replayed);
+      QUORRA_CHECK(folded == replayed);
+      bytes += folded.size();
+    }
+    return bytes;
   }
 
   void read_maps() const {
@@ -136,7 +173,7 @@ class Trial {
     Bytes maps;
     for (const Part& part : parts_) {
       maps.clear();
-      estimator_->answer(part.slab, done_, state(part, 0, done_), question, maps);
+      estimator_->answer(part.slab, part.state, {{question}}, maps);
     }
   }
 
@@ -145,7 +182,7 @@ class Trial {
   std::unique_ptr<const estimator::Estimator> estimator_;
   synthetic::Ensemble ensemble_;
   std::vector<Part> parts_;
-  uint32_t done_ = 0;
+  Bytes codes_;
 };
 
 }  // namespace
@@ -157,12 +194,14 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--family", options.family)->check(CLI::IsMember(quorra::synthetic::kFamilyNames));
   app.add_option("--target", options.target, "AVX3, AVX2, ...; by default the best");
-  app.add_option("--kind", options.kind, "0 bracketed, 1 wide, 2 compact")->check(CLI::Range(2));
+  app.add_option("--kind", options.kind)->check(CLI::IsMember({"bracketed", "compact"}));
   app.add_flag("--float64", options.float64);
   app.add_option("--runs", options.runs);
   app.add_option("--batch", options.batch, "runs in each epoch");
+  app.add_option("--ahead", options.ahead, "runs that are staged beyond the epoch's");
   app.add_option("--slab-cells", options.slab_cells);
-  app.add_option("--slabs", options.slabs);
+  app.add_option("--slabs", options.slabs, "with values of their own");
+  app.add_option("--copies", options.copies, "of each of those");
   app.add_option("--mesh-cells", options.mesh_cells);
   CLI11_PARSE(app, argc, argv);
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {

@@ -1,4 +1,4 @@
-// The bracketed estimator, a tile at a time.
+// series.h, a tile at a time. vector_sketch.cpp says what each call of a kernel must do.
 #if defined(QUORRA_KERNEL_BRACKETED) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_KERNEL_BRACKETED
 #undef QUORRA_KERNEL_BRACKETED
@@ -6,56 +6,121 @@
 #define QUORRA_KERNEL_BRACKETED
 #endif
 
+#include "estimator/kernel/count-inl.h"
+#include "estimator/kernel/marker_editor-inl.h"
 #include "estimator/kernel/read-inl.h"
-#include "estimator/kernel/update-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
 
-template <class Real, int kMarkers>
+template <class Real>
 class BracketedKernel {
  public:
-  using Model = Rules<Real>;
-  using Plan = Batch<Real>;
+  using Key = KeyOf<Real>;
+  using Keys = Pack<Key>;
 
-  explicit BracketedKernel(const EstimatorSpec& spec) : model(spec) {}
+  struct Plan {
+    uint32_t settled_runs, runs;
+    Rules<Real>::Moment now;
+  };
 
-  template <class Source>
-  static void update_tile(const Advance& advance, const Plan& batch, size_t cell, Source source,
-                          TileLog& log) {
-    const uint32_t phase = phase_of(advance.slab.first_cell + cell, advance.slab.step);
-    if (advance.before)
-      prefetch_tile(advance.before + (cell + size_t{2} * kTileCells) * kSeriesBytes);
-    State vectors[kTileCells / kLanes<Real>];
-    for (size_t lane = 0; State & series : vectors) {
-      if (advance.before) {
-        series.load(advance.before + cell * kSeriesBytes + lane * sizeof(Real));
-      } else {
-        for (auto& word : series.state) word = 0;
-      }
-      VectorUpdate<Real, kMarkers, Source>(batch, log, source, lane, series).run(phase);
-      lane += kLanes<Real>;
-    }
-    // A folded state will not be read again before it has left the cache, so it bypasses it. A
-    // replayed one is often read at once, to replay the next records.
-    auto* out = reinterpret_cast<KeyOf<Real>*>(advance.after + cell * kSeriesBytes);
-#pragma GCC unroll 8
-    for (int word = 0; word < State::kWords; ++word) {
-#pragma GCC unroll 4
-      for (const State& series : vectors) {
-        if constexpr (Source::kHasCodes) {
-          hn::Store(series.state[word].v, kTag<KeyOf<Real>>, out);
-        } else {
-          hn::Stream(series.state[word].v, kTag<KeyOf<Real>>, out);
-        }
-        out += kLanes<Real>;
+  explicit BracketedKernel(const EstimatorSpec& spec) : rules_(spec) {}
+
+  uint32_t max_runs() const { return rules_.max_runs(); }
+  static constexpr uint32_t warm_up() { return kWarmUp; }
+  static constexpr size_t codes() { return kMarkers + 1; }
+  static constexpr size_t key_lines() { return 2 + kMarkers; }
+  static constexpr size_t count_lines() { return kMarkers; }
+  uint32_t next_round(uint32_t step, uint32_t runs) const { return rules_.next_round(step, runs); }
+
+  Plan plan(const SketchState& state) const {
+    return {state.settled.runs, state.runs(), rules_.moment(std::max(state.runs(), kWarmUp))};
+  }
+
+  static HWY_INLINE Keys code(Lines<Key> keys, Keys x) {
+    return count_below<kMarkers>(keys.from(2), x);
+  }
+
+  static HWY_INLINE std::array<Keys, 2> plain_range(Lines<Key> keys) {
+    return {plus(keys[0], keys[2] > keys[0]), minus(keys[1], keys[1 + kMarkers] < keys[1] - 1)};
+  }
+
+  static HWY_INLINE void count(const Plan&, const std::byte* /*keys*/, const std::byte* before,
+                               TileTally tally, std::byte* after) {
+#pragma GCC unroll 15
+    for (size_t i = 0; i < kMarkers; ++i) {
+      for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+        const size_t offset = (i * kTileCells + lane) * sizeof(Key);
+        (Keys::load(before + offset) + tally.up_to<Key>(i, lane)).store(after + offset);
       }
     }
   }
 
+  static void spread(const Plan& plan, const std::byte* values,
+                     const Escapes<Key, kTileCells>* escapes, std::byte* tile) {
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      State series;
+      for (Keys& word : series.state) word = Keys::load(values + lane * sizeof(Key));
+      if (plan.settled_runs >= kWarmUp) {
+        const Keys above = escapes ? Keys::load(&escapes->count[kAboveMax][lane]) : Keys(0);
+        for (int i = 1; i <= kMarkers; ++i) series.word(i) = Keys(plan.runs) - above;
+      }
+      series.store(tile + lane * sizeof(Key));
+    }
+  }
+
+  // The tile holds the values so far, sorted, and then copies of the highest.
+  static HWY_NOINLINE void warm(const Plan& plan, const Key* values, size_t run_pitch,
+                                std::byte* tile) {
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      State series;
+      series.load(tile + lane * sizeof(Key));
+      Keys sorted[kWarmUp];
+      std::copy_n(series.state, State::kWords, sorted);
+      for (uint32_t kept = plan.settled_runs; kept < plan.runs; ++kept) {
+        // Each place takes the middle one of x, its own value and the one below.
+        const Keys x = Keys::load(values + (kept - plan.settled_runs) * run_pitch + lane);
+        Keys carried = x;
+#pragma GCC unroll 4
+        for (uint32_t i = 0; i < kept; ++i) {
+          const Keys own = sorted[i].v;
+          sorted[i] = min(carried, own);
+          carried = max(x, own);
+        }
+        sorted[kept] = carried;
+      }
+      if (plan.runs == kWarmUp) {
+        end_warm_up(sorted, series);
+      } else {
+        for (uint32_t i = 0; i < State::kWords; ++i) {
+          series.state[i] = sorted[std::min(i, plan.runs - 1)];
+        }
+      }
+      series.store(tile + lane * sizeof(Key));
+    }
+  }
+
+  static size_t line_of_maximum(const Plan& plan) {
+    return plan.runs < kWarmUp ? plan.runs - 1 : 1;
+  }
+
+  HWY_NOINLINE void admit(const Plan& plan, const Escapes<Key, kTileCells>& escapes,
+                          std::byte* tile) const {
+    edit(plan, tile,
+         [&](Editor editor, State&, size_t lane) HWY_ATTR { editor.admit(escapes, lane); });
+  }
+
+  HWY_NOINLINE CodeRow hold_round(const Plan& plan, std::byte* tile) const {
+    CodeRow watched;
+    edit(plan, tile, [&](Editor editor, State& series, size_t lane) HWY_ATTR {
+      editor.move();
+      store_bytes(Editor::watcher(series), &watched[lane]);
+    });
+    return watched;
+  }
+
   void read(const std::byte* tile, uint32_t runs, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) const {
-    prefetch_tile(tile + kTileCells * kSeriesBytes);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
       State series;
       series.load(tile + lane * sizeof(Real));
@@ -63,20 +128,35 @@ class BracketedKernel {
     }
   }
 
-  const Model model;
-
  private:
   using State = SeriesVector<Real, kMarkers>;
-  static constexpr size_t kSeriesBytes = State::kWords * sizeof(Real);
+  using Editor = MarkerEditor<Real, kMarkers>;
+  static_assert(kWarmUp == State::kWords + 1, "the last value of the warm-up is never stored");
 
-  static HWY_INLINE void prefetch_tile(const std::byte* tile) {
-#pragma GCC unroll 32
-    for (size_t line = 0; line < kTileCells * kSeriesBytes; line += 64) {
-      __builtin_prefetch(tile + line);
+  HWY_INLINE void edit(const Plan& plan, std::byte* tile, auto change) const {
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      State series;
+      series.load(tile + lane * sizeof(Key));
+      change(Editor(words_, plan.now, series), series, lane);
+      series.store(tile + lane * sizeof(Key));
     }
   }
 
-  const Words<Real> words_{WordCodec<Real>(model.layout())};
+  static HWY_INLINE void end_warm_up(const Keys (&sorted)[kWarmUp], State& series) {
+    series.min() = sorted[0], series.max() = sorted[kWarmUp - 1];
+    for (size_t i = 1; i <= kMarkers; ++i) {
+      const Keys value = sorted[2 * i];
+      const Keys key = minus(value, (value == sorted[2 * i + 2]) & (value != sorted[2 * i - 2]));
+      Keys count = kWarmUp;
+#pragma GCC unroll 11
+      for (const Keys& kept : sorted) count = minus(count, kept > key);
+      series.key(i) = key;
+      series.word(i) = count;
+    }
+  }
+
+  const Rules<Real> rules_;
+  const Words<Real> words_{WordCodec<Real>(rules_.layout())};
 };
 
 }  // namespace quorra::estimator::HWY_NAMESPACE

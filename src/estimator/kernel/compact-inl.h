@@ -7,8 +7,9 @@
 #endif
 
 #include "estimator/compact_series.h"
+#include "estimator/kernel/count-inl.h"
 #include "estimator/kernel/curve-inl.h"
-#include "estimator/kernel/observations-inl.h"
+#include "estimator/sketch.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
@@ -22,28 +23,42 @@ class CompactVector {
   using Bools = Keys::Bools;
   using Model = CompactRules<Real>;
 
-  // `first` is the first word of the vector's first series in a tile, or null before the first run.
-  HWY_INLINE CompactVector(const Model& rules, const std::byte* first)
+  // Every value has been `value`, `ties` times, or else has escaped.
+  HWY_INLINE CompactVector(const Model& rules, Keys value, Keys ties)
+      : size_(rules.percentiles.size()),
+        min_(value),
+        max_(value),
+        ties_at_min_(ties),
+        ties_at_max_(ties) {
+    for (int i = 0; i < size_; ++i) iterates_[i] = value, excess_[i] = 0;
+  }
+
+  HWY_INLINE CompactVector(const Model& rules, Lines<Key> keys, Lines<Key> counts)
       : size_(rules.percentiles.size()) {
-    const auto word = [first](int i)
-                          HWY_ATTR { return first ? Keys::load(first + i * kRowBytes) : Keys(0); };
     const auto field = [&](int first_bit, int bits) HWY_ATTR {
-      const int index = 2 + size_ + first_bit / kWordBits, shift = first_bit % kWordBits;
+      const int index = first_bit / kWordBits, shift = first_bit % kWordBits;
       const int here = std::min(bits, kWordBits - shift);
-      const Keys low = word(index) >> shift & ones(here);
-      return here == bits ? low : low | (word(index + 1) & ones(bits - here)) << here;
+      const Keys low = counts[index] >> shift & ones(here);
+      return here == bits ? low : low | (counts[index + 1] & ones(bits - here)) << here;
     };
-    min_ = word(0), max_ = word(1);
+    min_ = keys[0], max_ = keys[1];
     ties_at_min_ = field(0, Model::kTieBits),
     ties_at_max_ = field(Model::kTieBits, Model::kTieBits);
     for (int i = 0; i < size_; ++i) {
       constexpr int kSpareBits = kWordBits - Model::kExcessBits;
-      iterates_[i] = word(2 + i);
+      iterates_[i] = keys[2 + i];
       excess_[i] = field(Model::excess_bit(i), Model::kExcessBits) << kSpareBits >> kSpareBits;
     }
   }
 
-  HWY_INLINE void store(std::byte* next) const {
+  // `first` is the first word of the vector's first series in a tile.
+  HWY_INLINE void store(std::byte* first) const {
+    min_.store(first), max_.store(first + kRowBytes);
+    for (int i = 0; i < size_; ++i) iterates_[i].store(first + (2 + i) * kRowBytes);
+    store_counts(first + (2 + size_) * kRowBytes);
+  }
+
+  HWY_INLINE void store_counts(std::byte* next) const {
     const auto put = [&next](Keys word)
                          HWY_ATTR { word.store(std::exchange(next, next + kRowBytes)); };
     Keys word = 0;
@@ -55,42 +70,28 @@ class CompactVector {
       put(word);
       used -= kWordBits, word = value >> (bits - used);
     };
-    put(min_), put(max_);
-    for (int i = 0; i < size_; ++i) put(iterates_[i]);
     put_field(ties_at_min_, Model::kTieBits), put_field(ties_at_max_, Model::kTieBits);
     for (int i = 0; i < size_; ++i) put_field(excess_[i], Model::kExcessBits);
     if (used > 0) put(word);
   }
 
-  HWY_INLINE Keys classify(Keys x) const {
-    Keys code = 1;
-    for (int i = 0; i < size_; ++i) code = plus(code, iterates_[i] < x);
-    return pick(x == min_, Keys(0), pick(x == max_, Keys(size_ + 2), code));
+  // `up_to(code)` of `runs` more values had at most that code, while each iterate's target rose by
+  // what is `due`.
+  HWY_INLINE void count(uint32_t runs, auto up_to, const Key* due) {
+    ties_at_min_ = ties_at_min_ + up_to(0);
+    ties_at_max_ = ties_at_max_ + pick(min_ == max_, up_to(0), Keys(runs) - up_to(size_ + 1));
+    for (int i = 0; i < size_; ++i) add_excess(i, up_to(i + 1) - due[i]);
   }
 
-  HWY_INLINE Bools escapes(Keys x) const { return (x < min_) | (x > max_); }
+  HWY_INLINE void add_excess(int i, Keys more) { excess_[i] = excess_[i] + more; }
 
-  HWY_INLINE void start(Keys x) {
-    min_ = max_ = x;
-    for (int i = 0; i < size_; ++i) iterates_[i] = x;
-  }
-
-  // `due` is how far each iterate's target rises with this run.
-  HWY_INLINE void count(Keys code, const Key* due) {
-    ties_at_min_ = plus(ties_at_min_, code == 0);
-    ties_at_max_ = plus(ties_at_max_, (code == size_ + 2) | (min_ == max_));
-    for (int i = 0; i < size_; ++i, code = code - 1) add(i, code < 2, due[i]);
-  }
-
-  HWY_NOINLINE void count(Keys code, const Key* due, Bools escaped, Keys x) {
-    const Keys at_min = pick(x <= min_, Keys(1), ties_at_min_);
-    const Keys at_max = pick(x >= max_, Keys(1), ties_at_max_);
-    ties_at_min_ = pick(escaped, at_min, plus(ties_at_min_, code == 0));
-    ties_at_max_ = pick(escaped, at_max, plus(ties_at_max_, (code == size_ + 2) | (min_ == max_)));
-    for (int i = 0; i < size_; ++i) {
-      add(i, (escaped & (x <= iterates_[i])) | (~escaped & (code < i + 2)), due[i]);
-    }
-    min_ = pick(escaped, min(min_, x), min_), max_ = pick(escaped, max(max_, x), max_);
+  HWY_INLINE void admit(const Escapes<Key, kTileCells>& escapes, size_t lane) {
+    const auto extend = [&](Escape kind, Keys& extreme, Keys& ties) HWY_ATTR {
+      const Bools beyond = Keys::load(&escapes.count[kind][lane]) > 0;
+      extreme = pick(beyond, Keys::load(&escapes.key[kind][lane]), extreme);
+      ties = pick(beyond, Keys::load(&escapes.ties[kind][lane]) + 1, ties);
+    };
+    extend(kBelowMin, min_, ties_at_min_), extend(kAboveMax, max_, ties_at_max_);
   }
 
   HWY_NOINLINE void step(uint32_t runs, const Key* targets) {
@@ -127,10 +128,6 @@ class CompactVector {
 
   static constexpr Key ones(int bits) { return (Key{1} << bits) - 1; }
 
-  HWY_INLINE void add(int i, Bools counted, Key due) {
-    excess_[i] = clamp(plus(excess_[i], counted) - due, -Model::kMostExcess, Model::kMostExcess);
-  }
-
   HWY_INLINE int list_markers(uint32_t runs, const Key* targets, Listed* list) const {
     const Reals top = Reals(runs) - convert<Real>(ties_at_max_);
     Keys key = min_;
@@ -151,71 +148,126 @@ class CompactVector {
   Keys iterates_[Model::kMostCodes], excess_[Model::kMostCodes];
 };
 
+// vector_sketch.cpp says what each call of a kernel must do.
 template <class Real>
 class CompactKernel {
  public:
   using Key = KeyOf<Real>;
+  using Keys = Pack<Key>;
   using Model = CompactRules<Real>;
 
-  // By run and then by iterate: the targets, and how far they rose with that run.
   struct Plan {
-    Plan(const Model& model, const Advance& advance) : rules(model) {
-      for (uint32_t run = 1; run <= advance.runs; ++run) {
-        for (size_t i = 0; i < rules.percentiles.size(); ++i) {
-          targets.push_back(rules.target(i, advance.runs_before + run));
-          due.push_back(targets.back() - rules.target(i, advance.runs_before + run - 1));
-        }
-      }
-    }
-    const Model& rules;
-    std::vector<Key> targets, due;
+    uint32_t settled_runs, runs, last_round;
+    // By iterate: its target, and how far that has risen in the backlog and since the last round.
+    std::vector<Key> targets, due, due_since_round;
   };
 
-  explicit CompactKernel(const EstimatorSpec& spec)
-      : model(spec), scalar_(make_scalar_sketch<Real>(spec)) {}
+  explicit CompactKernel(const EstimatorSpec& spec) : rules_(spec) {}
 
-  template <class Source>
-  static void update_tile(const Advance& advance, const Plan& plan, size_t cell, Source source,
-                          TileLog& log) {
-    const uint32_t phase = phase_of(advance.slab.first_cell + cell, advance.slab.step);
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
-      const size_t offset = (cell * plan.rules.words() + lane) * sizeof(Key);
-      CompactVector<Real> series(plan.rules, advance.before ? advance.before + offset : nullptr);
-      for (uint32_t run = 0; run < advance.runs; ++run) {
-        const uint32_t runs = advance.runs_before + run + 1;
-        const size_t row = run * plan.rules.percentiles.size();
-        Pack<Key> code, x = source.keys(run, lane);
-        Flags<Key> escaped;
-        if constexpr (Source::kHasCodes) {
-          code = load_bytes<Key>(&log.rows[run][lane]), escaped = log.escapes<Key>(run, lane);
-        } else {
-          store_bytes(code = series.classify(x), &log.rows[run][lane]);
-          escaped = runs == 1 ? cells_in_slab(advance.slab, cell, lane) : series.escapes(x);
-          if (escaped.any()) log.add_escapes(run, lane, escaped);
-        }
-        if (runs == 1) series.start(pick(escaped, x, 0));
-        escaped.any() ? series.count(code, &plan.due[row], escaped, x)
-                      : series.count(code, &plan.due[row]);
-        if (Model::steps_at(runs, phase)) series.step(runs, &plan.targets[row]);
-      }
-      series.store(advance.after + offset);
+  uint32_t max_runs() const { return rules_.max_runs(); }
+  static constexpr uint32_t warm_up() { return 1; }
+  size_t codes() const { return rules_.codes(); }
+  size_t key_lines() const { return 2 + iterates(); }
+  size_t count_lines() const { return rules_.words() - key_lines(); }
+  static uint32_t next_round(uint32_t step, uint32_t runs) {
+    return Model::rounds_about(step, runs).second;
+  }
+
+  Plan plan(const SketchState& state) const {
+    Plan plan{state.settled.runs, state.runs(),
+              Model::rounds_about(state.slab.step, state.settled.runs).first};
+    for (size_t i = 0; i < iterates(); ++i) {
+      const Key target = plan.targets.emplace_back(rules_.target(i, plan.runs));
+      plan.due.push_back(target - rules_.target(i, plan.settled_runs));
+      plan.due_since_round.push_back(target - rules_.target(i, plan.last_round));
     }
+    return plan;
+  }
+
+  // The minimum has the lowest code to itself, and the maximum the highest.
+  HWY_INLINE Keys code(Lines<Key> keys, Keys x) const {
+    Keys code = 1;
+    for (size_t i = 0; i < iterates(); ++i) code = plus(code, keys[2 + i] < x);
+    return pick(x == keys[0], Keys(0), pick(x == keys[1], Keys(iterates() + 2), code));
+  }
+
+  static HWY_INLINE std::array<Keys, 2> plain_range(Lines<Key> keys) { return {keys[0], keys[1]}; }
+
+  void count(const Plan& plan, const std::byte* keys, const std::byte* before, TileTally tally,
+             std::byte* after) const {
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const size_t offset = lane * sizeof(Key);
+      Vector series(rules_, Lines<Key>{keys + offset}, Lines<Key>{before + offset});
+      const auto up_to = [&](size_t code) HWY_ATTR { return tally.up_to<Key>(code, lane); };
+      series.count(plan.runs - plan.settled_runs, up_to, plan.due.data());
+      series.store_counts(after + offset);
+    }
+  }
+
+  void spread(const Plan& plan, const std::byte* values, const Escapes<Key, kTileCells>* escapes,
+              std::byte* tile) const {
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const auto count = [&](Escape kind) HWY_ATTR {
+        return escapes ? Keys::load(&escapes->count[kind][lane]) : Keys(0);
+      };
+      const Keys not_above = Keys(plan.runs) - count(kAboveMax);
+      Vector series(rules_, Keys::load(values + lane * sizeof(Key)), not_above - count(kBelowMin));
+      for (size_t i = 0; i < iterates(); ++i) {
+        series.add_excess(i, not_above - plan.last_round - plan.due_since_round[i]);
+      }
+      series.store(tile + lane * sizeof(Key));
+    }
+  }
+
+  void warm(const Plan&, const Key* values, size_t /*run_pitch*/, std::byte* tile) const {
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      Vector(rules_, Keys::load(values + lane), Keys(1)).store(tile + lane * sizeof(Key));
+    }
+  }
+
+  static size_t line_of_maximum(const Plan&) { return 1; }
+
+  void admit(const Plan&, const Escapes<Key, kTileCells>& escapes, std::byte* tile) const {
+    edit(tile, [&](Vector& series, size_t lane) HWY_ATTR { series.admit(escapes, lane); });
+  }
+
+  CodeRow hold_round(const Plan& plan, std::byte* tile) const {
+    edit(tile,
+         [&](Vector& series, size_t) HWY_ATTR { series.step(plan.runs, plan.targets.data()); });
+    return {};
   }
 
   void read(const std::byte* tile, uint32_t runs, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) const {
-    scalar_->read(tile, runs, plans, readings);
+    CompactSeries<Real> series(rules_, 0);
+    std::vector<Key> words(rules_.words());
+    for (size_t lane = 0; lane < kTileCells; ++lane) {
+      for (size_t line = 0; line < words.size(); ++line) {
+        std::memcpy(&words[line], tile + (line * kTileCells + lane) * sizeof(Key), sizeof(Key));
+      }
+      series.load(words, runs);
+      for (size_t i = 0; i < plans.size(); ++i) {
+        const Reading<Real> reading = series.read(plans[i]);
+        for (size_t plane = 0; plane < kPlanes; ++plane) readings[i][plane][lane] = reading[plane];
+      }
+    }
   }
-
-  const Model model;
 
  private:
-  static HWY_INLINE Flags<Key> cells_in_slab(const Slab& slab, size_t cell, size_t lane) {
-    return Flags<Key>::from_bits(((1 << std::min<size_t>(slab.cells - cell, kTileCells)) - 1) >>
-                                 lane);
+  using Vector = CompactVector<Real>;
+
+  size_t iterates() const { return rules_.percentiles.size(); }
+
+  HWY_INLINE void edit(std::byte* tile, auto change) const {
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const Lines<Key> lines{tile + lane * sizeof(Key)};
+      Vector series(rules_, lines, lines.from(key_lines()));
+      change(series, lane);
+      series.store(tile + lane * sizeof(Key));
+    }
   }
 
-  std::unique_ptr<const Sketch<Real>> scalar_;
+  const Model rules_;
 };
 
 }  // namespace quorra::estimator::HWY_NAMESPACE

@@ -1,4 +1,4 @@
-// The inner loop's two halves: finding a value's gap, and counting it.
+// Finding a value's gap, and counting the codes of many runs.
 #if defined(QUORRA_KERNEL_COUNT) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_KERNEL_COUNT
 #undef QUORRA_KERNEL_COUNT
@@ -6,19 +6,29 @@
 #define QUORRA_KERNEL_COUNT
 #endif
 
+#include "estimator/code_stream.h"
 #include "estimator/kernel/pack-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
 
+// One vector's share of consecutive lines of a tile.
+template <class Key>
+struct Lines {
+  const std::byte* first;
+
+  HWY_INLINE Lines from(size_t line) const { return {first + line * sizeof(Key) * kTileCells}; }
+  HWY_INLINE Pack<Key> operator[](size_t line) const { return Pack<Key>::load(from(line).first); }
+};
+
 // The key at which a binary search of `kCount` keys arrives after taking the given turns.
 template <int kCount, class Key, class... Turns>
-HWY_INLINE Pack<Key> pivot(const Pack<Key>* keys, Flags<Key> right, Turns... later) {
+HWY_INLINE Pack<Key> pivot(Lines<Key> keys, Flags<Key> right, Turns... later) {
   constexpr int kHalf = kCount / 2;
   if constexpr (sizeof...(later) == 0) {
     return pick(right, keys[kHalf + 1 + kHalf / 2], keys[kHalf / 2]);
   } else {
-    return pick(right, pivot<kHalf>(keys + kHalf + 1, later...), pivot<kHalf>(keys, later...));
+    return pick(right, pivot<kHalf>(keys.from(kHalf + 1), later...), pivot<kHalf>(keys, later...));
   }
 }
 
@@ -31,8 +41,7 @@ HWY_INLINE Pack<Key> with_bit(Pack<Key> found, Flags<Key> set) {
 }
 
 template <int kCount, class Key, class... Turns>
-HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> found,
-                               Turns... turns) {
+HWY_INLINE Pack<Key> search_on(Lines<Key> keys, Pack<Key> x, Pack<Key> found, Turns... turns) {
   constexpr int kStride = (kCount + 1) >> (sizeof...(turns) + 1);
   if constexpr (kStride == 0) {
     return found;
@@ -44,65 +53,124 @@ HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> fou
 
 // How many of `kCount` ascending keys are below x. kCount + 1 is a power of two.
 template <int kCount, class Key>
-HWY_INLINE Pack<Key> count_below(const Pack<Key>* keys, Pack<Key> x) {
+HWY_INLINE Pack<Key> count_below(Lines<Key> keys, Pack<Key> x) {
   const Flags<Key> right = keys[kCount / 2] < x;
   return search_on<kCount>(keys, x, with_bit<kCount / 2 + 1>(Pack<Key>(0), right), right);
 }
 
-// Four bits for each marker, so that a few registers can count the next few runs.
-template <class Key, int kMarkers>
+// For each cell of a block and each code, how many runs had that code or a lower one.
 class Tally {
  public:
-  static constexpr uint32_t kCapacity = 15;
+  // Counts are kept in four bits while a group of runs is added, and in a byte after that.
+  static constexpr size_t kGroup = 15;
 
-  HWY_INLINE Tally() {
-#pragma GCC unroll 4
-    for (Pack<Key>& nibbles : nibbles_) nibbles = 0;
-  }
+  explicit Tally(size_t distinct_codes)
+      : wide_(nibbles_for(distinct_codes) > 1),
+        pages_((distinct_codes - 2) / kPage + 1),
+        sums_(Buffer::allocate(pages_ * kPage * 2 * kHalfBytes)) {}
 
-  // Counts a value for the markers above its gap.
-  HWY_INLINE void add(Pack<Key> code) {
-#pragma GCC unroll 4
-    for (int i = 0; i < kWords; ++i) nibbles_[i] = nibbles_[i] + ones_from(code, i);
-  }
+  void clear() { std::fill_n(sums_.data(), sums_.size(), std::byte{0}); }
 
-  HWY_INLINE void add_to(Pack<Key>* words) const {
-#pragma GCC unroll 31
-    for (int i = 0; i < kMarkers; ++i) {
-      words[i] = words[i] + (nibbles_[i / kPerWord] >> 4 * (i % kPerWord) & 15);
+  HWY_NOINLINE void add(std::span<const BlockWords> group) {
+    for (size_t page = 0; page < pages_; ++page) {
+      for (size_t byte = 0; byte < kHalfBytes; byte += hn::Lanes(kBytes)) {
+        wide_ ? add<0, true>(group, page, byte) : add<0, false>(group, page, byte);
+        wide_ ? add<1, true>(group, page, byte) : add<1, false>(group, page, byte);
+      }
     }
+  }
+
+  // For any code but the highest.
+  template <class Key>
+  HWY_INLINE Pack<Key> up_to(size_t code, size_t tile, size_t lane) const {
+    const uint8_t* const first = sums(code, lane / 8) + tile * 8 + lane % 8;
+#if HWY_TARGET <= HWY_AVX3
+    if constexpr (kLanes<Key> == kTileCells) {
+      const hn::Full64<uint8_t> half;
+      return hn::PromoteTo(kTag<Key>,
+                           hn::Combine(hn::Full128<uint8_t>(), hn::LoadU(half, first + kHalfBytes),
+                                       hn::LoadU(half, first)));
+    }
+#endif
+    return load_bytes<Key>(first);
   }
 
  private:
-  static constexpr int kPerWord = 2 * sizeof(Key);
-  static constexpr int kWords = (kMarkers + 1) / kPerWord;
-  static constexpr Key kOnes = ~std::make_unsigned_t<Key>{0} / 15;
+  static constexpr hn::CappedTag<uint8_t, 64> kBytes{};
+  using Octets = hn::Vec<hn::CappedTag<uint8_t, 64>>;
+  // As in the words of codes, the first eight cells of all tiles are apart from the other eight.
+  static constexpr size_t kHalfBytes = kBlockTiles * kTileCells / 2;
+  static constexpr size_t kPage = 15;  // codes that are counted in one pass
 
-  // ones_from(), by word and code.
-  static constexpr auto kTable = [] {
-    std::array<std::array<Key, kMarkers + 1>, kWords> table{};
-    for (int code = 0; code <= kMarkers; ++code) {
-      for (int i = code; i <= kMarkers; ++i)
-        table[i / kPerWord][code] |= Key{1} << 4 * (i % kPerWord);
-    }
-    return table;
-  }();
-
-  static HWY_INLINE Pack<Key> ones_from(Pack<Key> code, int word) {
-    if constexpr (kLanes<Key> == kMarkers + 1) {
-      return hn::TableLookupLanes(Pack<Key>::load(&kTable[word]).v,
-                                  hn::IndicesFromVec(kTag<Key>, code.v));
-    }
-    if constexpr (HWY_TARGET == HWY_AVX2) {  // where a shift by the whole width or more gives 0
-      const Pack<Key> bits = word == 0 ? code << 2 : max((code << 2) - 4 * kPerWord * word, 0);
-      return Pack<Key>(kOnes) << bits;
-    }
-    Pack<Key> ones = Pack<Key>(kOnes) << ((code & (kPerWord - 1)) << 2);
-    if (word > 0) ones = pick(code > word * kPerWord - 1, ones, kOnes);
-    return word + 1 < kWords ? pick(code > (word + 1) * kPerWord - 1, Pack<Key>(0), ones) : ones;
+  uint8_t* sums(size_t code, size_t half) const {
+    return reinterpret_cast<uint8_t*>(sums_.data()) + (2 * code + half) * kHalfBytes;
   }
 
-  Pack<Key> nibbles_[kWords];
+  template <int kHalf>
+  static HWY_INLINE Octets nibbles(Octets octets) {
+    return kHalf ? hn::ShiftRight<4>(octets) : hn::And(octets, hn::Set(kBytes, 15));
+  }
+
+  // In each nibble, whether the code is at most 2 * pair, or one more than that.
+  static HWY_INLINE Octets counted(size_t pair, Octets codes) {
+    alignas(16) static constexpr auto kTable = [] {
+      std::array<std::array<uint8_t, 16>, 8> table{};
+      for (int i = 0; i < 8; ++i) {
+        for (int code = 0; code < 16; ++code) {
+          table[i][code] = (code <= 2 * i) + 16 * (code <= 2 * i + 1);
+        }
+      }
+      return table;
+    }();
+#if HWY_TARGET == HWY_SCALAR
+    return hn::Set(kBytes, kTable[pair][hn::GetLane(codes)]);
+#else
+    return hn::TableLookupBytes(hn::LoadDup128(kBytes, kTable[pair].data()), codes);
+#endif
+  }
+
+  template <int kHalf, bool kWide>
+  HWY_INLINE void add(std::span<const BlockWords> group, size_t page, size_t byte) {
+    Octets pairs[8];
+#pragma GCC unroll 8
+    for (Octets& pair : pairs) pair = hn::Zero(kBytes);
+    for (const BlockWords& words : group) {
+      const auto part = [&](size_t nibble) HWY_ATTR {
+        return nibbles<kHalf>(
+            hn::LoadU(kBytes, reinterpret_cast<const uint8_t*>(&words[nibble]) + byte));
+      };
+      Octets codes = part(0);
+      if constexpr (kWide) {
+        codes = hn::SaturatedSub(hn::Or(codes, hn::ShiftLeft<4>(part(1))),
+                                 hn::Set(kBytes, page * kPage));
+        codes = hn::Min(codes, hn::Set(kBytes, kPage));
+      }
+#pragma GCC unroll 8
+      for (size_t i = 0; i < 8; ++i) pairs[i] = hn::Add(pairs[i], counted(i, codes));
+    }
+    uint8_t* const first = sums(page * kPage, kHalf) + byte;
+#pragma GCC unroll 15
+    for (size_t i = 0; i < kPage; ++i) {
+      uint8_t* const sum = first + i * 2 * kHalfBytes;
+      const Octets more = i % 2 ? nibbles<1>(pairs[i / 2]) : nibbles<0>(pairs[i / 2]);
+      hn::Store(hn::Add(hn::Load(kBytes, sum), more), kBytes, sum);
+    }
+  }
+
+  bool wide_;
+  size_t pages_;
+  Buffer sums_;
+};
+
+// What a backlog adds to one tile.
+struct TileTally {
+  const Tally& block;
+  size_t tile;
+
+  template <class Key>
+  HWY_INLINE Pack<Key> up_to(size_t code, size_t lane) const {
+    return block.up_to<Key>(code, tile, lane);
+  }
 };
 
 }  // namespace quorra::estimator::HWY_NAMESPACE

@@ -26,9 +26,9 @@ class MarkerEditor {
                           SeriesVector<Real, kMarkers>& series)
       : words_(words), now_(now), series_(series) {}
 
-  // The watching marker, or -1.
+  // The watching marker, or 0.
   static HWY_INLINE Keys watcher(SeriesVector<Real, kMarkers>& series) {
-    Keys found = -1;
+    Keys found = 0;
 #pragma GCC unroll 31
     for (int i = 1; i <= kMarkers; ++i) {
       const Keys stage = Words<Real>::stage(series.word(i));
@@ -37,34 +37,37 @@ class MarkerEditor {
     return found;
   }
 
-  // The values `x` have been counted, in the gaps `code`. Keeps `watched` equal to watcher().
-  HWY_INLINE void escape(Bools escaped, Keys x, Keys code, Keys& watched) {
+  // `lane` is the vector's first cell in the tile.
+  HWY_INLINE void admit(const Escapes<Key, kTileCells>& escapes, size_t lane) {
+    const auto count = [&](Escape kind) HWY_ATTR { return Keys::load(&escapes.count[kind][lane]); };
+    const auto key = [&](Escape kind) HWY_ATTR { return Keys::load(&escapes.key[kind][lane]); };
     const Keys min = series_.min(), max = series_.max();
-    const Bools below = escaped & (x < min), above = escaped & (x > max);
-    const Bools inside = escaped & ~(below | above);
-    const Bools awaited = inside & (code == watched), tied = inside & ~awaited;
-    const Marker<Real> lowest = marker(1), highest = marker(kMarkers);
-    if (awaited.any()) {
-      move_onto(x, pick(awaited, watched, 0));
-      watched = pick(awaited, Keys(-1), watched);
+    const Bools below = count(kBelowMin) > 0, above = count(kAboveMax) > 0;
+    series_.min() = pick(below, key(kBelowMin), min);
+    series_.max() = pick(above, key(kAboveMax), max);
+    if (const Bools witnessed = count(kWatched) > 0; witnessed.any()) {
+      const Keys under = Keys::load(&escapes.under_witness[lane]);
+      const Keys ties = Keys::load(&escapes.ties[kWatched][lane]);
+      move_onto(pick(witnessed, watcher(series_), 0), key(kWatched), convert<Real>(under),
+                convert<Real>(ties), convert<Real>(count(kWatched) - 1 - under - ties));
     }
-    series_.min() = pick(below, x, min);
-    series_.max() = pick(above, x, max);
 
+    const Marker<Real> lowest = marker(1);
     const Bools keep_min = below & ((lowest.rank > now_.heavy_bottom) | (lowest.key == min));
-    const Bools keep_max =
-        above & ((Reals(now_.runs) - highest.rank > now_.heavy_top) | (highest.key >= max - 1));
-    if (!(keep_min | keep_max | tied).any()) return;
-
-    const Bools at_bottom = keep_min | (tied & (x == min));
-    const Marker<Real> a = pick(at_bottom, {min, 0, 0, 0}, highest);
-    const Marker<Real> b = pick(at_bottom, lowest, {max, now_.runs, now_.runs, now_.runs});
-    const Keys isolating =
-        words_.child(a, b, pick(at_bottom, Reals(2), now_.runs - 2), Stage::kObserved);
-    const Keys exact = pick(at_bottom, Keys(1), now_.runs - 1);
-    add_outer(keep_min | keep_max | tied, pick(at_bottom, Keys(1), kTop),
-              pick(at_bottom, minus(min, ~tied), minus(max, tied)), pick(tied, isolating, exact));
-    watched = watcher(series_);
+    if (const Bools where = keep_min | (~below & (count(kAtMin) > 0)); where.any()) {
+      const Reals ties = convert<Real>(count(kAtMin));
+      const Keys atom = words_.child({min, ties, ties, ties}, lowest, ties + 1, Stage::kObserved);
+      insert(where, 1, minus(min, keep_min), pick(keep_min, count(kBelowMin), atom));
+    }
+    const Marker<Real> highest = marker(kMarkers);
+    const Bools isolated = highest.key >= max - 1;
+    const Bools keep_max = above & ((Reals(now_.runs) - highest.rank > now_.heavy_top) | isolated);
+    if (const Bools where = keep_max | (~(above | isolated) & (count(kAtMax) > 0)); where.any()) {
+      const Reals rest = Reals(now_.runs) - convert<Real>(count(kAtMax));
+      const Keys atom = words_.child(highest, {max, rest, rest, rest}, rest - 1, Stage::kObserved);
+      insert(where, kTop, minus(max, ~keep_max),
+             pick(keep_max, Keys(now_.runs) - count(kAboveMax), atom));
+    }
   }
 
   HWY_NOINLINE void move() {
@@ -117,22 +120,30 @@ class MarkerEditor {
   }
 
   // Marker `index` moves onto x, unless it is 0.
-  HWY_INLINE void move_onto(Keys x, Keys index) {
+  HWY_NOINLINE void move_onto(Keys index, Keys x, Reals under, Reals ties, Reals over) {
     const auto keys =
         around<2, kMarkers, Key>(index + 1, [&](int i) HWY_ATTR { return series_.any_key(i); });
     const auto words = words_around(index + 1);
     const Marker<Real> a = words_.unpack(keys[0], words[0], now_.runs);
     const Marker<Real> b = words_.unpack(keys[1], words[1], now_.runs);
+    const auto word = [&](Reals below, Reals above, Reals share) HWY_ATTR {
+      const Reals from = a.rank + below, to = b.rank - above;
+      return words_.child({a.key, a.low + below, from, a.high}, {b.key, b.low, to, b.high - above},
+                          from + (to - from) * share, Stage::kObserved);
+    };
     const Bools tie = x == b.key;
-    const Reals share = pick(tie, Reals(tuning::kTieShare), way_through(a.key, x, b.key));
-    const Reals rank = a.rank + (b.rank - a.rank) * share;
-    const Keys word = words_.child(a, b, rank, Stage::kObserved);
+    const Bools atom = (index > 0) & ~tie & (ties > 0) & (x - 1 != a.key);
+    const Reals seen = under + ties + over + 1;
+    const Reals share = pick(atom, (seen - over) / seen, way_through(a.key, x, b.key));
+    const Keys moved = word(pick(tie, under, under + ties), pick(tie, ties, over),
+                            pick(tie, Reals(tuning::kTieShare), share));
 #pragma GCC unroll 31
     for (int i = 1; i <= kMarkers; ++i) {
       const Bools here = index == i;
       series_.key(i) = pick(here, minus(x, tie), series_.key(i));
-      series_.word(i) = pick(here, word, series_.word(i));
+      series_.word(i) = pick(here, moved, series_.word(i));
     }
+    if (atom.any()) insert(atom, max(index, 1), x - 1, word(under, ties + over, under / seen));
   }
 
   HWY_INLINE Bools doubtful(const Window<Real>& gap, Reals sparseness) const {
@@ -144,8 +155,8 @@ class MarkerEditor {
            (slack * tuning::kSlackDoubt - sparseness > tuning::kDenseGap);
   }
 
-  // Puts a marker in the first gap or the last, in place of the least useful.
-  HWY_NOINLINE void add_outer(Bools where, Keys gap, Keys key, Keys word) {
+  // Puts a marker in the gap, in place of the least useful.
+  HWY_NOINLINE void insert(Bools where, Keys gap, Keys key, Keys word) {
     const Unpacked<Real, kMarkers> list(words_, series_, now_.runs);
     const Prices<Real, kMarkers> prices(now_, list);
     const Keys victim = prices.least_useful(prices.victim_away_from(gap),

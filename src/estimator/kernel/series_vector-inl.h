@@ -36,6 +36,10 @@ struct SeriesVector {
 #pragma GCC unroll 32
     for (int i = 0; i < kWords; ++i) state[i] = Keys::load(first + i * sizeof(Real) * kTileCells);
   }
+  HWY_INLINE void store(std::byte* first) const {
+#pragma GCC unroll 32
+    for (int i = 0; i < kWords; ++i) state[i].store(first + i * sizeof(Real) * kTileCells);
+  }
 };
 
 // For each series, `field(i)` of the kWidth markers round its own `gap`, which is at least 1.

@@ -8,7 +8,7 @@ namespace quorra::study {
 namespace {
 
 std::map<std::string, std::string> fixed_facts(const Study& study) {
-  constexpr const char* kEstimators[] = {"bracketed", "bracketed-wide", "compact"};
+  constexpr const char* kEstimators[] = {"bracketed", "compact"};
   std::vector<std::string> fields;
   for (const FieldSpec& field : study.fields) {
     fields.push_back(

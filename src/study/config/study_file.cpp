@@ -71,7 +71,7 @@ std::vector<FieldSpec> read_fields(TomlTable table) {
 }
 
 void read_estimator(TomlTable& top, estimator::EstimatorSpec& estimator) {
-  top.get_choice("estimator", estimator.kind, {"bracketed", "bracketed-wide", "compact"});
+  top.get_choice("estimator", estimator.kind, {"bracketed", "compact"});
   top.get("seed", estimator.seed, 0, INT64_MAX);
   top.get("gauges", estimator.gauges);
   top.get("percentiles", estimator.percentiles);

@@ -27,9 +27,7 @@ std::vector<estimator::PercentileAccuracy> forecast_accuracy(const estimator::Es
 
   const auto estimator = estimator::make_estimator(spec, estimator::Precision::kFloat32);
   const estimator::Slab slab{.cells = kSeries};
-  const Buffer state = Buffer::allocate(estimator->state_bytes(slab, runs));
-  Bytes codes;
-  estimator->fold(slab, 0, {}, rows, state.writable(), codes);
+  const estimator::SlabState state = estimator::state_of(*estimator, slab, rows);
 
   std::vector<estimator::PercentileAccuracy> forecast;
   estimator::MapQuestion question{
@@ -40,7 +38,7 @@ std::vector<estimator::PercentileAccuracy> forecast_accuracy(const estimator::Es
     question.statistics.push_back({estimator::Statistic::Kind::kPercentile, percentile});
   }
   Bytes answer;
-  estimator->answer(slab, runs, state.view(), question, answer);
+  estimator->answer(slab, state, {{question}}, answer);
   std::vector<float> maps(answer.size() / sizeof(float));
   std::memcpy(maps.data(), answer.data(), answer.size());
 

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <list>
 
 #include <numeric>
 
@@ -15,8 +14,7 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::IsNan;
 
-constexpr EstimatorKind kKinds[] = {EstimatorKind::kBracketed, EstimatorKind::kBracketedWide,
-                                    EstimatorKind::kCompact};
+constexpr EstimatorKind kKinds[] = {EstimatorKind::kBracketed, EstimatorKind::kCompact};
 const std::vector<Statistic> kDefaults = percentile_statistics(EstimatorSpec().percentiles);
 
 // `draw(run, z)` gets a fresh standard normal z for each cell and run.
@@ -60,7 +58,6 @@ TEST(Estimator, KindsTakeTheBytesThatTheDocumentsSay) {
   };
   EXPECT_EQ(bytes(EstimatorKind::kBracketed, Precision::kFloat32), 128);
   EXPECT_EQ(bytes(EstimatorKind::kBracketed, Precision::kFloat64), 256);
-  EXPECT_EQ(bytes(EstimatorKind::kBracketedWide, Precision::kFloat32), 256);
   EXPECT_EQ(bytes(EstimatorKind::kCompact, Precision::kFloat32), 40);
 }
 
@@ -120,7 +117,7 @@ TEST(Estimator, SlabsGiveTheReferencesBitsHoweverTheMeshIsCut) {
       FoldedSlab<float> slab(spec, {first, 130 - first, 9});
       slab.fold_all(part, 33);
       for (size_t cell = first; const auto& readings : slab.read(kDefaults)) {
-        ASSERT_EQ(readings, reference.read(cell, 9, series_of<float>(all, cell, 400), kDefaults));
+        ASSERT_EQ(readings, reference.read(9, series_of<float>(all, cell, 400), kDefaults));
         ++cell;
       }
     }
@@ -221,16 +218,37 @@ TEST(KeptSeries, TheSampleAndTheMostGaugesAddAtMostOnePercent) {
 
 TEST(Codes, NoiseCostsLittleOverFourBitsAndSimilarCellsMuchLess) {
   const auto bytes_per_value = [](const Runs<float>& all) {
-    FoldedSlab<float> slab({.planned_runs = 4000}, {.cells = 512});
+    const auto cells = uint32_t(all[0].size());
+    FoldedSlab<float> slab({.planned_runs = 4000}, {.cells = cells});
     slab.fold_all(all, 16);
-    return slab.code_bytes() / (4000.0 * 512);
+    return slab.code_bytes() / (4000.0 * cells);
   };
   const auto flood = normal_runs(4000, 1);
   EXPECT_LT(bytes_per_value(normal_runs(4000, 512)), 0.58);
   EXPECT_LT(bytes_per_value(drawn_runs(
                 4000, 512, [&](size_t run, float z) { return flood[run][0] + z / 1000; })),
             0.35);
-  EXPECT_LT(bytes_per_value(drawn_runs(4000, 512, [](size_t, float) { return 0; })), 0.01);
+  EXPECT_LT(bytes_per_value(drawn_runs(4000, 1024, [](size_t, float) { return 0; })), 0.01);
+}
+
+TEST(Codes, ConstantCellsCostNextToNothingInTheStateOrTheLog) {
+  for (const EstimatorKind kind : kKinds) {
+    FoldedSlab<float> slab({.kind = kind, .planned_runs = 100'000}, {.cells = 4096});
+    slab.fold_all(drawn_runs(100, 4096, [](size_t, float) { return 101'325; }), 50);
+    const size_t warm_up_bytes = slab.code_bytes();
+    slab.fold_all(drawn_runs(300, 4096, [](size_t, float) { return 101'325; }), 50);
+    EXPECT_LT(slab.state().size(), 4096 * 1.1);
+    EXPECT_LT(slab.code_bytes() - warm_up_bytes, 200 * 4096 * 0.01);
+  }
+}
+
+TEST(Codes, WaitingEscapesStayWithinTheirBudgetWhenEveryValueEscapes) {
+  const auto all = drawn_runs(2000, 64, [](size_t run, float z) { return run + z / 100; });
+  FoldedSlab<float> slab({.planned_runs = 100'000}, {.cells = 64});
+  while (slab.runs() < all.size()) {
+    slab.fold(all, 50);
+    ASSERT_LT(slab.state().size(), 64 * (128 + 12));
+  }
 }
 
 TEST(Codes, EscapesFarApartInALargeBatchReplay) {
@@ -246,15 +264,14 @@ TEST(Codes, ManyBatchesReplayTogetherAndTheDamagedOneIsNamed) {
     const EstimatorSpec spec{.kind = kind, .gauges = {3, 69}};
     FoldedSlab<float> ahead(spec, {.cells = 70}), behind(spec, {.cells = 70});
     ahead.fold(all, 20), behind.fold(all, 20);
-    std::list<Bytes> log;
     std::vector<CodedBatch> batches;
     for (const uint32_t runs : {1, 5, 9, 1, 40, 2, 3, 1, 70, 1}) {
       ahead.fold(all, runs);
-      batches.push_back({runs, log.emplace_back(ahead.last_codes())});
+      batches.push_back(ahead.last_batch());
     }
-    EXPECT_TRUE(std::ranges::equal(behind.replay(batches).view(), ahead.state()));
+    EXPECT_TRUE(behind.replay(batches) == ahead.state());
 
-    batches[4].codes = batches[4].codes.first(batches[4].codes.size() - 1);
+    batches[4].codes = batches[4].codes.slice(0, batches[4].codes.size() - 1);
     try {
       behind.replay(batches);
       ADD_FAILURE() << "a short batch was accepted";
@@ -270,11 +287,11 @@ TEST(Codes, DamagedCodesAreRefusedOrGiveSomeStateButNeverCrash) {
   for (const EstimatorKind kind : kKinds) {
     FoldedSlab<float> ahead({.kind = kind}, {.cells = 70}), behind({.kind = kind}, {.cells = 70});
     ahead.fold(all, 30), behind.fold(all, 30), ahead.fold(all, 60);
-    const Bytes& codes = ahead.last_codes();
-    EXPECT_THROW(behind.replay({{60, ByteView(codes).first(codes.size() - 1)}}), CorruptData);
+    const Buffer& codes = ahead.last_batch().codes;
+    EXPECT_THROW(behind.replay({{60, codes.slice(0, codes.size() - 1)}}), CorruptData);
     for (int trial = 0; trial < 300; ++trial) {
-      Bytes damaged = codes;
-      for (int i = 0; i < 3; ++i) damaged[random() % damaged.size()] = std::byte(random());
+      const Buffer damaged = Buffer::copy_of(codes.view());
+      for (int i = 0; i < 3; ++i) damaged.data()[random() % damaged.size()] = std::byte(random());
       try {
         behind.replay({{60, damaged}});
       } catch (const CorruptData&) {

@@ -24,37 +24,33 @@ class FoldedSlab {
             make_estimator(spec, sizeof(Real) == 4 ? Precision::kFloat32 : Precision::kFloat64)),
         slab_(slab) {}
 
-  // Folds the next runs of `all`, and expects their codes to replay to the same bytes.
+  // Folds the next runs of `all`, and expects their codes to replay to the same bytes. Like a rank,
+  // it settles only when that is due.
   void fold(const Runs<Real>& all, size_t count) {
     std::vector<const std::byte*> values;
-    for (size_t run = runs_; run < std::min(all.size(), runs_ + count); ++run) {
+    for (size_t run = runs(); run < std::min(all.size(), runs() + count); ++run) {
       values.push_back(reinterpret_cast<const std::byte*>(all[run].data()));
     }
-    const Buffer folded = dirty_state(values.size(), 0xAA);
-    codes_.clear();
-    estimator_->fold(slab_, runs_, state_.view(), values, folded.writable(), codes_);
-    const Buffer replayed = replay({{uint32_t(values.size()), codes_}});
-    EXPECT_TRUE(std::ranges::equal(folded.view(), replayed.view())) << "after run " << runs_;
-    state_ = folded;
-    runs_ += values.size();
-    code_bytes_ += codes_.size();
+    Bytes codes;
+    SlabState folded = estimator_->fold(slab_, state_, RunList(values, runs()), foresight_, codes);
+    last_batch_ = {uint32_t(values.size()), Buffer::copy_of(codes)};
+    EXPECT_TRUE(replay({last_batch_}) == saved(folded)) << "after run " << runs();
+    state_ = std::move(folded);
+    code_bytes_ += codes.size();
   }
 
   void fold_all(const Runs<Real>& all, size_t batch) {
-    while (runs_ < all.size()) fold(all, batch);
+    while (runs() < all.size()) fold(all, batch);
   }
 
-  Buffer replay(const std::vector<CodedBatch>& batches) const {
-    uint32_t runs = 0;
-    for (const CodedBatch& batch : batches) runs += batch.runs;
-    const Buffer replayed = dirty_state(runs, 0x55);
-    estimator_->replay(slab_, runs_, state_.view(), batches, replayed.writable());
-    return replayed;
+  // What a checkpoint would hold after `batches`, starting from a checkpoint of the present state.
+  Bytes replay(const std::vector<CodedBatch>& batches) const {
+    return saved(estimator_->replay(slab_, estimator_->load(slab_, runs(), state()), batches));
   }
 
   Bytes answer(const Question& question) const {
     Bytes out;
-    estimator_->answer(slab_, runs_, state_.view(), question, out);
+    estimator_->answer(slab_, state_, {&question, 1}, out);
     return out;
   }
 
@@ -74,23 +70,23 @@ class FoldedSlab {
   }
 
   const Estimator& estimator() const { return *estimator_; }
-  uint32_t runs() const { return runs_; }
-  Bytes state() const { return {state_.view().begin(), state_.view().end()}; }
-  const Bytes& last_codes() const { return codes_; }
+  uint32_t runs() const { return state_.runs(); }
+  Bytes state() const { return saved(state_); }
+  const CodedBatch& last_batch() const { return last_batch_; }
   size_t code_bytes() const { return code_bytes_; }
 
  private:
-  Buffer dirty_state(uint32_t more_runs, int dirt) const {
-    const Buffer state = Buffer::allocate(estimator_->state_bytes(slab_, runs_ + more_runs));
-    std::ranges::fill(state.writable(), std::byte(dirt));
-    return state;
+  Bytes saved(const SlabState& state) const {
+    Bytes bytes;
+    estimator_->save(slab_, state, bytes);
+    return bytes;
   }
 
   std::unique_ptr<const Estimator> estimator_;
   Slab slab_;
-  uint32_t runs_ = 0;
-  Buffer state_;
-  Bytes codes_;
+  SlabState state_;
+  Foresight foresight_;
+  CodedBatch last_batch_;
   size_t code_bytes_ = 0;
 };
 

@@ -14,10 +14,10 @@ struct Choice {
 
 template <class>
 class AnyEstimator : public testing::Test {};
-using Choices = testing::Types<
-    Choice<float, EstimatorKind::kBracketed>, Choice<double, EstimatorKind::kBracketed>,
-    Choice<float, EstimatorKind::kBracketedWide>, Choice<double, EstimatorKind::kBracketedWide>,
-    Choice<float, EstimatorKind::kCompact>, Choice<double, EstimatorKind::kCompact>>;
+using Choices =
+    testing::Types<Choice<float, EstimatorKind::kBracketed>,
+                   Choice<double, EstimatorKind::kBracketed>,
+                   Choice<float, EstimatorKind::kCompact>, Choice<double, EstimatorKind::kCompact>>;
 TYPED_TEST_SUITE(AnyEstimator, Choices);
 
 constexpr Slab kSlab{.first_cell = 4800, .cells = 263, .step = 7};

@@ -12,55 +12,66 @@ const std::vector<Statistic> kStatistics = {
     {Statistic::Kind::kPercentile, 50}, {Statistic::Kind::kPercentile, 99.5},
     {Statistic::Kind::kMinimum},        {Statistic::Kind::kMaximum},
     {Statistic::Kind::kExceedance, 0},  {Statistic::Kind::kExceedance, 0.7}};
-constexpr Slab kSlab{.first_cell = 160, .cells = 391, .step = 3};
+// More than one block, with a ragged last tile.
+constexpr Slab kSlab{.first_cell = 160, .cells = 1111, .step = 3};
+constexpr uint32_t kRuns = 1200;
 
-// The bytes of all states, codes and readings on the way through `all`.
+// Besides the awkward series, whole tiles that are constant for ever, or until some run.
 template <class Real>
-std::vector<Bytes> history(const Sketch<Real>& sketch, const Runs<Real>& all) {
-  const size_t tile_bytes = kTileCells * sketch.bytes_per_series();
-  std::vector<Bytes> history;
-  Buffer state;
-  for (uint32_t done = 0, runs; done < all.size(); done += runs) {
-    runs = std::min<size_t>(1 + done / 9, all.size() - done);
-    std::vector<const std::byte*> values;
-    for (const auto& run : std::span(all).subspan(done, runs)) {
-      values.push_back(std::as_bytes(std::span(run)).data());
-    }
-    const Buffer folded = Buffer::allocate(tiles_in(kSlab) * tile_bytes);
-    const Buffer replayed = Buffer::allocate(folded.size());
-    Bytes codes;
-    sketch.fold({kSlab, done, runs, state.data(), folded.data()}, values.data(), codes);
-    sketch.replay({kSlab, done, runs, state.data(), replayed.data()}, {{{runs, codes}}});
-    state = folded;
+Runs<Real> test_runs(uint64_t seed) {
+  Runs<Real> all = awkward_runs<Real>(kRuns, kSlab.cells, seed);
+  for (size_t cell = 400; cell < 1056; ++cell) {
+    const size_t tile = cell / kTileCells;
+    const size_t until = tile < 40 ? (tile - 25) * (tile - 25) * 5 + 1 : kRuns;
+    for (size_t run = 0; run < until; ++run) all[run][cell] = tile % 3 == 0 ? Real(cell % 7) : 0;
+  }
+  return all;
+}
 
-    std::vector<StatisticPlan<Real>> plans;
-    for (const Statistic& statistic : kStatistics) plans.emplace_back(statistic, done + runs);
-    std::vector<TileReading<Real>> readings(tiles_in(kSlab) * plans.size());
-    for (size_t tile = 0; tile < tiles_in(kSlab); ++tile) {
-      sketch.read(state.data() + tile * tile_bytes, done + runs, plans,
-                  &readings[tile * plans.size()]);
+uint32_t batch_after(uint32_t runs) { return 1 + runs / 9; }
+
+// After each batch, as [batch][cell][statistic].
+template <class Real, class Series>
+auto scalar_readings(const EstimatorSpec& spec, const Runs<Real>& all) {
+  const typename Series::Model model(spec);
+  std::vector<Series> cells(kSlab.cells, Series(model, kSlab.step));
+  std::vector<std::vector<std::vector<Reading<Real>>>> readings;
+  for (uint32_t runs = 0; runs < kRuns;) {
+    for (const uint32_t end = std::min(runs + batch_after(runs), kRuns); runs < end; ++runs) {
+      for (size_t cell = 0; cell < cells.size(); ++cell) cells[cell].add(to_key(all[runs][cell]));
     }
-    for (const ByteView bytes :
-         {folded.view(), ByteView(codes), replayed.view(), std::as_bytes(std::span(readings))}) {
-      history.emplace_back(bytes.begin(), bytes.end());
+    auto& batch = readings.emplace_back(cells.size());
+    for (const Statistic& statistic : kStatistics) {
+      const StatisticPlan<Real> plan(statistic, runs);
+      for (size_t cell = 0; cell < cells.size(); ++cell)
+        batch[cell].push_back(cells[cell].read(plan));
     }
   }
-  return history;
+  return readings;
 }
 
 template <class Real>
 void expect_scalar_bits_from_every_target(const EstimatorSpec& spec) {
-  const auto all = awkward_runs<Real>(1200, kSlab.cells, spec.planned_runs);
-  const std::vector<Bytes> expected = history(*make_scalar_sketch<Real>(spec), all);
+  const Runs<Real> all = test_runs<Real>(spec.planned_runs);
+  const auto expected = spec.kind == EstimatorKind::kCompact
+                            ? scalar_readings<Real, CompactSeries<Real>>(spec, all)
+                            : scalar_readings<Real, BracketedSeries<Real>>(spec, all);
+  std::vector<std::pair<uint64_t, uint64_t>> first_checksums;  // of each batch's state and codes
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
-    const auto sketch = make_vector_sketch<Real>(spec);
+    FoldedSlab<Real> slab(spec, kSlab);
     hwy::SetSupportedTargetsForTest(0);
-    const std::vector<Bytes> actual = history(*sketch, all);
-    const size_t first = std::ranges::mismatch(actual, expected).in1 - actual.begin();
-    EXPECT_EQ(first, actual.size())
-        << hwy::TargetName(target) << " differs in batch " << first / 4 << ", in the "
-        << std::array{"state", "codes", "replayed state", "readings"}[first % 4];
+    for (size_t batch = 0; batch < expected.size(); ++batch) {
+      slab.fold(all, batch_after(slab.runs()));
+      const auto readings = slab.read(kStatistics);
+      for (size_t cell = 0; cell < kSlab.cells; ++cell) {
+        ASSERT_EQ(readings[cell], expected[batch][cell]) << "cell " << cell << ", " << slab.runs();
+      }
+      const std::pair checksums{checksum(slab.state()), checksum(slab.last_batch().codes.view())};
+      if (first_checksums.size() == batch) first_checksums.push_back(checksums);
+      ASSERT_EQ(checksums, first_checksums[batch]) << "after run " << slab.runs();
+    }
   }
 }
 
@@ -72,11 +83,10 @@ TEST(Kernels, GiveTheScalarBitsInFloat64) {
   expect_scalar_bits_from_every_target<double>({.planned_runs = 4000});
 }
 
-TEST(Kernels, GiveTheScalarBitsWithWideStatesAndCounts) {
-  const EstimatorKind wide = EstimatorKind::kBracketedWide;
-  expect_scalar_bits_from_every_target<float>({.kind = wide, .planned_runs = 100'000});
+TEST(Kernels, GiveTheScalarBitsWithWideCounts) {
+  expect_scalar_bits_from_every_target<float>({.planned_runs = 100'000});
   expect_scalar_bits_from_every_target<double>(
-      {.kind = wide, .percentiles = {0.1, 33, 90}, .planned_runs = 400'000});
+      {.percentiles = {0.1, 33, 90}, .planned_runs = 400'000});
 }
 
 TEST(Kernels, GiveTheScalarBitsInTheCompactForm) {

@@ -47,7 +47,7 @@ void check_clusters(const std::vector<Statistic>& statistics, const auto& check)
   const Runs<double> sent = clustered_runs(300);
   const Runs<float> all = narrowed(sent);
   using enum EstimatorKind;
-  for (const EstimatorKind kind : {kBracketed, kBracketedWide, kCompact}) {
+  for (const EstimatorKind kind : {kBracketed, kCompact}) {
     const EstimatorSpec spec{.kind = kind, .planned_runs = 300};
     const Reference<float> reference(spec);
     FoldedSlab<float> slab(spec, {.cells = kCells});
@@ -58,7 +58,7 @@ void check_clusters(const std::vector<Statistic>& statistics, const auto& check)
         SCOPED_TRACE(testing::Message()
                      << name_of(kind) << ", cell " << cell << " after " << slab.runs());
         const auto values = series_of<float>(all, cell, slab.runs());
-        ASSERT_EQ(readings[cell], reference.read(cell, 0, values, statistics, /*rounded=*/true));
+        ASSERT_EQ(readings[cell], reference.read(0, values, statistics, /*rounded=*/true));
         check(series_of<double>(sent, cell, slab.runs()), readings[cell]);
         if (testing::Test::HasFailure()) return;
       }

@@ -1,0 +1,198 @@
+// Brings a slab's tiles up to date with its backlog, a block at a time.
+#if defined(QUORRA_KERNEL_BACKLOG) == defined(HWY_TARGET_TOGGLE)
+#ifdef QUORRA_KERNEL_BACKLOG
+#undef QUORRA_KERNEL_BACKLOG
+#else
+#define QUORRA_KERNEL_BACKLOG
+#endif
+
+#include "estimator/block_escapes.h"
+#include "estimator/kernel/count-inl.h"
+#include "estimator/sketch.h"
+#include "estimator/tile_store.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::estimator::HWY_NAMESPACE {
+
+template <class Real, class Kernel>
+class Backlog {
+ public:
+  using Key = KeyOf<Real>;
+
+  Backlog(const Kernel& kernel, const TileShape& shape, const SketchState& state)
+      : kernel_(kernel),
+        plan_(kernel.plan(state)),
+        shape_(shape),
+        settled_(state.settled),
+        store_(shape, settled_),
+        warm_(settled_.runs < kernel.warm_up()),
+        tally_(kernel.codes()),
+        tile_(Buffer::allocate(shape.key_bytes() + shape.count_bytes())) {
+    const std::vector<ByteView> backlog = state.backlog();
+    QUORRA_CHECK(backlog.size() <= kLongestBacklog);
+    runs_.reserve(backlog.size());
+    for (const ByteView coded : backlog) {
+      runs_.emplace_back(shape.tiles, warm_ ? 0 : nibbles_for(kernel.codes()), coded);
+    }
+  }
+
+  // For a state that is past its warm-up, and has no round due. Its keys stay as they are.
+  HWY_NOINLINE Settled settle_counts() {
+    const Buffer counts = Buffer::allocate(settled_.counts.size());
+    thread_local Bytes escapes;
+    escapes.clear();
+    for (size_t tile = 0; tile < shape_.tiles; ++tile) {
+      if (tile % kBlockTiles == 0) {
+        open(tile / kBlockTiles);
+        escapes_->save(blocks_of(shape_.tiles), tile / kBlockTiles, escapes);
+      }
+      if (store_.place(tile).constant()) continue;
+      const size_t offset = store_.counts_offset(tile);
+      prefetch(settled_.counts.data() + offset + 2 * shape_.count_bytes(), count_bytes());
+      count(tile, tile_.data());
+      stream(tile_.data(), count_bytes(), counts.data() + offset);
+    }
+    hwy::FlushStream();
+    return {.keys = settled_.keys, .counts = counts, .escapes = Buffer::copy_of(escapes)};
+  }
+
+  // In the warm-up, or for a round: the only times at which keys change.
+  HWY_NOINLINE Settled rebuild() {
+    TileStoreBuilder builder(shape_);
+    for (size_t index = 0; index < shape_.tiles; ++index) {
+      open(index / kBlockTiles);
+      if (!warm_ && store_.place(index).constant() && !escapes_->of(index % kBlockTiles)) {
+        builder.add_constant(store_.keys(index));
+        continue;
+      }
+      std::byte* const now = tile(index, 1);
+      if (std::memcmp(now, now + kernel_.line_of_maximum(plan_) * kLineBytes, kLineBytes) == 0) {
+        builder.add_constant(now);
+        continue;
+      }
+      const auto room = builder.add(warm_ ? 0 : word_of(kernel_.hold_round(plan_, now)));
+      stream(now, key_bytes(), room.keys);
+      stream(now + key_bytes(), count_bytes(), room.counts);
+    }
+    hwy::FlushStream();
+    return builder.finish();
+  }
+
+  // All lines of a tile as of the last run, with its escapes admitted, until the next call. That is
+  // expected to be for the tile that is `ahead` further on.
+  HWY_NOINLINE std::byte* tile(size_t index, size_t ahead) {
+    open(index / kBlockTiles);
+    const auto* const escapes = escapes_->of(index % kBlockTiles);
+    std::byte* const now = tile_.data();
+    if (settled_.runs == 0) {
+      std::fill_n(now, tile_.size(), std::byte{0});
+    } else if (store_.place(index).constant()) {
+      kernel_.spread(plan_, store_.keys(index), escapes, now);
+    } else {
+      if (const size_t next = index + ahead;
+          next < shape_.tiles && !store_.place(next).constant()) {
+        prefetch(store_.keys(next), key_bytes());
+        prefetch(settled_.counts.data() + store_.counts_offset(next), count_bytes());
+      }
+      std::memcpy(now, store_.keys(index), key_bytes());
+      if (warm_) {
+        std::memcpy(now + key_bytes(), settled_.counts.data() + store_.counts_offset(index),
+                    count_bytes());
+      } else {
+        count(index, now + key_bytes());
+      }
+    }
+    if (warm_) {
+      kernel_.warm(plan_, values_.data() + index % kBlockTiles * kTileCells, kBlockCells, now);
+    } else if (escapes) {
+      kernel_.admit(plan_, *escapes, now);
+    }
+    return now;
+  }
+
+ private:
+  static constexpr size_t kLineBytes = kTileCells * sizeof(Key);
+  static constexpr size_t kBlockCells = kBlockTiles * kTileCells;
+
+  size_t key_bytes() const { return kernel_.key_lines() * kLineBytes; }
+  size_t count_bytes() const { return kernel_.count_lines() * kLineBytes; }
+
+  static HWY_INLINE void prefetch(const std::byte* first, size_t bytes) {
+#pragma GCC unroll 32
+    for (size_t byte = 0; byte < bytes; byte += kCacheLine) __builtin_prefetch(first + byte, 0, 2);
+  }
+
+  // A settled state is not read again before it has left the cache, so it bypasses it.
+  static HWY_INLINE void stream(const std::byte* from, size_t bytes, std::byte* to) {
+    for (size_t byte = 0; byte < bytes; byte += sizeof(Pack<Key>)) {
+      hn::Stream(Pack<Key>::load(from + byte).v, kTag<Key>, reinterpret_cast<Key*>(to + byte));
+    }
+  }
+
+  HWY_INLINE void count(size_t tile, std::byte* after) const {
+    kernel_.count(plan_, store_.keys(tile), settled_.counts.data() + store_.counts_offset(tile),
+                  {tally_, tile % kBlockTiles}, after);
+  }
+
+  HWY_INLINE void open(size_t block) {
+    if (block != block_) warm_ ? gather_values(block_ = block) : add_up(block_ = block);
+  }
+
+  void read(size_t run, size_t block, auto escape, BlockWords* words) {
+    try {
+      runs_[run].template read<Real>(block, escape, words);
+    } catch (const CorruptData& error) {
+      throw CorruptRun(run, error.what());
+    }
+  }
+
+  HWY_NOINLINE void gather_values(size_t block) {
+    values_.assign(runs_.size() * kBlockCells, 0);
+    for (size_t run = 0; run < runs_.size(); ++run) {
+      const auto keep = [keys = &values_[run * kBlockCells]](size_t tile, size_t lane, Escape,
+                                                             Real value) {
+        keys[tile * kTileCells + lane] = quorra::estimator::to_key(value);
+      };
+      read(run, block, keep, nullptr);
+    }
+  }
+
+  HWY_NOINLINE void add_up(size_t block) {
+    escapes_->load(settled_.escapes.view(), blocks_of(shape_.tiles), block);
+    const auto note = [&escapes = *escapes_](size_t tile, size_t lane, Escape kind, Real value) {
+      escapes.add(tile, lane, kind, quorra::estimator::to_key(value));
+    };
+    bool has_counts = false;
+    for (size_t tile = block * kBlockTiles;
+         tile < std::min((block + 1) * kBlockTiles, shape_.tiles) && !has_counts; ++tile) {
+      has_counts = !store_.place(tile).constant();
+    }
+    tally_.clear();
+    for (size_t first = 0; first < runs_.size(); first += Tally::kGroup) {
+      const size_t count = std::min(Tally::kGroup, runs_.size() - first);
+      for (size_t i = 0; i < count; ++i) {
+        read(first + i, block, note, has_counts ? &group_[i] : nullptr);
+      }
+      if (has_counts) tally_.add(std::span(group_).first(count));
+    }
+  }
+
+  const Kernel& kernel_;
+  const Kernel::Plan plan_;
+  const TileShape shape_;
+  const Settled& settled_;
+  const TileStore store_;
+  const bool warm_;
+  std::vector<CodeReader> runs_;
+  size_t block_ = SIZE_MAX;
+  // Of that block.
+  Tally tally_;
+  const std::unique_ptr<BlockEscapes<Key>> escapes_ = std::make_unique<BlockEscapes<Key>>();
+  std::vector<Key> values_;  // in the warm-up, as [run][cell]
+  std::array<BlockWords, Tally::kGroup> group_ = {};
+  const Buffer tile_;
+};
+
+}  // namespace quorra::estimator::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+#endif

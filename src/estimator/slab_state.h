@@ -1,0 +1,52 @@
+// One slab's estimators after some runs: what was last worked out, and the codes of the runs since.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "platform/base/bytes.h"
+
+namespace quorra::estimator {
+
+// What is known of the first `runs` runs, in parts that change at different times, so that a state
+// shares with the next all that they have in common. Every byte is a function of those runs' values
+// and their order. Each part may have any size, and all are empty before the first run.
+struct Settled {
+  uint32_t runs = 0;
+  Buffer keys;     // all that classifying reads; after the warm-up, only a round changes them
+  Buffer counts;   // what the codes add up to
+  Buffer escapes;  // what the escapes since the last round come to
+  Buffer kept;     // the values of the series that keep them, as [run][kept cell]
+};
+
+// Immutable, and cheap to copy: any thread may read one while later ones are made from it.
+class SlabState {
+ public:
+  SlabState() = default;  // before the first run
+  explicit SlabState(Settled settled);
+
+  // With one more run, of which `coded` is the part of the log. It copies nothing.
+  SlabState with(Buffer coded) const;
+
+  uint32_t runs() const { return runs_; }
+  const Settled& settled() const;
+  // The backlog is the coded runs that have not been settled, oldest first. It never goes past a
+  // round. The views last as long as this state.
+  std::vector<ByteView> backlog() const;
+  uint32_t backlog_runs() const { return runs_ - settled_runs_; }
+  size_t backlog_bytes() const { return backlog_bytes_; }
+  // About how much of its memory `later` has no share in.
+  size_t bytes_apart_from(const SlabState& later) const;
+
+ private:
+  struct Link;
+
+  std::shared_ptr<const Settled> settled_;
+  std::shared_ptr<const Link> newest_;
+  uint32_t settled_runs_ = 0;
+  uint32_t runs_ = 0;
+  size_t backlog_bytes_ = 0;
+};
+
+}  // namespace quorra::estimator
