@@ -143,9 +143,9 @@ QUORRA_API void quorra_detach(quorra_run* run);
  * be believed. For programs that read it themselves: quorra_attach makes the same check. */
 QUORRA_API quorra_status quorra_check_directory(const char* dir);
 
-/* Sets `*is_copy` to 1 if the study's directory is a copy or a snapshot, and otherwise to 0. A copy
- * lists its original's servers, which must not be taken for its own. QUORRA_BAD_INPUT if that
- * cannot be told. */
+/* Sets `*is_copy` to 1 if the study's directory looks like a copy or a snapshot, and otherwise to
+ * 0. A copy lists its original's servers, which must not be taken for its own. QUORRA_BAD_INPUT if
+ * that cannot be told. */
 QUORRA_API quorra_status quorra_directory_is_copy(const char* dir, int* is_copy);
 
 /* Explains this thread's last failed call. Valid until its next one. */

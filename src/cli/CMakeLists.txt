@@ -7,6 +7,6 @@ target_link_libraries(quorra_program PRIVATE
   quorra_study_config
   quorra_api_export
   quorra_cli_node
-  quorra_cli_operate
+  quorra_cli_start
 )
 install(TARGETS quorra_program)

@@ -1,19 +1,17 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "cli/operate/servers.h"
+#include "cli/operate/original.h"
+#include "cli/operate/stopping.h"
+#include "cluster/supervisor/processes.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
 namespace {
 
 int down(const std::string& path, const std::string& host) {
-  const study::StudyDirectory directory(path);
+  const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
-  if (directory.is_copy()) {
-    fmt::print("{} is a copy, and has no servers of its own to stop.\n", path);
-    return 0;
-  }
   if (!host.empty()) {
     stop_here(directory, host);
     fmt::print("The nodes of {} on this machine are stopped.\n", host);

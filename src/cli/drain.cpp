@@ -5,9 +5,10 @@
 #include "api/client/access.h"
 #include "cli/command.h"
 #include "cli/operate/handover.h"
-#include "cli/operate/servers.h"
+#include "cli/operate/original.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
+#include "cluster/supervisor/processes.h"
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
@@ -143,7 +144,7 @@ void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::
 }
 
 int drain(const std::string& path, const std::vector<std::string>& names) {
-  const study::StudyDirectory directory(path);
+  const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   cluster::Roster roster(directory);
   cluster::gossip_once(directory, roster);

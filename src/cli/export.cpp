@@ -1,15 +1,32 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
+#include "cli/operate/original.h"
 #include "cli/operate/results.h"
+#include "cli/start/started_study.h"
 #include "platform/base/readable.h"
 #include "study/config/study_file.h"
+#include "study/directory/trust.h"
 
 namespace quorra::cli {
 namespace {
 
-int export_study(study::StudyDirectory directory, api::ExportOptions options, bool if_stale) {
-  if (if_stale && maps_file_is_current(directory)) return 0;
+// Whether the study's maps.nc will do: it is current, or it is all that can be had.
+bool keeps_maps_file(const study::StudyDirectory& directory) {
+  if (maps_file_is_current(directory)) return true;
+  const bool may_be_copy = study::examine_origin(directory.path()) == study::Origin::kMaybeCopy;
+  const std::filesystem::path file = api::maps_file(directory);
+  if ((!may_be_copy && study::is_owner(directory.path())) || !exists(file)) return false;
+  fmt::print(
+      stderr, "warning: {} may lack the study's newest runs. It was left as it is, since {}.\n",
+      file.string(),
+      may_be_copy ? "this may be a copy of the study" : "only the study's owner can write it");
+  return true;
+}
+
+int export_study(const std::string& path, api::ExportOptions options, bool if_stale) {
+  if (if_stale && keeps_maps_file(study::StudyDirectory(path))) return 0;
+  const study::StudyDirectory directory = open_original(path);
   if (options.file.empty()) options.file = api::maps_file(directory);
   const auto servers = start_if_stopped(directory);
   const api::Exported done = export_with_progress(directory, study::read_study(directory), options);
@@ -40,7 +57,7 @@ Command::Action define(CLI::App& app) {
   CLI::Option* const stale =
       app.add_flag("--if-stale", *if_stale, "Do nothing if the study's maps.nc is up to date");
   for (CLI::Option* choice : choices) stale->excludes(choice);
-  return [=] { return export_study(study::StudyDirectory(*directory), *options, *if_stale); };
+  return [=] { return export_study(*directory, *options, *if_stale); };
 }
 
 const Command kExport("export", "Write the newest maps to a file, during or after a study", define);

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/operate/invitation.h"
+#include "cli/operate/original.h"
 
 namespace quorra::cli {
 namespace {
@@ -11,7 +12,7 @@ Command::Action define(CLI::App& app) {
   app.add_option("file", *file, "The invitation to write")->required();
   const auto path = add_directory_option(app);
   return [=] {
-    write_invitation(study::StudyDirectory(*path), *file);
+    write_invitation(open_original(*path), *file);
     fmt::print(
         "{0} holds the study's secret: copy it privately. Then, on the other host:\n"
         "  quorra server --invitation {0} --dir DIRECTORY\n",

@@ -3,49 +3,94 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "cli/operate/servers.h"
+#include "cli/operate/invitation.h"
+#include "cli/operate/original.h"
+#include "cli/start/one_host.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/host_config.h"
 
 namespace quorra::cli {
 namespace {
 
-void say_what_is_next(const study::StudyDirectory& directory, bool joined) {
-  const std::string path = directory.path();
-  if (joined) return fmt::print("Start this host with: quorra server --dir {}\n", path);
-  const cluster::Roster roster(directory);
-  std::vector<std::string> others;
-  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
-    if (!cluster::uses_this_directory(roster, spec.host_config.host))
-      others.push_back(spec.host_config.host);
-  }
-  fmt::print("It has a new secret, so no earlier job, process or link is let in.\n");
-  if (others.empty()) return fmt::print("`quorra run` or `quorra up` resumes it.\n");
-  fmt::print(
-      "Start this host, and invite the others:\n"
-      "  quorra server --dir {0} --no-wait\n  quorra invite invitation --dir {0}\n"
-      "Then put back the backup of each of {1}, and give there:\n"
-      "  quorra restore --invitation invitation --dir DIRECTORY\n",
-      path, fmt::join(others, ", "));
+// The supervisors of the hosts that this is the directory of, or of the others.
+std::vector<cluster::NodeSpec> hosts_of(const cluster::Roster& roster, bool this_directory) {
+  std::vector<cluster::NodeSpec> hosts = cluster::active(roster, cluster::Role::kSupervisor);
+  std::erase_if(hosts, [&](const cluster::NodeSpec& spec) {
+    return cluster::uses_this_directory(roster, spec.host_config.host) != this_directory;
+  });
+  return hosts;
 }
 
-int restore_study(const std::string& path, const RestoreOptions& options) {
-  const FileLock setup = lock_for_setup(study::StudyDirectory(path).path());
+// Nothing if the whole study is in this directory, so that an ordinary start can place its nodes.
+std::optional<cluster::HostConfig> host_to_start(const cluster::Roster& roster,
+                                                 const std::string& name) {
+  if (hosts_of(roster, true).empty() || hosts_of(roster, false).empty()) return std::nullopt;
+  const cluster::HostConfig here = cluster::local_host_config(roster, {name});
+  for (const cluster::NodeSpec& other : hosts_of(roster, false)) {
+    if (other.host_config.host != here.host) continue;
+    throw UserError(
+        fmt::format("this is the backup of {}, but {} is another host of the study.\n  "
+                    "Nothing was changed. Put that host's own backup here.",
+                    hosts_of(roster, true).front().host_config.host, here.host));
+  }
+  return here;
+}
+
+// On a machine with another name, the host keeps its nodes, its ports and its data folder.
+void rename_host(cluster::Roster roster, const std::string& name) {
+  if (!cluster::active(roster, cluster::Role::kSupervisor, name).empty()) return;
+  cluster::HostConfig renamed = hosts_of(roster, true).front().host_config;
+  renamed.host = name;
+  if (renamed.listen != "0.0.0.0") renamed.listen.clear();
+  cluster::configure_host(roster, renamed);
+  cluster::adopt_abandoned_nodes(roster, {renamed}, {});
+}
+
+int restore_study(const std::string& path, const RestoreOptions& options, const std::string& name) {
+  std::optional<FileLock> setup = lock_for_setup(study::StudyDirectory(path).path());
   const study::StudyDirectory backup(path);  // as any command that had the lock has left it
+  const std::optional<cluster::HostConfig> here =
+      options.gathered ? std::nullopt : host_to_start(cluster::Roster(backup), name);
   restore(backup, options);
-  fmt::print("{} is restored in {}.\n", backup.identity().name, backup.path().string());
-  say_what_is_next(study::StudyDirectory(path), !options.invitation.empty());
+  const study::StudyDirectory restored(path);
+  fmt::print("{} is restored in {}. No earlier job, process or link is let in.\n",
+             restored.identity().name, restored.path().string());
+  if (!here) {
+    fmt::print("`quorra run` or `quorra up` resumes it.\n");
+    return 0;
+  }
+  rename_host(cluster::Roster(restored), here->host);
+  setup.reset();
+  start_host(path, options.invitation, {Request::Command::kServer, {here->host}},
+             Wait::kUntilListening);
+  fmt::print("{} is started.\n", here->host);
+  if (!options.invitation.empty()) return 0;
+  const std::filesystem::path invitation = restored.path() / study::Entry::kInvitation;
+  write_invitation(restored, invitation);
+  fmt::print(
+      "Copy {} privately to each other host, put that host's backup in place, and give there:\n"
+      "  quorra restore --invitation invitation --dir DIRECTORY --host NAME\n",
+      invitation.string());
   return 0;
 }
 
 Command::Action define(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto options = std::make_shared<RestoreOptions>();
-  app.add_option("--data-dir", options->data_dir,
-                 "Where the copy of the study's --data-dir is, if not at the same path")
-      ->check(CLI::ExistingDirectory);
-  app.add_option("--invitation", options->invitation,
-                 "From the host that was restored first, if each has a directory of its own");
-  return [=] { return restore_study(*path, *options); };
+  const auto host = std::make_shared<std::string>();
+  CLI::Option* const separately[] = {
+      app.add_option("--data-dir", options->data_dir,
+                     "Where the copy of the study's --data-dir is, if not at the same path")
+          ->check(CLI::ExistingDirectory),
+      app.add_option("--invitation", options->invitation,
+                     "From the host that was restored first, if each has a directory of its own"),
+      app.add_option("--host", *host,
+                     "This machine's name, if each host has a directory of its own")};
+  CLI::Option* const gathered = app.add_flag(
+      "--gathered", options->gathered, "Use the ranks' folders that you have copied into nodes/");
+  for (CLI::Option* option : separately) gathered->excludes(option);
+  app.add_flag("--force", options->force, "Go on though the study may be running elsewhere");
+  return [=] { return restore_study(*path, *options, *host); };
 }
 
 const Command kRestore("restore", "Make a backup, which is now in --dir, the study", define);

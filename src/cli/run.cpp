@@ -8,6 +8,7 @@
 #include "cli/report/status.h"
 #include "cli/report/summary.h"
 #include "cli/report/table.h"
+#include "cli/start/started_study.h"
 #include "cli/start_options.h"
 #include "cluster/roster/host_config.h"
 #include "launcher/ending.h"
@@ -84,7 +85,7 @@ void write_results(const study::StudyDirectory& directory, const study::Study& s
                        shown(counts["total"]), shown(counts["resubmitted"]), failed.size(),
                        failures(failed, most_failures), readable_accuracy(accuracy));
   };
-  replace_file(directory.path() / "report.txt", report(SIZE_MAX));
+  replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());
 }
 
@@ -98,7 +99,7 @@ void warn_if_jobs_cannot_reach(const StartedStudy& started) {
 
 int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
-                       cluster::ServerMode::Kind::kRun);
+                       Request::Command::kRun);
   std::optional<launcher::Ending> ending;
   if (started.wait_until_ready(std::chrono::seconds(options.timeout_s))) {
     warn_if_jobs_cannot_reach(started);

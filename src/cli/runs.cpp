@@ -2,15 +2,16 @@
 
 #include "api/client/access.h"
 #include "cli/command.h"
-#include "cli/operate/results.h"
+#include "cli/operate/original.h"
 #include "cli/report/summary.h"
+#include "cli/start/started_study.h"
 
 namespace quorra::cli {
 namespace {
 
 int list_runs(const std::string& path, const std::vector<std::string>& states, bool as_json) {
   const std::string filter = states.empty() ? "" : fmt::format("?state={}", fmt::join(states, ","));
-  study::StudyDirectory directory(path);
+  const study::StudyDirectory directory = open_original(path);
   const auto servers = start_if_stopped(directory);
   api::ApiClient api(api::api_access(directory));
   const nlohmann::json runs = api.get("/v1/runs" + filter)["runs"];

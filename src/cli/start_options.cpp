@@ -31,7 +31,10 @@ void add_host_options(CLI::App& app, cluster::HostConfig& host_config) {
 
 void add_group_option(CLI::App& app, std::string& group) {
   app.add_option("--group", group, "Open the study to this group, whose members you trust fully")
-      ->each([](const std::string& name) { ::setenv(study::kGroupVariable, name.c_str(), 1); });
+      ->each([](const std::string& name) {
+        study::group_called(name);
+        ::setenv(study::kGroupVariable, name.c_str(), 1);
+      });
 }
 
 std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "cli/operate/opening.h"
+#include "cli/start/opening.h"
 
 namespace quorra::cli {
 

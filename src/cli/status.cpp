@@ -4,7 +4,9 @@
 
 #include "api/client/access.h"
 #include "cli/command.h"
+#include "cli/operate/original.h"
 #include "cli/report/summary.h"
+#include "study/directory/origin.h"
 
 namespace quorra::cli {
 namespace {
@@ -25,7 +27,14 @@ nlohmann::json accuracy_of(const study::StudyDirectory& directory,
 }
 
 int show_status(const std::string& path, bool as_json, bool with_accuracy) {
-  const study::StudyDirectory directory(path);
+  if (as_json && study::examine_origin(path) == study::Origin::kMaybeCopy) {
+    const nlohmann::json unknown = {{"serving", false},
+                                    {"stopped", false},
+                                    {"nodes", nlohmann::json::array()},
+                                    {"waiting_for", copy_refusal(path)}};
+    fmt::print("{}\n", unknown.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  }
+  const study::StudyDirectory directory = open_original(path);
   StatusReader reader(directory);
   reader.call_other_hosts();
   nlohmann::json status = reader.read();

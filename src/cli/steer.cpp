@@ -3,6 +3,7 @@
 
 #include "api/client/access.h"
 #include "cli/command.h"
+#include "cli/operate/original.h"
 #include "launcher/retry.h"
 #include "platform/base/errors.h"
 
@@ -16,7 +17,7 @@ constexpr auto kTimeout = std::chrono::seconds(10);
 // `otherwise` says how to get the same effect on a study that has stopped.
 int steer(const std::string& path, std::string_view otherwise,
           const std::function<void(api::ApiClient&)>& request) {
-  api::ApiClient api(api::api_access(study::StudyDirectory(path)), kTimeout);
+  api::ApiClient api(api::api_access(open_original(path)), kTimeout);
   try {
     request(api);
   } catch (const api::ApiError& error) {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "cli/operate/servers.h"
 #include "cli/report/status.h"
+#include "cli/start/started_study.h"
 #include "cli/start_options.h"
 
 namespace quorra::cli {
@@ -9,7 +9,7 @@ namespace {
 
 int up(const StartOptions& options, bool no_wait) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
-                       cluster::ServerMode::Kind::kUp);
+                       Request::Command::kUp);
   const std::string path = started.directory().path();
   if (no_wait) {
     started.supervisors().wait_until_listening();

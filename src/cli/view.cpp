@@ -3,13 +3,14 @@
 #include <thread>
 
 #include "cli/command.h"
-#include "cli/operate/results.h"
+#include "cli/operate/original.h"
 #include "cli/report/status.h"
+#include "cli/start/started_study.h"
 
 namespace quorra::cli {
 namespace {
 
-int view(study::StudyDirectory directory) {
+int view(const study::StudyDirectory& directory) {
   const auto servers = start_if_stopped(directory);
   fmt::print("{} is at {}\n", directory.identity().name, StatusReader(directory).page());
   if (!servers) return 0;
@@ -23,8 +24,7 @@ int view(study::StudyDirectory directory) {
 }
 
 Command::Action define(CLI::App& app) {
-  return
-      [directory = add_directory_option(app)] { return view(study::StudyDirectory(*directory)); };
+  return [directory = add_directory_option(app)] { return view(open_original(*directory)); };
 }
 
 const Command kView("view", "Show a study's page, even if it has finished", define);

@@ -66,7 +66,7 @@ void AsyncTransport::attach(const wire::Attach& attempt) {
                             handlers);
     links_->trouble_ticker.emplace(links_->loop, 500ms, [this] {
       const std::string trouble = links_->attempt->trouble();
-      const bool study_gone = !trouble.empty() && links_->directory.is_replaced();
+      const bool study_gone = !trouble.empty() && links_->directory.is_gone();
       const std::lock_guard lock(mutex_);
       news_.trouble = trouble;
       news_.study_gone = study_gone;

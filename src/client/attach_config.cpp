@@ -117,7 +117,6 @@ RunId choose_run(const quorra_options& options) {
 
 AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks) {
   const study::StudyDirectory directory(choose_dir(options));
-  directory.require_original();
   AttachConfig config{.dir = directory.path(),
                       .layout = directory.layout(),
                       .patience_s = options.patience_s,

@@ -105,7 +105,7 @@ quorra_status quorra_check_directory(const char* dir) {
 quorra_status quorra_directory_is_copy(const char* dir, int* is_copy) {
   return answer_about_directory([&] {
     if (!dir || !is_copy) throw quorra::UserError("an argument is NULL.");
-    *is_copy = !quorra::study::is_original(dir);
+    *is_copy = quorra::study::examine_origin(dir) == quorra::study::Origin::kMaybeCopy;
   });
 }
 

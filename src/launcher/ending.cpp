@@ -1,8 +1,9 @@
-#include "launcher/ending.h"
+#include "ending.h"
 
 #include <nlohmann/json.hpp>
 
 #include "platform/os/files.h"
+#include "study/directory/entries.h"
 
 namespace quorra::launcher {
 
@@ -12,19 +13,20 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Ending::Outcome, {{Ending::Outcome::kBroken, "broke
 
 namespace {
 
-constexpr std::string_view kEndingFile = "launcher/ending.json";
-constexpr std::string_view kWaitReasonFile = "launcher/notice.txt";
+constexpr std::string_view kEndingFile = "ending.json";
+constexpr std::string_view kWaitReasonFile = "notice.txt";
 
 }  // namespace
 
 void write_ending(const std::filesystem::path& study_dir, const Ending& ending) {
   const nlohmann::json json = {{"outcome", ending.outcome}, {"message", ending.message}};
-  replace_file(study_dir / kEndingFile,
+  replace_file(study_dir / study::Entry::kLauncher / kEndingFile,
                json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
-  const std::optional<std::string> text = read_file(study_dir / kEndingFile);
+  const std::optional<std::string> text =
+      read_file(study_dir / study::Entry::kLauncher / kEndingFile);
   if (!text) return std::nullopt;
   try {
     const auto json = nlohmann::json::parse(*text);
@@ -35,16 +37,16 @@ std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
 }
 
 void clear_ending(const std::filesystem::path& study_dir) {
-  std::filesystem::remove(study_dir / kEndingFile);
-  std::filesystem::remove(study_dir / kWaitReasonFile);
+  std::filesystem::remove(study_dir / study::Entry::kLauncher / kEndingFile);
+  std::filesystem::remove(study_dir / study::Entry::kLauncher / kWaitReasonFile);
 }
 
 void write_wait_reason(const std::filesystem::path& study_dir, const std::string& wait_reason) {
-  replace_file(study_dir / kWaitReasonFile, wait_reason);
+  replace_file(study_dir / study::Entry::kLauncher / kWaitReasonFile, wait_reason);
 }
 
 std::string read_wait_reason(const std::filesystem::path& study_dir) {
-  return read_file(study_dir / kWaitReasonFile).value_or("");
+  return read_file(study_dir / study::Entry::kLauncher / kWaitReasonFile).value_or("");
 }
 
 }  // namespace quorra::launcher

@@ -19,7 +19,7 @@ constexpr auto kStepInterval = std::chrono::milliseconds(20);
 
 // Exists from a launcher's start until it has seen its last job end.
 std::filesystem::path jobs_flag_file(const study::StudyDirectory& directory) {
-  return directory.path() / "launcher" / "may-have-jobs";
+  return directory.path() / study::Entry::kLauncher / "may-have-jobs";
 }
 
 std::unique_ptr<Scheduler> make_scheduler(const study::RunsSpec& runs,

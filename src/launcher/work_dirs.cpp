@@ -11,6 +11,7 @@
 #include "platform/os/files.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
+#include "study/directory/entries.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {
@@ -149,7 +150,7 @@ study::Placeholders WorkDirs::placeholders_for(JobId id) {
 }
 
 fs::path WorkDirs::work_dir(JobId id) const {
-  return study_dir_ / "runs" / std::to_string(id.run) / std::to_string(id.attempt);
+  return study_dir_ / study::Entry::kRuns / std::to_string(id.run) / std::to_string(id.attempt);
 }
 
 void WorkDirs::place_inputs(const fs::path& work_dir, const study::Placeholders& values) const {

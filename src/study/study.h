@@ -75,6 +75,7 @@ struct MeshSpec {
   // The encoded MeshFingerprint that `file` must have, once a study's directory has recorded one.
   std::string fingerprint;
 
+  bool operator==(const MeshSpec&) const = default;
   bool is_grid() const { return !shape.empty(); }
   // Of a grid's cell.
   double centre(uint64_t cell, size_t axis) const;

@@ -56,6 +56,10 @@ def write_mesh(cluster: Cluster, left: int) -> None:
     )
 
 
+def restores_and_starts(copy: Cluster) -> bool:
+    return accepts(copy, "restore", "--force") and starts(copy)
+
+
 # ---- Two studies ----
 
 
@@ -214,7 +218,8 @@ def test_a_copy_of_a_running_study_started_elsewhere_takes_no_run_from_it(
     play(study, [0])
     subprocess.run(["cp", "-a", study.dir, copy.dir], check=True)
     play(study, [1])
-    starts(copy, "--host", "127.0.0.3")
+    if not starts(copy, "--host", "127.0.0.3") and accepts(copy, "restore", "--force"):
+        starts(copy, "--host", "127.0.0.3")
     play(study, [2])
     copy.kill_everything()
     study.down()
@@ -226,7 +231,7 @@ def test_a_copy_does_not_write_in_the_originals_data_dir(
 ) -> None:
     study, copy = stopped_with(make_cluster(), [0], "--data-dir", tmp_path / "data"), make_cluster()
     subprocess.run(["cp", "-a", study.dir, copy.dir], check=True)
-    if starts(copy):
+    if starts(copy) or restores_and_starts(copy):
         play(copy, [1])
     copy.quorra("down", check=False)
     assert_holds(study, [0])
@@ -242,7 +247,7 @@ def test_a_copy_made_of_hard_links_does_not_change_the_original(
     if while_it_is == "stopped":
         study.down()
     subprocess.run(["cp", "-al", study.dir, copy.dir], check=True)
-    if starts(copy):
+    if starts(copy) or restores_and_starts(copy):
         play(copy, [1])
         copy.down()
     assert_holds(study, [0])
@@ -257,7 +262,7 @@ def test_a_copy_does_not_write_through_a_link_to_the_originals_data(
     (study.dir / "nodes").symlink_to(tmp_path / "nodes")
     subprocess.run(["cp", "-a", study.dir, copy.dir], check=True)
     stopped_with(study, [1])
-    if starts(copy):
+    if starts(copy) or restores_and_starts(copy):
         play(copy, [2])
         copy.down()
     assert_holds(study, [0, 1])
@@ -375,10 +380,9 @@ def test_maps_from_before_a_restore_are_not_shown_after_it(
     subprocess.run(["cp", "-a", study.dir, tmp_path / "backup"], check=True)
     stopped_with(study, [1]).quorra("export")
     subprocess.run(["cp", "-aT", tmp_path / "backup", study.dir], check=True)
-    if starts(study):
-        play(study, [2])
-        study.down()
-        assert check_live(study) in ([0, 2], [0, 1, 2])
+    study.quorra("restore")
+    stopped_with(study, [2])
+    assert check_live(study) in ([0, 2], [0, 1, 2])
 
 
 def test_an_open_dataset_reads_nothing_from_after_a_restore(
@@ -391,6 +395,7 @@ def test_an_open_dataset_reads_nothing_from_after_a_restore(
     maps = quorra.open(study.dir)
     study.down()
     subprocess.run(["cp", "-aT", tmp_path / "backup", study.dir], check=True)
+    study.quorra("restore")
     play(study.up(), [1], OTHER_ENSEMBLE)
     study.quorra("export")
     study.down()

@@ -199,14 +199,21 @@ def test_a_careless_umask_leaves_nothing_for_a_stranger_to_write(make_cluster: M
     assert not stranger_runs("sh", "-c", f"find {study.dir} -writable 2>/dev/null; true")
 
 
-def test_a_study_is_not_put_where_a_stranger_can_exchange_it(
+def test_a_study_that_a_stranger_has_exchanged_is_refused(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
     """Whoever owns the folder above can rename the directory, and put one of theirs there."""
     study = make_cluster()
     stranger_runs("mkdir", "-m777", tmp_path / "theirs")
     study.dir = tmp_path / "theirs" / "study"
-    assert not starts(study)
+    assert "belongs to another user" in study.quorra("up", study.study_file).stderr
+    stranger_runs("mv", study.dir, tmp_path / "theirs" / "aside")
+    wait_until(lambda: not study.processes(), "the nodes to stop")
+    with study_of_the_stranger(study.home, study.dir):
+        stranger_runs("chmod", "-R", "a+rX", study.dir)
+        assert not starts(study) and not accepts(study, "export", study.home / "maps.nc")
+        with pytest.raises(subprocess.CalledProcessError):
+            play(study, [0])
 
 
 def test_a_strangers_link_does_not_choose_the_studys_directory(

@@ -79,8 +79,9 @@ void fuzz(ByteView input) try {
   fs::path path = make_directory();
   write_file(path / file, file == "identity" ? resealed_identity(contents) : joined({contents}));
   if (file == "invitation") {
-    cli::accept_invitation(path / file, path / "copy");
+    const std::vector<cluster::MapItem> items = cli::accept_invitation(path / file, path / "copy");
     path /= "copy";
+    cluster::Roster(study::StudyDirectory(path)).map().merge(items);
   }
   read_everything(path);
 } catch (const UserError&) {

@@ -69,6 +69,8 @@ def test_viewing_a_backup_neither_sets_the_study_back_nor_takes_its_runs(make_cl
     copy(live.dir, backup.dir)
     stopped_after(live, [2, 3])
 
+    assert "may be a copy" in backup.quorra("view", check=False).stderr
+    backup.quorra("restore")
     with viewing(backup):
         play(live.up(), [4])
         assert check_live(backup) == [0, 1]
@@ -77,27 +79,79 @@ def test_viewing_a_backup_neither_sets_the_study_back_nor_takes_its_runs(make_cl
     assert check_live(live.up()) == [0, 1, 2, 3, 4]
 
 
+def contents(folder: Path) -> dict[Path, tuple[int, bytes]]:
+    files = (file for file in folder.rglob("*") if file.is_file())
+    return {file: (file.stat().st_ino, file.read_bytes()) for file in files}
+
+
 @pytest.mark.parametrize("how", ["cp", "links"])
-def test_a_copy_cannot_reach_its_running_original_and_then_serves_apart(make_cluster, how):
+def test_no_command_in_a_copy_reaches_its_running_original_and_once_restored_it_serves_apart(
+    make_cluster, how
+):
     live, other = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
     play(live.up(), [0])
     subprocess.run(["sh", "-c", COPIERS[how], "sh", live.dir, other.dir])  # files may vanish
     play(live, [1])
-    pids = sorted(live.processes())
+    pids, untouched = sorted(live.processes()), contents(other.dir)
 
     assert not other.status()["serving"]
-    other.down()
-    assert "is a copy" in other.quorra("server", "--host", "127.0.0.2", check=False).stderr
-    assert "is a copy" in other.quorra("invite", other.home / "invitation", check=False).stderr
-    with pytest.raises(subprocess.CalledProcessError):
-        play(other, [2])
+    commands = [[word] for word in "down status view export runs pause boot".split()]
+    commands += [["server", "--host", "127.0.0.2"], ["invite", other.home / "invitation"]]
+    commands += [["up", other.study_file], ["run", other.study_file], ["drain", "coordinator-0"]]
+    for command in commands:
+        refusal = other.quorra(*command, check=False)
+        assert refusal.returncode == 2 and "may be a copy" in refusal.stderr, command
+    assert "--force" in other.quorra("restore", check=False).stderr
+    assert how == "links" or contents(other.dir) == untouched
+
+    other.quorra("restore", "--force")
     before = check_live(other)
     assert how == "links" or before == [0]  # a hard link sees what is appended
-
     play(other.up(), [3])
     play(live, [4])
     assert (check_live(live), check_live(other)) == ([0, 1, 4], [*before, 3])
     assert sorted(live.processes()) == pids
+
+
+def test_a_copy_is_read_from_its_maps_file_with_a_warning_if_that_may_be_stale(make_cluster):
+    import quorra
+
+    live, backup = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    copy(stopped_after(live, [0]).dir, backup.dir)
+    with pytest.raises(quorra.QuorraError, match="may be a copy"):
+        quorra.open(backup.dir)
+
+    live.quorra("export")
+    copy(live.dir, backup.dir)
+    assert backup.quorra("export", "--if-stale").stderr == ""
+    copy(stopped_after(live, [1]).dir, backup.dir)
+    untouched = contents(backup.dir)
+    with pytest.warns(UserWarning, match="may lack the study's newest runs"):
+        assert check_live(backup) == [0]
+    assert contents(backup.dir) == untouched
+
+
+def test_a_study_that_was_moved_to_another_disk_starts_on_its_owners_word(make_cluster):
+    old, new = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    secret = stopped_after(old, [0]).secret
+    copy(old.dir, new.dir)
+    shutil.rmtree(old.dir)
+    assert f"QUORRA_ORIGINAL={new.dir}" in new.quorra("up", new.study_file, check=False).stderr
+
+    new.environment["QUORRA_ORIGINAL"] = str(new.dir)
+    new.up()
+    del new.environment["QUORRA_ORIGINAL"]
+    new.down()
+    assert check_live(new) == [0] and new.secret == secret
+
+
+def test_a_restore_takes_the_data_dir_and_not_the_ranks_that_were_once_gathered(make_cluster):
+    cluster = make_cluster(synthetic_study(RUNS))
+    stopped_after(cluster, [0], "--data-dir", cluster.home / "data")
+    for rank in cluster.home.glob("data/*/rank-*/"):
+        copy(rank, cluster.dir / "nodes" / rank.name)
+    stopped_after(cluster, [1]).quorra("restore")
+    assert check_live(cluster.up()) == [0, 1]
 
 
 def test_python_knows_a_copy_that_happens_to_get_its_originals_inode_numbers(make_cluster):
@@ -105,6 +159,7 @@ def test_python_knows_a_copy_that_happens_to_get_its_originals_inode_numbers(mak
 
     live, other = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
     play(live.up(), [0])
+    live.quorra("export")
     subprocess.run(["sh", "-c", COPIERS["cp"], "sh", live.dir, other.dir])  # files may vanish
     play(live, [1])
     origin = other.dir / "origin"
@@ -139,13 +194,13 @@ def test_a_study_on_an_overlay_file_system_is_not_taken_for_a_copy(make_cluster,
             exit 77
         start_and_stop() {{ {up} >/dev/null && {down} >/dev/null && cat merged/study/secret; }}
         start_and_stop && mount -o remount merged && start_and_stop &&
-        mv merged/study merged/old && cp -al merged/old merged/study && start_and_stop"""
+        mv merged/study merged/old && cp -al merged/old merged/study && ! start_and_stop"""
     command = ["unshare", "--mount", "sh", "-c", script]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     if result.returncode == 77 or result.stderr.startswith("unshare"):
         pytest.skip("cannot mount an overlay")
-    first, again, of_hard_links = result.stdout.split()
-    assert first == again != of_hard_links
+    first, again = result.stdout.split()
+    assert first == again and not result.returncode and "may be a copy" in result.stderr
 
 
 def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(make_cluster):
@@ -160,6 +215,7 @@ def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(make_cluste
         file.rename(file.with_name(file.name.replace(host, elsewhere)))
     (archive.dir / "roster" / "study").unlink()
 
+    archive.quorra("restore")
     with viewing(archive):
         assert check_live(archive) == [0, 1]
 
@@ -173,7 +229,8 @@ def test_a_copy_never_uses_the_data_dir_of_its_original(make_cluster):
 
     for command in (["view"], ["up", backup.study_file], ["restore"]):
         refusal = backup.quorra(*command, check=False)
-        assert refusal.returncode == 2 and str(live.home / "data") in refusal.stderr
+        assert refusal.returncode == 2
+    assert str(live.home / "data") in refusal.stderr
 
     backup.quorra("restore", "--data-dir", backup.home / "data")
     play(backup.up(), [2])
@@ -203,8 +260,9 @@ def test_a_backup_that_is_written_over_the_study_is_known_for_one(make_cluster, 
     secret = stopped_after(cluster, [1]).secret
     copy(cluster.home / "backup", cluster.dir, how)
 
-    assert "is a copy" in cluster.quorra("up", cluster.study_file).stderr
-    play(cluster, [2])
+    assert "may be a copy" in cluster.quorra("up", cluster.study_file, check=False).stderr
+    cluster.quorra("restore")
+    play(cluster.up(), [2])
     assert check_live(cluster) == [0, 2] and cluster.secret != secret
 
 
@@ -260,27 +318,28 @@ def stop(hosts: list[Cluster]) -> None:
     wait_until(lambda: not any(host.processes() for host in hosts), "every host to stop")
 
 
-def start(host: Cluster) -> None:
-    host.quorra("server", "--ranks", 0, "--no-wait")
+def start(hosts: list[Cluster]) -> None:
+    hosts[0].up("--no-wait")
+    for host in hosts[1:]:
+        host.quorra("boot")
 
 
 def restore(host: Cluster, *options: str | Path) -> None:
     for name in ("study", "data"):
         put_back(host.home / "backup" / name, host.home / name)
-    host.quorra("restore", *options)
     wait_until(lambda: not host.processes(), "the old nodes to stop")
-    start(host)
+    host.quorra("restore", *options)
 
 
 def test_hosts_with_their_own_directories_are_restored_while_the_others_still_run(make_cluster):
     first, second, third = hosts = three_hosts(make_cluster)
-    for host in hosts:
-        start(host)
+    start(hosts)
     play(first, [2, 3])
 
-    restore(first)
-    invitation = first.home / "new-invitation"
-    first.quorra("invite", invitation)
+    with pytest.raises(AssertionError, match="quorra boot"):  # it would fork this host off
+        restore(first)
+    first.quorra("restore", "--force")
+    invitation = first.dir / "invitation"
     play(third, [4])  # what is left of the old study goes on, and must stay apart
     assert not first.status()["serving"]
     assert "restored" in third.quorra("server", "--invitation", invitation, check=False).stderr
@@ -292,18 +351,32 @@ def test_hosts_with_their_own_directories_are_restored_while_the_others_still_ru
     assert [check_live(host) for host in hosts] == 3 * [[0, 1, 5]]
 
 
+def test_hosts_are_restored_on_machines_with_other_names_by_one_command_each(make_cluster):
+    net, joining = private_network(), []
+    hosts = [(old, make_cluster(old.study)) for old in three_hosts(make_cluster)]
+    for number, (old, new) in enumerate(hosts, 1):
+        copy(old.home / "backup", new.home)
+        shutil.rmtree(old.home)
+        new.quorra("restore", "--host", f"{net}{number}", "--data-dir", new.home / "data", *joining)
+        joining = ["--invitation", hosts[0][1].dir / "invitation"]
+
+    assert {node["host"] for node in new.wait_until_healthy()["nodes"]} == {net + n for n in "123"}
+    play(new, [2])
+    assert check_live(new) == [0, 1, 2]
+
+
 def test_the_backups_of_several_hosts_are_viewed_in_one_directory(make_cluster):
     first, *_ = hosts = three_hosts(make_cluster)
-    for host in hosts:
-        start(host)
+    start(hosts)
     play(first, [2])
     archive = make_cluster(first.study)
     copy(first.home / "backup" / "study", archive.dir)
-    assert "rank-0" in archive.quorra("view", check=False).stderr
+    assert "rank-0" in archive.quorra("restore", "--gathered", check=False).stderr
 
     for host in hosts:
         for rank in host.home.glob("backup/data/*/rank-*/"):
             copy(rank, archive.dir / "nodes" / rank.name)
+    archive.quorra("restore", "--gathered")
     with viewing(archive):
         assert (check_live(archive), check_live(first)) == ([0, 1], [0, 1, 2])
 
@@ -507,10 +580,11 @@ def test_a_copy_is_refused_until_it_shares_nothing_through_a_link(
     study, backup = stopped_after(make_cluster(), [0]), make_cluster()
     (study.dir / linked).symlink_to((study.dir / linked).rename(tmp_path / "larger disk"))
     copy(study.dir, backup.dir)
-    for command in ("export", "restore"):
-        assert f"{linked} -> " in backup.quorra(command, check=False).stderr
+    assert backup.quorra("export", check=False).returncode == 2
+    assert f"{linked} -> " in backup.quorra("restore", check=False).stderr
     (backup.dir / linked).unlink()
     copy(tmp_path / "larger disk", backup.dir / linked)
+    backup.quorra("restore")
     stopped_after(backup, [1])
     assert check_live(study.up()) == [0]
 

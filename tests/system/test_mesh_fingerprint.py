@@ -10,6 +10,8 @@ import pytest
 
 import quorra
 from support.cluster import ROOT, Cluster, MakeCluster, wait_until
+from support.studies import play
+from support.viewer import Viewer
 from support.meshes import CELLS, corners
 from support.solvers import attempts_at
 
@@ -87,6 +89,20 @@ def test_a_wrong_mesh_table_can_be_put_right_but_cannot_let_in_a_second_mesh(mak
     cluster.revise({"mesh": {"origin": [7, 100]}})
     with pytest.raises(quorra.Refused, match="its mesh is not that of run 0"):
         complete(cluster.up(), 1, CENTRES + [10, 0])
+
+
+def test_live_maps_follow_a_grid_that_is_corrected_while_the_study_runs(make_cluster):
+    cluster = make_cluster({"mesh": {"shape": [50, 20]}}).up()
+    play(cluster, [0])
+
+    def edge_and_second_row() -> tuple[float, list[float]]:
+        row = Viewer(cluster).json("/v1/maps/depth?statistics=max&steps=0&box=0:5,1&format=json")
+        return float(quorra.open(cluster.dir)["cell_x"].max()), row["values"]
+
+    edge, row = edge_and_second_row()
+    cluster.revise({"mesh": {"shape": [20, 50]}})
+    cluster.up()
+    assert (edge, edge_and_second_row()[0]) == (49.5, 19.5) and edge_and_second_row()[1] != row
 
 
 def test_a_host_with_its_own_copy_of_the_directory_follows_the_studys_mesh(make_cluster):

@@ -226,36 +226,72 @@ def test_a_boot_script_may_be_repeated_and_only_a_count_grows_a_serving_host(mak
     assert hosts_of(cluster, "rank").count("127.0.0.2") == 1
 
 
-@pytest.mark.parametrize("shared", [False, True], ids=["invited", "shared_directory"])
-def test_a_fresh_machine_under_a_dead_hosts_name_must_ask_to_replace_it(make_cluster, shared):
+def test_the_boot_line_adds_nothing_and_undoes_neither_a_stop_nor_a_drain(make_cluster):
     net = private_network()
-    first, other = make_cluster(busy_study({"ranks": 2})).up("--host", net + "1"), make_cluster()
-    second, lost = (first, other.home / "data") if shared else (other, other.dir)
-    first.quorra("invite", first.home / "invitation")
-    where = ("--data-dir", lost) if shared else ("--invitation", first.home / "invitation")
-    boot, rank = ("server", "--host", net + "2", *where), f"rank-{net}2-0"
-    second.quorra(*boot)
-    first.start_run()
-    manifest = expect_progress(first, [])
+    study, other = make_cluster().up("--host", net + "1"), make_cluster()
+    study.quorra("invite", study.home / "invitation")
+    line = ("--invitation", study.home / "invitation", "--host", net + "2")
+    assert "not a host" in other.quorra("boot", *line, check=False).stderr
+    other.quorra("server", *line, "--ranks", 1)
+    nodes = sorted(node["name"] for node in study.nodes())
 
-    def lose(directory: Path) -> None:
-        second.quorra("down", "--host", net + "2")
-        shutil.rmtree(directory)
+    for interruption in (lambda: None, other.kill_everything):
+        interruption()
+        other.quorra("boot", *line)
+        assert sorted(node["name"] for node in study.wait_until_healthy()["nodes"]) == nodes
 
-    lose(Path(first.node(rank)["dir"]))  # the same machine, so it heals
-    second.quorra(*boot)
-    first.wait_until_healthy()
+    study.down()
+    assert not other.processes()
+    assert "stopped" in other.quorra("boot", *line).stdout and not other.processes()
+    study.up("--no-wait")
+    other.quorra("boot", *line)
+    study.wait_until_healthy()
 
-    lose(lost)
-    for _ in range(2):
-        result = second.quorra(*boot, check=False)
-        assert result.returncode == 2 and f"--replace {rank}" in result.stderr
-        assert second.processes(rank) == []
+    other.kill_everything()
+    study.quorra("drain", net + "2")
+    assert "drained" in other.quorra("boot", *line).stdout and not other.processes()
 
-    second.quorra(*boot, "--replace", rank)
-    first.wait_until_healthy()
-    expect_progress(first, manifest)
-    assert hosts_of(first, "rank") == [net + "1", net + "1", net + "2"]
+
+@pytest.mark.parametrize("disk", ["empty", "old", "empty_data_dir", "founders_empty"])
+def test_one_of_two_hosts_returns_by_itself_on_an_old_or_empty_disk(make_cluster, disk):
+    """The study cannot go on without its vote."""
+    net, study = private_network(), busy_study({"ranks": 2})
+    first, other = make_cluster(study), make_cluster(study)
+    invitation, data = first.home / "invitation", other.home / "data"
+    first.up("--host", net + "1", "--ranks", 1, "--no-wait").quorra("invite", invitation)
+    second = first if disk == "empty_data_dir" else other
+    where = ("--data-dir", data) if second is first else ("--invitation", invitation)
+    second.quorra("server", "--host", net + "2", *where)
+    first.quorra("invite", invitation)
+    stays, goes, host = (second, first, "1") if disk == "founders_empty" else (first, second, "2")
+    subprocess.run(["cp", "-a", goes.dir, other.home / "old"])  # files may vanish
+    stays.start_run()
+    manifest = expect_progress(stays, [])
+
+    goes.quorra("down", "--host", net + host)
+    shutil.rmtree(data if goes is stays else goes.dir)
+    if disk == "old":
+        (other.home / "old").rename(goes.dir)
+    goes.quorra("boot", "--host", net + host, "--invitation", invitation)
+
+    stays.wait_until_healthy()
+    expect_progress(goes, manifest)
+    assert hosts_of(stays, "rank") == [net + "1", net + "2"]
+
+
+def test_a_host_that_has_lost_the_only_copies_must_ask_to_start_empty(make_cluster):
+    cluster = make_cluster()
+    data = cluster.home / "data"
+    play(cluster.up("--data-dir", data), [0])
+    cluster.kill_everything()
+    data.rename(cluster.home / "unmounted")
+    for command in ["boot"], ["server"], ["up", cluster.study_file]:
+        result = cluster.quorra(*command, check=False)
+        assert result.returncode == 2 and not cluster.processes() and not data.exists()
+        assert f"--dir {cluster.dir} --host 127.0.0.1 --replace rank-0 rank-1" in result.stderr
+    (cluster.home / "unmounted").rename(data)
+    cluster.quorra("boot")
+    cluster.wait_for_committed(1)
 
 
 def stop_as_its_supervisor_starts(cluster: Cluster, host: str, *arguments: Argument) -> None:

@@ -2,7 +2,6 @@
 (docs/guide/security.md)."""
 
 import os
-import shutil
 import stat
 import struct
 import subprocess
@@ -14,7 +13,7 @@ import pytest
 import quorra
 
 from support.cluster import TIMEOUT_S, QUORRA, Argument, Cluster
-from support.studies import check_file, solver, synthetic_study
+from support.studies import check_file, check_live, solver, synthetic_study
 
 # Accounts that every Debian has. Each has a group of the same number.
 OWNER, COLLEAGUE, STRANGER = 1, 2, 65534
@@ -95,7 +94,7 @@ def test_every_command_and_library_refuses_a_directory_that_others_can_write(mak
 def test_whatever_decides_what_is_run_must_be_closed_to_others(make_cluster):
     cluster = make_cluster(synthetic_study(1))
     cluster.run()
-    inside = "study.toml identity roster roster/study runs runs/0 logs locks nodes/rank-0 .."
+    inside = "study.toml identity roster roster/study runs runs/0 logs locks nodes/rank-0 ."
     for path in ((cluster.dir / name).resolve() for name in inside.split()):
         mode = path.stat().st_mode
         path.chmod(mode | 0o002)
@@ -104,26 +103,24 @@ def test_whatever_decides_what_is_run_must_be_closed_to_others(make_cluster):
     cluster.run()
 
 
-def test_a_link_is_only_as_safe_as_the_folders_on_both_sides_of_it(make_cluster):
+def test_a_link_is_checked_by_what_it_leads_to(make_cluster):
     cluster = make_cluster()
-    safe, unsafe = cluster.home / "safe", cluster.home / "unsafe"
-    for folder in safe, safe / "target", unsafe, unsafe / "target":
-        folder.mkdir(0o755)
-    unsafe.chmod(0o777)
-    (unsafe / "to-safe").symlink_to(safe / "target")
-    (safe / "to-unsafe").symlink_to("../unsafe/target")
-    (safe / "to-safe").symlink_to("../safe/target")
+    target = cluster.home / "target"
+    target.mkdir()
+    target.chmod(0o777)
+    cluster.dir.symlink_to("target")
+    assert f"{cluster.dir} can be written" in refusal(cluster, "up", cluster.study_file)
+    assert os.listdir(target) == []
+    target.chmod(0o755)
+    assert cluster.up().status()["serving"]
 
-    for link in unsafe / "to-safe", safe / "to-unsafe":
-        cluster.dir = link / "study"
-        assert f"{unsafe} can be written" in refusal(cluster, "up", cluster.study_file)
-        assert not cluster.dir.exists()
-    cluster.dir = safe / "to-safe" / "study"
-    cluster.up()
-    cluster.dir = unsafe / "to-safe" / "study"
-    assert f"{unsafe} can be written" in refusal(cluster, "status")
-    unsafe.chmod(0o1777)  # now nobody else can replace the link
-    assert cluster.status()["serving"]
+
+def test_a_folder_above_that_others_can_write_earns_one_warning(make_cluster):
+    cluster = make_cluster(synthetic_study(1))
+    cluster.home.chmod(0o777)
+    assert f"warning: {cluster.home} can be written by all users" in cluster.run().stderr
+    assert "can be written" not in cluster.run().stderr
+    assert check_live(cluster) == [0]
 
 
 def test_data_directories_and_invitations_are_held_to_the_same_rule(make_cluster):
@@ -133,13 +130,13 @@ def test_data_directories_and_invitations_are_held_to_the_same_rule(make_cluster
     unsafe.chmod(0o777)
     message = f"{unsafe} can be written"
 
-    assert message in refusal(first, "up", first.study_file, "--data-dir", unsafe / "data")
+    assert message in refusal(first, "up", first.study_file, "--data-dir", unsafe)
     first.up()
     assert message in refusal(first, "server", "--host", "127.0.0.2", "--data-dir", unsafe)
-    assert message in refusal(first, "invite", unsafe / "invitation")
     first.quorra("invite", invitation)
     join = ("server", "--host", "127.0.0.2", "--invitation")
-    assert message in refusal(second, *join, shutil.copy(invitation, unsafe))
+    invitation.chmod(0o602)
+    assert f"{invitation} can be written" in refusal(second, *join, invitation)
     invitation.chmod(0o644)
     assert "chmod 600" in refusal(second, *join, invitation)
     assert not second.dir.exists() and len(first.nodes("rank")) == 2
@@ -150,11 +147,10 @@ def test_what_another_user_has_put_in_a_common_folder_is_refused(commons):
     with Cluster(commons / "home") as cluster:
         (commons / "folder").mkdir(0o755)
         (commons / "link").symlink_to(cluster.home)
-        for planted in commons / "folder", commons / "link":
-            os.chown(planted, STRANGER, STRANGER, follow_symlinks=False)
-            for cluster.dir in planted, planted / "study":
-                message = refusal(cluster, "up", cluster.study_file)
-                assert f"{planted} belongs to another user, nobody" in message
+        for cluster.dir in commons / "folder", commons / "link":
+            os.chown(cluster.dir, STRANGER, STRANGER, follow_symlinks=False)
+            message = refusal(cluster, "up", cluster.study_file)
+            assert f"{cluster.dir} belongs to another user, nobody" in message
         assert os.listdir(commons / "folder") == []
 
 
@@ -167,7 +163,7 @@ def test_access_control_lists_are_heeded_and_not_inherited(make_cluster):
     cluster.run()
     assert [path for path in cluster.dir.rglob("*") if path.stat().st_mode & 0o022] == []
 
-    os.setxattr(cluster.home, "system.posix_acl_access", access_list(STRANGER))
+    os.setxattr(cluster.dir, "system.posix_acl_access", access_list(STRANGER))
     assert "can be written by another user, nobody" in refusal(cluster, "status")
 
 
@@ -198,34 +194,32 @@ def test_a_study_that_is_opened_to_a_group_serves_its_members_and_nobody_else(co
         assert call(OWNER, *cluster.command("run", cluster.study_file), umask=0o077).returncode == 0
         results = [cluster.dir / "maps.nc", *cluster.dir.glob("runs/1/*/solver.log")]
         assert len(results) == 2 and call(COLLEAGUE, "cksum", *results, **member).returncode == 0
+        assert call(OWNER, *cluster.command("down")).returncode == 0
+        assert call(COLLEAGUE, QUORRA, "export", "--if-stale", **member).returncode == 0
     finally:
         call(OWNER, *cluster.command("down"))
 
 
 @needs_root
-def test_a_private_study_may_lie_in_the_folder_of_a_group_that_its_owner_trusts(make_cluster):
+def test_a_private_study_may_lie_in_a_groups_folder_and_counts_against_its_quota(make_cluster):
     cluster = make_cluster(synthetic_study(2))
     os.chown(cluster.home, COLLEAGUE, COLLEAGUE)
     cluster.home.chmod(0o2775)
-    assert "QUORRA_GROUP" in refusal(cluster, "run", cluster.study_file)
-
-    cluster.environment["QUORRA_GROUP"] = str(COLLEAGUE)
-    cluster.run("--hosts", "127.0.0.2,127.0.0.3", "--remote-shell", "env -u QUORRA_GROUP sh -c")
+    cluster.run("--hosts", "127.0.0.2,127.0.0.3", "--remote-shell", "sh -c")
 
     assert len(check_file(cluster)) == 2
-    assert stat.S_IMODE(cluster.dir.stat().st_mode) == 0o700
+    assert stat.S_IMODE(cluster.dir.stat().st_mode) == 0o2700
+    assert {path.lstat().st_gid for path in cluster.dir.rglob("*")} == {COLLEAGUE}
 
 
 @needs_root
-def test_a_study_may_lie_below_an_archive_that_root_unpacked(make_cluster):
+def test_a_groups_folder_may_be_the_data_dir_of_an_owner_who_trusts_the_group(make_cluster):
     cluster = make_cluster(synthetic_study(2))
-    unpacked = cluster.home / "unpacked"
-    cluster.dir = unpacked / "study"
-    unpacked.mkdir()
-    unpacked.chmod(0o775)
+    os.chown(cluster.home, COLLEAGUE, COLLEAGUE)
+    cluster.home.chmod(0o2775)
+    options = ("--data-dir", cluster.home, "--hosts", "127.0.0.2,127.0.0.3")
+    assert "QUORRA_GROUP" in refusal(cluster, "run", cluster.study_file, *options)
 
-    os.chown(unpacked, 0, COLLEAGUE)
-    assert f"chmod go-w {unpacked}" in refusal(cluster, "up", cluster.study_file)
-    os.chown(unpacked, 0, 0)
-    cluster.run()
+    cluster.environment["QUORRA_GROUP"] = str(COLLEAGUE)
+    cluster.run(*options, "--remote-shell", "env -u QUORRA_GROUP sh -c")
     assert len(check_file(cluster)) == 2

@@ -8,6 +8,7 @@ import mmap
 import os
 import shutil
 import subprocess
+import warnings
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,9 @@ def _quorra(directory: Path, *arguments: str) -> str:
     done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
     if done.returncode != 0:
         raise QuorraError(done.stderr.strip().removeprefix("error: "))
+    for line in done.stderr.splitlines():
+        if line.startswith("warning: "):
+            warnings.warn(line.removeprefix("warning: "), stacklevel=4)
     return done.stdout
 
 

@@ -11,10 +11,9 @@ namespace quorra::api {
 ApiAccess api_access(const study::StudyDirectory& directory) {
   const std::string authority =
       issue_certificate(directory.credentials(), http::kTlsPurpose, {}).authority;
-  const std::filesystem::path file = directory.path() / "authority.pem";
+  const std::filesystem::path file = directory.path() / study::Entry::kAuthority;
   try {
-    const bool is_ours = !directory.is_copy() && !directory.is_replaced();
-    if (is_ours && !same_key(read_file(file).value_or(""), authority))
+    if (!same_key(read_file(file).value_or(""), authority) && !directory.is_gone())
       replace_file(file, authority);
   } catch (const UserError&) {
     // The disk is full or read-only. That must not stop us, who do not need the file.

@@ -32,7 +32,7 @@ Exported export_maps(const study::StudyDirectory& directory, const study::Study&
 
 // Where `quorra run` leaves the maps.
 inline std::filesystem::path maps_file(const study::StudyDirectory& directory) {
-  return directory.path() / "maps.nc";
+  return directory.path() / study::Entry::kMaps;
 }
 
 // What an export says of the runs beyond its manifest. This can change without a new epoch, since

@@ -112,8 +112,11 @@ void RouteContext::gather(const CallPtr& call, MakeQuery make, Snapshot snapshot
       return after({}, call, [=, this] { answer_query(call, make); });
     call->fail({503, "too many answers are being gathered or sent. Ask again, or for less."});
   };
-  answer_cache_.get(question_of(call->request), std::move(snapshot), make(study_info, *call),
-                    receive, ask_again);
+  std::string question = question_of(call->request);
+  if (call->text("box")) {  // which means other cells once the grid has been corrected
+    question += Json(study_info.latest()->mesh.value_or(study::MeshSpec()).shape).dump();
+  }
+  answer_cache_.get(question, std::move(snapshot), make(study_info, *call), receive, ask_again);
 }
 
 void RouteContext::offload(const CallPtr& call, Task step) {

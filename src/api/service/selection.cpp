@@ -83,7 +83,7 @@ std::vector<Range> parse_cells(const StudyInfo& study_info, const Call& call) {
   const std::optional<std::string> cells = call.text("cells");
   const std::optional<std::string> box = call.text("box");
   if (cells && box) throw http::Error(400, "cells and box both choose cells. Give only one.");
-  if (box) return parse_box(*box, study_info.study.mesh);
+  if (box) return parse_box(*box, study_info.latest()->mesh);
   const uint64_t size = study_info.layout.cells;
   return {cells ? parse_range(*cells, "cells", size) : Range{0, size}};
 }

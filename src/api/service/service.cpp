@@ -138,7 +138,7 @@ class QueryService::Router {
   Router(const study::StudyDirectory& directory, const study::Study& study,
          const std::string& bind_address, const std::string& host)
       : credentials_(directory.credentials()),
-        study_info_(study, directory.layout(), directory.id()),
+        study_info_(study, directory.layout(), directory),
         server_(server_config(directory, bind_address, host)),
         viewer_token_(viewer_token(credentials_.secret)),
         unauthorized_(unauthorized(api_access(directory))) {}

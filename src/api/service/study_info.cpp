@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/http/framing.h"
+#include "study/config/study_file.h"
 #include "study/mesh/study_fingerprint.h"
 #include "study/sampling/design.h"
 
@@ -52,9 +53,24 @@ uint32_t StudyInfo::field_named(const std::string& name) const {
                                      fmt::join(names, ", ")));
 }
 
+std::shared_ptr<const study::Study> StudyInfo::latest() const {
+  const std::lock_guard lock(latest_mutex_);
+  if (!directory_) return latest_;
+  try {
+    std::string texts = directory_->study_text() + directory_->recorded_mesh({}).fingerprint;
+    if (texts != latest_texts_)
+      latest_ = std::make_shared<study::Study>(study::read_study(*directory_));
+    latest_texts_ = std::move(texts);
+  } catch (const UserError&) {
+    // A running study does not need its file.
+  }
+  return latest_;
+}
+
 Json StudyInfo::describe() const {
+  const auto now = latest();
   Json description = {{"name", study.name},
-                      {"study_id", study_id},
+                      {"study_id", directory_ ? directory_->id() : ""},
                       {"cells", layout.cells},
                       {"steps", layout.steps},
                       {"percentiles", layout.estimator.percentiles},
@@ -64,16 +80,16 @@ Json StudyInfo::describe() const {
                       {"parameters", parameters(0)->names},
                       {"time", nullptr},
                       {"mesh", nullptr}};
-  for (const study::FieldSpec& field : study.fields) {
+  for (const study::FieldSpec& field : now->fields) {
     description["fields"].push_back({{"name", field.name},
                                      {"units", field.units},
                                      {"precision", estimator::name_of(field.precision)}});
   }
-  if (const auto& time = study.time) {
+  if (const auto& time = now->time) {
     description["time"] = {{"start", time->start}, {"step", time->step}, {"units", time->units}};
   }
-  const study::MeshSpec mesh = study.mesh.value_or(study::MeshSpec());
-  if (study.mesh) description["mesh"] = mesh.is_grid() ? "grid" : "unstructured";
+  const study::MeshSpec mesh = now->mesh.value_or(study::MeshSpec());
+  if (now->mesh) description["mesh"] = mesh.is_grid() ? "grid" : "unstructured";
   description.update({{"grid_shape", mesh.shape}, {"mesh_units", mesh.units}});
   return description;
 }
@@ -96,14 +112,14 @@ std::shared_ptr<const std::vector<RunId>> StudyInfo::order(uint32_t runs) const 
 }
 
 std::shared_ptr<const Buffer> StudyInfo::mesh() const {
-  if (!study.mesh)
-    throw http::Error(404, "the study has no geometry. Give its file a [mesh] table.");
+  const std::optional<study::MeshSpec> spec = latest()->mesh;
+  if (!spec) throw http::Error(404, "the study has no geometry. Give its file a [mesh] table.");
   const std::lock_guard lock(mesh_mutex_);
-  if (!mesh_) {
+  if (!mesh_ || mesh_spec_ != *spec) {
     mesh_ = std::make_shared<Buffer>(Buffer::copy_of(
-        study.mesh->is_grid()
-            ? http::frame_header(grid_json(*study.mesh))
-            : frame_mesh(study::read_checked_mesh(*study.mesh, layout.cells), study.mesh->units)));
+        spec->is_grid() ? http::frame_header(grid_json(*spec))
+                        : frame_mesh(study::read_checked_mesh(*spec, layout.cells), spec->units)));
+    mesh_spec_ = *spec;
   }
   return mesh_;
 }

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "api/service/call.h"
+#include "study/directory/directory.h"
 #include "study/sampling/table.h"
 #include "study/study.h"
 
@@ -11,8 +12,13 @@ namespace quorra::api {
 // What the study file says, in the forms that the routes need. Thread-safe.
 class StudyInfo {
  public:
-  StudyInfo(study::Study study, study::Layout layout, std::string study_id = {})
-      : study(std::move(study)), layout(std::move(layout)), study_id(std::move(study_id)) {}
+  StudyInfo(study::Study study, study::Layout layout,
+            std::optional<study::StudyDirectory> directory = {})
+      : study(std::move(study)), layout(std::move(layout)), directory_(std::move(directory)) {}
+
+  // The study as it was last started, since its mesh, time and units may be corrected while it
+  // runs. This reads two small files.
+  std::shared_ptr<const study::Study> latest() const;
 
   // Throws a 404 that lists the fields.
   uint32_t field_named(const std::string& name) const;
@@ -29,14 +35,18 @@ class StudyInfo {
 
   const study::Study study;
   const study::Layout layout;
-  const std::string study_id;
 
  private:
+  const std::optional<study::StudyDirectory> directory_;
+  mutable std::mutex latest_mutex_;
+  mutable std::shared_ptr<const study::Study> latest_ = std::make_shared<study::Study>(study);
+  mutable std::string latest_texts_;
   mutable std::mutex parameters_mutex_;
   mutable std::shared_ptr<const study::ParameterTable> parameters_;
   mutable std::mutex order_mutex_;
   mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;
+  mutable study::MeshSpec mesh_spec_;  // that mesh_ was made from
   mutable std::shared_ptr<const Buffer> mesh_;
 };
 

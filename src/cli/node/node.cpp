@@ -32,9 +32,9 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       last_status_(roster_.node_status(name)),
       stop_requested_(cluster::catch_stop_signals()) {
   // If it cannot be created, a role that needs the directory says so.
-  if (const study::Trust trust(directory_.path());
-      spec_.role != cluster::Role::kLauncher && trust.make_checked(data_dir_)) {
-    trust.check_entries(data_dir_);
+  if (const study::Trust trust(directory_.path()); spec_.role != cluster::Role::kLauncher) {
+    if (!spec_.host_config.data_dir.empty()) trust.make_data_folder(spec_.host_config.data_dir);
+    if (trust.make_checked(data_dir_)) trust.check_entries(data_dir_);
   }
   take_data_dir();
   exchange_with_roster();

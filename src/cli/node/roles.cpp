@@ -145,7 +145,8 @@ void be_supervisor(Node& node) {
 }
 
 void be_launcher(Node& node) {
-  node.announce({.dir = node.directory().path() / "launcher", .pid = uint32_t(::getpid())});
+  node.announce(
+      {.dir = node.directory().path() / study::Entry::kLauncher, .pid = uint32_t(::getpid())});
   launcher::run_launcher(node.directory(), node.study(), api::api_access(node.directory()),
                          cluster::catch_stop_signals());
 }
@@ -156,7 +157,6 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   cluster::catch_stop_signals();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
   const study::StudyDirectory directory(study_path);
-  directory.require_original();
   cluster::Roster roster(directory);
   std::optional<FileLock> lock = FileLock::try_take(roster.lock_file(name));
   if (!lock) return spdlog::info("{} is running already", name);

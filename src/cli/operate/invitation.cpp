@@ -43,9 +43,9 @@ Invitation read_invitation(const fs::path& file, const study::Trust& trust) {
 }
 
 void found_directory(const Invitation& invitation, const fs::path& path) {
-  replace_file(path / "secret", invitation.secret + "\n", 0600);
+  replace_file(path / study::Entry::kSecret, invitation.secret + "\n", 0600);
   study::record_origin(path);
-  replace_file(path / "identity", invitation.identity);
+  replace_file(path / study::Entry::kIdentity, invitation.identity);
 }
 
 // Calls from a directory that is then removed, so that a refusal leaves `path` free for another
@@ -62,6 +62,7 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
   found_directory(invitation, scratch.path);
   const study::StudyDirectory directory(scratch.path);
   cluster::Roster roster(directory);
+  roster.map().stop_storing();
   roster.map().merge(invitation.items);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
   while (cluster::gossip_once(directory, roster).answering.empty()) {
@@ -79,32 +80,29 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
 }  // namespace
 
 void write_invitation(const study::StudyDirectory& directory, const fs::path& file) {
-  study::Trust(directory.path()).check_way_to(file);
-  directory.require_original();
   cluster::Roster roster(directory);
   Invitation invitation{directory.secret(),
-                        read_file(directory.path() / "identity").value_or(""),
+                        read_file(directory.path() / study::Entry::kIdentity).value_or(""),
                         {directory.study_text(), read_file(directory.table_file()).value_or(""),
                          directory.mesh_fingerprint()}};
-  for (const auto& [key, item] : roster.map().items()) invitation.items.push_back(item);
+  invitation.items = roster.map().list();
   invitation.earlier_timelines = directory.earlier_timelines();
   replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
 }
 
-void accept_invitation(const fs::path& file, const fs::path& path) {
+std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::path& path) {
   const Invitation invitation = read_invitation(file, study::Trust(path));
   study::take_directory(path);
   if (!study::StudyDirectory::holds_study(path)) check_a_host_answers(invitation, file, path);
   // Asked again, since another command may have accepted it meanwhile.
   if (!study::StudyDirectory::holds_study(path)) found_directory(invitation, path);
   const study::StudyDirectory directory(path);
-  if (std::ranges::count(invitation.earlier_timelines, directory.timeline_on_disk())) {
+  if (std::ranges::count(invitation.earlier_timelines, directory.timeline())) {
     throw UserError(
         fmt::format("the study has been restored since {} was last part of it.\n  Nothing was "
                     "changed. Put this host's backup there, and use `quorra restore --invitation`.",
                     path.string()));
   }
-  directory.require_original();
   if (directory.secret() != invitation.secret) {
     throw UserError(
         fmt::format("{} holds another study than the one that {} invites to.\n  "
@@ -115,12 +113,12 @@ void accept_invitation(const fs::path& file, const fs::path& path) {
     directory.store_mesh_fingerprint(invitation.texts.mesh);
     directory.store_texts(invitation.texts.study, invitation.texts.table);
   }
-  cluster::Roster(directory).map().merge(invitation.items);
+  return invitation.items;
 }
 
 study::Lineage lineage_to_join(const fs::path& file, const study::StudyDirectory& backup) {
   const Invitation invitation = read_invitation(file, study::Trust(backup.path()));
-  const std::string timeline = backup.timeline_on_disk();
+  const std::string timeline = backup.timeline();
   if (timeline != study::timeline_of(invitation.secret) &&
       !std::ranges::count(invitation.earlier_timelines, timeline)) {
     throw UserError(

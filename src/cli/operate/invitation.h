@@ -3,16 +3,17 @@
 
 #include <filesystem>
 
-#include "study/directory/directory.h"
+#include "cluster/roster/roster.h"
 
 namespace quorra::cli {
 
 // The file holds the study's secret, so only its owner may read it.
 void write_invitation(const study::StudyDirectory& directory, const std::filesystem::path& file);
 
-// Makes `path` a directory of the study, or brings the one that is there up to date. A new one
-// is refused unless some host of the study answers.
-void accept_invitation(const std::filesystem::path& file, const std::filesystem::path& path);
+// Makes `path` a directory of the study, unless it is one. A new one is refused unless some host
+// of the study answers. Returns the invitation's roster.
+std::vector<cluster::MapItem> accept_invitation(const std::filesystem::path& file,
+                                                const std::filesystem::path& path);
 
 // The lineage of the study that the invitation is for. Refuses unless its timeline is the backup's,
 // or descends from it.

@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "cli/operate/invitation.h"
 #include "cluster/roster/assignment.h"
-#include "platform/env/loop.h"
+#include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
 #include "study/directory/origin.h"
 
@@ -15,213 +13,155 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr auto kWaitForOldProcesses = 30s;
-
-std::vector<cluster::NodeSpec> serving(const cluster::Roster& roster) {
-  std::vector<cluster::NodeSpec> specs = roster.specs();
-  std::erase_if(specs, [](const cluster::NodeSpec& spec) {
-    return spec.state == cluster::NodeSpec::State::kRetired;
-  });
-  return specs;
+std::vector<fs::path> locks_of(const cluster::Roster& roster) {
+  std::vector<fs::path> locks = {roster.lock_file(cluster::Roster::kRunLock)};
+  for (const cluster::NodeSpec& spec : roster.specs()) locks.push_back(roster.lock_file(spec.name));
+  return locks;
 }
 
-// Those whose data is on another disk or host, and has not been put in nodes/ by hand.
-std::vector<cluster::NodeSpec> ranks_outside(const cluster::Roster& roster) {
-  std::vector<cluster::NodeSpec> ranks = serving(roster);
-  std::erase_if(ranks, [&](cluster::NodeSpec spec) {
-    const bool kept_here = std::exchange(spec.host_config.data_dir, {}).empty() &&
-                           cluster::uses_this_directory(roster, spec.host_config.host);
-    return spec.role != cluster::Role::kRank || kept_here || fs::exists(roster.data_dir(spec));
-  });
-  return ranks;
-}
+// As in a copy that is made of hard links.
+bool is_shared(const fs::path& lock) { return fs::exists(lock) && fs::hard_link_count(lock) > 1; }
 
-std::string list_of(const cluster::Roster& roster, const std::vector<cluster::NodeSpec>& ranks) {
-  std::string list;
-  for (const cluster::NodeSpec& rank : ranks) {
-    list += fmt::format("\n    {}: on {}, in {}", rank.name, rank.host_config.host,
-                        rank.host_config.data_dir.empty() ? "that host's own directory"
-                                                          : roster.data_dir(rank).string());
+void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& options) {
+  cluster::Roster roster(backup);
+  const std::string path = backup.path();
+  const auto is_held = [](const fs::path& lock) {
+    return !is_shared(lock) && FileLock::holder(lock);
+  };
+  if (std::ranges::any_of(locks_of(roster), is_held)) {
+    throw UserError(
+        fmt::format("the study in {} is running.\n  Nothing was changed. Stop it with `quorra "
+                    "down`, put the backup in its place, and then restore that.",
+                    path));
   }
-  return list;
+  if (options.force) return;
+  if (roster.mode().kind != cluster::ServerMode::Kind::kDown) {
+    throw UserError(fmt::format(
+        "the files in {} say that the study is running.\n  Nothing was changed. If this is the "
+        "study itself, even through another mount, stop it with `quorra down` where it runs. If it "
+        "is a copy that was made without that, add --force.",
+        path));
+  }
+  if (options.gathered || !options.invitation.empty()) return;
+  roster.map().stop_storing();
+  for (const std::string& host : cluster::gossip_once(backup, roster).answering) {
+    if (cluster::uses_this_directory(roster, host)) continue;
+    throw UserError(fmt::format(
+        "the study is running on {}, and a restore would leave its newer runs behind.\n  Nothing "
+        "was changed. To bring this host back into it, use `quorra boot --dir {}`. To set the "
+        "whole "
+        "study back, stop it first, or add --force.",
+        host, path));
+  }
 }
 
-// The links, among the folders that servers and jobs write in, that lead out of the directory. A
-// copy has the same links as its original, so the two would write in the same place.
-std::vector<fs::path> links_out_of(const study::StudyDirectory& directory) {
+// A copy has the same links as its original, so the two would write in the same place.
+void check_links(const study::StudyDirectory& backup, const fs::path& original) {
   std::vector<fs::path> entries;
-  for (const char* folder :
-       {"nodes", "roster", "locks", "witness", "coordinators", "launcher", "runs", "logs"}) {
-    entries.push_back(directory.path() / folder);
+  for (const study::EntryFacts& facts : study::kEntries) {
+    if (facts.kind == study::EntryKind::kWorkspace) entries.push_back(backup.path() / facts.entry);
   }
-  if (const fs::path nodes = directory.path() / "nodes"; !directory.place_outside(nodes)) {
+  if (const fs::path nodes = backup.path() / study::Entry::kNodes; !backup.place_outside(nodes)) {
     std::error_code missing;
     entries.insert(entries.end(), fs::recursive_directory_iterator(nodes, missing), {});
   }
-  std::erase_if(entries, [&](const fs::path& entry) {
-    return !fs::is_symlink(entry) || !directory.place_outside(entry);
-  });
-  return entries;
-}
-
-void refuse_links(const study::StudyDirectory& copy, const std::vector<fs::path>& links) {
-  if (links.empty()) return;
   std::string list;
-  for (const fs::path& link : links) {
-    list += fmt::format("\n    {} -> {}", link.string(), fs::read_symlink(link).string());
-  }
-  throw UserError(fmt::format(
-      "{} is a copy of a study's directory, with links that lead out of it:{}\n  Nothing was "
-      "changed, since the original may be using what they lead to. Put a copy of that in place of "
-      "each link; or, if the original is not wanted, move it away and use `quorra restore`.",
-      copy.path().string(), list));
-}
-
-void check_links_are_not_the_originals(const study::StudyDirectory& backup) {
-  const std::optional<fs::path> original = study::original_of(backup.path());
-  if (!original) return;
-  std::vector<fs::path> shared = links_out_of(backup);
-  std::erase_if(shared, [&](const fs::path& link) {
+  for (const fs::path& entry : entries) {
     std::error_code missing;
-    return !fs::equivalent(link, *original / link.lexically_relative(backup.path()), missing);
-  });
-  refuse_links(backup, shared);
-}
-
-// Every host now counts as one that has stopped, whose nodes the next start may take over.
-void move_all_nodes_inside(cluster::Roster& roster, bool keep_ports) {
-  for (cluster::NodeSpec spec : serving(roster)) {
-    spec.host_config.data_dir.clear();
-    if (!keep_ports) spec.host_config.base_port = spec.port = 0;
-    roster.set(spec);
-    if (spec.role == cluster::Role::kSupervisor) FileLock::try_take(roster.lock_file(spec.name));
-  }
-}
-
-void repoint_data(cluster::Roster& roster, const fs::path& data_dir) {
-  for (cluster::NodeSpec spec : serving(roster)) {
-    if (spec.host_config.data_dir.empty() ||
-        !cluster::uses_this_directory(roster, spec.host_config.host))
-      continue;
-    spec.host_config.data_dir =
-        fs::absolute(data_dir) / fs::path(spec.host_config.data_dir).filename();
-    roster.set(spec);
-  }
-}
-
-// Processes of a study that the copy was written over stop by themselves.
-void await_lock(const cluster::Roster& roster, const std::string& name) {
-  const fs::path lock = roster.lock_file(name);
-  std::error_code missing;
-  if (fs::hard_link_count(lock, missing) > 1 && !missing) replace_file(lock, "");  // the original's
-  const auto deadline = std::chrono::steady_clock::now() + kWaitForOldProcesses;
-  while (const std::optional<int> pid = FileLock::holder(lock)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw UserError(
-          fmt::format("{} is held by process {}, of the study that was here before.\n  Nothing was "
-                      "changed. End that process, on whichever host it runs.",
-                      lock.string(), *pid));
+    if (fs::is_symlink(entry) &&
+        fs::equivalent(entry, original / entry.lexically_relative(backup.path()), missing)) {
+      list += fmt::format("\n    {} -> {}", entry.string(), fs::read_symlink(entry).string());
     }
-    std::this_thread::sleep_for(50ms);
+  }
+  if (list.empty()) return;
+  throw UserError(fmt::format(
+      "{} is a copy of {}, and would write in that study's files through these links:{}\n  Nothing "
+      "was changed. Put a copy of what each leads to in its place; or, if the original is not "
+      "wanted, move it away first.",
+      backup.path().string(), original.string(), list));
+}
+
+// The nodes that this directory has the data of, as they will be once it is restored.
+std::vector<cluster::NodeSpec> restored_specs(const cluster::Roster& roster,
+                                              const RestoreOptions& options, bool beside_original) {
+  std::vector<cluster::NodeSpec> specs;
+  for (cluster::NodeSpec spec : roster.specs()) {
+    std::string& data_dir = spec.host_config.data_dir;
+    if (spec.state == cluster::NodeSpec::State::kRetired ||
+        !(options.gathered || cluster::uses_this_directory(roster, spec.host_config.host))) {
+      continue;
+    }
+    if (options.gathered) data_dir.clear();
+    if (!data_dir.empty() && !options.data_dir.empty())
+      data_dir = fs::absolute(options.data_dir) / fs::path(data_dir).filename();
+    if (beside_original) spec.host_config.base_port = spec.port = 0;
+    specs.push_back(spec);
+  }
+  return specs;
+}
+
+void check_data(const cluster::Roster& roster, const cluster::NodeSpec& spec,
+                const RestoreOptions& options, const std::optional<fs::path>& original) {
+  const fs::path was = roster.data_dir(*roster.spec(spec.name)), now = roster.data_dir(spec);
+  if (options.gathered && !fs::exists(now)) {
+    throw UserError(
+        fmt::format("{} is missing.\n  Nothing was changed. Copy the folder of {} there, from the "
+                    "backup of {}, and likewise every other rank's.",
+                    now.string(), spec.name, spec.host_config.host));
+  }
+  std::error_code missing;
+  if (original && !spec.host_config.data_dir.empty() &&
+      (was == now || fs::equivalent(was, now, missing))) {
+    throw UserError(fmt::format(
+        "this is a copy of {}, and would take that study's data, such as {}.\n  Nothing was "
+        "changed. "
+        "Name a copy of the data with --data-dir; or, if the original is not wanted, move it away "
+        "first.",
+        original->string(), now.string()));
   }
 }
 
 // All that a copy says of processes is about the original's. So is etcd's data, since each timeline
 // has its own keys there, and fills them from the ranks.
-void forget_processes(const study::StudyDirectory& directory) {
-  const cluster::Roster roster(directory);
-  await_lock(roster, cluster::Roster::kRunLock);
-  for (const cluster::NodeSpec& spec : roster.specs()) await_lock(roster, spec.name);
-  for (cluster::NodeSpec spec : roster.specs()) {
-    spec.host_config.data_dir.clear();
-    if (spec.role == cluster::Role::kEtcd) fs::remove_all(roster.data_dir(spec));
+void forget_processes(const study::StudyDirectory& backup, const cluster::Roster& roster) {
+  for (const fs::path& lock : locks_of(roster)) {
+    if (is_shared(lock)) replace_file(lock, "");
   }
-  cluster::Roster::forget_processes(directory);
-  fs::remove_all(directory.path() / "coordinators");
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    if (spec.role == cluster::Role::kEtcd)
+      fs::remove_all(backup.path() / study::Entry::kNodes / spec.name);
+  }
+  cluster::Roster::forget_processes(backup);
+  fs::remove_all(backup.path() / study::Entry::kCoordinators);
 }
 
 study::Lineage new_lineage(const study::StudyDirectory& directory) {
   study::Lineage lineage{study::StudyDirectory::new_secret(), directory.earlier_timelines()};
-  lineage.earlier_timelines.push_back(directory.timeline_on_disk());
+  lineage.earlier_timelines.push_back(directory.timeline());
   return lineage;
-}
-
-void make_self_contained(const study::StudyDirectory& directory) {
-  const bool original_is_here = study::original_of(directory.path()).has_value();
-  forget_processes(directory);
-  cluster::Roster roster(directory);
-  move_all_nodes_inside(roster, !original_is_here);
-  directory.begin_timeline(new_lineage(directory));
-}
-
-void check_data_is_not_the_originals(const study::StudyDirectory& backup,
-                                     const RestoreOptions& options) {
-  const std::optional<fs::path> original = study::original_of(backup.path());
-  if (!original) return;
-  const cluster::Roster roster(backup);
-  std::vector<cluster::NodeSpec> shared = ranks_outside(roster);
-  std::erase_if(shared, [&](const cluster::NodeSpec& rank) {
-    std::error_code ignored;
-    const fs::path was = fs::path(rank.host_config.data_dir).parent_path();
-    return was.empty() || !cluster::uses_this_directory(roster, rank.host_config.host) ||
-           (!options.data_dir.empty() && !fs::equivalent(options.data_dir, was, ignored));
-  });
-  if (shared.empty()) return;
-  throw UserError(fmt::format(
-      "{} is a copy of {}, and would take that study's data:{}\n  Nothing was changed. Name a copy "
-      "of the data with --data-dir; or, if the original is not wanted, move it away first.",
-      backup.path().string(), original->string(), list_of(roster, shared)));
 }
 
 }  // namespace
 
-void separate_copy(const study::StudyDirectory& copy) {
-  refuse_links(copy, links_out_of(copy));
-  const cluster::Roster roster(copy);
-  if (const std::vector<cluster::NodeSpec> outside = ranks_outside(roster); !outside.empty()) {
-    throw UserError(fmt::format(
-        "{0} is a copy of a study's directory, without the data of these ranks:{1}\n  Nothing was "
-        "started, since the original may be using that data. Copy each of those folders into "
-        "{0}/nodes; or, if the copy is to replace the original, use `quorra restore`.",
-        copy.path().string(), list_of(roster, outside)));
-  }
-  make_self_contained(copy);
-  fmt::print(stderr,
-             "note: {} is a copy, or has come from another disk. It is now a study of its own, "
-             "with a new secret, and lacks any run that the original has counted since.\n",
-             copy.path().string());
-}
-
 void restore(const study::StudyDirectory& backup, const RestoreOptions& options) {
-  const cluster::Roster before(backup);
-  const auto runs = [&](const cluster::NodeSpec& spec) {
-    return FileLock::holder(before.lock_file(spec.name)).has_value();
-  };
-  if (!backup.is_copy() && std::ranges::any_of(before.specs(), runs)) {
-    throw UserError(
-        fmt::format("the study in {} is running.\n  Nothing was changed. Stop it with `quorra "
-                    "down`, put the backup in its place, and then restore that.",
-                    backup.path().string()));
-  }
-  check_links_are_not_the_originals(backup);
-  if (options.invitation.empty() && ranks_outside(before).empty()) {
-    return make_self_contained(backup);
-  }
+  check_stopped(backup, options);
   const study::Lineage next = options.invitation.empty()
                                   ? new_lineage(backup)
                                   : lineage_to_join(options.invitation, backup);
-  check_data_is_not_the_originals(backup, options);
-
-  forget_processes(backup);
+  const std::optional<fs::path> original = study::original_of(backup.path());
+  if (original) check_links(backup, *original);
   cluster::Roster roster(backup);
-  if (!options.data_dir.empty()) repoint_data(roster, options.data_dir);
-  if (!options.invitation.empty()) {
-    backup.begin_timeline(next);
-    return accept_invitation(options.invitation, backup.path());
+  const std::vector<cluster::NodeSpec> specs =
+      restored_specs(roster, options, original.has_value());
+  for (const cluster::NodeSpec& spec : specs) {
+    if (spec.role == cluster::Role::kRank) check_data(roster, spec, options, original);
   }
-  // Kept, since a start tells by it that a rank has had data, and must not begin empty.
-  for (const cluster::NodeSpec& spec : before.specs()) {
-    roster.set(spec.name, cluster::NodeStatus{.dir = before.node_status(spec.name).dir});
+
+  forget_processes(backup, roster);
+  for (const cluster::NodeSpec& spec : specs) {
+    roster.set(spec);
+    // It then counts as a host that has stopped, whose nodes the next start may take over.
+    if (spec.role == cluster::Role::kSupervisor) FileLock::try_take(roster.lock_file(spec.name));
   }
   backup.begin_timeline(next);
 }

@@ -2,11 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "api/client/access.h"
 #include "api/service/bookmark.h"
 #include "cli/report/progress.h"
+#include "cluster/supervisor/processes.h"
 #include "platform/base/readable.h"
 #include "platform/env/loop.h"
+#include "platform/os/files.h"
 #include "rank/store/ledger_file.h"
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
@@ -15,13 +16,6 @@ namespace quorra::cli {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-bool is_running(const study::StudyDirectory& directory) try {
-  api::ApiClient(api::api_access(directory), 0ms).get("/v1/leader");
-  return true;
-} catch (const api::ApiError&) {
-  return false;
-}
 
 std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
   std::vector<RunId> failed;
@@ -32,14 +26,6 @@ std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
 }
 
 }  // namespace
-
-std::unique_ptr<StartedStudy> start_if_stopped(study::StudyDirectory& directory) {
-  if (!directory.is_copy() && is_running(directory)) return nullptr;
-  auto started = std::make_unique<StartedStudy>(directory);
-  directory = started->directory();
-  if (!started->wait_until_ready(60s)) throw UserError("interrupted.");
-  return started;
-}
 
 // A later epoch would have been persisted by a quorum of the newest ledger's voters, which includes
 // a holder.

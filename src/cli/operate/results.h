@@ -2,14 +2,8 @@
 #pragma once
 
 #include "api/export/export.h"
-#include "cli/operate/servers.h"
 
 namespace quorra::cli {
-
-// Starts the study's servers, and returns once they are ready. They stop when the result is
-// destroyed. It is null if they were running already. If `directory` is a copy, it becomes a study
-// of its own.
-std::unique_ptr<StartedStudy> start_if_stopped(study::StudyDirectory& directory);
 
 // Whether the ranks' own files prove that a stopped study's maps.nc has its newest epoch, and
 // an export would write the same again.

@@ -33,12 +33,6 @@ uint16_t free_port(const Roster& roster, const NodeSpec& spec) {
   return static_cast<uint16_t>(port);
 }
 
-// Not merely unreadable, as on a failing disk.
-bool is_absent(const std::filesystem::path& path) {
-  std::error_code error;
-  return !std::filesystem::exists(path, error) && !error;
-}
-
 // A node's data stays where it is.
 void move_to(Roster& roster, NodeSpec spec, const HostConfig& host_config) {
   const HostConfig old = std::exchange(spec.host_config, host_config);
@@ -70,33 +64,6 @@ bool uses_this_directory(const Roster& roster, const std::string& host) {
   return std::filesystem::exists(roster.lock_file(supervisor_name(host)));
 }
 
-void check_not_another_machine(const Roster& roster, const std::string& host,
-                               const std::vector<std::string>& replacing) {
-  std::vector<std::string> lost;
-  std::string place;
-  for (const NodeSpec& spec : roster.specs()) {
-    if (spec.role != Role::kRank || spec.host_config.host != host ||
-        spec.state == NodeSpec::State::kRetired || roster.node_status(spec.name).dir.empty() ||
-        std::ranges::count(replacing, spec.name)) {
-      continue;
-    }
-    // A rank whose own directory alone is gone has had it wiped, and is rebuilt.
-    const bool same_machine =
-        uses_this_directory(roster, host) &&
-        (spec.host_config.data_dir.empty() || !is_absent(spec.host_config.data_dir));
-    if (same_machine || !is_absent(roster.data_dir(spec))) continue;
-    lost.push_back(spec.name);
-    place = std::filesystem::path(roster.node_status(spec.name).dir).parent_path();
-  }
-  if (lost.empty()) return;
-  throw UserError(fmt::format(
-      "{0} is a host of the study, but this machine does not have the data of its {1}, which was "
-      "in {2}.\n  Nothing was started, since each rank that starts empty counts as a lost disk.\n  "
-      "If that disk is not mounted, or --dir is wrong, mend that. If the data is gone for good, "
-      "use `quorra server --host {0} --replace {3}`.",
-      host, fmt::join(lost, ", "), place, fmt::join(lost, " ")));
-}
-
 void configure_host(Roster& roster, const HostConfig& host_config) {
   const std::string name = supervisor_name(host_config.host);
   if (active(roster, Role::kSupervisor, host_config.host).empty()) {
@@ -122,18 +89,8 @@ std::string add_node(Roster& roster, Role role, const HostConfig& host_config, b
   }
 }
 
-void check_replaceable(const Roster& roster, const std::string& name) {
-  const std::optional<NodeSpec> spec = roster.spec(name);
-  if (!spec || spec->role != Role::kRank || spec->state == NodeSpec::State::kRetired) {
-    throw UserError(fmt::format(
-        "the study has no rank called {}, so it was not replaced.\n  `quorra status` lists them.",
-        name));
-  }
-}
-
 void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config) {
-  check_replaceable(roster, name);
-  NodeSpec spec = *roster.spec(name);
+  NodeSpec spec = roster.spec(name).value();
   spec.host_config.data_dir = host_config.data_dir;
   move_to(roster, spec, host_config);
 }

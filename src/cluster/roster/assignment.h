@@ -16,18 +16,11 @@ std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string&
 // Whether the host uses this very directory, and not one of its own that `quorra server` made.
 bool uses_this_directory(const Roster& roster, const std::string& host);
 
-// Refuses if this machine goes by the name of a host of the study, but has nothing of what that
-// host kept: it is another machine, or a disk is not mounted. Its ranks would start empty, which is
-// right only for those that the user is `replacing`.
-void check_not_another_machine(const Roster& roster, const std::string& host,
-                               const std::vector<std::string>& replacing);
-
 // Gives the host a supervisor, if it has none, and applies the config to its present nodes.
 void configure_host(Roster& roster, const HostConfig& host_config);
 // Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
 // so a `joining` node's name has its host in it.
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining);
-void check_replaceable(const Roster& roster, const std::string& name);
 // Moves a rank whose machine is gone to `host_config`, with its name and its vote but not its data.
 void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config);
 // Deals out over `host_configs` the nodes of other hosts that have stopped and are not `answering`,

@@ -83,8 +83,8 @@ HostConfig complete_host_config(const Roster& roster, HostConfig host_config) {
                     host_config.host));
   }
   if (!host_config.data_dir.empty()) {  // which several studies may then share
-    host_config.data_dir =
-        std::filesystem::absolute(host_config.data_dir) / ("quorra-" + roster.timeline());
+    host_config.data_dir = std::filesystem::absolute(host_config.data_dir) /
+                           ("quorra-" + roster.directory().timeline());
   }
   if (const std::optional<NodeSpec> before = roster.spec(supervisor_name(host_config.host))) {
     if (host_config.listen.empty()) host_config.listen = before->host_config.listen;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <ranges>
 #include <utility>
 
 #include "platform/os/files.h"
@@ -43,6 +44,11 @@ void ReplicatedMap::refresh() {
   }
 }
 
+std::vector<MapItem> ReplicatedMap::list() const {
+  const auto items = std::views::values(items_);
+  return {items.begin(), items.end()};
+}
+
 void ReplicatedMap::post(const std::string& key, const std::string& text) {
   refresh();
   uint64_t version = microseconds_now();
@@ -75,7 +81,7 @@ void ReplicatedMap::remember(const MapItem& item) {
 }
 
 void ReplicatedMap::store(const MapItem& item) {
-  replace_file(folder_ / item.key, fmt::format("{}\n{}", item.version, item.text));
+  if (storing_) replace_file(folder_ / item.key, fmt::format("{}\n{}", item.version, item.text));
   remember(item);
 }
 

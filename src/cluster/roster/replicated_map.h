@@ -28,9 +28,12 @@ class ReplicatedMap {
   // Reads what other processes have written. Cheap if there is nothing.
   void refresh();
   const std::map<std::string, MapItem>& items() const { return items_; }
+  std::vector<MapItem> list() const;
   // Grows whenever items() changes.
   uint64_t changes() const { return changes_; }
 
+  // From now on, changes are only remembered, and the folder is not written to.
+  void stop_storing() { storing_ = false; }
   // Does nothing if that is the text already. Throws UserError.
   void post(const std::string& key, const std::string& text);
   // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
@@ -44,6 +47,7 @@ class ReplicatedMap {
   std::filesystem::path folder_;
   std::map<std::string, MapItem> items_;
   uint64_t changes_ = 0;
+  bool storing_ = true;
   std::filesystem::file_time_type folder_written_;
   std::chrono::steady_clock::time_point last_read_;
   std::chrono::steady_clock::time_point last_disturbed_;

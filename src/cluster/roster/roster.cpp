@@ -72,10 +72,10 @@ const char* name_of(Role role) {
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
 Roster::Roster(const study::StudyDirectory& directory)
-    : path_(directory.path()), timeline_(directory.timeline()), map_(path_ / "roster") {}
+    : directory_(directory), map_(directory.path() / study::Entry::kRoster) {}
 
 void Roster::forget_processes(const study::StudyDirectory& directory) {
-  const std::filesystem::path folder = directory.path() / "roster";
+  const std::filesystem::path folder = directory.path() / study::Entry::kRoster;
   for (const auto& [key, text] : read_folder(folder)) {
     if (key.ends_with(kNodeStatusSuffix) || key == kModeKey) std::filesystem::remove(folder / key);
   }
@@ -158,7 +158,8 @@ std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server) cons
 bool Roster::wants(const std::string& host) const {
   const ServerMode now = mode();
   const std::optional<NodeSpec> supervisor = spec(supervisor_name(host));
-  if (!supervisor || supervisor->state != NodeSpec::State::kActive) return false;
+  if (!supervisor || supervisor->state != NodeSpec::State::kActive || directory_.is_replaced())
+    return false;
   if (now.kind == ServerMode::Kind::kRun && now.host == host) {
     return FileLock::holder(lock_file(kRunLock)).has_value();
   }
@@ -167,11 +168,13 @@ bool Roster::wants(const std::string& host) const {
 
 std::filesystem::path Roster::data_dir(const NodeSpec& spec) const {
   const std::string& chosen = spec.host_config.data_dir;
-  return (chosen.empty() ? path_ / "nodes" : std::filesystem::path(chosen)) / spec.name;
+  return (chosen.empty() ? directory_.path() / study::Entry::kNodes
+                         : std::filesystem::path(chosen)) /
+         spec.name;
 }
 
 std::filesystem::path Roster::lock_file(const std::string& name) const {
-  return path_ / "locks" / name;
+  return directory_.path() / study::Entry::kLocks / name;
 }
 
 }  // namespace quorra::cluster

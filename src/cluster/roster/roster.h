@@ -69,15 +69,15 @@ class Roster {
  public:
   explicit Roster(const study::StudyDirectory& directory);
 
-  // Removes what a copy of the directory says of its original's processes. No roster of the
-  // directory may be in use.
+  // Removes what a copy of the directory says of its original's processes. A roster that is
+  // open still remembers it.
   static void forget_processes(const study::StudyDirectory& directory);
 
   // The keys of the node specs end in the first, and the mode has the second.
   static constexpr char kSpecSuffix[] = ".duty";
   static constexpr char kModeKey[] = "tenure";
 
-  const std::string& timeline() const { return timeline_; }
+  const study::StudyDirectory& directory() const { return directory_; }
   ReplicatedMap& map() { return map_; }
   void refresh() { map_.refresh(); }
 
@@ -100,7 +100,8 @@ class Roster {
   // member, but only a few are chosen, on as many hosts as possible; the rest are spares.
   std::vector<NodeSpec> wanted_nodes(const study::ServerSpec& server) const;
 
-  // Whether the host should be running at all. Not for `quorra run` itself to ask.
+  // Whether the host should be running at all, which it should not once the directory has been
+  // replaced. Not for `quorra run` itself to ask.
   bool wants(const std::string& host) const;
 
   std::filesystem::path data_dir(const NodeSpec& spec) const;
@@ -112,8 +113,7 @@ class Roster {
   template <class T>
   std::optional<T> read(const std::string& key) const;
 
-  std::filesystem::path path_;
-  std::string timeline_;
+  study::StudyDirectory directory_;
   ReplicatedMap map_;
 };
 

@@ -8,7 +8,6 @@
 #include "cluster/roster/assignment.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
-#include "study/directory/origin.h"
 
 namespace quorra::cluster {
 namespace {
@@ -47,13 +46,11 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
                        log_failure([this] { demote_silent_hosts(); });
                      }),
       log_ticker_(loop, 30s, [this] { trim_logs(); }) {
-  renew_origin();
   gossip_.listen();
   tick();
 }
 
 void Supervisor::tick() {
-  if (directory_.is_replaced()) return on_done_();
   roster_.refresh();
   if (!roster_.wants(host_)) return on_done_();
   for (const std::string& ending : restarter_.reap()) spdlog::warn(ending);
@@ -134,12 +131,6 @@ void Supervisor::demote_silent_hosts() {
   }
 }
 
-// So that a backup from before this moment is known for one, even if it is written over these
-// files.
-void Supervisor::renew_origin() {
-  if (!directory_.is_replaced()) log_failure([this] { study::record_origin(directory_.path()); });
-}
-
 // Nodes append to their logs, so one can be emptied under its writer.
 void Supervisor::trim_logs() {
   namespace fs = std::filesystem;
@@ -161,7 +152,6 @@ void Supervisor::stop_host() {
     return spec.host_config.host != host_ || spec.role == Role::kSupervisor;
   });
   stop_nodes(roster_, specs);
-  renew_origin();
 }
 
 }  // namespace quorra::cluster

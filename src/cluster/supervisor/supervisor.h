@@ -27,7 +27,6 @@ class Supervisor {
   void follow_roster();
   void list_coordinators(const std::vector<NodeSpec>& wanted_nodes);
   void demote_silent_hosts();
-  void renew_origin();
   void trim_logs();
 
   Loop& loop_;

@@ -11,7 +11,6 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
-#include <fstream>
 
 namespace quorra::inline platform {
 namespace {
@@ -40,14 +39,6 @@ class Lookup {
   Entry entry_{};
   Entry* found_ = nullptr;
 };
-
-bool is_unmapped(uint64_t id, const char* map_file) {
-  std::ifstream map(map_file);
-  for (uint64_t first, outside, count; map >> first >> outside >> count;) {
-    if (id >= first && id < first + count) return false;
-  }
-  return map.is_open();
-}
 
 // `access` is S_IROTH or S_IXOTH. A group's bits also bound what an access control list grants.
 bool is_open_to_others(const std::filesystem::path& path, const struct stat& status,
@@ -96,9 +87,6 @@ bool is_private_group(gid_t group, uid_t user) {
   }
   return std::strcmp(entry->gr_name, account->pw_name) == 0;
 }
-
-bool is_unmapped_user(uid_t user) { return is_unmapped(user, "/proc/self/uid_map"); }
-bool is_unmapped_group(gid_t group) { return is_unmapped(group, "/proc/self/gid_map"); }
 
 Writers writers_of(const std::filesystem::path& path, const struct stat& status) {
   Writers writers{.everyone = (status.st_mode & S_IWOTH) != 0};

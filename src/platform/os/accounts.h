@@ -21,10 +21,6 @@ bool is_member(uid_t user, gid_t group);
 // and no other members.
 bool is_private_group(gid_t group, uid_t user);
 
-// In a rootless container all other users' files, root's too, show one id that stands for nobody.
-bool is_unmapped_user(uid_t user);
-bool is_unmapped_group(gid_t group);
-
 // Who may write a file besides its owner, by its mode and its POSIX access control list.
 struct Writers {
   bool everyone = false;

@@ -7,6 +7,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
+#include "study/directory/entries.h"
 
 namespace quorra::study {
 namespace {
@@ -16,7 +17,7 @@ constexpr char kLearnt[] = "learnt";
 }  // namespace
 
 FileContacts::FileContacts(const std::filesystem::path& study_path)
-    : folder_(study_path / "coordinators") {}
+    : folder_(study_path / Entry::kCoordinators) {}
 
 std::vector<Address> FileContacts::coordinators() {
   std::vector<Address> addresses;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/random.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -22,7 +23,6 @@ namespace fs = std::filesystem;
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
 constexpr std::string_view kIdentityHeading = "quorra identity, format 3\n";
-constexpr char kEarlierTimelinesFile[] = "restored-from";
 constexpr size_t kShortestSecret = 32;
 
 template <class T>
@@ -49,11 +49,11 @@ std::string read_if_there(const fs::path& file) {
 void write_identity(const fs::path& path, const Identity& identity) {
   Bytes bytes = encode(identity);
   Encoder(bytes).put(checksum(bytes));
-  replace_file(path / "identity", fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
+  replace_file(path / Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
 }
 
 Identity read_identity(const fs::path& path) {
-  const fs::path file = path / "identity";
+  const fs::path file = path / Entry::kIdentity;
   std::error_code error;
   if (!check_study_directory(path) || (!fs::exists(file, error) && !error)) {
     throw UserError(
@@ -83,7 +83,7 @@ Identity read_identity(const fs::path& path) {
 }
 
 std::string read_secret(const fs::path& path) {
-  const fs::path file = path / "secret";
+  const fs::path file = path / Entry::kSecret;
   std::string secret = must_read(file);
   secret.erase(secret.find_last_not_of(" \r\n") + 1);
   if (secret.size() < kShortestSecret) {
@@ -93,14 +93,20 @@ std::string read_secret(const fs::path& path) {
   return secret;
 }
 
-// The links on the way are checked first, since the result no longer shows them.
+// A link is checked first, since the result no longer shows it.
 fs::path resolved(const fs::path& path) {
   return Trust(path).check(path) ? fs::canonical(path) : fs::absolute(path);
 }
 
+// 0 if it cannot be told.
+uint64_t inode_of(const fs::path& path) {
+  struct stat status;
+  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 // By its name, a host can tell that its copy is of a mesh that has since been replaced.
 fs::path mesh_copy(const fs::path& path, ByteView encoded_fingerprint) {
-  return path / "meshes" / fmt::format("{:016x}.vtu", checksum(encoded_fingerprint));
+  return path / Entry::kMeshes / fmt::format("{:016x}.vtu", checksum(encoded_fingerprint));
 }
 
 Identity revised(Identity identity, const Study& study) {
@@ -119,21 +125,19 @@ std::string timeline_of(const std::string& secret) {
 StudyDirectory::StudyDirectory(const fs::path& path)
     : path_(resolved(path)),
       identity_(read_identity(path_)),
-      is_copy_(!is_original(path_)),
-      secret_(read_secret(path_)) {
-  if (is_copy_) secret_ = new_secret();
-}
+      secret_(read_secret(path_)),
+      folder_inode_(inode_of(path_)) {}
 
 bool StudyDirectory::holds_study(const fs::path& path) {
   std::error_code error;
-  return fs::exists(path / "identity", error);
+  return fs::exists(path / Entry::kIdentity, error);
 }
 
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
-  replace_file(path / "secret", new_secret() + "\n", 0600);
+  replace_file(path / Entry::kSecret, new_secret() + "\n", 0600);
   record_origin(path);
-  if (!study.table_text.empty()) replace_file(path / "design.csv", study.table_text);
-  replace_file(path / "study.toml", study.text);
+  if (!study.table_text.empty()) replace_file(path / Entry::kTable, study.table_text);
+  replace_file(path / Entry::kStudyFile, study.text);
   FileHighWaterMark::begin(path);
   const Identity identity{.study_id = unguessable<uint64_t>(),
                           .name = study.name,
@@ -149,13 +153,13 @@ void StudyDirectory::store_texts(const std::string& study, const std::string& ta
 }
 
 void StudyDirectory::store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const {
-  const fs::path file = path_ / "fingerprint";
+  const fs::path file = path_ / Entry::kFingerprint;
   const std::string contents(mesh ? text_of(encode(*mesh)) : "");
   if (read_file(file).value_or("") != contents) replace_file(file, contents);
 }
 
 std::optional<MeshFingerprint> StudyDirectory::mesh_fingerprint() const {
-  const fs::path file = path_ / "fingerprint";
+  const fs::path file = path_ / Entry::kFingerprint;
   const std::string contents = read_if_there(file);
   if (contents.empty()) return std::nullopt;
   try {
@@ -175,7 +179,7 @@ void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fin
 }
 
 MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh) const {
-  mesh.fingerprint = read_if_there(path_ / "fingerprint");
+  mesh.fingerprint = read_if_there(path_ / Entry::kFingerprint);
   const fs::path copy = mesh_copy(path_, bytes_of(mesh.fingerprint));
   if (std::error_code error; fs::exists(copy, error)) mesh.file = copy;
   return mesh;
@@ -194,37 +198,32 @@ std::string StudyDirectory::new_secret() {
 
 // If this is cut short, the directory is still a copy.
 void StudyDirectory::begin_timeline(const Lineage& lineage) const {
-  fs::remove(path_ / "origin");
-  fs::remove(path_ / "authority.pem");
+  replace_file(path_ / Entry::kOrigin, "");
+  fs::remove(path_ / Entry::kAuthority);
+  fs::remove(path_ / Entry::kInvitation);
   sync_file_system(path_);  // whatever made the copy has not waited for the disk
-  replace_file(path_ / kEarlierTimelinesFile,
+  replace_file(path_ / Entry::kEarlierTimelines,
                fmt::format("{}\n", fmt::join(lineage.earlier_timelines, "\n")));
-  const auto mode = static_cast<int>(fs::status(path_ / "secret").permissions());  // for a group
-  replace_file(path_ / "secret", lineage.secret + "\n", mode);
+  const auto mode =
+      static_cast<int>(fs::status(path_ / Entry::kSecret).permissions());  // for a group
+  replace_file(path_ / Entry::kSecret, lineage.secret + "\n", mode);
   record_origin(path_);
 }
 
 std::vector<std::string> StudyDirectory::earlier_timelines() const {
-  std::istringstream lines(read_if_there(path_ / kEarlierTimelinesFile));
+  std::istringstream lines(read_if_there(path_ / Entry::kEarlierTimelines));
   return {std::istream_iterator<std::string>(lines), {}};
 }
 
-std::string StudyDirectory::timeline_on_disk() const { return timeline_of(read_secret(path_)); }
-
-void StudyDirectory::require_original() const {
-  if (!is_copy_) return;
-  throw UserError(fmt::format(
-      "{} is a copy of a study's directory, so it is not let into that study.\n  Use the original. "
-      "If the copy is to replace it, give `quorra restore` first. Another host joins with `quorra "
-      "invite`.",
-      path_.string()));
-}
-
-bool StudyDirectory::is_replaced() const try {
-  if (!fs::exists(path_ / "identity")) return true;
-  return is_original(path_) ? read_secret(path_) != secret_ : !is_copy_;
+bool StudyDirectory::is_gone() const try {
+  return !fs::exists(path_ / Entry::kIdentity) || read_secret(path_) != secret_;
 } catch (const std::runtime_error&) {
   return false;
+}
+
+bool StudyDirectory::is_replaced() const {
+  const uint64_t inode = inode_of(path_);
+  return (inode != 0 && inode != folder_inode_) || is_gone();
 }
 
 std::optional<fs::path> StudyDirectory::place_outside(const fs::path& entry) const {

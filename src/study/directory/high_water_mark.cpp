@@ -20,10 +20,10 @@ uint64_t index_in(const std::string& text) {
 
 FileHighWaterMark::FileHighWaterMark(const StudyDirectory& directory,
                                      const std::string& coordinator)
-    : directory_(directory), file_(directory.path() / "witness" / coordinator) {}
+    : directory_(directory), file_(directory.path() / Entry::kWitness / coordinator) {}
 
 void FileHighWaterMark::begin(const std::filesystem::path& study_path) {
-  replace_file(study_path / "witness" / "created", "0\n");
+  replace_file(study_path / Entry::kWitness / "created", "0\n");
 }
 
 std::optional<uint64_t> FileHighWaterMark::read() {

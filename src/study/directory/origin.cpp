@@ -15,19 +15,19 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "study/directory/entries.h"
 
 namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr char kOriginFile[] = "origin";
-// On NFS, a file that another host is replacing can be stale, or even missing, for a moment.
+// On NFS, a file that another host is replacing can be stale for a moment.
 constexpr int kTries = 5;
 constexpr auto kPauseBetweenTries = std::chrono::milliseconds(100);
 
 // A birth time or a file system's id is 0 if this host is not told it.
-struct Origin {
+struct Place {
   uint64_t inode = 0;
   uint64_t birth_ns = 0;
   uint64_t folder_inode = 0;  // since hard links share all the rest
@@ -37,7 +37,7 @@ struct Origin {
 
 [[noreturn]] void fail(const fs::path& study_path, int error) {
   throw UserError(fmt::format("cannot read {}: {}.\n  The study cannot be used without it.",
-                              (study_path / kOriginFile).string(), error_text(error)));
+                              (study_path / Entry::kOrigin).string(), error_text(error)));
 }
 
 uint64_t birth_of(const struct statx& about) {
@@ -46,33 +46,34 @@ uint64_t birth_of(const struct statx& about) {
 }
 
 // Nothing if that fails; errno says why.
-std::optional<Origin> observe(int file, const fs::path& study_path) {
+std::optional<Place> observe(int file, const fs::path& study_path) {
   struct statx about_file {};
   struct stat about_folder {};
   struct statvfs about_disk {};
-  if (::statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &about_file) != 0 ||
+  // A network file system may have cached the attributes of a file that has since been replaced.
+  if (::statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_INO | STATX_BTIME,
+              &about_file) != 0 ||
       ::stat(study_path.c_str(), &about_folder) != 0 || ::fstatvfs(file, &about_disk) != 0) {
     return std::nullopt;
   }
-  return Origin{about_file.stx_ino, birth_of(about_file), about_folder.st_ino, about_disk.f_fsid,
-                fs::weakly_canonical(fs::absolute(study_path))};
+  return Place{about_file.stx_ino, birth_of(about_file), about_folder.st_ino, about_disk.f_fsid,
+               fs::weakly_canonical(fs::absolute(study_path))};
 }
 
 // What the file says, and what is so. Nothing if it is missing or damaged.
-std::optional<std::pair<Origin, Origin>> recorded_and_observed(const fs::path& study_path) {
+std::optional<std::pair<Place, Place>> recorded_and_observed(const fs::path& study_path) {
   for (int tries = 1;; ++tries) {
-    const Descriptor file(open_file((study_path / kOriginFile).c_str(), O_RDONLY));
+    const Descriptor file(open_file((study_path / Entry::kOrigin).c_str(), O_RDONLY));
     char text[2 * PATH_MAX];
-    const ssize_t size = file ? TEMP_FAILURE_RETRY(::read(file.get(), text, sizeof text)) : -1;
-    const std::optional<Origin> observed =
-        size < 0 ? std::nullopt : observe(file.get(), study_path);
-    if (!observed && (errno == ESTALE || errno == ENOENT) && tries < kTries) {
+    const std::optional<Place> observed = file ? observe(file.get(), study_path) : std::nullopt;
+    const ssize_t size = observed ? TEMP_FAILURE_RETRY(::read(file.get(), text, sizeof text)) : -1;
+    if (size < 0 && errno == ESTALE && tries < kTries) {
       std::this_thread::sleep_for(kPauseBetweenTries);
       continue;
     }
-    if (!observed && errno == ENOENT) return std::nullopt;
-    if (!observed) fail(study_path, errno);
-    Origin recorded;
+    if (size < 0 && errno == ENOENT) return std::nullopt;
+    if (size < 0) fail(study_path, errno);
+    Place recorded;
     std::istringstream words(std::string(text, size));
     words >> recorded.inode >> recorded.birth_ns >> recorded.folder_inode >> recorded.file_system >>
         recorded.path;
@@ -96,34 +97,40 @@ bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
 bool are_twins(const fs::path& one, const fs::path& other) {
   std::error_code error;
   if (fs::equivalent(one, other, error) || error) return false;
-  const std::optional<std::string> secret = read_file(one / "secret");
-  return secret && secret == read_file(other / "secret");
+  const std::optional<std::string> secret = read_file(one / Entry::kSecret);
+  return secret && secret == read_file(other / Entry::kSecret);
 }
 
 }  // namespace
 
 void record_origin(const fs::path& study_path) {
-  replace_file(study_path / kOriginFile, [&](int file) {
-    const std::optional<Origin> origin = observe(file, study_path);
+  replace_file(study_path / Entry::kOrigin, [&](int file) {
+    const std::optional<Place> origin = observe(file, study_path);
     if (!origin) fail(study_path, errno);
     return fmt::format("{} {} {} {} {}\n", origin->inode, origin->birth_ns, origin->folder_inode,
                        origin->file_system, (std::ostringstream() << origin->path).str());
   });
 }
 
-bool is_original(const fs::path& study_path) {
+Origin examine_origin(const fs::path& study_path) {
+  std::error_code missing;
+  const char* vouched_for = std::getenv(kOriginalVariable);
+  if (vouched_for && fs::equivalent(vouched_for, study_path, missing)) return Origin::kMoved;
   const auto found = recorded_and_observed(study_path);
-  if (!found) return false;
+  if (!found)
+    return fs::exists(study_path / Entry::kOrigin, missing) ? Origin::kMaybeCopy : Origin::kUnknown;
   const auto& [then, now] = *found;
   if (then.inode != now.inode ||
       (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||
       !agree_if_known(then.birth_ns, now.birth_ns)) {
-    return false;
+    return Origin::kMaybeCopy;
   }
+  if (then.path == now.path) return Origin::kInPlace;
   // A snapshot keeps all of those, but is mounted elsewhere. The file system's id is not compared
   // otherwise, because some change theirs at each boot.
-  return then.path == now.path ||
-         (agree_if_known(then.file_system, now.file_system) && !are_twins(then.path, now.path));
+  const bool same =
+      agree_if_known(then.file_system, now.file_system) && !are_twins(then.path, now.path);
+  return same ? Origin::kMoved : Origin::kMaybeCopy;
 }
 
 std::optional<fs::path> original_of(const fs::path& study_path) {

@@ -1,5 +1,7 @@
-// Tells a study's directory from a copy of it. The file `origin` records its own inode number and
-// birth time, which no program that copies files can carry over.
+// Guesses whether a study's directory is a copy. The file `origin` records its own inode number and
+// birth time, which no program that copies files can carry over. A second mount, such as sshfs,
+// does not show them either, so the guess may refuse a command but must never set one off.
+// Everything here throws UserError.
 #pragma once
 
 #include <filesystem>
@@ -7,13 +9,21 @@
 
 namespace quorra::study {
 
-// Makes this directory an original. Done again, it also exposes any earlier copy that is later
-// written over these very files. Throws UserError.
-void record_origin(const std::filesystem::path& study_path);
+// Names a directory that is not a copy, whatever it looks like.
+constexpr char kOriginalVariable[] = "QUORRA_ORIGINAL";
 
-// False for a copy or a snapshot; true for a directory that has only been renamed, or is mounted
-// at another path. Throws UserError if that cannot be told just now.
-bool is_original(const std::filesystem::path& study_path);
+enum class Origin {
+  kInPlace,
+  kMoved,    // renamed, mounted at another path, or vouched for by kOriginalVariable
+  kUnknown,  // the file is gone, as when scratch is cleaned of old files
+  kMaybeCopy,
+};
+
+Origin examine_origin(const std::filesystem::path& study_path);
+
+// Makes this directory an original. Done again, it also exposes any earlier copy that is later
+// written over these very files.
+void record_origin(const std::filesystem::path& study_path);
 
 // The directory that this one was copied from, if it is still there and has the same secret.
 std::optional<std::filesystem::path> original_of(const std::filesystem::path& study_path);

@@ -4,52 +4,32 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "platform/base/errors.h"
 #include "platform/os/accounts.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "study/directory/entries.h"
 
 namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr char kGroupFile[] = "group";
 constexpr std::string_view kGroupHeading = "This study is open to the group ";
-// Those that Quorra reads or writes through. The user may keep other files beside them.
-constexpr const char* kStudyEntries[] = {
-    "secret",  "identity", "study.toml",    "design.csv", "authority.pem", "coordinators",
-    "witness", "launcher", "runs",          "roster",     "locks",         "logs",
-    "nodes",   "origin",   "restored-from", "meshes"};
-constexpr int kMostLinks = 40;  // as in the kernel
 
 std::optional<struct stat> status_of(const fs::path& path) {
   struct stat status;
   return ::lstat(path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
 }
 
-bool is_mine(const fs::path& path) {
-  const auto status = status_of(path);
-  return status && status->st_uid == ::geteuid();
-}
-
-gid_t group_called(const std::string& name) {
-  if (const auto group = find_group(name)) return *group;
-  throw UserError(
-      fmt::format("this machine has no group called \"{}\".\n  Nothing was changed. Check --group "
-                  "and {}; `id` lists your groups.",
-                  name, kGroupVariable));
-}
-
 // Only this user's own word counts: anyone can make a directory that claims to be open to a group.
 std::optional<gid_t> opened_to(const fs::path& study_path) {
-  const fs::path file = study_path / kGroupFile;
+  const fs::path file = study_path / Entry::kGroup;
   const auto status = status_of(file);
   if (!status || !S_ISREG(status->st_mode) || (status->st_mode & (S_IWGRP | S_IWOTH)) ||
-      status->st_uid != ::geteuid() || !is_mine(study_path / ".")) {
+      status->st_uid != ::geteuid() || !is_owner(study_path)) {
     return std::nullopt;
   }
   const std::string text = read_file(file).value_or("");
@@ -57,17 +37,13 @@ std::optional<gid_t> opened_to(const fs::path& study_path) {
   return find_group(text.substr(kGroupHeading.size(), text.find('\n') - kGroupHeading.size()));
 }
 
-// Some systems put service accounts in root's group, so it is trusted only on the way to a study,
-// where any archive that root unpacks leaves folders that it can write.
-bool is_administrators(gid_t group) {
-  return is_private_group(group, 0) || is_unmapped_group(group);
-}
-
-[[noreturn]] void refuse(const fs::path& path, const std::string& fact, const std::string& remedy) {
-  throw UserError(
-      fmt::format("{} {}.\n  Through it they could run commands as you, or change the study's "
-                  "results, so it was not used.\n  {}",
-                  path.string(), fact, remedy));
+[[noreturn]] void refuse(const fs::path& path, const std::string& fact) {
+  throw UserError(fmt::format(
+      "{0} {1}.\n  Through it they could run commands as you, or change the study's results, so it "
+      "was not used.\n  Use a folder of your own, which may lie inside it; or run `chmod go-w "
+      "{0}`; "
+      "or, if you trust all of a group that they are in, name that in {2}.",
+      path.string(), fact, kGroupVariable));
 }
 
 void let_group_read(const fs::path& path, gid_t group) {
@@ -86,10 +62,12 @@ void let_group_read(const fs::path& path, gid_t group) {
 }  // namespace
 
 Trust::Trust(const fs::path& study_path) {
-  if (const char* named = std::getenv(kGroupVariable); named && *named) {
-    groups_.push_back(group_called(named));
+  const char* name = std::getenv(kGroupVariable);  // which a container may not know
+  if (const auto named = name ? find_group(name) : std::nullopt) groups_.push_back(*named);
+  if (const auto opened = opened_to(study_path)) {
+    groups_.push_back(*opened);
+    opened_ = true;
   }
-  if (const auto opened = opened_to(study_path)) groups_.push_back(*opened);
 }
 
 bool Trust::trusts_user(uid_t user) const {
@@ -102,74 +80,40 @@ bool Trust::trusts_group(gid_t group) const {
          (::geteuid() != 0 && is_private_group(group, ::geteuid()));
 }
 
-void Trust::check_one(const fs::path& path, const struct stat& status, bool on_the_way) const {
-  const auto elsewhere_or_trust = [](const std::string& group) {
-    return fmt::format("use another place; or, if you trust all of {}, set {}={}", group,
-                       kGroupVariable, group);
-  };
-  if (!trusts_user(status.st_uid) && !(on_the_way && is_unmapped_user(status.st_uid))) {
-    refuse(path, "belongs to another user, " + user_name(status.st_uid),
-           fmt::format("Use a place of your own; or, if you trust all of a group that they are in, "
-                       "name it in {}.",
-                       kGroupVariable));
+std::string Trust::who_else_can_change(const fs::path& path, bool common) const {
+  const auto status = status_of(path);
+  if (!status) return "";
+  if (!trusts_user(status->st_uid)) return "belongs to another user, " + user_name(status->st_uid);
+  if (S_ISLNK(status->st_mode)) {
+    std::error_code dangling;
+    return who_else_can_change(fs::canonical(path, dangling), common);
   }
-  // In a sticky folder, such as /tmp, nobody can replace another's entry.
-  if (S_ISLNK(status.st_mode) || (on_the_way && (status.st_mode & S_ISVTX))) return;
-  const Writers writers = writers_of(path, status);
-  const std::string close = "Run `chmod go-w " + path.string() + "`, or ";
-  if (writers.everyone) refuse(path, "can be written by all users", close + "use another place.");
+  if (common && (status->st_mode & S_ISVTX)) return "";
+  const Writers writers = writers_of(path, *status);
+  if (writers.everyone) return "can be written by all users";
   for (const uid_t user : writers.users) {
-    if (trusts_user(user)) continue;
-    refuse(path, "can be written by another user, " + user_name(user),
-           close + "use another place.");
+    if (!trusts_user(user)) return "can be written by another user, " + user_name(user);
   }
   for (const gid_t group : writers.groups) {
-    if (trusts_group(group) || (on_the_way && is_administrators(group))) continue;
-    refuse(path, "can be written by the users of the group " + group_name(group),
-           close + elsewhere_or_trust(group_name(group)) + ".");
+    if (trusts_group(group) || (common && group == 0)) continue;
+    return "can be written by the users of the group " + group_name(group);
   }
-}
-
-std::optional<fs::path> Trust::follow(const fs::path& path) const {
-  const fs::path whole = fs::absolute(path);
-  std::deque<fs::path> ahead(whole.begin(), whole.end());
-  fs::path here;  // has no links in it
-  for (int links = 0; !ahead.empty();) {
-    const fs::path name = std::move(ahead.front());
-    ahead.pop_front();
-    if (name.empty() || name == ".") continue;
-    const fs::path next = name == ".." ? here.parent_path() : here / name;
-    if (name.is_relative()) {
-      const auto folder = status_of(here);
-      if (!folder) return std::nullopt;
-      check_one(here, *folder, true);
-    }
-    const auto status = status_of(next);
-    if (!status) return std::nullopt;
-    if (!S_ISLNK(status->st_mode)) {
-      here = next;
-      continue;
-    }
-    check_one(next, *status, true);
-    std::error_code error;
-    const fs::path target = fs::read_symlink(next, error);
-    if (error || ++links > kMostLinks) return std::nullopt;
-    ahead.insert(ahead.begin(), target.begin(), target.end());
-  }
-  return here;
+  return "";
 }
 
 bool Trust::check(const fs::path& path) const {
-  const std::optional<fs::path> end = follow(path);
-  const auto status = end ? status_of(*end) : std::nullopt;
-  if (status) check_one(*end, *status, false);
-  return status.has_value();
+  if (::access(path.c_str(), F_OK) != 0) return false;
+  const fs::path named = path.has_filename() ? path : path.parent_path();  // or a link is followed
+  if (const std::string fact = who_else_can_change(named, false); !fact.empty())
+    refuse(named, fact);
+  return true;
 }
 
 bool Trust::check_secret(const fs::path& file) const {
   struct stat status;
   if (!check(file) || ::stat(file.c_str(), &status) != 0) return false;
-  const bool shared = std::ranges::count(groups_, status.st_gid) > 0;
+  // In a rootless container, the group to which the study was opened has no id of its own.
+  const bool shared = opened_ || std::ranges::count(groups_, status.st_gid) > 0;
   if (!(status.st_mode & (shared ? S_IRWXO : S_IRWXO | S_IRWXG))) return true;
   throw UserError(
       fmt::format("{0} is open to other users.\n  Whoever reads it can read and change the "
@@ -177,25 +121,11 @@ bool Trust::check_secret(const fs::path& file) const {
                   file.string()));
 }
 
-void Trust::check_way_to(const fs::path& path) const {
-  const std::optional<fs::path> folder = follow(fs::absolute(path).parent_path());
-  if (const auto status = folder ? status_of(*folder) : std::nullopt) {
-    check_one(*folder, *status, true);
-  }
-}
-
-void Trust::check_entry(const fs::path& entry) const {
-  const auto status = status_of(entry);
-  if (!status) return;
-  check_one(entry, *status, false);
-  if (S_ISLNK(status->st_mode)) check(entry);
-}
-
 void Trust::check_entries(const fs::path& folder) const {
   std::error_code error;
   for (fs::directory_iterator entry = open_folder(folder, error), end; !error && entry != end;
        entry.increment(error)) {
-    check_entry(entry->path());
+    check(entry->path());
   }
 }
 
@@ -203,19 +133,45 @@ bool Trust::make_checked(const fs::path& folder) const {
   return check(folder) || (make_folder(folder) && check(folder));
 }
 
-void open_to_group(const fs::path& study_path, const std::string& name) {
-  const gid_t group = group_called(name);
+bool Trust::make_data_folder(const fs::path& folder) const {
+  const fs::path named = folder.parent_path();
+  if (!make_folder(named)) return false;
+  if (const std::string fact = who_else_can_change(named, true); !fact.empty()) refuse(named, fact);
+  return make_checked(folder);
+}
+
+std::string Trust::warning_about_folders_above(const fs::path& path) const {
+  for (fs::path folder = fs::weakly_canonical(fs::absolute(path)); folder.has_relative_path();) {
+    folder = folder.parent_path();
+    const std::string fact = who_else_can_change(folder, true);
+    if (fact.empty()) continue;
+    return fmt::format(
+        "warning: {} {}.\n  They cannot read or change the study, but could move it away while it "
+        "runs, and put their own files in its place.\n",
+        folder.string(), fact);
+  }
+  return "";
+}
+
+gid_t group_called(const std::string& name) {
+  if (const auto group = find_group(name)) return *group;
+  throw UserError(fmt::format(
+      "this machine has no group called \"{}\".\n  Nothing was changed. `id` lists your groups.",
+      name));
+}
+
+void open_to_group(const fs::path& study_path, gid_t group) {
   if (opened_to(study_path) == group) return;
   const fs::path path = fs::canonical(study_path);
   let_group_read(path, group);
   for (fs::recursive_directory_iterator entry(path), end; entry != end; ++entry) {
-    if (entry->path() == path / "nodes") {
+    if (entry->path() == path / Entry::kNodes) {
       entry.disable_recursion_pending();  // etcd wants its directory private
     } else {
       let_group_read(entry->path(), group);
     }
   }
-  replace_file(path / kGroupFile, fmt::format("{}{}\n", kGroupHeading, name));
+  replace_file(path / Entry::kGroup, fmt::format("{}{}\n", kGroupHeading, group_name(group)));
   set_umask_for(path);
 }
 
@@ -230,20 +186,31 @@ void take_directory(const fs::path& path) {
   check_owner(path);
   if (fs::is_empty(path)) {
     drop_access_lists(path);
-    fs::permissions(path, fs::perms::owner_all);
+    // The setgid bit stays, so that the files count against the quota of the folder's group. The
+    // kernel drops it at any chmod by a user who is not in that group.
+    constexpr fs::perms kOthers = fs::perms::group_all | fs::perms::others_all;
+    if ((fs::status(path).permissions() & kOthers) != fs::perms::none)
+      fs::permissions(path, kOthers, fs::perm_options::remove);
   }
-  for (const char* name : kStudyEntries) {
-    trust.check_entry(path / name);
-    trust.check_entries(path / name);
+  for (const EntryFacts& facts : kEntries) {
+    if (facts.kind != EntryKind::kResult && trust.check(path / facts.entry))
+      trust.check_entries(path / facts.entry);
   }
 }
 
 bool check_study_directory(const fs::path& path) {
   const Trust trust(path);
   if (!trust.check(path)) return false;
-  for (const char* name : kStudyEntries) trust.check_entry(path / name);
-  trust.check_secret(path / "secret");
+  for (const EntryFacts& facts : kEntries) {
+    if (facts.kind != EntryKind::kResult) trust.check(path / facts.entry);
+  }
+  trust.check_secret(path / Entry::kSecret);
   return true;
+}
+
+bool is_owner(const fs::path& study_path) {
+  const auto status = status_of(study_path / ".");
+  return status && status->st_uid == ::geteuid();
 }
 
 void check_owner(const fs::path& study_path) {

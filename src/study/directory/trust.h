@@ -1,11 +1,10 @@
-// Whoever can change a study's directory, or any folder or link on the way to it, can run commands
-// as the user who opens it. docs/guide/security.md has the rules. Everything here throws UserError.
+// Whoever can change a study's directory can run commands as the user who opens it.
+// docs/guide/security.md has the rules. Everything here throws UserError.
 #pragma once
 
-#include <sys/stat.h>
+#include <sys/types.h>
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,30 +20,31 @@ class Trust {
   // The study need not exist yet.
   explicit Trust(const std::filesystem::path& study_path);
 
-  // Refuses if anyone else can change `path`, or where it leads. False if it is not there, in which
-  // case it must not be used: someone else may create it at any moment.
+  // Refuses if anyone else can change `path`. False if it is not there, in which case it must not
+  // be used: someone else may create it at any moment.
   bool check(const std::filesystem::path& path) const;
   // The same for a file that holds the study's secret, which nobody else may read either.
   bool check_secret(const std::filesystem::path& file) const;
-  // The same for the folders and links that lead to `path`, whatever may be there now.
-  void check_way_to(const std::filesystem::path& path) const;
-  // For an entry of a folder that has been checked. It need not exist.
-  void check_entry(const std::filesystem::path& entry) const;
-  // The same for all the entries of such a folder, but not for what is inside them.
+  // The same for all the entries of a folder, but not for what is inside them.
   void check_entries(const std::filesystem::path& folder) const;
 
   // Checks the folder, having created it with make_folder() if need be. False if that failed.
   bool make_checked(const std::filesystem::path& folder) const;
+  // The same for a study's folder in a --data-dir. That is checked too, but may be like /tmp.
+  bool make_data_folder(const std::filesystem::path& folder) const;
+
+  // A warning, if anyone else could put another folder in the place of `path`; or else empty.
+  std::string warning_about_folders_above(const std::filesystem::path& path) const;
 
  private:
-  // Follows `path` as the kernel would, checking each step. Returns where it ends, if that exists.
-  std::optional<std::filesystem::path> follow(const std::filesystem::path& path) const;
-  void check_one(const std::filesystem::path& path, const struct stat& status,
-                 bool on_the_way) const;
+  // As in "can be written by all users". Empty if nobody can. A `common` folder may be open to all
+  // if it is sticky, since nobody can then replace another's entry.
+  std::string who_else_can_change(const std::filesystem::path& path, bool common) const;
   bool trusts_user(uid_t user) const;
   bool trusts_group(gid_t group) const;
 
   std::vector<gid_t> groups_;
+  bool opened_ = false;
 };
 
 // Checks a study's directory and its entries, before anything in it is read. False if there is
@@ -55,10 +55,15 @@ bool check_study_directory(const std::filesystem::path& path);
 // is new or empty, and checks that it is this user's, down to the entries of its folders.
 void take_directory(const std::filesystem::path& path);
 
-// Lets the group's members read a directory that has been checked, and all that will be put in it.
-void open_to_group(const std::filesystem::path& study_path, const std::string& group);
+// By name or by number.
+gid_t group_called(const std::string& name);
 
-// Refuses unless this user owns the directory. Only its owner starts and stops a study's servers.
+// Lets the group's members read a directory that has been checked, and all that will be put in it.
+void open_to_group(const std::filesystem::path& study_path, gid_t group);
+
+// Only its owner starts and stops a study's servers.
+bool is_owner(const std::filesystem::path& study_path);
+// Refuses if this user is not.
 void check_owner(const std::filesystem::path& study_path);
 
 // Sets the process's umask, so that nobody else can change what it and its children create, and so

@@ -6,6 +6,7 @@
 #include "study/directory/claim.h"
 #include "study/directory/contacts.h"
 #include "study/directory/high_water_mark.h"
+#include "study/directory/origin.h"
 #include "unit/scratch.h"
 
 namespace quorra::study {
@@ -58,23 +59,33 @@ TEST_F(Directory, RefusesAStudyOfTheFirstFormatAndSaysWhy) {
   expect_refusal("made by Quorra 0.1");
 }
 
-TEST_F(Directory, ACopyYieldsNothingThatItsOriginalAccepts) {
-  fs::copy(path_, scratch_.path / "copy", fs::copy_options::recursive);
-  const StudyDirectory copy(scratch_.path / "copy");
-  EXPECT_TRUE(copy.is_copy());
-  EXPECT_NE(copy.secret(), created_.secret());
-  EXPECT_NE(copy.timeline(), created_.timeline());
-  EXPECT_EQ(copy.id(), created_.id());
+TEST_F(Directory, ACopyIsKnownForOneUnlessTheUserSaysOtherwise) {
+  const fs::path copy = scratch_.path / "copy";
+  fs::copy(path_, copy, fs::copy_options::recursive);
+  EXPECT_EQ(examine_origin(path_), Origin::kInPlace);
+  ::setenv(kOriginalVariable, path_.c_str(), 1);
+  EXPECT_EQ(examine_origin(copy), Origin::kMaybeCopy);
+  ::setenv(kOriginalVariable, copy.c_str(), 1);
+  EXPECT_EQ(examine_origin(copy), Origin::kMoved);
+  ::unsetenv(kOriginalVariable);
+}
+
+TEST_F(Directory, IsReplacedByACopyInItsPlaceButNotByAnyChangeToItsOrigin) {
+  replace_file(path_ / Entry::kOrigin, "");
   EXPECT_FALSE(created_.is_replaced());
+  fs::rename(path_, scratch_.path / "aside");
+  fs::copy(scratch_.path / "aside", path_, fs::copy_options::recursive);
+  EXPECT_TRUE(created_.is_replaced());
+  EXPECT_FALSE(created_.is_gone());
 }
 
 // A snapshot has the inode numbers of its original. Here it is the original that is made anew.
 TEST_F(Directory, IsTheSameWhenRenamedButASnapshotIfTheOriginalIsStillThere) {
   const fs::path moved = scratch_.path / "a \"new\" name";
   fs::rename(path_, moved);
-  EXPECT_EQ(StudyDirectory(moved).secret(), created_.secret());
+  EXPECT_EQ(examine_origin(moved), Origin::kMoved);
   fs::copy(moved, path_, fs::copy_options::recursive);
-  EXPECT_TRUE(StudyDirectory(moved).is_copy());
+  EXPECT_EQ(examine_origin(moved), Origin::kMaybeCopy);
 }
 
 TEST_F(Directory, AnOldCoordinatorLeavesTheHighWaterMarkOfARestoredStudyAlone) {

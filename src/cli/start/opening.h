@@ -19,26 +19,23 @@ struct HostOptions {
   std::string group;                // to open the directory to
 };
 
-// Creates the study, unless it cannot fit; or checks that the directory holds this very study, and
-// separates it from its original if it is a copy. The caller keeps others out.
+// Creates the study, unless it cannot fit; or checks that the directory holds this very study.
+// The caller keeps others out.
 study::StudyDirectory open_or_create(const std::filesystem::path& path, const study::Study& study,
                                      const HostOptions& host_options);
 
-cluster::HostConfig host_config_here(const cluster::Roster& roster, const study::Study& study,
-                                     const HostOptions& host_options);
+// What the options and the study file say of this machine.
+cluster::HostConfig asked_host_config(const study::Study& study, const HostOptions& host_options);
 
 // Gives the roster the nodes that the study file asks for. Only counts that the file has changed
 // are applied, so that what `quorra server` and `quorra drain` did stands. Returns the hosts whose
-// supervisors should now be started, this machine's first. Hosts that are `answering` keep their
+// supervisors should now be started, this machine's first. Hosts that are `running` keep their
 // nodes.
 std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
                                               cluster::Roster& roster, const study::Study& study,
                                               const HostOptions& host_options,
-                                              const std::set<std::string>& answering);
-
-// Creates and checks the folder for the data of the host, which is this machine.
-void prepare_data_dir(const study::StudyDirectory& directory,
-                      const cluster::HostConfig& host_config);
+                                              const cluster::HostConfig& here,
+                                              const std::set<std::string>& running);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.

@@ -1,9 +1,8 @@
-#include "cli/operate/opening.h"
+#include "cli/start/opening.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/operate/restore.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
 #include "platform/os/descriptor_limit.h"
@@ -48,13 +47,13 @@ std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& dir
 }
 
 void check_vacant(const fs::path& path, const study::Study& study) {
-  if (fs::exists(path / "nodes") || fs::exists(path / "roster")) {
+  if (fs::exists(path / study::Entry::kNodes) || fs::exists(path / study::Entry::kRoster)) {
     throw UserError(
         fmt::format("{} holds a study's data, but its file `identity` is missing.\n  Nothing was "
                     "changed. Restore that file, or use another --dir.",
                     path.string()));
   }
-  if (read_file(path / "study.toml").value_or(study.text) != study.text) {
+  if (read_file(path / study::Entry::kStudyFile).value_or(study.text) != study.text) {
     throw UserError(
         fmt::format("{} has a study.toml of its own, which would be overwritten.\n  Nothing was "
                     "changed. Use another --dir.",
@@ -73,13 +72,6 @@ void set_count(cluster::Roster& roster, cluster::Role role, size_t wanted,
     present.back().state = cluster::NodeSpec::State::kLeaving;
     roster.set(present.back());
   }
-}
-
-cluster::HostConfig asked_host_config(const study::Study& study, const HostOptions& host_options) {
-  cluster::HostConfig asked = host_options.host_config;
-  if (asked.host.empty()) asked.host = study.server.host;
-  if (asked.base_port == 0) asked.base_port = study.server.base_port;
-  return asked;
 }
 
 std::vector<cluster::HostConfig> server_host_configs(const cluster::Roster& roster,
@@ -104,9 +96,7 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
     study::check_revision(before, study, directory.path());
     study::check_parameters_unchanged(before, study, directory.layout().estimator.planned_runs);
     study::check_run_count(directory.layout(), study.runs.count);
-    if (!directory.is_copy()) return directory;
-    separate_copy(directory);
-    return study::StudyDirectory(path);
+    return directory;
   }
   check_vacant(path, study);
   if (study.mesh && !study.mesh->is_grid()) study::read_mesh(study.mesh->file, study.cells);
@@ -120,19 +110,22 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
     study::check_memory(study, study::needs_of(study, layout), machine, share);
     study::check_disk(study::needs_of(study, layout), machine, share);
   }
+  fmt::print(stderr, "{}", study::Trust(path).warning_about_folders_above(path));
   return study::StudyDirectory::create(path, study);
 }
 
-cluster::HostConfig host_config_here(const cluster::Roster& roster, const study::Study& study,
-                                     const HostOptions& host_options) {
-  return cluster::local_host_config(roster, asked_host_config(study, host_options));
+cluster::HostConfig asked_host_config(const study::Study& study, const HostOptions& host_options) {
+  cluster::HostConfig asked = host_options.host_config;
+  if (asked.host.empty()) asked.host = study.server.host;
+  if (asked.base_port == 0) asked.base_port = study.server.base_port;
+  return asked;
 }
 
 std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
                                               cluster::Roster& roster, const study::Study& study,
                                               const HostOptions& host_options,
-                                              const std::set<std::string>& answering) {
-  const cluster::HostConfig here = host_config_here(roster, study, host_options);
+                                              const cluster::HostConfig& here,
+                                              const std::set<std::string>& running) {
   std::vector<cluster::HostConfig> host_configs =
       server_host_configs(roster, host_options, asked_host_config(study, host_options));
   const bool founding = !roster.study_texts();
@@ -140,7 +133,7 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
 
   for (const cluster::HostConfig& host_config : host_configs)
     cluster::configure_host(roster, host_config);
-  if (!host_options.ranks) cluster::adopt_abandoned_nodes(roster, host_configs, answering);
+  if (!host_options.ranks) cluster::adopt_abandoned_nodes(roster, host_configs, running);
   cluster::configure_host(roster, here);
   set_count(roster, cluster::Role::kCoordinator,
             std::max<size_t>(study.server.coordinators, host_configs.size()), host_configs);
@@ -165,13 +158,6 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   });
   host_configs.insert(host_configs.begin(), here);
   return host_configs;
-}
-
-void prepare_data_dir(const study::StudyDirectory& directory,
-                      const cluster::HostConfig& host_config) {
-  // If it cannot be created, each node that needs it says so.
-  if (!host_config.data_dir.empty())
-    study::Trust(directory.path()).make_checked(host_config.data_dir);
 }
 
 void check_room(const study::StudyDirectory& directory, const cluster::Roster& roster,

@@ -1,0 +1,30 @@
+#include "cli/operate/original.h"
+
+#include <fmt/core.h>
+
+#include "study/directory/origin.h"
+#include "study/directory/trust.h"
+
+namespace quorra::cli {
+
+study::StudyDirectory open_original(const std::filesystem::path& path) {
+  study::StudyDirectory directory(path);
+  if (study::examine_origin(path) != study::Origin::kMaybeCopy) return directory;
+  throw UserError(copy_refusal(directory.path()));
+}
+
+std::string copy_refusal(const std::string& path) {
+  return fmt::format(
+      "{0} may be a copy of a study's directory, or the study seen through another mount.\n  "
+      "Nothing was changed. If it is a mount, give the command where the study was started. If it "
+      "is a backup, `quorra restore` makes it a study of its own. If it is the study itself, moved "
+      "to another disk, start it once with {1}={0}",
+      path, study::kOriginalVariable);
+}
+
+FileLock lock_for_setup(const std::filesystem::path& path) {
+  study::take_directory(path);
+  return FileLock::take(path / study::Entry::kLocks / "setup");
+}
+
+}  // namespace quorra::cli

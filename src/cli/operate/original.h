@@ -1,0 +1,21 @@
+// How a command opens a study. Everything here throws UserError.
+#pragma once
+
+#include <string>
+
+#include "platform/os/files.h"
+#include "study/directory/directory.h"
+
+namespace quorra::cli {
+
+// Refuses a possible copy, whose secret and addresses would lead a command to its original.
+study::StudyDirectory open_original(const std::filesystem::path& path);
+
+// The fact and the remedies, for that refusal.
+std::string copy_refusal(const std::string& path);
+
+// Creates and checks the directory, and keeps other commands from changing its roster. Waits for
+// its turn.
+FileLock lock_for_setup(const std::filesystem::path& path);
+
+}  // namespace quorra::cli

@@ -1,0 +1,90 @@
+#include "cli/operate/stopping.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cluster/roster/assignment.h"
+#include "cluster/roster/gossip.h"
+#include "cluster/supervisor/processes.h"
+#include "launcher/node.h"
+#include "platform/os/files.h"
+#include "study/config/study_file.h"
+#include "study/directory/origin.h"
+
+namespace quorra::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPoll = 100ms;
+constexpr auto kWaitForOtherHosts = 30s;
+
+std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
+                                            const std::string& host) {
+  std::vector<cluster::NodeSpec> specs = roster.specs();
+  std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
+    return (!host.empty() && spec.host_config.host != host) ||
+           !cluster::local_pid(roster, spec.name);
+  });
+  return specs;
+}
+
+}  // namespace
+
+void stop_launching(const study::StudyDirectory& directory, const cluster::Roster& roster) {
+  cluster::stop_processes(roster, {cluster::kLauncherName});
+  try {
+    launcher::end_orphaned_jobs(directory, study::read_study(directory));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: solvers may be left running: {}\n", error.what());
+  }
+}
+
+void stop_here(const study::StudyDirectory& directory, const std::string& host) {
+  if (directory.is_replaced()) return;  // its nodes stop by themselves, and these are another's
+  cluster::Roster roster(directory);
+  // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
+  for (std::vector<cluster::NodeSpec> left; !(left = running_here(roster, host)).empty();
+       roster.refresh()) {
+    std::vector<cluster::NodeSpec> first = left;
+    std::erase_if(first, [](const cluster::NodeSpec& spec) {
+      return spec.role != cluster::Role::kLauncher && spec.role != cluster::Role::kSupervisor;
+    });
+    cluster::stop_nodes(roster, first.empty() ? left : first);
+  }
+}
+
+std::set<std::string> bring_down(const study::StudyDirectory& directory) {
+  cluster::Roster roster(directory);
+  stop_launching(directory, roster);
+  // Asked first, so that the order is newer than any start that they know of.
+  const bool has_others = cluster::active(roster, cluster::Role::kSupervisor).size() > 1;
+  const cluster::Replies before =
+      has_others ? cluster::gossip_once(directory, roster) : cluster::Replies();
+  try {
+    roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
+    study::record_origin(directory.path());
+  } catch (const UserError& error) {
+    fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
+  }
+  stop_here(directory);
+  for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
+       std::this_thread::sleep_for(kPoll)) {
+    const cluster::Replies now = cluster::gossip_once(directory, roster, cluster::Tell::kMode);
+    std::set<std::string> left;
+    bool stopping = false;  // a supervisor is silent while it stops its nodes
+    for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+      const std::string& host = spec.host_config.host;
+      const bool shares = cluster::uses_this_directory(roster, host);
+      const bool runs =
+          now.answering.contains(host) || FileLock::holder(roster.lock_file(spec.name));
+      if (!runs && (shares || !now.silent.contains(host))) continue;
+      left.insert(host);
+      stopping |= runs || before.answering.contains(host);
+    }
+    if (!stopping || Clock::now() > deadline) return left;
+  }
+}
+
+}  // namespace quorra::cli

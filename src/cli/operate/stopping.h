@@ -1,0 +1,18 @@
+// Stops a study's servers. Everything here throws UserError.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "cluster/roster/roster.h"
+
+namespace quorra::cli {
+
+// Stops the whole study, and waits for that. Returns the hosts that may still be running.
+std::set<std::string> bring_down(const study::StudyDirectory& directory);
+// Stops the nodes that run on this machine; those of one host, if it is named.
+void stop_here(const study::StudyDirectory& directory, const std::string& host = {});
+// Stops the launcher, and ends its jobs.
+void stop_launching(const study::StudyDirectory& directory, const cluster::Roster& roster);
+
+}  // namespace quorra::cli

@@ -1,0 +1,134 @@
+#include "cli/operate/supervisors.h"
+
+#include <fmt/format.h>
+
+#include <iterator>
+#include <set>
+#include <sstream>
+#include <thread>
+
+#include "cli/report/status.h"
+
+namespace quorra::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using nlohmann::json;
+
+constexpr auto kPoll = 100ms;
+constexpr auto kQuietStart = 5s;           // a start that takes longer says what it is waiting for
+constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
+constexpr auto kTimeoutWithFailure = 10s;
+
+std::vector<std::string> remote_command(const std::string& pattern, const std::string& host) {
+  std::istringstream stream(pattern);
+  std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
+  for (std::string& word : words) {
+    constexpr std::string_view kSlot = "{host}";
+    if (const size_t at = word.find(kSlot); at != word.npos) word.replace(at, kSlot.size(), host);
+  }
+  return words;
+}
+
+}  // namespace
+
+Supervisors::Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
+                         std::vector<cluster::HostConfig> host_configs, std::string remote_shell)
+    : directory_(directory),
+      roster_(roster),
+      host_configs_(std::move(host_configs)),
+      remote_shell_(std::move(remote_shell)),
+      restarter_(directory, roster),
+      run_lock_(directory, roster.lock_file(cluster::Roster::kRunLock)) {}
+
+void Supervisors::keep() {
+  if (directory_.is_replaced()) {
+    throw UserError(fmt::format("{} has been deleted or replaced, so the study has stopped.",
+                                directory_.path().string()));
+  }
+  if (!run_lock_.keep()) {
+    throw UserError(
+        "the study's file locks/run was deleted, and another command has since taken it over.\n  "
+        "Every acknowledged run is kept. Give the command again once that one has ended.");
+  }
+  roster_.refresh();
+  if (roster_.mode().kind == cluster::ServerMode::Kind::kDown) {
+    throw UserError("the study was stopped by `quorra down`.\n  Start it again to resume it.");
+  }
+  restart();
+}
+
+void Supervisors::restart() {
+  restarter_.reap();
+  for (const cluster::HostConfig& host_config : host_configs_) {
+    const std::optional<cluster::NodeSpec> spec =
+        roster_.spec(cluster::supervisor_name(host_config.host));
+    if (!spec || spec->state != cluster::NodeSpec::State::kActive) continue;
+    const bool local = &host_config == &host_configs_.front();
+    restarter_.keep(*spec, remote_command(local ? "" : remote_shell_, host_config.host));
+  }
+}
+
+void Supervisors::wait_until_listening() {
+  const std::string name = cluster::supervisor_name(host_configs_.front().host);
+  const auto deadline = Clock::now() + kTimeoutWithFailure;
+  for (keep(); cluster::local_pid(roster_, name) != roster_.node_status(name).pid; keep()) {
+    if (Clock::now() > deadline) {
+      throw UserError(fmt::format("{} did not start. {}\n  Its log is {}.", name,
+                                  roster_.node_status(name).problem,
+                                  directory_.log_file(name).string()));
+    }
+    std::this_thread::sleep_for(kPoll / 5);
+  }
+}
+
+bool Supervisors::is_mine(const json& node) const {
+  return node["role"] != cluster::name_of(cluster::Role::kLauncher) &&
+         std::ranges::count(host_configs_, node["host"].get<std::string>(),
+                            &cluster::HostConfig::host);
+}
+
+bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout) {
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
+  StatusReader reader(directory_);
+  const auto began = Clock::now();
+  auto last_progress = began, last_not_serving = began;
+  // A node that fails and restarts goes round the same few reasons, which is no progress.
+  std::set<std::string> reasons_seen, reasons_said;
+  for (; !stop_requested; std::this_thread::sleep_for(kPoll)) {
+    keep();
+    const json status = reader.read();
+    const auto now = Clock::now();
+    bool all_up = true, recovering = false;
+    std::string failures;
+    for (const json& node : status["nodes"]) {
+      recovering |= node["state"] == "recovering";
+      if (!is_mine(node)) continue;
+      all_up &= is_working(node);
+      if (is_working(node) || node["problem"] == "") continue;
+      failures += fmt::format("\n  {}: {}", node["name"].get<std::string>(),
+                              node["problem"].get<std::string>());
+    }
+    if (status["serving"] != true) last_not_serving = now;
+    if (status["serving"] == true && all_up && status["fully_replicated"] == true) return true;
+
+    const std::string wanted = status["waiting_for"];
+    const std::string reason = (wanted.empty() ? "every node and copy" : wanted) + failures;
+    if (now - last_not_serving > kGraceForStragglers) {
+      fmt::print(stderr, "warning: the study is serving, but is still waiting for {}\n", reason);
+      return true;
+    }
+    if (reasons_seen.insert(reason).second || recovering) last_progress = now;
+    if (now - began > kQuietStart && reasons_said.insert(reason).second) {
+      fmt::print(stderr, "Waiting for {}\n", reason);
+    }
+    if (timeout && status["serving"] != true &&
+        now - last_progress > (failures.empty() ? *timeout : kTimeoutWithFailure)) {
+      throw UserError(fmt::format("the study cannot serve. It needs {}\n  The logs are in {}.",
+                                  reason, (directory_.path() / study::Entry::kLogs).string()));
+    }
+  }
+  return false;
+}
+
+}  // namespace quorra::cli

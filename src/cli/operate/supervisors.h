@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+
+#include "cluster/supervisor/processes.h"
+
+namespace quorra::cli {
+
+// Starts the hosts' supervisors for a command, and restarts them while it waits. They outlive it.
+// Everything here throws UserError.
+class Supervisors {
+ public:
+  // The first host is this machine; `remote_shell` reaches the others.
+  Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
+              std::vector<cluster::HostConfig> host_configs, std::string remote_shell);
+
+  // Starts any supervisor that is not running.
+  void restart();
+  // The same, but throws if the study has been stopped or taken away.
+  void keep();
+  // Returns once this machine's supervisor can be called by others.
+  void wait_until_listening();
+  // Returns once the study is serving with these hosts' nodes, saying meanwhile what it waits for;
+  // false if a stop signal came first. Gives up when nothing new has happened for `timeout`.
+  bool wait_until_ready(std::optional<std::chrono::seconds> timeout);
+
+ private:
+  bool is_mine(const nlohmann::json& node) const;
+
+  const study::StudyDirectory& directory_;
+  cluster::Roster& roster_;
+  std::vector<cluster::HostConfig> host_configs_;
+  std::string remote_shell_;
+  cluster::Restarter restarter_;
+  cluster::LockKeeper run_lock_;
+};
+
+}  // namespace quorra::cli

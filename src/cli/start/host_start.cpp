@@ -1,0 +1,138 @@
+#include "cli/start/host_start.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/operate/stopping.h"
+#include "cluster/roster/assignment.h"
+#include "cluster/roster/gossip.h"
+#include "cluster/roster/host_config.h"
+#include "cluster/supervisor/processes.h"
+#include "platform/os/files.h"
+#include "study/directory/high_water_mark.h"
+#include "study/directory/trust.h"
+
+namespace quorra::cli {
+namespace {
+
+constexpr auto kWaitForOwnSupervisor = 10s;
+
+// Not merely unreadable, as on a failing disk.
+bool is_absent(const std::filesystem::path& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
+}
+
+Observation observe(const study::StudyDirectory& directory, cluster::Roster& roster,
+                    const study::Study& study, const Request& request) {
+  const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
+  Observation seen{.path = directory.path(),
+                   .origin = study::examine_origin(directory.path()),
+                   .host = cluster::local_host_config(roster, request.host_config).host,
+                   .mode = roster.mode(),
+                   .run_pid = FileLock::holder(roster.lock_file(cluster::Roster::kRunLock)),
+                   .replicas = study.server.replicas};
+  const bool has_begun = study::FileHighWaterMark(directory, "").read() != 0;
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    const std::string& name = spec.host_config.host;
+    HostState& host = seen.hosts[name];
+    const bool retired = spec.state == cluster::NodeSpec::State::kRetired;
+    const bool locked = FileLock::holder(roster.lock_file(spec.name)).has_value();
+    const bool here = cluster::local_pid(roster, spec.name).has_value();
+    host.holds_a_lock |= locked;
+    host.runs_here |= here;
+    host.left_behind |= cluster::was_left_behind(directory, roster, spec.name);
+    host.has_coordinator |= spec.role == cluster::Role::kCoordinator && !retired;
+    if (spec.role == cluster::Role::kSupervisor) {
+      host.drained = retired;
+      host.uses_this_directory = cluster::uses_this_directory(roster, name);
+      if (locked || answering.contains(name))
+        host.supervisor = here ? HostState::Supervisor::kHere : HostState::Supervisor::kElsewhere;
+    } else if (spec.role == cluster::Role::kRank && !retired) {
+      host.ranks.insert(spec.name);
+      const std::filesystem::path above = roster.data_dir(spec).parent_path();
+      if (name == seen.host && has_begun && is_absent(above)) seen.lost_ranks[spec.name] = above;
+    }
+  }
+  return seen;
+}
+
+// The host's supervisor may be just ending, or about to take again a lock whose file was deleted.
+bool is_unsettled(const Observation& seen) {
+  const auto own = seen.hosts.find(seen.host);
+  return seen.origin != study::Origin::kMaybeCopy && own != seen.hosts.end() &&
+         own->second.supervisor == HostState::Supervisor::kElsewhere && !own->second.left_behind;
+}
+
+std::vector<cluster::NodeSpec> nodes_of(const cluster::Roster& roster, const std::string& host) {
+  std::vector<cluster::NodeSpec> specs = roster.specs();
+  std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
+    return spec.host_config.host != host || spec.state == cluster::NodeSpec::State::kRetired;
+  });
+  return specs;
+}
+
+}  // namespace
+
+HostStart prepare_start(const study::StudyDirectory& directory, const study::Study& study,
+                        const Request& request, const std::vector<cluster::MapItem>& heard) {
+  cluster::Roster known(directory);
+  known.map().stop_storing();
+  known.map().merge(heard);
+  const auto deadline = std::chrono::steady_clock::now() + kWaitForOwnSupervisor;
+  Observation seen = observe(directory, known, study, request);
+  while (is_unsettled(seen) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+    seen = observe(directory, known, study, request);
+  }
+
+  const HostStart start{cluster::local_host_config(known, request.host_config),
+                        decide(request, seen)};
+  if (!start.decision.why_idle.empty()) return start;
+
+  // If it cannot be created, each node that needs it says so.
+  if (!start.host_config.data_dir.empty())
+    study::Trust(directory.path()).make_data_folder(start.host_config.data_dir);
+  for (const std::string& host : start.decision.to_stop) stop_here(directory, host);
+  cluster::Roster(directory).map().merge(known.map().list());
+  if (!start.decision.running.contains(seen.host) || seen.origin != study::Origin::kInPlace)
+    study::record_origin(directory.path());
+  if (!request.group.empty())
+    study::open_to_group(directory.path(), study::group_called(request.group));
+  return start;
+}
+
+NewHostGuard::NewHostGuard(const study::StudyDirectory& directory, const cluster::Roster& roster,
+                           std::string host)
+    : directory_(directory),
+      host_(std::move(host)),
+      before_(roster.specs()),
+      armed_(nodes_of(roster, host_).empty()) {}
+
+NewHostGuard::~NewHostGuard() {
+  try {
+    if (!armed_ || directory_.is_replaced() || may_be_needed()) return;
+    stop_here(directory_, host_);
+    if (may_be_needed()) return;  // a server began just then
+    cluster::Roster roster(directory_);
+    for (cluster::NodeSpec spec : nodes_of(roster, host_)) {
+      spec.state = cluster::NodeSpec::State::kRetired;
+      roster.set(spec);
+    }
+    cluster::gossip_once(directory_, roster, cluster::Tell::kNodeSpecs);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: {} is left in the study: {}\n", host_, error.what());
+  }
+}
+
+bool NewHostGuard::may_be_needed() const {
+  const cluster::Roster roster(directory_);
+  return std::ranges::any_of(nodes_of(roster, host_), [&](const cluster::NodeSpec& spec) {
+    return spec.role != cluster::Role::kSupervisor &&
+           (std::ranges::count(before_, spec.name, &cluster::NodeSpec::name) > 0 ||
+            !roster.node_status(spec.name).address.empty());
+  });
+}
+
+}  // namespace quorra::cli

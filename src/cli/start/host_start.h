@@ -1,0 +1,43 @@
+// The first steps of every command that starts a host. Everything here throws UserError.
+#pragma once
+
+#include <vector>
+
+#include "cli/start/decision.h"
+
+namespace quorra::cli {
+
+struct HostStart {
+  cluster::HostConfig host_config;  // the request's, completed
+  Decision decision;
+};
+
+// Observes the directory and the hosts, decides, and clears the way for the host's supervisor.
+// Nothing is written unless the host is to be started. `heard` is an invitation's roster, if any.
+// The caller holds the setup lock.
+HostStart prepare_start(const study::StudyDirectory& directory, const study::Study& study,
+                        const Request& request, const std::vector<cluster::MapItem>& heard = {});
+
+// Undoes a start that fails on a host which the study did not have: its processes are stopped, and
+// its nodes retired. The host stays if the study may have come to depend on it, because one of its
+// servers has run, or was moved there. Make this before the host is added, under the setup lock.
+class NewHostGuard {
+ public:
+  NewHostGuard(const study::StudyDirectory& directory, const cluster::Roster& roster,
+               std::string host);
+  NewHostGuard(const NewHostGuard&) = delete;
+  ~NewHostGuard();
+
+  // The start has succeeded.
+  void dismiss() { armed_ = false; }
+
+ private:
+  bool may_be_needed() const;
+
+  const study::StudyDirectory directory_;
+  const std::string host_;
+  const std::vector<cluster::NodeSpec> before_;
+  bool armed_;
+};
+
+}  // namespace quorra::cli

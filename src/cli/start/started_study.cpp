@@ -1,0 +1,120 @@
+#include "cli/start/started_study.h"
+
+#include <fmt/core.h>
+
+#include "api/client/access.h"
+#include "cli/operate/original.h"
+#include "cli/operate/stopping.h"
+#include "study/config/study_file.h"
+
+namespace quorra::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+bool is_running(const study::StudyDirectory& directory) try {
+  api::ApiClient(api::api_access(directory), 0ms).get("/v1/leader");
+  return true;
+} catch (const api::ApiError&) {
+  return false;
+}
+
+}  // namespace
+
+StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
+                           const HostOptions& host_options, Request::Command command)
+    : study_(study::read_study(study_file)), awaits_others_(host_options.ranks.has_value()) {
+  if (command == Request::Command::kRun && study_.runs.command.empty()) {
+    throw UserError(
+        fmt::format("{} has no runs.command, so there is nothing to launch.\n  Add one, or use "
+                    "`quorra up` and start the runs yourself.",
+                    study_file.string()));
+  }
+  start(path, host_options, command);
+}
+
+StartedStudy::StartedStudy(const study::StudyDirectory& directory)
+    : study_(study::read_study(directory)), awaits_others_(false) {
+  // The roster remembers these, unless this is a backup that was restored on another machine.
+  study_.server.host.clear();
+  study_.server.base_port = 0;
+  start(directory.path(), {}, Request::Command::kRead);
+}
+
+void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
+                         Request::Command command) {
+  cluster::catch_stop_signals();
+  const FileLock setup = lock_for_setup(path);
+  directory_ = open_or_create(path, study_, host_options);
+  const auto [host_config, decision] = prepare_start(
+      *directory_, study_, {command, asked_host_config(study_, host_options), host_options.group});
+  host_config_ = host_config;
+  cluster::Roster& roster = roster_.emplace(*directory_);
+  cluster::stop_processes(roster, {cluster::kLauncherName});
+  const bool stays_up = command == Request::Command::kUp;
+  if (!stays_up) run_lock_ = FileLock::take(roster.lock_file(cluster::Roster::kRunLock));
+
+  if (decision.was_up) new_host_.emplace(*directory_, roster, host_config_.host);
+  std::vector<cluster::HostConfig> host_configs =
+      assign_nodes(*directory_, roster, study_, host_options, host_config_, decision.running);
+  if (!decision.was_up) {
+    using Kind = cluster::ServerMode::Kind;
+    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host});
+  }
+  supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell);
+  supervisors_->keep();
+  stop_at_end_ = !decision.was_up;
+}
+
+StartedStudy::~StartedStudy() {
+  supervisors_.reset();  // waits for any that a stop could not find yet
+  if (directory_->is_replaced()) return;
+  if (run_lock_) stop_launching(*directory_, *roster_);
+  if (stop_at_end_) bring_down(*directory_);
+}
+
+bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
+  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout))) {
+    return false;
+  }
+  if (new_host_) new_host_->dismiss();
+  apply_changes();
+  return true;
+}
+
+void StartedStudy::leave_up() {
+  stop_at_end_ = false;
+  if (new_host_) new_host_->dismiss();
+}
+
+// Only what the file has changed, so that what was set by command stands.
+void StartedStudy::apply_changes() {
+  api::ApiClient api(api::api_access(*directory_));
+  const study::RunsSpec& runs = study_.runs;
+  const protocol::Settings applied = roster_->applied_settings().value_or(protocol::Settings{});
+  json changes = json::object();
+  if (runs.count != applied.run_count) {
+    const json now = api.post("/v1/settings", changes);
+    changes["run_count"] = std::max(runs.count, now["run_count"].get<uint32_t>());
+  }
+  if (runs.concurrency != applied.concurrency) changes["concurrency"] = runs.concurrency;
+  if (runs.max_attempts != applied.max_attempts) changes["max_attempts"] = runs.max_attempts;
+  if (!changes.empty()) api.post("/v1/settings", changes);
+  roster_->set_applied({runs.count, runs.concurrency, runs.max_attempts});
+
+  for (const cluster::NodeSpec& spec : roster_->specs()) {
+    if (spec.role != cluster::Role::kRank || spec.state != cluster::NodeSpec::State::kLeaving)
+      continue;
+    api.post("/v1/drain", {{"rank", spec.name}});
+  }
+}
+
+std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory) {
+  if (is_running(directory)) return nullptr;
+  auto started = std::make_unique<StartedStudy>(directory);
+  if (!started->wait_until_ready(60s)) throw UserError("interrupted.");
+  return started;
+}
+
+}  // namespace quorra::cli

@@ -1,0 +1,55 @@
+// Starts a whole study, as `quorra up` and `quorra run` do. Everything here throws UserError.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+
+#include "cli/operate/supervisors.h"
+#include "cli/start/host_start.h"
+#include "cli/start/opening.h"
+#include "platform/os/files.h"
+
+namespace quorra::cli {
+
+class StartedStudy {
+ public:
+  // With kRun the servers end when this object or its process does, unless they were up already.
+  StartedStudy(const std::filesystem::path& study_file, const std::filesystem::path& path,
+               const HostOptions& host_options, Request::Command command);
+  // Resumes the study as it was last started, until this object ends.
+  explicit StartedStudy(const study::StudyDirectory& directory);
+  // Stops the servers that it started, unless they are to be left up.
+  ~StartedStudy();
+
+  // Waits for the servers, and hands them what the study file has changed. False if interrupted.
+  bool wait_until_ready(std::chrono::seconds timeout);
+  void leave_up();
+
+  const study::Study& study() const { return study_; }
+  const study::StudyDirectory& directory() const { return *directory_; }
+  cluster::Roster& roster() { return *roster_; }
+  Supervisors& supervisors() { return *supervisors_; }
+  const cluster::HostConfig& host_config() const { return host_config_; }
+
+ private:
+  void start(const std::filesystem::path& path, const HostOptions& host_options,
+             Request::Command command);
+  void apply_changes();
+
+  study::Study study_;
+  bool awaits_others_;
+  std::optional<FileLock> run_lock_;
+  std::optional<study::StudyDirectory> directory_;
+  std::optional<cluster::Roster> roster_;
+  cluster::HostConfig host_config_;
+  std::optional<NewHostGuard> new_host_;  // only if the study was up already
+  std::optional<Supervisors> supervisors_;
+  bool stop_at_end_ = false;
+};
+
+// Starts the study's servers, and returns once they are ready. They stop when the result is
+// destroyed. It is null if they were running already.
+std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory);
+
+}  // namespace quorra::cli

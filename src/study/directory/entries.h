@@ -1,0 +1,83 @@
+// Everything that Quorra keeps in a study's directory. The user may keep other files beside them.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <iterator>
+
+namespace quorra::study {
+
+enum class Entry : uint8_t {
+  kSecret,
+  kIdentity,
+  kOrigin,
+  kEarlierTimelines,
+  kAuthority,
+  kInvitation,
+  kGroup,
+  kStudyFile,
+  kTable,
+  kFingerprint,
+  kMeshes,
+  kCoordinators,
+  kWitness,
+  kRoster,
+  kLocks,
+  kNodes,
+  kLogs,
+  kLauncher,
+  kRuns,
+  kMaps,
+  kReport,
+};
+
+enum class EntryKind : uint8_t {
+  kInput,      // it decides what is run or believed, so it must be closed to other users
+  kWorkspace,  // likewise, and it is a folder that running servers or jobs write in
+  kResult,     // it is the user's
+};
+
+struct EntryFacts {
+  Entry entry;
+  const char* name;
+  EntryKind kind;
+};
+
+constexpr EntryFacts kEntries[] = {
+    // 64 hexadecimal digits and a newline; only its owner may read it.
+    {Entry::kSecret, "secret", EntryKind::kInput},
+    // An Identity, encoded and checksummed; written last when a study is created.
+    {Entry::kIdentity, "identity", EntryKind::kInput},
+    {Entry::kOrigin, "origin", EntryKind::kInput},                   // see origin.h
+    {Entry::kEarlierTimelines, "restored-from", EntryKind::kInput},  // one on each line
+    {Entry::kAuthority, "authority.pem", EntryKind::kInput},         // for clients of HTTPS
+    {Entry::kInvitation, "invitation", EntryKind::kInput},           // into a restored study
+    {Entry::kGroup, "group", EntryKind::kInput},                     // see trust.h
+    {Entry::kStudyFile, "study.toml", EntryKind::kInput},            // as last started
+    {Entry::kTable, "design.csv", EntryKind::kInput},         // the table that that names, if any
+    {Entry::kFingerprint, "fingerprint", EntryKind::kInput},  // of its [mesh], encoded
+    {Entry::kMeshes, "meshes", EntryKind::kInput},            // called after their fingerprints
+    {Entry::kCoordinators, "coordinators", EntryKind::kWorkspace},  // see contacts.h
+    {Entry::kWitness, "witness", EntryKind::kWorkspace},            // see high_water_mark.h
+    {Entry::kRoster, "roster", EntryKind::kWorkspace},              // which nodes there should be
+    {Entry::kLocks, "locks", EntryKind::kWorkspace},                // which of them are running
+    {Entry::kNodes, "nodes", EntryKind::kWorkspace},                // NAME/ has a node's data
+    {Entry::kLogs, "logs", EntryKind::kWorkspace},
+    {Entry::kLauncher, "launcher", EntryKind::kWorkspace},  // see launcher/ending.h
+    {Entry::kRuns, "runs", EntryKind::kWorkspace},          // RUN/ATTEMPT/ is a work directory
+    {Entry::kMaps, "maps.nc", EntryKind::kResult},
+    {Entry::kReport, "report.txt", EntryKind::kResult},
+};
+
+static_assert([] {
+  for (const EntryFacts& facts : kEntries) {
+    if (&facts != &kEntries[static_cast<size_t>(facts.entry)]) return false;
+  }
+  return std::size(kEntries) == static_cast<size_t>(Entry::kReport) + 1;
+}());
+
+inline std::filesystem::path operator/(const std::filesystem::path& study_path, Entry entry) {
+  return study_path / kEntries[static_cast<size_t>(entry)].name;
+}
+
+}  // namespace quorra::study
