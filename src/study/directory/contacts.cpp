@@ -36,7 +36,10 @@ std::vector<std::string> FileContacts::urls() const {
 void FileContacts::learn(const std::vector<Address>& coordinators) {
   const std::string lines = fmt::format("{}\n", fmt::join(coordinators, "\n"));
   try {
-    if (read_file(folder_ / kLearnt) != lines) replace_hint(folder_ / kLearnt, lines);
+    if (read_file(folder_ / kLearnt) == lines) return;
+    // A directory that has been moved or deleted is not made again.
+    if (std::error_code error; std::filesystem::exists(folder_.parent_path(), error))
+      replace_hint(folder_ / kLearnt, lines);
   } catch (const UserError&) {
     // A solver may be unable to write here. Redirects still lead it to the leader.
   }
