@@ -7,3 +7,10 @@ if(QUORRA_SANITIZE OR CMAKE_CXX_FLAGS_RELEASE MATCHES "-fcoverage-mapping")
   list(APPEND kernel_options -O0)
 endif()
 set_source_files_properties(vector_sketch.cpp PROPERTIES COMPILE_OPTIONS "${kernel_options}")
+
+# Its loops are written to be vectorised. Neither option changes a bit of any result.
+set(stated_options -O3 -fno-trapping-math)
+if(kernel_options MATCHES "-O0")
+  set(stated_options -O0)
+endif()
+set_source_files_properties(stated/sketch.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")

@@ -17,10 +17,21 @@ void ErrorTally::merge(const ErrorTally& other) {
 
 double ErrorTally::mean() const { return count == 0 ? 0 : 1e-9 * billionths / count; }
 
+void PercentileAccuracy::merge(const PercentileAccuracy& other) {
+  const bool worse =
+      other.bound.worst == bound.worst ? other.worst < worst : other.bound.worst > bound.worst;
+  if (other.bound.count > 0 && (bound.count == 0 || worse)) worst = other.worst;
+  bound.merge(other.bound);
+  measured.merge(other.measured);
+  at_resolution += other.at_resolution;
+  outside += other.outside;
+}
+
 void AccuracySummary::merge(const AccuracySummary& other) {
   guaranteed = guaranteed && other.guaranteed;
   series += other.series;
   unresolved_series += other.unresolved_series;
+  overflowed_series += other.overflowed_series;
   broken_intervals += other.broken_intervals;
   if (percentiles.empty()) {
     percentiles = other.percentiles;
@@ -30,11 +41,7 @@ void AccuracySummary::merge(const AccuracySummary& other) {
   if (other.percentiles.size() != percentiles.size()) {
     throw CorruptData("accuracy summaries are about different percentiles");
   }
-  for (size_t i = 0; i < percentiles.size(); ++i) {
-    percentiles[i].bound.merge(other.percentiles[i].bound);
-    percentiles[i].measured.merge(other.percentiles[i].measured);
-    percentiles[i].at_resolution += other.percentiles[i].at_resolution;
-  }
+  for (size_t i = 0; i < percentiles.size(); ++i) percentiles[i].merge(other.percentiles[i]);
 }
 
 double exact_quantile(std::span<const double> sorted, double percentile) {

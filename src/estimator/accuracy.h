@@ -23,12 +23,23 @@ struct ErrorTally {
   double mean() const;  // 0 if there are none
 };
 
+struct SeriesPlace {
+  uint32_t step = 0;
+  uint64_t cell = 0;
+  auto operator<=>(const SeriesPlace&) const = default;
+  QUORRA_FIELDS(step, cell)
+};
+
 struct PercentileAccuracy {
   double percentile = 0;
   ErrorTally bound;     // the guaranteed rank error of the series examined, unless at resolution
   ErrorTally measured;  // the real rank error of the series that keep their values
   uint64_t at_resolution = 0;  // how many of the series examined have the bound kAtResolution
-  QUORRA_FIELDS(percentile, bound, measured, at_resolution)
+  uint64_t outside = 0;        // and how many have a bound beyond the stated error, if there is one
+  SeriesPlace worst;           // the first with bound.worst
+  QUORRA_FIELDS(percentile, bound, measured, at_resolution, outside, worst)
+
+  void merge(const PercentileAccuracy& other);
 };
 
 // The answer to an AccuracyQuestion. A default-constructed summary merges with any other.
@@ -39,7 +50,9 @@ struct AccuracySummary {
   uint64_t unresolved_series = 0;
   uint64_t broken_intervals = 0;                // among the kept series; anything but 0 is a bug
   std::vector<PercentileAccuracy> percentiles;  // the study's, in order
-  QUORRA_FIELDS(guaranteed, series, unresolved_series, broken_intervals, percentiles)
+  uint64_t overflowed_series = 0;               // of all series, examined or not
+  QUORRA_FIELDS(guaranteed, series, unresolved_series, broken_intervals, percentiles,
+                overflowed_series)
 
   // Throws CorruptData if the two are about different percentiles.
   void merge(const AccuracySummary& other);

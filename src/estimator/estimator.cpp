@@ -11,6 +11,7 @@
 #include "estimator/kept_series.h"
 #include "estimator/keys.h"
 #include "estimator/sketch.h"
+#include "estimator/stated/promise.h"
 
 namespace quorra::estimator {
 namespace {
@@ -350,6 +351,7 @@ class SlabEstimator final : public Estimator {
       const auto plans = plans_for(statistics, state.runs, question.rounded);
       tally_bounds(state, plans, question.stride, summary);
       tally_measured(state, plans, summary);
+      summary.overflowed_series = sketch_->overflowed_series(state.slab, state.whole.settled());
     }
     Encoder(out).put(summary);
   }
@@ -370,11 +372,17 @@ class SlabEstimator final : public Estimator {
             plans[0].rounded && low < high && high < low + kFewestStepsToResolve;
         for (size_t i = 0; i < summary.percentiles.size(); ++i) {
           const Real bound = readings[i][size_t(Plane::kRankErrorBound)][lane];
+          PercentileAccuracy& one = summary.percentiles[i];
           if (bound == kAtResolution<Real>) {
-            ++summary.percentiles[i].at_resolution;
-          } else {
-            summary.percentiles[i].bound.add(bound);
+            ++one.at_resolution;
+            continue;
           }
+          if (one.bound.count == 0 || bound > one.bound.worst) {
+            one.worst = {state.slab.step, state.slab.first_cell + tile * kTileCells + lane};
+          }
+          one.bound.add(bound);
+          one.outside +=
+              spec_.kind == EstimatorKind::kStated && is_outside(bound, spec_.stated.errors[i]);
         }
       }
     }

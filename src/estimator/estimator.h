@@ -26,20 +26,34 @@ constexpr const char* name_of(Precision precision) {
 enum class EstimatorKind : uint8_t {
   kBracketed,  // 128 bytes a series in float32, with a guaranteed interval
   kCompact,    // 40 bytes, one iterate for each percentile, no guarantee
+  kStated,     // keeps to a StatedError, in as many bytes as that takes
 };
 constexpr const char* name_of(EstimatorKind kind) {
-  constexpr const char* kNames[] = {"bracketed", "compact"};
+  constexpr const char* kNames[] = {"bracketed", "compact", "stated"};
   return kNames[static_cast<size_t>(kind)];
 }
 
-// All that shapes the state, apart from the field. Fixed for the life of a study.
+// What every series is to keep to. stated/promise.h works out what follows from it.
+struct StatedError {
+  std::vector<double> errors;        // in percentile points, one for each percentile
+  std::vector<uint32_t> run_counts;  // ascending: the first, and then the declared extensions
+  // The most runs that are ever launched, in shuffled order, but not yet in the manifest. If it is
+  // 0, the error holds in any order.
+  uint32_t window = 0;
+  uint32_t slots = 0;  // markers for each series before it overflows; 0: as many as it should need
+  QUORRA_FIELDS(errors, run_counts, window, slots)
+};
+
+// All that shapes a field's state, apart from its precision. Fixed for the life of a study.
 struct EstimatorSpec {
   EstimatorKind kind = EstimatorKind::kBracketed;
   std::vector<double> percentiles = {1, 5, 50, 95, 99};  // ascending, each in (0, 100)
   uint32_t planned_runs = 0;                             // the run count when the study began
   uint64_t seed = 0;                                     // picks the sample that keeps its values
   std::vector<uint64_t> gauges;                          // ascending cells that keep their values
-  QUORRA_FIELDS(kind, percentiles, planned_runs, seed, gauges)
+  StatedError stated;                                    // only for kStated, as is the next
+  std::vector<double> thresholds;  // ascending; their exceedance is counted exactly
+  QUORRA_FIELDS(kind, percentiles, planned_runs, seed, gauges, stated, thresholds)
 };
 
 // Consecutive cells of one field at one step. Each cell is one series of values, one for each run.

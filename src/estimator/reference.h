@@ -2,32 +2,57 @@
 #pragma once
 
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "estimator/compact_series.h"
 #include "estimator/series.h"
+#include "estimator/stated/series.h"
 
 namespace quorra::estimator {
 
 template <class Real>
 class Reference {
  public:
-  explicit Reference(EstimatorSpec spec) : spec_(std::move(spec)), rules_(spec_) {}
+  explicit Reference(const EstimatorSpec& spec) : model_(model_of(spec)) {}
 
   // What a study must serve for a cell at `step`, bit for bit, given its values in manifest order.
   // One reading for each statistic. `rounded` is as in MapQuestion.
   std::vector<Reading<Real>> read(uint32_t step, std::span<const Real> values,
                                   std::span<const Statistic> statistics,
                                   bool rounded = false) const {
-    return spec_.kind == EstimatorKind::kCompact
-               ? read<CompactSeries<Real>>(CompactRules<Real>(spec_), step, values, statistics,
-                                           rounded)
-               : read<BracketedSeries<Real>>(rules_, step, values, statistics, rounded);
+    return std::visit(
+        [&](const auto& model) { return read(*model, step, values, statistics, rounded); }, model_);
   }
 
  private:
   template <class Series>
-  static std::vector<Reading<Real>> read(const Series::Model& model, uint32_t step,
+  struct ModelOf : Series::Model {
+    explicit ModelOf(const EstimatorSpec& spec) : Series::Model(spec) {}
+  };
+  template <class Series>
+  using Owned = std::unique_ptr<const ModelOf<Series>>;
+  using Model = std::variant<Owned<BracketedSeries<Real>>, Owned<CompactSeries<Real>>,
+                             Owned<stated::Series<Real>>>;
+
+  static Model model_of(const EstimatorSpec& spec) {
+    switch (spec.kind) {
+      case EstimatorKind::kBracketed:
+        return make<BracketedSeries<Real>>(spec);
+      case EstimatorKind::kCompact:
+        return make<CompactSeries<Real>>(spec);
+      case EstimatorKind::kStated:
+        return make<stated::Series<Real>>(spec);
+    }
+    __builtin_unreachable();
+  }
+  template <class Series>
+  static Owned<Series> make(const EstimatorSpec& spec) {
+    return std::make_unique<ModelOf<Series>>(spec);
+  }
+
+  template <class Series>
+  static std::vector<Reading<Real>> read(const ModelOf<Series>& model, uint32_t step,
                                          std::span<const Real> values,
                                          std::span<const Statistic> statistics, bool rounded) {
     Series series(model, step);
@@ -42,8 +67,7 @@ class Reference {
     return readings;
   }
 
-  EstimatorSpec spec_;
-  Rules<Real> rules_;
+  Model model_;
 };
 
 }  // namespace quorra::estimator

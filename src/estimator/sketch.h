@@ -99,12 +99,25 @@ class Sketch {
   // Throws CorruptData unless this, from a checkpoint, is safe to settle and to read.
   virtual void check(const Slab& slab, const Settled& settled) const = 0;
 
+  // How many series have outgrown bytes_per_series().
+  virtual uint64_t overflowed_series(const Slab& /*slab*/, const Settled& /*settled*/) const {
+    return 0;
+  }
+
   // The state has at least one run, and no round is due.
   virtual std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const = 0;
 };
 
-// Uses the processor's widest vectors, and gives the bits of reference.h.
+// Each uses the processor's widest vectors, and gives the bits of reference.h.
 template <class Real>
-std::unique_ptr<const Sketch<Real>> make_sketch(const EstimatorSpec& spec);
+std::unique_ptr<const Sketch<Real>> make_tiled_sketch(const EstimatorSpec& spec);
+template <class Real>
+std::unique_ptr<const Sketch<Real>> make_stated_sketch(const EstimatorSpec& spec);
+
+template <class Real>
+std::unique_ptr<const Sketch<Real>> make_sketch(const EstimatorSpec& spec) {
+  return spec.kind == EstimatorKind::kStated ? make_stated_sketch<Real>(spec)
+                                             : make_tiled_sketch<Real>(spec);
+}
 
 }  // namespace quorra::estimator

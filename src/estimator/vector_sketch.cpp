@@ -145,12 +145,12 @@ HWY_EXPORT(make_float32);
 HWY_EXPORT(make_float64);
 
 template <>
-std::unique_ptr<const Sketch<float>> make_sketch(const EstimatorSpec& spec) {
+std::unique_ptr<const Sketch<float>> make_tiled_sketch(const EstimatorSpec& spec) {
   return HWY_DYNAMIC_DISPATCH(make_float32)(spec);
 }
 
 template <>
-std::unique_ptr<const Sketch<double>> make_sketch(const EstimatorSpec& spec) {
+std::unique_ptr<const Sketch<double>> make_tiled_sketch(const EstimatorSpec& spec) {
   return HWY_DYNAMIC_DISPATCH(make_float64)(spec);
 }
 

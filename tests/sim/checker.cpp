@@ -285,6 +285,10 @@ std::string Checker::untidiness() const {
     const estimator::Precision precision = layout.fields[layout.field_of(slab)].precision;
     state += estimator::make_estimator(layout.estimator, precision)
                  ->state_bytes(layout.slab(0, slab), runs);
+    // With a stated error, every value may have overflowed into a marker of its own.
+    if (layout.estimator.kind == estimator::EstimatorKind::kStated) {
+      state += size_t{layout.shard_cells} * runs * (estimator::value_bytes(precision) + 4);
+    }
   }
   // A checkpoint, the log that makes the next one due, and one file that straddles the two.
   const double allowance = (cluster_.shape.checkpoint_log_ratio + 3) * double(state + 1024);

@@ -11,6 +11,8 @@ study::Layout Shape::layout() const {
                        .shard_cells = estimator::kTileCells,
                        .home_ranks = ranks};
   layout.fields.resize(fields);
+  // So few slots that even a short study has rounds, full gaps and overflow.
+  layout.estimator.stated = {.errors = {5, 10, 5}, .run_counts = {runs}, .slots = 3};
   return layout;
 }
 

@@ -11,6 +11,7 @@
 
 #include "estimator/estimator.h"
 #include "estimator/narrow.h"
+#include "estimator/stated/promise.h"
 #include "synthetic/ensemble.h"
 
 namespace quorra {
@@ -20,6 +21,8 @@ struct Options {
   std::string family = "normal";
   std::string target;
   std::string kind = "bracketed";
+  double error = 0;
+  uint32_t window = 300;
   bool float64 = false;
   uint32_t runs = 4000;
   uint32_t batch = 1;
@@ -30,6 +33,13 @@ struct Options {
   uint64_t mesh_cells = 250'000;
   uint32_t steps = 20;
 };
+
+estimator::EstimatorSpec spec_of(const Options& options) {
+  estimator::EstimatorSpec spec{.planned_runs = options.runs};
+  if (options.kind == "compact") spec.kind = estimator::EstimatorKind::kCompact;
+  if (options.error > 0) estimator::state_error(spec, options.error, options.window);
+  return spec;
+}
 
 double cpu_seconds(auto work) {
   const std::clock_t start = std::clock();
@@ -57,11 +67,7 @@ class Trial {
       : options_(options),
         precision_(options.float64 ? estimator::Precision::kFloat64
                                    : estimator::Precision::kFloat32),
-        estimator_(estimator::make_estimator(
-            {.kind = options.kind == "compact" ? estimator::EstimatorKind::kCompact
-                                               : estimator::EstimatorKind::kBracketed,
-             .planned_runs = options.runs},
-            precision_)),
+        estimator_(estimator::make_estimator(spec_of(options), precision_)),
         ensemble_{
             .family = synthetic::Family(std::ranges::find(synthetic::kFamilyNames, options.family) -
                                         synthetic::kFamilyNames.begin()),
@@ -195,6 +201,8 @@ int main(int argc, char** argv) {
   app.add_option("--family", options.family)->check(CLI::IsMember(quorra::synthetic::kFamilyNames));
   app.add_option("--target", options.target, "AVX3, AVX2, ...; by default the best");
   app.add_option("--kind", options.kind)->check(CLI::IsMember({"bracketed", "compact"}));
+  app.add_option("--error", options.error, "a stated error, in place of --kind");
+  app.add_option("--window", options.window, "for the stated error; 0 for any order");
   app.add_flag("--float64", options.float64);
   app.add_option("--runs", options.runs);
   app.add_option("--batch", options.batch, "runs in each epoch");

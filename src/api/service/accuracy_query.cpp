@@ -10,7 +10,8 @@ constexpr uint64_t kSeriesInPart = 1 << 18;
 
 Json summary_json(const estimator::AccuracySummary& summary) {
   Json percentiles = Json::array();
-  for (const auto& [percentile, bound, measured, at_resolution] : summary.percentiles) {
+  for (const auto& [percentile, bound, measured, at_resolution, outside, worst] :
+       summary.percentiles) {
     // Where every series is counted apart, 0 would read as a perfect bound.
     const bool none_left = bound.count == 0 && at_resolution > 0;
     percentiles.push_back(

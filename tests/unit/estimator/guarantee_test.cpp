@@ -9,7 +9,12 @@ namespace {
 template <class R, EstimatorKind kKind>
 struct Choice {
   using Real = R;
-  static EstimatorSpec spec() { return {.kind = kKind, .planned_runs = 1500}; }
+  static EstimatorSpec spec() {
+    EstimatorSpec spec{.kind = kKind, .planned_runs = 1500};
+    // Neither the window nor the run count is kept to, which may cost the error but no bound.
+    if (kKind == EstimatorKind::kStated) state_error(spec = {.planned_runs = 500}, 3, 50);
+    return spec;
+  }
 };
 
 template <class>
@@ -17,7 +22,8 @@ class AnyEstimator : public testing::Test {};
 using Choices =
     testing::Types<Choice<float, EstimatorKind::kBracketed>,
                    Choice<double, EstimatorKind::kBracketed>,
-                   Choice<float, EstimatorKind::kCompact>, Choice<double, EstimatorKind::kCompact>>;
+                   Choice<float, EstimatorKind::kCompact>, Choice<double, EstimatorKind::kCompact>,
+                   Choice<float, EstimatorKind::kStated>, Choice<double, EstimatorKind::kStated>>;
 TYPED_TEST_SUITE(AnyEstimator, Choices);
 
 constexpr Slab kSlab{.first_cell = 4800, .cells = 263, .step = 7};

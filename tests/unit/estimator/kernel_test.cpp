@@ -55,6 +55,8 @@ void expect_scalar_bits_from_every_target(const EstimatorSpec& spec) {
   const Runs<Real> all = test_runs<Real>(spec.planned_runs);
   const auto expected = spec.kind == EstimatorKind::kCompact
                             ? scalar_readings<Real, CompactSeries<Real>>(spec, all)
+                        : spec.kind == EstimatorKind::kStated
+                            ? scalar_readings<Real, stated::Series<Real>>(spec, all)
                             : scalar_readings<Real, BracketedSeries<Real>>(spec, all);
   std::vector<std::pair<uint64_t, uint64_t>> first_checksums;  // of each batch's state and codes
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
@@ -87,6 +89,15 @@ TEST(Kernels, GiveTheScalarBitsWithWideCounts) {
   expect_scalar_bits_from_every_target<float>({.planned_runs = 100'000});
   expect_scalar_bits_from_every_target<double>(
       {.percentiles = {0.1, 33, 90}, .planned_runs = 400'000});
+}
+
+TEST(Kernels, GiveTheScalarBitsForAStatedError) {
+  EstimatorSpec spec{.planned_runs = 1000, .thresholds = {0, 0.7}};
+  state_error(spec, 4, 100);
+  expect_scalar_bits_from_every_target<float>(spec);
+  spec.stated.run_counts.push_back(20'000);
+  spec.thresholds.clear();
+  expect_scalar_bits_from_every_target<double>(spec);
 }
 
 TEST(Kernels, GiveTheScalarBitsInTheCompactForm) {

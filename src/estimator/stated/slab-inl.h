@@ -1,0 +1,233 @@
+// A slab's series as they are stored (docs/internals/formats.md), and brought up to date with the
+// backlog. Each has as many markers as it needs, so a series that overflows is like any other.
+#if defined(QUORRA_STATED_SLAB) == defined(HWY_TARGET_TOGGLE)
+#ifdef QUORRA_STATED_SLAB
+#undef QUORRA_STATED_SLAB
+#else
+#define QUORRA_STATED_SLAB
+#endif
+
+#include <numeric>
+
+#include "estimator/sketch.h"
+#include "estimator/stated/codes-inl.h"
+#include "estimator/stated/markers.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::estimator::stated::HWY_NAMESPACE {
+
+// Wide enough for a code, and for a series' number of markers.
+template <class Word>
+using CodeOf = std::conditional_t<sizeof(Word) == 4, uint16_t, uint32_t>;
+
+template <class T>
+std::span<const T> items_of(const Buffer& buffer) {
+  return {reinterpret_cast<const T*>(buffer.data()), buffer.size() / sizeof(T)};
+}
+
+template <class Real, class Word>
+struct StoredSlab {
+  using Key = KeyOf<Real>;
+  using Code = CodeOf<Word>;
+
+  // Settled::keys holds the sizes, and then the keys from this index on.
+  static size_t first_key(size_t cells) {
+    return (cells * sizeof(Code) + sizeof(Key) - 1) / sizeof(Key);
+  }
+
+  StoredSlab(size_t cell_count, const Settled& settled)
+      : cells(cell_count),
+        words(items_of<Word>(settled.counts)),
+        escapes(items_of<Key>(settled.escapes)) {
+    if (settled.keys.empty()) return;
+    sizes = items_of<Code>(settled.keys).first(cells);
+    keys = items_of<Key>(settled.keys).subspan(first_key(cells));
+  }
+
+  bool is_warming_up() const { return sizes.empty(); }
+  size_t size(size_t cell) const { return is_warming_up() ? 0 : sizes[cell]; }
+
+  size_t cells;
+  std::span<const Code> sizes;  // each series' number of markers
+  std::span<const Key> keys;    // all series' in turn
+  std::span<const Word> words;  // likewise
+  // For each series that has any: its cell, how many, and their keys in the manifest's order. In
+  // the warm-up, all values are escapes, except that zeros are left out.
+  std::span<const Key> escapes;
+};
+
+// Adds up the backlog for one block at a time. It is quickest for ascending blocks.
+template <class Real, class Word>
+class BlockTally {
+ public:
+  using Key = KeyOf<Real>;
+  using Code = CodeOf<Word>;
+
+  explicit BlockTally(const SketchState& state)
+      : stored(state.slab.cells, state.settled), backlog_(state.backlog()), runs_(state.runs()) {}
+
+  // Makes the calls below valid for the cells of that block. Throws CorruptRun.
+  void seek(size_t cell) {
+    const size_t block = cell / kBlockCells;
+    if (block * kBlockCells == first_cell_ && !codes_start_.empty()) return;
+    if (block * kBlockCells < first_cell_) first_cell_ = first_marker_ = first_escape_ = 0;
+    for (; first_cell_ < block * kBlockCells; ++first_cell_)
+      first_marker_ += stored.size(first_cell_);
+    while (first_escape_ < stored.escapes.size() &&
+           size_t(stored.escapes[first_escape_]) < first_cell_) {
+      first_escape_ += 2 + stored.escapes[first_escape_ + 1];
+    }
+    const size_t cells = cells_in_block(block, stored.cells);
+    codes_start_.assign(cells + 1, 0);
+    for (size_t i = 0; i < cells; ++i) {
+      limits_[i] = 2 * std::max<size_t>(stored.size(first_cell_ + i), 1);
+      codes_start_[i + 1] = codes_start_[i] + limits_[i];
+    }
+    hits_.assign(codes_start_.back(), 0);
+    fresh_.clear();
+    for (size_t run = 0; run < backlog_.size(); ++run) {
+      try {
+        add(CodedBlock<Real, Code>(backlog_[run], block, stored.cells), cells);
+      } catch (const CorruptData& error) {
+        throw CorruptRun(run, error.what());
+      }
+    }
+    gather_escapes(cells);
+  }
+
+  std::span<const Key> keys(size_t cell) const {
+    return stored.keys.subspan(first_marker(cell), stored.size(cell));
+  }
+
+  // Writes one word for each of its keys.
+  void count(size_t cell, Word* words) const {
+    const uint8_t* hits = &hits_[codes_start_[cell - first_cell_]];
+    const Word* before = stored.words.data() + first_marker(cell);
+    constexpr Word kBoth = Counts<Word>::kUpTo + Counts<Word>::kBelow;
+    Word passed = -(hits[0] * kBoth);  // escapes are not counted
+    for (size_t i = 0, size = stored.size(cell); i < size; ++i) {
+      passed += (hits[2 * i] + hits[2 * i + 1]) * kBoth;
+      words[i] = before[i] + passed - hits[2 * i + 1] * Counts<Word>::kBelow;
+    }
+  }
+
+  // All since the last round, as they are stored.
+  std::span<const Key> escapes(size_t cell) const {
+    const size_t i = cell - first_cell_;
+    return std::span(escapes_).subspan(escapes_start_[i],
+                                       escapes_start_[i + 1] - escapes_start_[i]);
+  }
+
+  // The results last until the next call.
+  std::pair<const Markers<Real>&, std::span<const Key>> unpack(size_t cell) {
+    words_.resize(std::max(words_.size(), stored.size(cell)));
+    count(cell, words_.data());
+    markers_.unpack(keys(cell), words_.data());
+    sort(escapes(cell));
+    if (stored.is_warming_up())
+      sorted_.insert(std::ranges::lower_bound(sorted_, 0), runs_ - sorted_.size(), 0);
+    return {markers_, sorted_};
+  }
+
+  const StoredSlab<Real, Word> stored;
+
+ private:
+  size_t first_marker(size_t cell) const {
+    return stored.is_warming_up() ? 0 : first_marker_ + codes_start_[cell - first_cell_] / 2;
+  }
+
+  void add(const CodedBlock<Real, Code>& coded, size_t cells) {
+    BlockCodes<Code> codes;
+    coded.decode(codes);
+    Code unknown = 0;
+    for (size_t i = 0; i < cells; ++i) unknown |= codes[i] >= limits_[i];
+    if (unknown) throw CorruptData("a code names a marker that its series lacks");
+    uint8_t* const hits = hits_.data();
+    const uint32_t* const start = codes_start_.data();
+#pragma GCC unroll 8
+    for (size_t i = 0; i < cells; ++i) ++hits[start[i] + codes[i]];
+
+    ByteView values = coded.escapes();
+    for_each_escape(codes, cells, [&](size_t i) {
+      const Real value = values.size() < sizeof(Real) ? NAN : load<Real>(values.data());
+      if (!std::isfinite(value)) throw CorruptData("an escape is missing, or is not finite");
+      fresh_.emplace_back(i, to_key(value));
+      values = values.subspan(sizeof(Real));
+    });
+    if (!values.empty()) throw CorruptData("a block has more escapes than its codes");
+  }
+
+  void gather_escapes(size_t cells) {
+    std::array<std::span<const Key>, kBlockCells> earlier;
+    for (auto rest = stored.escapes.subspan(first_escape_);
+         !rest.empty() && size_t(rest[0]) < first_cell_ + cells; rest = rest.subspan(2 + rest[1])) {
+      earlier[rest[0] - first_cell_] = rest.subspan(2, rest[1]);
+    }
+    for (size_t i = 0; i < cells; ++i)
+      escapes_start_[i + 1] = escapes_start_[i] + earlier[i].size() + hits_[codes_start_[i]];
+    escapes_.resize(escapes_start_[cells]);
+    std::array<Key*, kBlockCells> next;
+    for (size_t i = 0; i < cells; ++i)
+      next[i] = std::ranges::copy(earlier[i], escapes_.data() + escapes_start_[i]).out;
+    for (const auto& [i, key] : fresh_) *next[i]++ = key;
+  }
+
+  // For a few keys, counting those below each is quicker than a sort, since it has no branches.
+  void sort(std::span<const Key> keys) {
+    constexpr size_t kFew = 256;
+    sorted_.assign(keys.begin(), keys.end());
+    if (keys.size() < 2) return;
+    if (keys.size() > kFew) return std::sort(sorted_.begin(), sorted_.end());
+    std::array<uint8_t, kFew> equals{};
+    for (const Key key : keys) {
+      Key place = 0;
+      for (const Key other : keys) place += other < key;
+      sorted_[place + equals[place]++] = key;
+    }
+  }
+
+  std::vector<ByteView> backlog_;
+  uint32_t runs_;
+  size_t first_cell_ = 0, first_marker_ = 0, first_escape_ = 0;  // of the block
+  BlockCodes<Code> limits_;                                      // how many codes each series has
+  std::vector<uint32_t> codes_start_;                            // in hits_
+  std::vector<uint8_t> hits_;                                    // how often each code came
+  static_assert(kLongestBacklog <= UINT8_MAX);
+  std::vector<std::pair<uint32_t, Key>> fresh_;  // the backlog's escapes
+  std::array<size_t, kBlockCells + 1> escapes_start_{};
+  std::vector<Key> escapes_, sorted_;
+  std::vector<Word> words_;
+  Markers<Real> markers_;
+};
+
+// Fills a Buffer whose size is not known in advance.
+template <class T>
+class BufferBuilder {
+ public:
+  explicit BufferBuilder(size_t expected) : buffer_(Buffer::allocate(expected * sizeof(T))) {}
+
+  T* data() const { return reinterpret_cast<T*>(buffer_.data()); }
+
+  // The room for so many more, which lasts until the next call.
+  T* extend(size_t count) {
+    if ((size_ + count) * sizeof(T) > buffer_.size()) {
+      const Buffer old = std::exchange(buffer_, Buffer::allocate(2 * (size_ + count) * sizeof(T)));
+      std::copy_n(old.data(), size_ * sizeof(T), buffer_.data());
+    }
+    return data() + std::exchange(size_, size_ + count);
+  }
+
+  Buffer finish() const {
+    const Buffer used = buffer_.slice(0, size_ * sizeof(T));
+    return used.size() >= buffer_.size() * (1 - kBufferRounding) ? used
+                                                                 : Buffer::copy_of(used.view());
+  }
+
+ private:
+  Buffer buffer_;
+  size_t size_ = 0;
+};
+
+}  // namespace quorra::estimator::stated::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+#endif

@@ -1,0 +1,244 @@
+// What a stated error promises beyond guarantee_test.cpp, judged against a sort.
+#include <set>
+
+#include "estimator/accuracy.h"
+#include "estimator/stated/promise.h"
+#include "unit/estimator/folded_slab.h"
+
+namespace quorra::estimator {
+namespace {
+
+constexpr uint32_t kCells = 2 * kAwkwardShapes * kAwkwardOrders;
+
+EstimatorSpec stating(double error, uint32_t runs, uint32_t window = 0, uint32_t slots = 0) {
+  EstimatorSpec spec{.planned_runs = runs};
+  state_error(spec, error, window);
+  spec.stated.slots = slots;
+  return spec;
+}
+
+template <class Real>
+AccuracySummary summary_of(const FoldedSlab<Real>& slab) {
+  return decode<AccuracySummary>(slab.answer(AccuracyQuestion{}));
+}
+
+// Each estimate is within its error, and each interval within twice that, as the summary says too.
+template <class Real>
+void expect_promise_kept(const EstimatorSpec& spec, const FoldedSlab<Real>& slab,
+                         const Runs<Real>& all) {
+  const auto readings = slab.read(percentile_statistics(spec.percentiles));
+  const int runs = slab.runs();
+  for (size_t cell = 0; cell < readings.size(); ++cell) {
+    auto sorted = series_of<Real>(all, cell, runs);
+    std::ranges::sort(sorted);
+    const auto ranked = [&](int rank) { return to_key(sorted[std::clamp(rank, 1, runs) - 1]); };
+    for (size_t i = 0; i < spec.percentiles.size(); ++i) {
+      SCOPED_TRACE(testing::Message()
+                   << "p" << spec.percentiles[i] << " of cell " << cell << " after " << runs);
+      const int target = target_rank(spec.percentiles[i], runs);
+      const int ranks = allowed_ranks(spec.stated.errors[i], runs);
+      const auto [estimate, lower, upper, bound] = readings[cell][i];
+      ASSERT_GE(to_key(estimate), ranked(target - ranks));
+      ASSERT_LE(to_key(estimate), ranked(target + ranks));
+      ASSERT_GE(to_key(lower) + kNarrowed<Real>, ranked(target - 2 * ranks - 1));
+      ASSERT_LE(to_key(upper) - kNarrowed<Real>, ranked(target + 2 * ranks + 1));
+      ASSERT_FALSE(is_outside(bound, spec.stated.errors[i])) << bound;
+    }
+  }
+  for (const auto& one : summary_of(slab).percentiles) EXPECT_EQ(one.outside, 0);
+}
+
+TEST(StatedError, HoldsInAnyOrderAtEachDeclaredRunCount) {
+  EstimatorSpec spec = stating(3, 700);
+  spec.stated.run_counts = {700, 1500};
+  const auto all = awkward_runs<double>(1500, kCells, 1);
+  FoldedSlab<double> slab(spec, {.cells = kCells});
+  for (const uint32_t runs : spec.stated.run_counts) {
+    slab.fold(all, runs - slab.runs());
+    expect_promise_kept(spec, slab, all);
+  }
+}
+
+// Some of these counts end with a round, which must not yet take the promise to be over.
+TEST(StatedError, HoldsWithFarTooFewSlotsWheneverTheStudyEnds) {
+  for (uint32_t runs = 100; runs < 130; ++runs) {
+    const EstimatorSpec spec = stating(6, runs, 0, /*slots=*/4);
+    const auto all = awkward_runs<float>(runs, kCells, runs);
+    FoldedSlab<float> slab(spec, {.cells = kCells});
+    slab.fold_all(all, 50);
+    expect_promise_kept(spec, slab, all);
+    EXPECT_GT(summary_of(slab).overflowed_series, kCells / 2);
+  }
+}
+
+// Of the runs that have been launched, the one that finishes is always the least, or the greatest.
+Runs<float> worst_order_within(uint32_t window, uint32_t runs) {
+  std::mt19937_64 random(3);
+  Runs<float> all(runs, std::vector<float>(kCells));
+  for (size_t cell = 0; cell < kCells; ++cell) {
+    std::multiset<float> running;
+    for (uint32_t launched = 0, finished = 0; finished < runs; ++finished) {
+      for (; launched < runs && running.size() < window; ++launched)
+        running.insert(awkward_value<float>(cell % kAwkwardShapes, random));
+      all[finished][cell] = running.extract(cell % 2 ? running.begin() : --running.end()).value();
+    }
+  }
+  return all;
+}
+
+TEST(StatedError, HoldsWhicheverRunsAreSlowWithinTheWindow) {
+  const EstimatorSpec spec = stating(2, 2000, 200);
+  const auto all = worst_order_within(200, 2000);
+  FoldedSlab<float> slab(spec, {.cells = kCells});
+  slab.fold_all(all, 500);
+  expect_promise_kept(spec, slab, all);
+}
+
+TEST(StatedError, EachCellThatMissesItSaysSoWhenTheWindowIsIgnored) {
+  const EstimatorSpec spec = stating(2, 2000, 10);
+  const auto all = awkward_runs<float>(2000, kCells, 4);
+  FoldedSlab<float> slab(spec, {.first_cell = 160, .cells = kCells, .step = 5});
+  slab.fold_all(all, 2000);
+  const auto readings = slab.read(percentile_statistics({50}));
+  const PercentileAccuracy median = summary_of(slab).percentiles[2];
+  const auto misses = [](const auto& reading) { return reading[0][3] > 0.0201; };
+  EXPECT_GT(median.outside, 0);
+  EXPECT_EQ(median.outside, std::ranges::count_if(readings, misses));
+  EXPECT_EQ(median.worst.step, 5);
+  EXPECT_EQ(readings[median.worst.cell - 160][0][3], median.bound.worst);
+}
+
+TEST(StatedError, AnErrorOfUnderOneRunIsNoneAndSmallStudiesKeepEveryValue) {
+  EstimatorSpec tails = stating(4, 400);
+  tails.stated.errors = {0.2, 2, 4, 2, 0};
+  const EstimatorSpec small = stating(1, 60);
+  EXPECT_FALSE(keeps_every_value(tails));
+  EXPECT_TRUE(keeps_every_value(small));
+  for (const EstimatorSpec& spec : {tails, small}) {
+    const auto all = awkward_runs<double>(spec.planned_runs, kCells, 5);
+    FoldedSlab<double> slab(spec, {.cells = kCells});
+    slab.fold_all(all, 9);
+    expect_promise_kept(spec, slab, all);
+    const auto summary = summary_of(slab);
+    EXPECT_EQ(summary.percentiles[0].bound.worst, 0);
+    EXPECT_EQ(summary.percentiles[2].bound.worst == 0, keeps_every_value(spec));
+  }
+}
+
+TEST(StatedError, ListedThresholdsAreCountedExactly) {
+  EstimatorSpec spec = stating(4, 900);
+  spec.thresholds = {-1e300, -2.5, 0, 0.25, 3, 3.7, 21};
+  std::vector<Statistic> statistics;
+  for (const double threshold : spec.thresholds)
+    statistics.push_back({Statistic::Kind::kExceedance, threshold});
+  const auto all = awkward_runs<double>(1200, kCells, 6);
+  FoldedSlab<double> slab(spec, {.cells = kCells});
+  while (slab.runs() < all.size()) {
+    slab.fold(all, 1 + slab.runs() / 3);
+    const auto readings = slab.read(statistics);
+    for (size_t cell = 0; cell < kCells; ++cell) {
+      const auto values = series_of<double>(all, cell, slab.runs());
+      for (size_t i = 0; i < statistics.size(); ++i) {
+        const auto above = [&](double value) { return value > spec.thresholds[i]; };
+        const auto [estimate, lower, upper, bound] = readings[cell][i];
+        ASSERT_EQ(estimate, double(std::ranges::count_if(values, above)) / values.size())
+            << cell << " " << i;
+        ASSERT_LT(upper - lower, 1e-12) << cell << " " << i;
+      }
+    }
+  }
+}
+
+TEST(StatedError, LockgateFitsIn256BytesAndDryCellsInNextToNothing) {
+  for (const uint32_t window : {300, 330})
+    EXPECT_EQ(stated::Promise(stating(2, 4000, window)).slots(), 32);
+  FoldedSlab<float> slab(stating(2, 4000, 300), {.cells = 2048});
+  slab.fold_all(Runs<float>(200, std::vector<float>(2048)), 20);
+  EXPECT_LT(slab.state().size(), 2048 * 11);
+  EXPECT_LT(slab.code_bytes(), 2048 * 200 / 40);
+}
+
+// The chance that a corridor is too narrow, from the hypergeometric distribution written out.
+TEST(StatedError, CorridorsRiskNoMoreThanIsStated) {
+  constexpr int kRuns = 4000, kWindow = 300;
+  const EstimatorSpec spec = stating(2, kRuns, kWindow);
+  const stated::Promise promise(spec);
+  const auto log_choose = [](int n, int k) {
+    return std::lgamma(n + 1.0) - std::lgamma(k + 1.0) - std::lgamma(n - k + 1.0);
+  };
+  const auto chance_of_at_least = [&](int least, int marked, int drawn) {
+    double chance = 0;
+    if (least >= marked) return chance;  // so many values on one side are proof
+    for (int c = std::max(least, drawn + marked - kRuns); c <= std::min(marked, drawn); ++c) {
+      chance += std::exp(log_choose(marked, c) + log_choose(kRuns - marked, drawn - c) -
+                         log_choose(kRuns, drawn));
+    }
+    return chance;
+  };
+  double risk = 0;
+  for (int runs = 0; runs < kRuns; ++runs) {
+    const auto corridors = promise.corridors(runs);
+    // While a corridor stays the same, a miss at any time is a miss at the last.
+    if (corridors.data() == promise.corridors(runs + 1).data()) continue;
+    const int launched = std::min(kRuns, runs + 1 + kWindow);
+    for (size_t i = 0; i < corridors.size(); ++i) {
+      const int target = target_rank(spec.percentiles[i], kRuns);
+      risk += chance_of_at_least(corridors[i].under, target, launched);
+      risk += chance_of_at_least(corridors[i].over, kRuns + 1 - target, launched);
+    }
+  }
+  EXPECT_LE(risk, kRiskPerSeries);
+  EXPECT_GT(risk, kRiskPerSeries / 100);
+}
+
+// Runs by their numbers, of which the first `count` are folded.
+class Queue final : public RunSource {
+ public:
+  Queue(const Runs<float>& all, std::vector<size_t> runs, size_t count)
+      : all_(all), runs_(std::move(runs)), count_(count) {}
+
+  size_t folded() const override { return count_; }
+  size_t size() const override { return runs_.size(); }
+  uint64_t id(size_t run) const override { return runs_[run]; }
+  const std::byte* values(size_t run, Bytes&) const override {
+    return reinterpret_cast<const std::byte*>(all_[runs_[run]].data());
+  }
+
+ private:
+  const Runs<float>& all_;
+  std::vector<size_t> runs_;
+  size_t count_;
+};
+
+// Gaps fill all the time here, and the runs that were classified first are seldom those that fill
+// them.
+TEST(StatedError, RecordsDoNotDependOnWhatWasClassifiedAheadOrUndone) {
+  constexpr uint32_t kRuns = 900;
+  const auto all = awkward_runs<float>(2 * kRuns, 5 * kCells, 7);
+  const Slab slab{.cells = 5 * kCells, .step = 2};
+  for (const uint32_t slots : {0, 9}) {
+    const auto estimator = make_estimator(stating(3, kRuns, 0, slots), Precision::kFloat32);
+    std::mt19937_64 random(8);
+    std::vector<size_t> staged;
+    SlabState state, plain;
+    Foresight foresight;
+    for (size_t next = 0; state.runs() < kRuns;) {
+      while (staged.size() < 20) staged.push_back(next++ % all.size());
+      std::ranges::shuffle(staged, random);
+      const size_t count = std::min<size_t>(1 + random() % 3, kRuns - state.runs());
+      Bytes codes, expected;
+      const SlabState after =
+          estimator->fold(slab, state, Queue(all, staged, count), foresight, codes);
+      Foresight none;
+      const Queue alone(all, {staged.begin(), staged.begin() + count}, count);
+      const SlabState plain_after = estimator->fold(slab, plain, alone, none, expected);
+      ASSERT_TRUE(codes == expected) << "after run " << state.runs();
+      const int fate = random() % 8;  // 0: the proposal fails; 1: so does its first run
+      if (fate > 1) state = after, plain = estimator->settle(slab, plain_after);
+      staged.erase(staged.begin(), staged.begin() + (fate > 1 ? count : fate));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace quorra::estimator
