@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import itertools
+import json
 import os
 import shutil
 import signal
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import Any, Callable, ContextManager, Iterator, Mapping, Optional
 
 from audit.rig.disk import Disk
-from audit.rig.host import Host, Target
+from audit.rig.host import Host, Target, with_etcd
 from audit.rig.network import Namespace, Network
 from audit.rig.strikes import cut, one_way
 from harness import brakes
@@ -112,10 +113,29 @@ class Testbed:
         """Of each host in turn that has no coordinator and no etcd member."""
         return self.rank_on(self.hosts[3 + next(self._turns) % (len(self.hosts) - 3)])
 
-    def rank_beside_leader(self) -> Target:
+    def leader(self) -> Target:
         nodes = self.clients.wait_for(lambda status: True, "a leader")["nodes"]
-        address = next(node["host"] for node in nodes if node["state"] == "leader")
-        return self.rank_on(next(host for host in self.hosts if host.address == address))
+        node = next(node for node in nodes if node["state"] == "leader")
+        host = next(host for host in self.hosts if host.address == node["host"])
+        return Target(host, node["name"], Path(node["dir"]))
+
+    def rank_beside(self, study_leader: bool, etcd_leader: bool) -> Target:
+        """On a host that has just those of the two leaders. etcd's is moved to suit."""
+        leading = self.leader().host
+        other = next(host for host in self.hosts[:3] if host is not leading)
+        self._lead_etcd_from(leading if study_leader == etcd_leader else other)
+        return self.rank_on(leading if study_leader else other)
+
+    def _lead_etcd_from(self, host: Host) -> None:
+        def moved() -> bool:
+            status = _ask_etcd(host, "status", {})
+            wanted = status.get("header", {}).get("member_id", "")
+            if status.get("leader") != wanted:
+                for member in self.hosts[:3]:
+                    _ask_etcd(member, "transfer-leadership", {"targetID": wanted})
+            return bool(status.get("leader") == wanted)
+
+        wait_until(moved, f"etcd to be led from {host.address}")
 
     def servers_but(self, host: Host) -> list[Host]:
         return [other for other in self.hosts if other is not host]
@@ -132,6 +152,20 @@ class Testbed:
         invitation = host.home / "invitation"
         self.hosts[0].quorra("invite", invitation)
         host.quorra("server", "--invitation", invitation, *host.host_options, "--no-wait", *counts)
+
+
+def _ask_etcd(host: Host, method: str, request: Any) -> Any:
+    """Calls the maintenance service of the host's member, with that member's own certificate."""
+    for pid in with_etcd(host.processes()):
+        with contextlib.suppress(OSError, KeyError, ValueError):
+            words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+            flags = dict(word.partition("=")[::2] for word in words)
+            command = ["curl", "--silent", "--noproxy", "*", "--max-time", "2", "--insecure"]
+            command += ["--cert", flags["--cert-file"], "--key", flags["--key-file"]]
+            command += ["--data", json.dumps(request)]
+            command += [f"{flags['--advertise-client-urls']}/v3/maintenance/{method}"]
+            return json.loads(subprocess.run([*host.prefix, *command], capture_output=True).stdout)
+    return {}
 
 
 def _end_group(process: "subprocess.Popen[bytes]") -> None:
@@ -203,6 +237,10 @@ def _down_briefly(rank: Target) -> None:
         time.sleep(5)
 
 
+def _cut_off(bed: Testbed, rank: Target) -> ContextManager[None]:
+    return cut(rank.host, bed.all_but(rank.host))
+
+
 def _leave(bed: Testbed, rank: Target, drain: bool) -> None:
     bed.hosts = bed.servers_but(rank.host)
     bed.clients.quorra("drain", rank.name) if drain else rank.host.vanish()
@@ -224,7 +262,7 @@ FAULTS = {
         lambda bed, rank: _limited_disk(rank.host.data, _DISK_BYTES * bed.share),
         lambda bed: bed.rank_on(bed.own_disk),
     ),
-    "cut_off": Fault(lambda bed, rank: cut(rank.host, bed.all_but(rank.host))),
+    "cut_off": Fault(_cut_off),
     "cut_from_servers": Fault(lambda bed, rank: cut(rank.host, bed.servers_but(rank.host))),
     "deaf": Fault(lambda bed, rank: one_way(bed.all_but(rank.host), [rank.host])),
     "mute": Fault(lambda bed, rank: one_way([rank.host], bed.all_but(rank.host))),
@@ -234,9 +272,11 @@ FAULTS = {
     "slow_link": Fault(
         lambda bed, rank: _limited_link(rank.host, bed.clients, _LINK_BYTES * bed.share)
     ),
-    "leader_cut_off": Fault(
-        lambda bed, rank: cut(rank.host, bed.all_but(rank.host)), Testbed.rank_beside_leader
-    ),
+    "leader_down": Fault(lambda bed, leader: leader.down(), Testbed.leader),
+    "leader_paused": Fault(lambda bed, leader: leader.stopped(), Testbed.leader),
+    "leader_cut_off": Fault(_cut_off, lambda bed: bed.rank_beside(True, False)),
+    "leader_of_etcd_cut_off": Fault(_cut_off, lambda bed: bed.rank_beside(False, True)),
+    "leader_of_both_cut_off": Fault(_cut_off, lambda bed: bed.rank_beside(True, True)),
     "drained": Fault(lambda bed, rank: _once(lambda: _leave(bed, rank, drain=True)), lasts=False),
     "joined": Fault(lambda bed, rank: _once(bed.add_host), lambda bed: None, lasts=False),
     "destroyed": Fault(lambda bed, rank: _once(lambda: _leave(bed, rank, False)), lasts=False),

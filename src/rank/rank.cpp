@@ -47,7 +47,8 @@ class RankNode : public Rank {
                              supplier_.forget(channel_id);
                            }}),
         leader_(loop, network, contacts,
-                {[this] { greet_leader(); }, std::bind_front(&RankNode::hear_leader, this)}) {
+                {[this] { greet_leader(); }, std::bind_front(&RankNode::hear_leader, this),
+                 [this] { return vote(); }}) {
     context_.stats.staging_budget = config.staging_bytes;
     for (auto& [id, store] : ShardStore::recover(context_.volume)) {
       if (id < config.layout.shards()) shards_.try_emplace(id, context_, id, store);
@@ -62,6 +63,13 @@ class RankNode : public Rank {
     leader_.send(wire::Hello{{context_.config.card, incarnation_}});
     last_report_.clear();
     context_.changed();
+  }
+
+  std::optional<wire::WhoLeads::Vote> vote() const {
+    if (context_.ledger.voter_sets().empty()) return std::nullopt;
+    const std::vector<RankName>& voters = context_.ledger.voter_sets().back().voters;
+    if (!std::ranges::binary_search(voters, context_.name())) return std::nullopt;
+    return wire::WhoLeads::Vote{context_.name(), static_cast<uint32_t>(voters.size())};
   }
 
   void hear_leader(wire::Message& message) {

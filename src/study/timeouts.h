@@ -23,15 +23,16 @@ static_assert(kLeaderHeartbeat % kLeaderTick == 0s && kReportPeriod % kRankTick 
                   kRankHeartbeat % kRankTick == 0s,
               "Heartbeats are counted in ticks, so any other period would be rounded down.");
 
-// The leader's lease in etcd.
+// The leader's lease in etcd. It ends the term of a leader that cannot reach etcd, and is long
+// enough to outlast an election within etcd. A leader that falls silent is voted out sooner.
 
-constexpr Duration kLeaseLifetime = 3s;
-constexpr Duration kLeaseRenewalPeriod = 700ms;
-constexpr Duration kStandbyPollPeriod = 300ms;
-// The leader's own writes tell it if it has been deposed, so it polls only for news of the others.
-constexpr Duration kLeaderPollPeriod = 1s;
+constexpr Duration kLeaseLifetime = 4s;
+constexpr Duration kLeaseRenewalPeriod = 1s;
+// How often a coordinator reads who leads: while all is well, and while that is in question.
+constexpr Duration kCalmPollPeriod = 2s;
+constexpr Duration kUrgentPollPeriod = 250ms;
 // A coordinator that etcd has not answered for this long no longer says who leads.
-constexpr Duration kEtcdSilence = kLeaseLifetime + 1s;
+constexpr Duration kEtcdSilence = kCalmPollPeriod + kLeaseLifetime;
 // A leader whose tick is this late was itself paused, and blames nobody for the silence.
 constexpr Duration kLeaderPausedAfter = 1s;
 // A leader that reaches etcd but few ranks for this long resigns, and then abstains for a while.
@@ -40,11 +41,11 @@ constexpr Duration kAbstention = 6s;
 
 static_assert(4 * kLeaseRenewalPeriod <= kLeaseLifetime,
               "A leader must keep its lease although three renewals in a row fail.");
-static_assert(kLeaderPollPeriod < kEtcdSilence && kStandbyPollPeriod < kEtcdSilence,
+static_assert(kCalmPollPeriod < kEtcdSilence,
               "A coordinator must not think etcd silent merely because it has not asked.");
 static_assert(kLeaderTick < kLeaderPausedAfter,
               "If every tick looked like a pause, no rank would ever be found silent.");
-static_assert(kLeaseLifetime + kStandbyPollPeriod < kAbstention,
+static_assert(kLeaseLifetime + kUrgentPollPeriod < kAbstention,
               "A standby must see the post vacant before the leader that resigned stands again, "
               "even if etcd missed the resignation and the lease has to run out.");
 
@@ -53,11 +54,16 @@ static_assert(kLeaseLifetime + kStandbyPollPeriod < kAbstention,
 constexpr Duration kLeaderLinkTick = 250ms;
 // After this long without the leader they ask the other coordinators who leads, at every tick.
 constexpr Duration kLeaderSearchAfter = 1250ms;
+// After this long a rank votes against the leader, and a standby that has most votes takes over.
+constexpr Duration kVoteAfter = 2s;
 // After this long they hang up, and dial the next coordinator.
 constexpr Duration kLeaderSilence = 2500ms;
 constexpr Duration kLongestLeaderRedialPause = 200ms;
 
-static_assert(kLeaderSearchAfter % kLeaderLinkTick == 0s, "The wait is counted in ticks.");
+static_assert(kLeaderSearchAfter % kLeaderLinkTick == 0s && kVoteAfter % kLeaderLinkTick == 0s,
+              "The waits are counted in ticks.");
+static_assert(2 * kLeaderHeartbeat < kVoteAfter - kLeaderLinkTick,
+              "One late heartbeat must not cost the leader its post.");
 static_assert(kLeaderHeartbeat < kLeaderSearchAfter - kLeaderLinkTick,
               "A healthy leader must speak before anyone searches, for a search is a complaint.");
 static_assert(

@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 
 // A coordinator says who leads at once, so one that does not is frozen or cut off.
 constexpr auto kGreetingTimeout = 2s;
+// While an answer is this late, the other coordinators are asked whether they have taken over.
+constexpr auto kLookoutPeriod = 900ms;
 constexpr auto kTimeoutInAHurry = 2s;
 
 bool gathers_from_ranks(std::string_view target) {
@@ -54,7 +56,8 @@ ApiClient::ApiClient(ApiAccess access, std::chrono::milliseconds timeout,
     : access_(std::move(access)),
       timeout_(timeout),
       hurry_(std::move(hurry)),
-      transfer_({.authority = access_.authority}) {
+      transfer_({.authority = access_.authority}),
+      lookout_({.authority = access_.authority}) {
   QUORRA_CHECK(!access_.authority.empty());
 }
 
@@ -82,7 +85,15 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
     const Clock::time_point asked = Clock::now();
     try {
       if (!leads_) find_leader();
-      return ask(url_, with_bookmark(target, bookmark_), body, study::kAnswerTimeout);
+      Clock::time_point looked = Clock::now();
+      return ask(transfer_, url_, with_bookmark(target, bookmark_), body,
+                 [&](Clock::duration silence) {
+                   if (silence >= study::kAnswerTimeout) return true;
+                   if (std::min(silence, Clock::now() - looked) < kLookoutPeriod) return false;
+                   const bool replaced = has_new_leader();
+                   looked = Clock::now();
+                   return replaced;
+                 });
     } catch (const ApiError& error) {
       if (!error.temporary()) throw;
       // Either it has frozen, which greeting it will show, or asking again joins its work.
@@ -99,8 +110,9 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
   }
 }
 
-std::string ApiClient::ask(const std::string& url, const std::string& target,
-                           const nlohmann::json* body, Clock::duration longest_silence) {
+std::string ApiClient::ask(curl::Transfer& transfer, const std::string& url,
+                           const std::string& target, const nlohmann::json* body,
+                           const curl::Transfer::GiveUp& give_up) {
   curl::Request request = {.url = over_tls(url) + target,
                            .headers = {"Authorization: Bearer " + access_.secret,
                                        fmt::format("{}: {}", http::kUrlHeader, url)},
@@ -111,8 +123,8 @@ std::string ApiClient::ask(const std::string& url, const std::string& target,
     request.headers.insert(request.headers.end(),
                            {"Content-Type: application/json", "Max-Forwards: 0"});
   }
-  curl::Response response = transfer_.perform(std::move(request), [&](Clock::duration silence) {
-    return silence >= longest_silence || out_of_time();
+  curl::Response response = transfer.perform(std::move(request), [&](Clock::duration silence) {
+    return out_of_time() || give_up(silence);
   });
   if (response.status == 0) {
     throw ApiError(0, fmt::format("no coordinator answered at {} ({})", url, response.problem));
@@ -127,16 +139,34 @@ bool ApiClient::out_of_time() const {
   return hurry_ && Clock::now() - call_began_ >= kTimeoutInAHurry && hurry_();
 }
 
+bool ApiClient::says_it_leads(curl::Transfer& transfer, const std::string& url) {
+  static const std::string kGreeting = "/v1/leader";
+  const auto frozen = [](Clock::duration silence) { return silence >= kGreetingTimeout; };
+  return decoded(kGreeting, ask(transfer, url, kGreeting, nullptr, frozen))["leading"];
+}
+
+// This runs inside libcurl, through which nothing may be thrown.
+bool ApiClient::has_new_leader() try {
+  return std::ranges::any_of(access_.urls(), [this](const std::string& url) {
+    try {
+      return !(leads_ && url == url_) && says_it_leads(lookout_, url);
+    } catch (const ApiError&) {
+      return false;
+    }
+  });
+} catch (const std::exception&) {
+  return false;
+}
+
 // Settles for a standby if nobody leads, since that can at least say why.
 void ApiClient::find_leader() {
-  static const std::string kGreeting = "/v1/leader";
   std::vector<std::string> urls = access_.urls();
   std::ranges::stable_partition(urls, [this](const std::string& url) { return url != url_; });
   std::string trouble = "no coordinator of this study is running";
   bool answered = false;
   for (const std::string& url : urls) {
     try {
-      leads_ = decoded(kGreeting, ask(url, kGreeting, nullptr, kGreetingTimeout))["leading"];
+      leads_ = says_it_leads(transfer_, url);
       url_ = url;
       answered = true;
       if (leads_) return;

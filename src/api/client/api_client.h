@@ -59,8 +59,11 @@ class ApiClient {
   using Clock = std::chrono::steady_clock;
 
   std::string call(const std::string& target, const nlohmann::json* body);
-  std::string ask(const std::string& url, const std::string& target, const nlohmann::json* body,
-                  Clock::duration longest_silence);
+  std::string ask(curl::Transfer& transfer, const std::string& url, const std::string& target,
+                  const nlohmann::json* body, const curl::Transfer::GiveUp& give_up);
+  bool says_it_leads(curl::Transfer& transfer, const std::string& url);
+  // Whether a coordinator leads that did not when the present request was sent.
+  bool has_new_leader();
   nlohmann::json read(const std::string& target, const std::string& body);
   bool out_of_time() const;
   void find_leader();
@@ -69,6 +72,7 @@ class ApiClient {
   std::chrono::milliseconds timeout_;
   std::function<bool()> hurry_;
   curl::Transfer transfer_;
+  curl::Transfer lookout_;  // for greetings while transfer_ waits
   Clock::time_point call_began_;
   std::string url_;
   std::string bookmark_;  // the latest

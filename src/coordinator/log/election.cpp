@@ -22,10 +22,12 @@ Election::Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task c
       card_(std::move(card)),
       changed_(std::move(changed)),
       lease_ticker_(loop, study::kLeaseRenewalPeriod, [this] { keep_lease(); }),
-      poll_ticker_(loop, study::kStandbyPollPeriod, [this] {
+      poll_ticker_(loop, study::kUrgentPollPeriod, [this] {
         if (!in_touch()) leader_.reset();
         if (!lease_is_fresh()) keep_lease();
-        if (!leadership_ || loop_.now() - *last_answer_ >= study::kLeaderPollPeriod) poll();
+        const bool calm = leadership_ || (leader_ && leader_->address != card_.address && !sought_);
+        sought_ = false;
+        if (!calm || loop_.now() - *last_answer_ >= study::kCalmPollPeriod) poll();
       }) {
   loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
 }
@@ -65,6 +67,29 @@ bool Election::leader_is_cut_off() const {
                                                       : study::kLoneComplaintsToDepose);
 }
 
+// A new leader is given as long to be heard as any other.
+void Election::hear_vote(const wire::WhoLeads::Vote& vote) {
+  if (leadership_ || loop_.now() - holder_since_ < study::kVoteAfter) return;
+  const bool was_voted_out = leader_is_voted_out();
+  std::erase_if(votes_, [this](const auto& entry) {
+    return loop_.now() - entry.second.heard >= study::kComplaintsForgotten;
+  });
+  votes_[vote.voter] = {vote.voters, loop_.now()};
+  if (!was_voted_out && leader_is_voted_out()) poll();
+}
+
+// Such a leader can publish nothing, so an election costs nothing. With fewer votes, two
+// coordinators that are cut off from each other's ranks would depose each other for ever.
+bool Election::leader_is_voted_out() const {
+  uint32_t against = 0, voters = 0;
+  for (const auto& [name, vote] : votes_) {
+    if (loop_.now() - vote.heard >= study::kComplaintsForgotten) continue;
+    ++against;
+    voters = std::max(voters, vote.voters);
+  }
+  return against > voters / 2;
+}
+
 void Election::keep_lease() {
   if (std::exchange(leasing_, true)) return;
   const Time until = loop_.now() + study::kLeaseLifetime;
@@ -91,6 +116,7 @@ void Election::poll() {
 
 void Election::write(MetaStore::Transaction transaction) {
   transaction.read_prefixes = {keys::kCluster};
+  transaction.repeatable = true;
   store_.transact(std::move(transaction),
                   lifetime_.guard([this](const std::optional<MetaStore::Result>& result) {
                     polling_ = false;
@@ -114,6 +140,10 @@ void Election::observe(const MetaStore::Result& result) {
       if (card) coordinators_.push_back(*card);
     }
   }
+  if (std::exchange(holder_, holder) != holder) {
+    holder_since_ = loop_.now();
+    votes_.clear();
+  }
   if (leadership_ && holder != leadership_) bid_.clear();
   set_leadership(holder == bid_ ? holder : std::nullopt);
   if (lease_ == 0) return;
@@ -125,8 +155,8 @@ void Election::observe(const MetaStore::Result& result) {
   }
   // There is no need to wait for the lease of an earlier term or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
-  if (!leadership_ && (vacant || leader_is_cut_off()) && lease_is_fresh() &&
-      loop_.now() >= abstain_until_) {
+  if (!leadership_ && (vacant || leader_is_voted_out() || leader_is_cut_off()) &&
+      lease_is_fresh() && loop_.now() >= abstain_until_) {
     if (bid_.empty()) bid_ = to_etcd(Bid{card_, loop_.random()});
     next.expect.push_back({keys::kLeader, holder});
     next.puts.push_back({keys::kLeader, bid_, lease_});

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "coordinator/coordinator.h"
+#include "protocol/wire/messages.h"
 
 namespace quorra::coordinator {
 
@@ -16,8 +18,10 @@ inline const std::string kCoordinators = "cluster/coordinators/";
 inline const std::string kPublished = "cluster/published";
 }  // namespace keys
 
-// Picks the leader by an etcd lease, and keeps the list of coordinators. The winner may only try to
-// lead: answers stay correct even if two coordinators believe that they have won.
+// Picks the leader by a key in etcd, and keeps the list of coordinators. A standby bids for the key
+// when its lease ends, when most voters hear no leader, or when solvers keep complaining. The
+// winner may only try to lead: answers stay correct even if two coordinators believe that they have
+// won.
 class Election {
  public:
   // `changed` is called whenever leadership() may have changed.
@@ -31,6 +35,9 @@ class Election {
 
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
   void hear_complaint(const Address& leader, uint64_t solver);
+  void hear_vote(const wire::WhoLeads::Vote& vote);
+  // Someone is looking for the leader, so read soon who that is.
+  void hurry() { sought_ = true; }
 
   const std::optional<protocol::NodeCard>& leader() const { return leader_; }
   const std::vector<protocol::NodeCard>& coordinators() const { return coordinators_; }
@@ -51,7 +58,13 @@ class Election {
     bool from_several = false;
   };
 
+  struct HeardVote {
+    uint32_t voters = 0;
+    Time heard;
+  };
+
   bool leader_is_cut_off() const;
+  bool leader_is_voted_out() const;
   void keep_lease();
   void poll();
   void observe(const MetaStore::Result& result);
@@ -65,6 +78,8 @@ class Election {
   MetaStore::Lease lease_ = 0;
   std::string bid_;  // what this coordinator writes to the leader key
   std::optional<std::string> leadership_;
+  std::optional<std::string> holder_;  // the value of the leader key
+  Time holder_since_;
   std::optional<protocol::NodeCard> leader_;
   std::vector<protocol::NodeCard> coordinators_;
   uint64_t published_ = 0;
@@ -72,9 +87,11 @@ class Election {
   Time lease_fresh_until_;
   Time abstain_until_;
   Complaints complaints_;
+  std::map<RankName, HeardVote> votes_;  // against the holder
   MetaStore::Lease registered_ = 0;
   bool leasing_ = false;
   bool polling_ = false;
+  bool sought_ = false;
   Ticker lease_ticker_;
   Ticker poll_ticker_;
   Lifetime lifetime_;

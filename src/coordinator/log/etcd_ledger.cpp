@@ -61,6 +61,7 @@ void EtcdLedger::transact_until_answered(MetaStore::Transaction transaction,
   MetaStore::Transaction fenced = transaction;
   fenced.expect.push_back({keys::kLeader, leadership_});
   fenced.read_prefixes.push_back(keys::kLeader);
+  fenced.repeatable = true;
   store_.transact(
       std::move(fenced), lifetime_.guard([=, this](const std::optional<MetaStore::Result>& result) {
         if (!result) {

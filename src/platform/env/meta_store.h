@@ -36,6 +36,8 @@ class MetaStore {
     std::vector<std::string> erase_prefixes;
     std::vector<Put> puts;
     std::vector<std::string> read_prefixes;
+    // A slow one may be sent again, so `succeeded` may be false because an earlier copy did.
+    bool repeatable = false;
   };
   struct Result {
     bool succeeded = false;

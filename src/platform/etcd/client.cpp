@@ -13,8 +13,9 @@ namespace {
 
 constexpr Duration kTryFor = 3s;
 constexpr Duration kPause = 25ms;
-// A repeatable call leaves a silent member sooner, so that a lease can be renewed through another.
-constexpr Duration kFirstTryLimit = 1s;
+// A repeatable call then goes to the next member as well. The first may be gone, or may have passed
+// it on to a leader that is gone; but if etcd is only slow, the first try will be answered first.
+constexpr Duration kHedgeAfter = 400ms;
 constexpr Duration kTryLimit = 3s;
 
 std::string read_pem(const std::string& file) {
@@ -57,24 +58,30 @@ void EtcdClient::start(Request request, std::function<void(const Json*)> done) {
   call->last_start = loop_.now() + (request.once ? 0s : kTryFor);
   call->request = std::move(request);
   call->done = std::move(done);
-  loop_.after({}, call->this_try.emplace().guard([this, call] { try_once(call); }));
+  loop_.after({}, call->next_try.emplace().guard([this, call] { try_once(call); }));
 }
 
 void EtcdClient::try_once(CallRef call) {
-  call->endpoint = choose_endpoint();
-  if (call->endpoint.empty()) return retry_later(call, "no member's address is known");
+  const auto attempt = call->tries.emplace(call->tries.end());
+  attempt->endpoint = choose_endpoint();
+  if (attempt->endpoint.empty()) return retry_later(call, attempt, "no member's address is known");
 
-  const bool early = call->last_start - loop_.now() > kTryFor - kFirstTryLimit;
-  loop_.after(call->request.repeatable && early ? kFirstTryLimit : kTryLimit,
-              call->this_try.emplace().guard(
-                  [this, call] { fail_over(call, call->http->has_sent(), "no answer"); }));
+  loop_.after(kTryLimit, attempt->lifetime.guard([this, call, attempt] {
+    fail_over(call, attempt, attempt->http->has_sent(), "no answer");
+  }));
+  if (call->request.repeatable && loop_.now() + kHedgeAfter < call->last_start) {
+    loop_.after(kHedgeAfter, call->next_try.emplace().guard([this, call, url = attempt->endpoint] {
+      if (url == endpoint_) endpoint_failed_ = true;
+      try_once(call);
+    }));
+  }
   // With the second header, a member that has no leader refuses at once, instead of holding on.
   curl::Request request = {
-      .url = origin_of(call->endpoint) + "/v3/",
+      .url = origin_of(attempt->endpoint) + "/v3/",
       .headers = {"Content-Type: application/json", "Grpc-Metadata-Hasleader: true"}};
   if (!token_.empty()) request.headers.push_back("Authorization: " + token_);
-  call->logging_in = token_.empty() && options_.external && !options_.external->user.empty();
-  if (call->logging_in) {
+  attempt->logging_in = token_.empty() && options_.external && !options_.external->user.empty();
+  if (attempt->logging_in) {
     request.url += "auth/authenticate";
     request.body =
         Json{{"name", options_.external->user}, {"password", options_.external->password}}.dump();
@@ -82,13 +89,15 @@ void EtcdClient::try_once(CallRef call) {
     request.url += call->request.method;
     request.body = call->request.body.dump();
   }
-  call->http.emplace(client_, std::move(request), [this, call](const curl::Response& response) {
-    response.status != 0 ? on_response(call, response)
-                         : fail_over(call, call->http->has_sent(), response.problem);
-  });
+  attempt->http.emplace(
+      client_, std::move(request), [this, call, attempt](const curl::Response& response) {
+        response.status != 0
+            ? on_response(call, attempt, response)
+            : fail_over(call, attempt, attempt->http->has_sent(), response.problem);
+      });
 }
 
-void EtcdClient::on_response(CallRef call, const curl::Response& response) {
+void EtcdClient::on_response(CallRef call, TryRef attempt, const curl::Response& response) {
   Json reply;
   std::string error;
   try {
@@ -96,37 +105,45 @@ void EtcdClient::on_response(CallRef call, const curl::Response& response) {
     // A streaming method, such as a lease's renewal, wraps its error in an object.
     const Json& wrapped = field(reply, "error");
     error = text_field(wrapped.is_object() ? wrapped : reply, "message");
-    if (call->logging_in) token_ = text_field(reply, "token");
+    if (attempt->logging_in) token_ = text_field(reply, "token");
   } catch (const CorruptData& corrupt) {
-    return fail_over(call, true, fmt::format("HTTP {}: {}", response.status, corrupt.what()));
+    return fail_over(call, attempt, true,
+                     fmt::format("HTTP {}: {}", response.status, corrupt.what()));
   }
-  if (response.status != 200 || !error.empty()) return on_refusal(call, response.status, error);
-  call->logging_in ? retry_later(call, "logging in took too long") : finish(call, &reply);
+  if (response.status != 200 || !error.empty())
+    return on_refusal(call, attempt, response.status, error);
+  endpoint_ = attempt->endpoint;
+  endpoint_failed_ = false;
+  attempt->logging_in ? retry_later(call, attempt, "logging in took too long")
+                      : finish(call, &reply);
 }
 
-void EtcdClient::on_refusal(CallRef call, int status, const std::string& message) {
+void EtcdClient::on_refusal(CallRef call, TryRef attempt, int status, const std::string& message) {
   if (mentions(message, "invalid auth token") || mentions(message, "auth store is old")) {
     token_.clear();
-    return retry_later(call, message);
+    return retry_later(call, attempt, message);
   }
   // Every member would say the same of a bad request, a lapsed lease or a wrong password.
   if (status == 400 || status == 403 || status == 404) return give_up(call, message);
-  fail_over(call, !mentions(message, "no leader"), message);
+  fail_over(call, attempt, !mentions(message, "no leader"), message);
 }
 
-void EtcdClient::fail_over(CallRef call, bool may_have_acted, const std::string& problem) {
-  const std::string url = call->endpoint;
+void EtcdClient::fail_over(CallRef call, TryRef attempt, bool may_have_acted,
+                           const std::string& problem) {
+  const std::string url = attempt->endpoint;
   if (url == endpoint_) endpoint_failed_ = true;
-  if (may_have_acted && !call->request.repeatable && !call->logging_in) {
+  if (may_have_acted && !call->request.repeatable && !attempt->logging_in) {
     return give_up(call, url + ": " + problem);
   }
-  retry_later(call, url + ": " + problem);
+  retry_later(call, attempt, url + ": " + problem);
 }
 
-void EtcdClient::retry_later(CallRef call, const std::string& problem) {
-  if (loop_.now() >= call->last_start) return give_up(call, problem);
-  call->http.reset();
-  loop_.after(kPause, call->this_try.emplace().guard([this, call] { try_once(call); }));
+void EtcdClient::retry_later(CallRef call, TryRef attempt, const std::string& problem) {
+  const bool too_late = loop_.now() >= call->last_start;
+  if (too_late && call->tries.size() == 1) return give_up(call, problem);
+  call->tries.erase(attempt);
+  if (too_late) return;
+  loop_.after(kPause, call->next_try.emplace().guard([this, call] { try_once(call); }));
 }
 
 void EtcdClient::give_up(CallRef call, const std::string& problem) {

@@ -41,23 +41,28 @@ class EtcdClient {
   }
 
  private:
+  struct Try {
+    std::string endpoint;
+    bool logging_in = false;
+    std::optional<curl::Client::Call> http;
+    Lifetime lifetime;
+  };
   struct Call {
     Request request;
     std::function<void(const Json*)> done;
-    Time last_start;  // no try begins after this
-    bool logging_in = false;
-    std::string endpoint;  // of this try
-    std::optional<curl::Client::Call> http;
-    std::optional<Lifetime> this_try;
+    Time last_start;       // no try begins after this
+    std::list<Try> tries;  // under way; several only if the request is repeatable
+    std::optional<Lifetime> next_try;
   };
+  using TryRef = std::list<Try>::iterator;
   using CallRef = std::list<Call>::iterator;
 
   void start(Request request, std::function<void(const Json*)> done);
   void try_once(CallRef call);
-  void on_response(CallRef call, const curl::Response& response);
-  void on_refusal(CallRef call, int status, const std::string& message);
-  void fail_over(CallRef call, bool may_have_acted, const std::string& problem);
-  void retry_later(CallRef call, const std::string& problem);
+  void on_response(CallRef call, TryRef attempt, const curl::Response& response);
+  void on_refusal(CallRef call, TryRef attempt, int status, const std::string& message);
+  void fail_over(CallRef call, TryRef attempt, bool may_have_acted, const std::string& problem);
+  void retry_later(CallRef call, TryRef attempt, const std::string& problem);
   void give_up(CallRef call, const std::string& problem);
   void finish(CallRef call, const Json* reply);
   // Empty if none is known.

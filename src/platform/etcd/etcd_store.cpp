@@ -14,7 +14,8 @@ class EtcdStore final : public MetaStore {
     client_.call(
         {.method = "kv/txn",
          .body = transaction_request(transaction, prefix_),
-         .repeatable = transaction.puts.empty() && transaction.erase_prefixes.empty()},
+         .repeatable = transaction.repeatable ||
+                       (transaction.puts.empty() && transaction.erase_prefixes.empty())},
         [this](const Json& reply) { return transaction_result(reply, prefix_); }, std::move(done));
   }
 

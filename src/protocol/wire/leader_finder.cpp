@@ -3,36 +3,46 @@
 namespace quorra::protocol {
 namespace {
 
-// Both count questions and not time, so that a pause of this process accuses nobody.
+// These count questions and not time, so that a pause of this process accuses nobody.
 constexpr uint32_t kMostUnanswered = 4;
+constexpr uint32_t kRoundsBetweenListings = 4;  // of the candidates, which reads files
 // By then a new link to the leader has had its chance too.
 constexpr uint32_t kNamingsBeforeComplaint = 10;
 
 }  // namespace
 
-void LeaderFinder::ask(const std::function<std::vector<Address>()>& candidates, bool complain) {
-  if (!channel_ || unanswered_ >= kMostUnanswered) {
-    const std::vector<Address> known = candidates();
-    if (known.empty()) return;
-    asked_ = known[turn_++ % known.size()];
-    unanswered_ = 0;
-    channel_.emplace(network_.connect(asked_),
-                     Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
-                                       [this](const std::string&) { channel_.reset(); }});
+void LeaderFinder::ask(const std::function<std::vector<Address>()>& candidates, bool complain,
+                       const std::optional<wire::WhoLeads::Vote>& vote) {
+  if (rounds_++ % kRoundsBetweenListings == 0) {
+    std::erase_if(asked_, [](const auto& entry) {
+      return !entry.second.channel || entry.second.unanswered >= kMostUnanswered;
+    });
+    for (const Address& address : candidates()) asked_.try_emplace(address);
   }
-  ++unanswered_;
-  const bool unreachable = complain && times_named_ >= kNamingsBeforeComplaint;
-  channel_->send(wire::WhoLeads{unreachable ? named_ : Address()});
+  for (auto& [address, asked] : asked_) {
+    // One that has just been elected hangs up on everybody, and is the very one to call again.
+    if (!asked.channel) {
+      asked.channel.emplace(
+          network_.connect(address),
+          Channel::Handlers{
+              [this, from = address](wire::Message& message, Buffer) { receive(from, message); },
+              [&channel = asked.channel](const std::string&) { channel.reset(); }});
+    }
+    ++asked.unanswered;
+    const bool unreachable = complain && asked.times_named >= kNamingsBeforeComplaint;
+    asked.channel->send(wire::WhoLeads{unreachable ? asked.named : Address(), vote});
+  }
 }
 
-void LeaderFinder::receive(const wire::Message& message) {
+void LeaderFinder::receive(const Address& from, const wire::Message& message) {
   const auto* answer = std::get_if<wire::Redirect>(&message);
   if (!answer) return;
-  if (std::exchange(named_, answer->leader) != answer->leader) times_named_ = 0;
-  if (named_.empty()) return;  // it may be out of touch, so that is as good as no answer
-  unanswered_ = 0;
-  ++times_named_;
-  on_named_(named_, named_ == asked_);
+  Asked& asked = asked_.at(from);
+  asked.unanswered = 0;
+  if (std::exchange(asked.named, answer->leader) != answer->leader) asked.times_named = 0;
+  if (asked.named.empty()) return;
+  ++asked.times_named;
+  on_named_(asked.named, asked.named == from);
 }
 
 }  // namespace quorra::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -7,7 +8,7 @@
 
 namespace quorra::protocol {
 
-// Asks the coordinators who leads, on a link of its own. A node that has not heard from its leader
+// Asks the coordinators who leads, on links of its own. A node that has not heard from its leader
 // for a while can then keep waiting for it, and look for the next one at the same time.
 class LeaderFinder {
  public:
@@ -17,22 +18,26 @@ class LeaderFinder {
   LeaderFinder(Network& network, Handler on_named)
       : network_(network), on_named_(std::move(on_named)) {}
 
-  // Call it a few times a second. It keeps asking a coordinator that answers, and otherwise tries
-  // the next of `candidates`. With `complain`, it also tells them when they have long named a
-  // leader that this node cannot reach.
-  void ask(const std::function<std::vector<Address>()>& candidates, bool complain);
+  // Call it a few times a second. It asks all of `candidates` at once, since any of them may be the
+  // next leader. With `complain`, it also tells them when they have long named a leader that this
+  // node cannot reach.
+  void ask(const std::function<std::vector<Address>()>& candidates, bool complain,
+           const std::optional<wire::WhoLeads::Vote>& vote);
 
  private:
-  void receive(const wire::Message& message);
+  struct Asked {
+    std::optional<Channel> channel;
+    uint32_t unanswered = 0;
+    Address named;
+    uint32_t times_named = 0;
+  };
+
+  void receive(const Address& from, const wire::Message& message);
 
   Network& network_;
   Handler on_named_;
-  std::optional<Channel> channel_;
-  Address asked_;
-  uint64_t turn_ = 0;
-  uint32_t unanswered_ = 0;
-  Address named_;
-  uint32_t times_named_ = 0;
+  std::map<Address, Asked> asked_;
+  uint64_t rounds_ = 0;
 };
 
 }  // namespace quorra::protocol

@@ -34,10 +34,13 @@ void LeaderLink::watch() {
   if (!finder_) finder_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this));
   const auto others = [this] {
     std::vector<Address> known = contacts_.coordinators();
-    std::erase(known, address_);
+    if (trouble_.empty()) std::erase(known, address_);
     return known;
   };
-  finder_->ask(others, if_unreachable_ == IfUnreachable::kComplain);
+  const bool votes =
+      handlers_.vote && ticks_without_leader_ >= study::kVoteAfter / study::kLeaderLinkTick;
+  finder_->ask(others, if_unreachable_ == IfUnreachable::kComplain,
+               votes ? handlers_.vote() : std::nullopt);
 }
 
 void LeaderLink::hear_of(const Address& leader, bool first_hand) {

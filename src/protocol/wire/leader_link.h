@@ -16,6 +16,8 @@ class LeaderLink {
     // A new channel is open, and nothing sent earlier is known to have arrived: say it all again.
     Task on_connected;
     std::function<void(wire::Message& message)> on_message;
+    // Optional: what a rank tells the standbys once no leader has spoken for kVoteAfter.
+    std::function<std::optional<wire::WhoLeads::Vote>()> vote;
   };
 
   // What to do if the standbys keep naming a leader that cannot be reached from here. To complain

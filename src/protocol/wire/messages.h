@@ -23,8 +23,16 @@ struct Redirect {
 
 // Answered by any coordinator with a Redirect, in which the leader names itself.
 struct WhoLeads {
+  // A voter has heard no leader for some time, and wants another.
+  struct Vote {
+    RankName voter;
+    uint32_t voters = 0;  // how many there are, by its ledger
+    QUORRA_FIELDS(voter, voters)
+  };
+
   Address unreachable;  // from a solver: a leader that it has been unable to reach for some seconds
-  QUORRA_FIELDS(unreachable)
+  std::optional<Vote> vote;
+  QUORRA_FIELDS(unreachable, vote)
 };
 
 // Sent by the leader to solvers and ranks, about once a second. The leader comes first.

@@ -86,6 +86,39 @@ TEST(SlowRank, LosesItsShardsAndGetsThemBackWhenAnotherRankFails) {
   study.complete_runs(30, 32);
 }
 
+TEST(Leadership, SilentLeaderIsVotedOutBeforeItsLeaseEnds) {
+  const std::function<void(SimulatedStudy&, Node&)> faults[] = {
+      [](SimulatedStudy&, Node& leader) { leader.kill(); },
+      [](SimulatedStudy&, Node& leader) { leader.pause(); },
+      [](SimulatedStudy& study, Node& leader) { study.fabric.isolate(leader.address()); }};
+  for (const auto& strike : faults) {
+    SimulatedStudy study({.coordinators = 3});
+    Solver& running = study.start_run(0, 2);
+    study.world.run_for(3s);
+    strike(study, study.leader()->node());
+    running.go_on();
+    study.await(
+        "the acknowledgment", [&] { return running.counted(); }, 2900ms);
+  }
+}
+
+TEST(Leadership, LeaderKeepsItsPostThroughStallsAndWhileMostVotersHearIt) {
+  SimulatedStudy study({.ranks = 4});
+  study.complete_runs(0, 1);
+  CoordinatorMachine& leader = *study.leader();
+  const Term term = leader.health().term;
+  for (int stall = 0; stall < 10; ++stall) {
+    leader.node().pause();
+    study.world.run_for(1200ms);
+    leader.node().resume();
+    study.world.run_for(330ms);
+  }
+  for (const size_t rank : {0, 1})
+    study.fabric.cut(leader.node().address(), study.ranks[rank].node().address());
+  study.world.run_for(30s);
+  EXPECT_EQ(leader.health().term, term);
+}
+
 TEST(Leadership, DeposedLeaderThatWakesShowsNothingEvenIfEtcdGoesBackToIt) {
   SimulatedStudy study({});
   study.complete_runs(0, 2);

@@ -85,6 +85,14 @@ TEST(ApiClient, InAHurryGivesUpOnAFrozenLeaderWhateverItsTimeout) {
                ApiError);
 }
 
+TEST(ApiClient, LeavesAFrozenLeaderOnceAnotherSaysThatItLeads) {
+  const FakeCoordinator frozen(kOurs, std::nullopt), successor(kOurs, kTruth);
+  // Waiting out the frozen one would take longer than the call may.
+  ApiClient client(access_to({frozen.url(), successor.url()}), 14s);
+  EXPECT_EQ(client.post("/v1/drain", {})["shards"], 3);
+  EXPECT_GT(frozen.requests, 1);
+}
+
 TEST(Standby, PassesRequestsOnOnlyToItsOwnStudysCoordinator) {
   const auto shards_through = [](const FakeCoordinator& leader) {
     const FakeCoordinator standby(

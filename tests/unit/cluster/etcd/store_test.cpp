@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -105,6 +107,25 @@ TEST_F(EtcdStore, CanBeReachedAsAnExternalOneWithCertificatesFromFiles) {
   put("k", "v");
   EXPECT_EQ(everything(with(flag("--key-file")).get()), (Values{{"k", "v"}}));
   EXPECT_THROW(with("/no/such/file"), UserError);
+}
+
+// Its port still takes connections, so nothing says that it has gone.
+TEST_F(EtcdStore, RepeatableWriteIsAnsweredThoughTheFirstMemberIsFrozen) {
+  const int frozen = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  ASSERT_EQ(bind(frozen, reinterpret_cast<sockaddr*>(&address), size), 0);
+  ASSERT_EQ(listen(frozen, 8), 0);
+  getsockname(frozen, reinterpret_cast<sockaddr*>(&address), &size);
+  const std::vector urls = {fmt::format("https://127.0.0.1:{}", ntohs(address.sin_port)),
+                            flag("--listen-client-urls")};
+  const auto store = make_etcd_store(loop, {credentials, [urls] { return urls; }});
+  std::optional<bool> answered;
+  store->transact({.puts = {{"k", "v"}}, .repeatable = true},
+                  [&](const auto& result) { answered = result.has_value(); });
+  ASSERT_TRUE(run_until(loop, [&] { return answered.has_value(); }));
+  EXPECT_TRUE(*answered);
+  close(frozen);
 }
 
 using ExternalStore = Managers;
