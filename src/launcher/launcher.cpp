@@ -230,10 +230,12 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
                 pacer_.allowance(now_, book_.commit_capacity()), refusal_ ? size_t{1} : places});
   const std::vector<RunId>& failing_runs = streak_.failing_runs();
   std::vector<protocol::Claim> claims;
+  uint32_t outstanding = book_.outstanding_runs();
   for (const RunBook::Turn& turn : book_.waiting()) {
     if (claims.size() == wanted || (!failing_runs.empty() && turn.untroubled)) break;
     if (!failing_runs.empty() && std::ranges::find(failing_runs, turn.run) == failing_runs.end())
       continue;
+    if (turn.unlaunched && config_.window != 0 && outstanding++ >= config_.window) break;
     const JobId last = {turn.run, book_[turn.run].attempts};
     if (watched_.contains(last)) continue;
     claims.push_back({turn.run, last.attempt + 1, std::string(kOwner)});

@@ -23,6 +23,7 @@ struct LauncherConfig {
   study::RunsSpec runs;  // count, concurrency and max_attempts are taken from the ledger instead
   uint64_t seed = 0;
   double expected_capacity = 0;  // see Pacer
+  uint32_t window = 0;  // the most outstanding runs that a stated error allows; 0: any number
 };
 
 class Launcher {

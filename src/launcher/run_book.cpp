@@ -1,6 +1,7 @@
 #include "launcher/run_book.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "study/sampling/design.h"
 
@@ -30,8 +31,7 @@ void RunBook::reread(Servers& servers) {
 }
 
 void RunBook::claimed(const protocol::Attempt& attempt) {
-  dequeue(attempt.run);
-  runs_[attempt.run].attempts = attempt.number;
+  note_attempt(attempt);
   open_[attempt.run] = attempt;
 }
 
@@ -99,10 +99,9 @@ void RunBook::change_settings(const protocol::Settings& settings) {
 }
 
 void RunBook::record_end(const protocol::Attempt& attempt) {
-  dequeue(attempt.run);
+  note_attempt(attempt);
   open_.erase(attempt.run);
   Run& run = runs_[attempt.run];
-  run.attempts = attempt.number;
   if (attempt.state == protocol::Attempt::State::kCommitted) {
     run.committed = true;
     ++committed_;
@@ -115,13 +114,18 @@ void RunBook::record_end(const protocol::Attempt& attempt) {
   enqueue_if_waiting(attempt.run);
 }
 
-void RunBook::dequeue(RunId run) {
-  waiting_.erase({runs_[run].failed_attempts == 0, runs_[run].position, run});
+void RunBook::note_attempt(const protocol::Attempt& attempt) {
+  waiting_.erase(turn_of(attempt.run));
+  launched_ += std::exchange(runs_[attempt.run].attempts, attempt.number) == 0;
+}
+
+RunBook::Turn RunBook::turn_of(RunId run) const {
+  return {runs_[run].failed_attempts == 0, runs_[run].attempts == 0, runs_[run].position, run};
 }
 
 void RunBook::enqueue_if_waiting(RunId run) {
   if (runs_[run].committed || open_.contains(run) || failed(run)) return;
-  waiting_.insert({runs_[run].failed_attempts == 0, runs_[run].position, run});
+  waiting_.insert(turn_of(run));
 }
 
 }  // namespace quorra::launcher

@@ -21,9 +21,11 @@ class RunBook {
     uint32_t position = 0;             // in the launch order
   };
   // A waiting run's place in the queue. Runs that have lost an attempt come first, so that a
-  // hopeless one is known early. The rest follow in launch order.
+  // hopeless one is known early, and then others that hold a place in the window. The rest follow
+  // in launch order.
   struct Turn {
     bool untroubled;
+    bool unlaunched;
     uint32_t position;
     RunId run;
     auto operator<=>(const Turn&) const = default;
@@ -52,6 +54,8 @@ class RunBook {
   bool failed(RunId run) const;
   uint32_t committed_runs() const { return committed_; }
   uint32_t failed_runs() const;
+  // Those that have been launched, and have neither been committed nor failed for good.
+  uint32_t outstanding_runs() const { return launched_ - committed_ - failed_runs(); }
   // The most failed attempts that any run has had, and yet been committed.
   uint32_t most_failed_attempts_survived() const { return most_failed_attempts_survived_; }
 
@@ -61,7 +65,8 @@ class RunBook {
   void apply(const AttemptNews& news);
   void change_settings(const protocol::Settings& settings);
   void record_end(const protocol::Attempt& attempt);
-  void dequeue(RunId run);
+  void note_attempt(const protocol::Attempt& attempt);
+  Turn turn_of(RunId run) const;
   void enqueue_if_waiting(RunId run);
 
   uint64_t seed_;
@@ -71,6 +76,7 @@ class RunBook {
   std::vector<Run> runs_;
   std::set<Turn> waiting_;
   std::map<RunId, protocol::Attempt> open_;
+  uint32_t launched_ = 0;
   uint32_t committed_ = 0;
   uint32_t most_failed_attempts_survived_ = 0;
 };

@@ -35,6 +35,32 @@ TEST(Launcher, RunsThatNeverSucceedUseUpTheirAttemptsAndTheStudyStillEnds) {
             "the solver exited with code 1 without finishing its run.\nits last words");
 }
 
+TEST(Launcher, KeepsToTheWindowThroughRetriesRestartsAnExtensionAndMoreConcurrency) {
+  ModelStudy study({60, 4, 3});
+  study.config.window = 6;
+  study.fate = [](JobId id) {
+    const bool crashes = id.run % 20 == 0 || (id.run % 3 == 0 && id.attempt == 1);
+    return Fate{crashes ? Fate::kCrashes : Fate::kFinishes};
+  };
+  study.restart_launcher();
+  size_t most = 0;
+  for (int tick = 0; !study.run_for(100ms); ++tick) {
+    if (tick == 100) study.submit(protocol::Amend{.run_count = 120, .concurrency = 50});
+    if (tick % 170 == 169) study.stop();
+    if (tick % 170 == 169) study.restart_launcher();
+    size_t outstanding = 0;
+    for (RunId run = 0; run < study.ledger.settings().run_count; ++run) {
+      const protocol::RunState state = study.ledger.state_of(run);
+      outstanding +=
+          state == protocol::RunState::kRunning ||
+          (state == protocol::RunState::kWaiting && !study.ledger.attempts_at(run).empty());
+    }
+    most = std::max(most, outstanding);
+  }
+  EXPECT_EQ(most, 6);
+  EXPECT_EQ(study.committed(), 114);  // so runs that failed for good gave up their places
+}
+
 TEST(Launcher, ARestartedLauncherAdoptsItsJobs) {
   ModelStudy study({40, 8, 1});
   while (!study.run_for(3700ms)) study.restart_launcher();
