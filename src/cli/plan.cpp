@@ -141,6 +141,7 @@ Command::Action define(CLI::App& app) {
   app.add_flag("--json", options->as_json, "Print one JSON object");
   return [=] {
     const study::Study study = study::read_study(options->study_file);
+    fmt::print(stderr, "{}", study::warnings_about(study));
     const json plan = plan_of(study, *options);
     options->as_json ? fmt::print("{}\n", plan.dump(2)) : print_plan(study, *options, plan);
     return 0;

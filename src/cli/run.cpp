@@ -13,6 +13,7 @@
 #include "cluster/roster/host_config.h"
 #include "launcher/ending.h"
 #include "launcher/retry.h"
+#include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
@@ -100,6 +101,7 @@ void warn_if_jobs_cannot_reach(const StartedStudy& started) {
 int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kRun);
+  fmt::print(stderr, "{}", study::warnings_about(started.study()));
   std::optional<launcher::Ending> ending;
   if (started.wait_until_ready(std::chrono::seconds(options.timeout_s))) {
     warn_if_jobs_cannot_reach(started);

@@ -64,6 +64,23 @@ Command::Action define_retry(CLI::App& app) {
   };
 }
 
+Command::Action define_cancel(CLI::App& app) {
+  const auto runs = std::make_shared<std::vector<RunId>>();
+  app.add_option("runs", *runs, "Their ids")->required();
+  return [runs, path = add_directory_option(app)] {
+    return steer(*path, "start it with `quorra run` first", [&](api::ApiClient& api) {
+      const json answer = api.post("/v1/cancellations", {{"runs", *runs}});
+      for (const json& run : answer.at("runs")) {
+        fmt::print("Run {} {}.\n", run.at("run").dump(),
+                   run.at("state") == "committed"
+                       ? "had been counted already, and stays in the maps"
+                       : "is given up, and listed as failed. `quorra retry` takes that back");
+      }
+    });
+  };
+}
+
+const Command kCancel("cancel", "Give up runs that are waiting or running", define_cancel);
 const Command kPause("pause", "Start no more runs; those that are running finish", pausing(true));
 const Command kResume("resume", "Start runs again after a pause", pausing(false));
 const Command kConcurrency("concurrency", "Change how many runs go at once",

@@ -3,6 +3,7 @@
 #include "cli/report/status.h"
 #include "cli/start/started_study.h"
 #include "cli/start_options.h"
+#include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 int up(const StartOptions& options, bool no_wait) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kUp);
+  fmt::print(stderr, "{}", study::warnings_about(started.study()));
   const std::string path = started.directory().path();
   if (no_wait) {
     started.supervisors().wait_until_listening();

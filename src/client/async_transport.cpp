@@ -107,7 +107,8 @@ void AsyncTransport::follow(Directions directions) {
 void AsyncTransport::abandon(const wire::Abandon& abandon) {
   post([this, abandon] {
     links_->sender.reset();
-    if (links_->attempt) return links_->attempt->abandon(abandon.reason, abandon.counts);
+    if (links_->attempt)
+      return links_->attempt->abandon(abandon.reason, abandon.counts, abandon.bad_input);
     links_->abandon_request.emplace(links_->loop, links_->network.value(), links_->contacts,
                                     abandon,
                                     [this](const wire::Outcome& outcome) { conclude(outcome); });

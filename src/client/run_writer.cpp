@@ -28,7 +28,7 @@ RunWriter::Result RunWriter::guarded(Call call) {
     if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
     // The ranks stay until the leader knows, because one that returns may well abort them all.
     if (failure.status == QUORRA_BAD_INPUT || failure.status == QUORRA_FAILED) {
-      if (first()) report(failure.reason);
+      if (first()) report(failure.reason, failure.status == QUORRA_BAD_INPUT);
       failure_of([this] { group_.agree({}); });
     }
     end(failure);
@@ -246,12 +246,12 @@ void RunWriter::abandon(std::string_view reason) {
 }
 
 // Only a courtesy: an attempt that is never sealed can never count.
-void RunWriter::report(const std::string& reason) {
+void RunWriter::report(const std::string& reason, bool bad_input) {
   if (config_.dir.empty()) return;
   failure_of([&] {
     if (!transport_) transport_.emplace(study::StudyDirectory(config_.dir));
     if (first()) transport_->attach({config_.attempt, layout().senders(group_.size())});
-    transport_->abandon({config_.attempt.token, reason});
+    transport_->abandon({.token = config_.attempt.token, .reason = reason, .bad_input = bad_input});
     transport_->wait(kReportTimeout,
                      [](const AsyncTransport::News& news) { return news.outcome.has_value(); });
   });

@@ -52,7 +52,7 @@ class RunWriter {
   template <class To, class From>
   void pack(SlabIndex slab, const From* values, const Buffer& block);
   void check_length(SlabIndex slab, const void* values, size_t count) const;
-  void report(const std::string& reason);
+  void report(const std::string& reason, bool bad_input = false);
   void end(const Failure& failure);
 
   const pid_t process_ = getpid();

@@ -64,8 +64,10 @@ struct Health {
   std::vector<RankHealth> ranks;
   std::vector<LateShards> late_shards;
   std::map<RunId, uint32_t> slabs_sent;  // of each live attempt
-  uint32_t sealed = 0;                   // attempts that wait for their acknowledgment
-  double commit_capacity = 0;            // runs a second that commits could sustain; 0 if unknown
+  // Those that are far slower than their peers, with how many times the usual each has taken.
+  std::map<RunId, double> slow_runs;
+  uint32_t sealed = 0;         // attempts that wait for their acknowledgment
+  double commit_capacity = 0;  // runs a second that commits could sustain; 0 if unknown
 };
 
 // Call it only on its loop.
@@ -79,8 +81,8 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual void read(Reader reader) = 0;
-  // Appends the operations (Claim, Fence, ResetFailures, Drain or Amend), and then does a read().
-  // If the reader gets null they may yet take effect; repeating them is harmless.
+  // Appends the operations (Claim, Fence, Cancel, ResetFailures, Drain or Amend), and then does a
+  // read(). If the reader gets null they may yet take effect; repeating them is harmless.
   virtual void submit(std::vector<protocol::Operation> operations, Reader reader) = 0;
   // Asks the ranks to keep a published epoch readable for `lifetime` from now. That is sure to
   // succeed for a Reader's own epoch, from inside the Reader, and for a pin that is renewed in

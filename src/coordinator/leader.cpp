@@ -293,6 +293,7 @@ void Leader::describe(Health& health) const {
   for (const auto& [name, rank] : sessions_.views()) health.ranks.push_back(health_of(name, rank));
   health.late_shards = stragglers_.late_shards();
   health.slabs_sent = attempts_.slabs_sent();
+  health.slow_runs = attempts_.slow_runs();
   health.sealed = static_cast<uint32_t>(attempts_.sealed().size());
   health.commit_capacity = epochs_.capacity();
 }

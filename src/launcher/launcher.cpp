@@ -194,7 +194,9 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
     if (book_.open_attempt(id)) {
       ++entry;
     } else if (seen.ended) {
-      if (!book_.committed(id)) {
+      if (book_.committed(id)) {
+        workspace_.release(id);
+      } else {
         spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
       }
       scheduler_.forget(id);

@@ -45,12 +45,13 @@ bool RunBook::committed(JobId id) const {
 }
 
 bool RunBook::just_failed(JobId id) const {
-  return id.run < runs_.size() && runs_[id.run].last_failed_attempt == id.attempt;
+  return id.run < runs_.size() && runs_[id.run].last_failed_attempt == id.attempt &&
+         !runs_[id.run].given_up;
 }
 
 bool RunBook::failed(RunId run) const {
   return !runs_[run].committed && !open_.contains(run) &&
-         runs_[run].failed_attempts >= settings_.max_attempts;
+         (runs_[run].given_up || runs_[run].failed_attempts >= settings_.max_attempts);
 }
 
 uint32_t RunBook::failed_runs() const {
@@ -116,6 +117,7 @@ void RunBook::record_end(const protocol::Attempt& attempt) {
 
 void RunBook::note_attempt(const protocol::Attempt& attempt) {
   waiting_.erase(turn_of(attempt.run));
+  runs_[attempt.run].given_up = attempt.final;
   launched_ += std::exchange(runs_[attempt.run].attempts, attempt.number) == 0;
 }
 

@@ -16,6 +16,7 @@ class RunBook {
     uint32_t attempts = 0;
     uint32_t failed_attempts = 0;  // attempts that count against max_attempts
     bool committed = false;
+    bool given_up = false;             // its last attempt was final
     uint32_t last_failed_attempt = 0;  // the last such attempt
     std::string last_reason;           // why that one was lost
     uint32_t position = 0;             // in the launch order

@@ -23,7 +23,8 @@ std::vector<protocol::Attempt> attempts_in(const json& list) {
                         .owner = item.value("owner", ""),
                         .state = kStates.at(item.at("state")),
                         .reason = item.value("reason", ""),
-                        .counts = item.value("counts", false)});
+                        .counts = item.value("counts", false),
+                        .final = item.value("final", false)});
   }
   return attempts;
 }

@@ -1,6 +1,7 @@
 #include "launcher/work_dirs.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <fstream>
@@ -20,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kLogName = "solver.log";
+constexpr size_t kMostRemovals = 8;
 constexpr size_t kBytesPerQuotedLine = 160;
 
 bool present(const fs::path& path) {
@@ -116,6 +118,18 @@ JobSpec WorkDirs::prepare(JobId id) try {
 }
 
 bool WorkDirs::was_prepared(JobId id) const { return present(work_dir(id)); }
+
+// On other threads, since a case of many files can take seconds. Links are not followed.
+void WorkDirs::release(JobId id) {
+  if (!study_.runs.remove_work_dirs) return;
+  if (removals_.size() == kMostRemovals) removals_.pop_front();  // waits for it
+  removals_.push_back(std::async(std::launch::async, [folder = work_dir(id)] {
+    std::error_code error;
+    fs::remove_all(folder, error);
+    if (error) spdlog::warn("cannot remove {}: {}", folder.string(), error.message());
+    fs::remove(folder.parent_path(), error);  // unless it has the logs of lost attempts
+  }));
+}
 
 std::string WorkDirs::describe_parameters(RunId run) {
   const std::string text = table_with(run).describe(run);

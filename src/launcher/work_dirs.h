@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
+#include <future>
 
 #include "launcher/workspace.h"
 #include "platform/os/credentials.h"
@@ -17,6 +19,7 @@ class WorkDirs : public Workspace {
 
   JobSpec prepare(JobId id) override;
   bool was_prepared(JobId id) const override;
+  void release(JobId id) override;
   std::string describe_parameters(RunId run) override;
   std::string quote_log(JobId id, size_t lines) const override;
 
@@ -34,6 +37,7 @@ class WorkDirs : public Workspace {
   Credentials credentials_;
   uint32_t planned_runs_;
   study::ParameterTable table_;
+  std::deque<std::future<void>> removals_;
 };
 
 }  // namespace quorra::launcher

@@ -40,7 +40,8 @@ struct RunsSpec {
   std::vector<std::string> links;      // linked into each work directory
   SchedulerKind scheduler = SchedulerKind::kLocal;
   SlurmSpec slurm;
-  bool stop_early = true;  // when the solver fails on every run
+  bool remove_work_dirs = false;  // of attempts that have been counted
+  bool stop_early = true;         // when the solver fails on every run
   std::chrono::nanoseconds exit_timeout = std::chrono::minutes(1);  // after the acknowledgment
   uint32_t max_attempts = 5;
   std::chrono::nanoseconds silence_timeout = kDefaultSilenceTimeout;

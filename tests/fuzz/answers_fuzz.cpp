@@ -43,6 +43,7 @@ const Route kRoutes[] = {
     {"/v1/status",
      R"({"name":"a","serving":true,"waiting_for":"","epoch":2,"committed":3,"fully_replicated":true,
      "late_shards":[{"rank":"rank-0","shards":[0,1,5],"seconds":2.5}],
+     "slow_runs":[{"run":3,"slowness":4.5,"progress":0.5}],
      "runs":{"total":9,"waiting":4,"running":1,"committed":3,"failed":1,"resubmitted":2},
      "settings":{"run_count":9,"concurrency":2,"max_attempts":1,"paused":false},
      "nodes":[{"name":"rank-0","role":"rank","state":"up","address":"h:1","host":"h","pid":7,
@@ -50,7 +51,7 @@ const Route kRoutes[] = {
      show_status},
     {"/v1/status",
      R"({"name":"a","serving":false,"waiting_for":"b","epoch":null,"committed":null,"runs":null,
-     "settings":null,"fully_replicated":false,"late_shards":[],"nodes":[]})",
+     "settings":null,"fully_replicated":false,"late_shards":[],"slow_runs":[],"nodes":[]})",
      show_status},
     {"/v1/runs",
      R"({"next":null,"runs":[{"run":1,"state":"running","parameters":{"q":1.5},"attempts":[

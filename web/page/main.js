@@ -70,6 +70,7 @@ class Page {
       const { status } = this.monitor;
       servers.show(status);
       if (status.serving) runs.showCounts(status.runs);
+      runs.showSlowRuns(status.slow_runs);
     });
     poll(1500, () => runs.update());
     setInterval(() => showConnection(this), 200);

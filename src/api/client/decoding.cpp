@@ -99,7 +99,9 @@ void check_attempt(const json& attempt) {
   require(kStates.contains(text(attempt, "state")), "state", "that of an attempt");
   text(attempt, "owner");
   if (attempt.contains("reason")) text(attempt, "reason");
-  if (attempt.contains("counts")) flag(attempt, "counts");
+  for (const char* name : {"counts", "final"}) {
+    if (attempt.contains(name)) flag(attempt, name);
+  }
 }
 
 void check_attempts(const json& of, const char* name) {
@@ -124,12 +126,19 @@ void check_late_shards(const json& late) {
   }
 }
 
+void check_slow_run(const json& run) {
+  whole(run, "run", kMostRuns - 1);
+  real(run, "slowness", kHuge);
+  real(run, "progress", kHuge);
+}
+
 void check_status(const json& status) {
   text(status, "name");
   text(status, "waiting_for");
   flag(status, "fully_replicated");
   std::ranges::for_each(list(status, "nodes"), check_node);
   std::ranges::for_each(list(status, "late_shards"), check_late_shards);
+  std::ranges::for_each(list(status, "slow_runs"), check_slow_run);
   if (!flag(status, "serving")) {
     for (const char* name : {"epoch", "committed", "runs", "settings"}) {
       require(member(status, name).is_null(), name, "null, though nothing is serving");

@@ -19,11 +19,13 @@ Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& h
   if (attempt.state == protocol::Attempt::State::kLive) {
     const auto sent = health.slabs_sent.find(attempt.run);
     json["progress"] = sent == health.slabs_sent.end() ? 0.0 : 1.0 * sent->second / slabs;
+    if (health.slow_runs.contains(attempt.run)) json["slowness"] = health.slow_runs.at(attempt.run);
   } else if (attempt.state == protocol::Attempt::State::kCommitted) {
     json["epoch"] = attempt.epoch;
   } else if (attempt.state == protocol::Attempt::State::kFenced) {
     json["reason"] = attempt.reason;
     json["counts"] = attempt.counts;
+    json["final"] = attempt.final;
   }
   return json;
 }

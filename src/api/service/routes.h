@@ -20,6 +20,7 @@ void get_attempts(RouteContext& context, const CallPtr& call);
 // write_routes.cpp
 void post_claims(RouteContext& context, const CallPtr& call);
 void post_fences(RouteContext& context, const CallPtr& call);
+void post_cancellations(RouteContext& context, const CallPtr& call);
 void post_retries(RouteContext& context, const CallPtr& call);
 void post_settings(RouteContext& context, const CallPtr& call);
 void post_drain(RouteContext& context, const CallPtr& call);

@@ -71,6 +71,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/attempts", {"cursor", "wait"}, get_attempts},
     {"POST", "/v1/claims", {}, post_claims},
     {"POST", "/v1/fences", {}, post_fences},
+    {"POST", "/v1/cancellations", {}, post_cancellations},
     {"POST", "/v1/retries", {}, post_retries},
     {"POST", "/v1/settings", {}, post_settings},
     {"POST", "/v1/drain", {}, post_drain},

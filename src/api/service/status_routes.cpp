@@ -44,6 +44,16 @@ Json node_json(const protocol::NodeCard& card, const std::string& role, const st
           {"host", card.host}, {"dir", card.dir}, {"state", state}};
 }
 
+Json slow_runs_json(const coordinator::Health& health, uint32_t slabs) {
+  Json runs = Json::array();
+  for (const auto& [run, slowness] : health.slow_runs) {
+    runs.push_back({{"run", run},
+                    {"slowness", slowness},
+                    {"progress", 1.0 * health.slabs_sent.at(run) / slabs}});
+  }
+  return runs;
+}
+
 Json nodes_json(const coordinator::Health& health) {
   Json nodes = Json::array();
   for (const protocol::NodeCard& card : health.coordinators) {
@@ -171,6 +181,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"fully_replicated", false},
           {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
+          {"slow_runs", slow_runs_json(health, study_info.layout.slabs())},
           {"nodes", nodes_json(health)}};
 }
 

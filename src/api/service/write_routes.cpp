@@ -19,6 +19,14 @@ const Json& list_member(const Json& body, const std::string& name) {
   return body[name];
 }
 
+template <class Operation>
+std::vector<Operation> one_for_each_run(const Json& body) {
+  std::vector<Operation> operations;
+  for (const Json& run : list_member(body, "runs"))
+    operations.push_back({whole_member({{"run", run}}, "run")});
+  return operations;
+}
+
 std::string owner_in(const Json& object) {
   std::string owner = object.value("owner", "");
   if (owner.empty() || owner.size() > kMostOwnerBytes) {
@@ -178,11 +186,25 @@ void post_fences(RouteContext& context, const CallPtr& call) {
   });
 }
 
+void post_cancellations(RouteContext& context, const CallPtr& call) {
+  const auto cancels = one_for_each_run<protocol::Cancel>(call->body({"runs"}));
+  context.submit(call, {cancels.begin(), cancels.end()}, [=](const protocol::LedgerState& ledger) {
+    Json runs = Json::array();
+    for (const auto& [run] : cancels) {
+      if (run >= ledger.settings().run_count) {
+        throw http::Error(404,
+                          fmt::format("the study has no run {}. Any others were cancelled.", run));
+      }
+      runs.push_back(
+          {{"run", run}, {"state", kRunStates[static_cast<size_t>(ledger.state_of(run))]}});
+    }
+    call->reply(Json{{"runs", runs}});
+  });
+}
+
 void post_retries(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"runs"});
-  std::vector<protocol::ResetFailures> resets;
-  for (const Json& run : list_member(body, "runs"))
-    resets.push_back({whole_member({{"run", run}}, "run")});
+  const auto resets = one_for_each_run<protocol::ResetFailures>(body);
   context.submit(call, {resets.begin(), resets.end()},
                  [=](const protocol::LedgerState&) { call->reply(body); });
 }

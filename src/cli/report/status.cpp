@@ -77,7 +77,8 @@ json StatusReader::ask_coordinators() {
                  {"runs", nullptr},
                  {"settings", nullptr},
                  {"nodes", json::array()},
-                 {"late_shards", json::array()}};
+                 {"late_shards", json::array()},
+                 {"slow_runs", json::array()}};
   try {
     status.update(api_.get("/v1/status"));
   } catch (const api::ApiError& error) {
@@ -176,6 +177,12 @@ std::string readable_status(const json& status, const std::string& page) {
     text += fmt::format("  late    shards {}, for {:.0f} s, because of {}\n",
                         coordinator::describe_shards(late["shards"].get<std::vector<ShardId>>()),
                         late["seconds"].get<double>(), shown(late["rank"]));
+  }
+  for (const json& run : status["slow_runs"]) {
+    text += fmt::format(
+        "  slow    run {0} has taken {1:.1f} times as long as most, and has sent {2}. To give it "
+        "up: quorra cancel {0}\n",
+        shown(run["run"]), run["slowness"].get<double>(), percent(run["progress"]));
   }
   if (status["stopped"] == true) return text;
 

@@ -35,9 +35,9 @@ void AttemptLink::seal(std::vector<uint32_t> rounded_fields) {
   report();
 }
 
-void AttemptLink::abandon(std::string reason, bool counts) {
+void AttemptLink::abandon(std::string reason, bool counts, bool bad_input) {
   if (abandon_) return;
-  abandon_ = {attach_.attempt.token, std::move(reason), counts};
+  abandon_ = {attach_.attempt.token, std::move(reason), counts, bad_input};
   if (leader_) leader_->send(*abandon_);
 }
 

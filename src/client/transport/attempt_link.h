@@ -28,7 +28,7 @@ class AttemptLink {
   // Every rank has handed over every slab: the attempt may be committed.
   void seal(std::vector<uint32_t> rounded_fields = {});
   // Asks for the attempt to be fenced, even before admission. Only on_outcome tells whether it was.
-  void abandon(std::string reason, bool counts = true);
+  void abandon(std::string reason, bool counts = true, bool bad_input = false);
 
   // Why no leader is answering; empty while one is.
   std::string trouble() const { return leader_ ? leader_->trouble() : std::string(); }

@@ -120,6 +120,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
     watch.sealed_at = watch.last_progress = context_.now();
     watch.rounded_fields = progress.rounded_fields;
     sealed_.push_back(found->first);
+    if (watch.admitted_here) run_times_.add(context_.now() - watch.began);
     ++seals_seen_;
     context_.changed();
   }
@@ -152,7 +153,9 @@ void Attempts::follow_ledger() {
   for (RunId run : ledger.running()) {
     if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
       const protocol::AttemptTimer timer = ledger.timer_of(token);
-      watches_.try_emplace(token, Watch{.silent_since = now - timer.silent_ms * 1ms,
+      watches_.try_emplace(token, Watch{.began = now,
+                                        .admitted_here = admitting_.contains(token),
+                                        .silent_since = now - timer.silent_ms * 1ms,
                                         .last_progress = now,
                                         .slabs_sent = timer.slabs_sent});
     }
@@ -217,7 +220,7 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
                                                      context_.appended().settings().concurrency});
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
-    fence(caller.token, std::move(abandon->reason), abandon->counts);
+    fence(caller.token, std::move(abandon->reason), abandon->counts, abandon->bad_input);
   }
   return false;
 }
@@ -305,12 +308,13 @@ std::string Attempts::why_wait(const Caller& caller) {
   return {};
 }
 
-void Attempts::fence(Token token, std::string reason, bool counts) {
+void Attempts::fence(Token token, std::string reason, bool counts, bool bad_input) {
   if (std::exchange(watches_.at(token).fencing, true)) return;
   const protocol::Attempt& attempt = *context_.appended().find(token);
   reason.resize(std::min(reason.size(), kLongestReason));
   spdlog::info("fencing attempt {} at run {}: {}", attempt.number, attempt.run, reason);
-  sequencer_.submit(protocol::Fence{attempt.run, attempt.number, std::move(reason), counts});
+  sequencer_.submit(
+      protocol::Fence{attempt.run, attempt.number, std::move(reason), counts, bad_input});
 }
 
 void Attempts::fence_the_dead() {
@@ -403,6 +407,15 @@ std::vector<uint32_t> Attempts::rounded_fields(const std::vector<Token>& tokens)
 
 void Attempts::rotate_sealed(size_t count) {
   std::ranges::rotate(sealed_, sealed_.begin() + std::min<ptrdiff_t>(count, std::ssize(sealed_)));
+}
+
+std::map<RunId, double> Attempts::slow_runs() const {
+  std::map<RunId, double> slow;
+  for (const auto& [token, watch] : watches_) {
+    const std::optional<double> times = run_times_.slowness(context_.now() - watch.began);
+    if (times && !watch.sealed_at) slow[context_.appended().find(token)->run] = *times;
+  }
+  return slow;
 }
 
 std::map<RunId, uint32_t> Attempts::slabs_sent() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/commit/link_room.h"
+#include "coordinator/commit/run_times.h"
 #include "coordinator/log/sequencer.h"
 
 namespace quorra::coordinator {
@@ -43,6 +44,8 @@ class Attempts {
   uint64_t seals_seen() const { return seals_seen_; }
   size_t live() const { return watches_.size(); }
   std::map<RunId, uint32_t> slabs_sent() const;
+  // See Health.
+  std::map<RunId, double> slow_runs() const;
 
  private:
   // One channel from a solver.
@@ -59,7 +62,9 @@ class Attempts {
   struct Watch {
     protocol::ChannelId channel_id = 0;
     std::optional<Time> last_heard;  // by this leader
-    Time silent_since;               // this and the next are moved on by each outage
+    Time began;                      // or when this leader took it over
+    bool admitted_here = false;
+    Time silent_since;  // this and the next are moved on by each outage
     Time last_progress;
     Time complaining_until;
     uint32_t slabs_sent = 0;
@@ -88,7 +93,7 @@ class Attempts {
   void fence_if_overdue(Token token, const Watch& watch);
   void send_step_timers();
   void record_silences();
-  void fence(Token token, std::string reason, bool counts);
+  void fence(Token token, std::string reason, bool counts, bool bad_input = false);
 
   LeaderContext& context_;
   const RankSessions& sessions_;
@@ -97,6 +102,7 @@ class Attempts {
   std::map<Token, Watch> watches_;
   std::map<Token, protocol::Admit> admitting_;
   std::vector<Token> sealed_;
+  RunTimes run_times_;
   Time last_unbuffered_at_;  // when an unbuffered attempt was last seen to be live
   const Time began_ = context_.now();
   Time in_order_since_ = began_;

@@ -3,9 +3,6 @@
 //
 // An operation that is not valid when its turn comes does nothing, so whoever submits one reads the
 // state afterwards to learn what happened.
-//
-// An operation that is not valid when its turn comes does nothing, so whoever submits one reads
-// the state afterwards to learn what happened.
 #pragma once
 
 #include <string>
@@ -86,7 +83,16 @@ struct Fence {
   uint32_t attempt = 0;
   std::string reason;
   bool counts = true;  // against max_attempts; false when Quorra or the machine was at fault
-  QUORRA_FIELDS(run, attempt, reason, counts)
+  // The library refused what the solver gave it. If it does so twice for the same reason, more
+  // attempts would fare no better, and the run is given up.
+  bool bad_input = false;
+  QUORRA_FIELDS(run, attempt, reason, counts, bad_input)
+};
+
+// Gives up a run that is waiting or running, as if it had failed on every attempt.
+struct Cancel {
+  RunId run = 0;
+  QUORRA_FIELDS(run)
 };
 
 // Adds the runs of these attempts to the manifest, as the next epoch. Valid only if every one of
@@ -103,7 +109,7 @@ struct Commit {
 // Stops a fenced attempt from counting against max_attempts, so that its run can be tried again.
 struct ResetFailures {
   RunId run = 0;
-  uint32_t attempt = 0;  // 0 for all that the run has had so far
+  uint32_t attempt = 0;  // 0 for all that the run has had so far, even a final one
   QUORRA_FIELDS(run, attempt)
 };
 
@@ -150,7 +156,7 @@ struct SilenceTimer {
 
 using Operation =
     std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
-                 Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer>;
+                 Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer, Cancel>;
 
 struct Entry {
   Term term = 0;

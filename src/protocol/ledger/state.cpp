@@ -18,6 +18,7 @@ RunState LedgerState::state_of(RunId run) const {
   if (attempts.empty()) return RunState::kWaiting;
   if (attempts.back().open()) return RunState::kRunning;
   if (attempts.back().state == Attempt::State::kCommitted) return RunState::kCommitted;
+  if (attempts.back().final) return RunState::kFailed;
   const auto failed_attempts = std::ranges::count_if(attempts, &Attempt::counts);
   return failed_attempts >= settings_.max_attempts ? RunState::kFailed : RunState::kWaiting;
 }
@@ -166,10 +167,24 @@ void LedgerState::apply(const Fence& fence) {
   if (!running_.contains(fence.run)) return;
   Attempt& attempt = attempts_[fence.run].back();
   if (attempt.number != fence.attempt) return;
+  attempt.final =
+      fence.bad_input && std::ranges::any_of(attempts_[fence.run], [&](const Attempt& earlier) {
+        return earlier.counts && earlier.reason == fence.reason;
+      });
   attempt.reason = fence.reason;
   attempt.counts = fence.counts;
   runs_on_mesh_.erase(fence.run);
   end(attempt, Attempt::State::kFenced);
+}
+
+// A waiting run gets an attempt that never starts, by which launchers hear of its end.
+void LedgerState::apply(const Cancel& cancel) {
+  if (cancel.run < settings_.run_count && state_of(cancel.run) == RunState::kWaiting)
+    open_attempt(cancel.run);
+  if (!running_.contains(cancel.run)) return;
+  Attempt& attempt = attempts_[cancel.run].back();
+  apply(Fence{cancel.run, attempt.number, "it was cancelled"});
+  attempt.final = true;
 }
 
 void LedgerState::apply(const Commit& commit) {
@@ -203,7 +218,8 @@ std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
 void LedgerState::apply(const ResetFailures& reset) {
   if (!attempts_.contains(reset.run)) return;
   for (Attempt& attempt : attempts_[reset.run]) {
-    if (reset.attempt == 0 || reset.attempt == attempt.number) attempt.counts = false;
+    if (reset.attempt == 0 || (reset.attempt == attempt.number && !attempt.final))
+      attempt.counts = attempt.final = false;
   }
 }
 

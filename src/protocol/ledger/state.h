@@ -22,6 +22,7 @@ struct Attempt {
   Epoch epoch = 0;      // when committed
   std::string reason;   // when fenced
   bool counts = false;  // when fenced: against max_attempts
+  bool final = false;   // when fenced: its run was given up, whatever attempts it had left
 
   bool open() const { return state == State::kClaimed || state == State::kLive; }
 };
@@ -111,6 +112,7 @@ class LedgerState {
   void apply(const Claim& claim);
   void apply(const Admit& admit);
   void apply(const Fence& fence);
+  void apply(const Cancel& cancel);
   void apply(const Commit& commit);
   void apply(const ResetFailures& reset);
   void apply(const Appoint& appoint);

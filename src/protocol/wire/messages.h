@@ -112,8 +112,9 @@ struct StepTimer {
 struct Abandon {
   Token token = 0;
   std::string reason;
-  bool counts = true;  // see Fence
-  QUORRA_FIELDS(token, reason, counts)
+  bool counts = true;  // for this and the next, see Fence
+  bool bad_input = false;
+  QUORRA_FIELDS(token, reason, counts, bad_input)
 };
 
 struct Keeper {

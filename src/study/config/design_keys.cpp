@@ -19,25 +19,40 @@ const std::vector<std::string> kBuiltInPlaceholders = {"run", "attempt", "home"}
 
 Distribution read_distribution(TomlTable table) {
   Distribution law;
+  const std::vector<std::string> names = {"uniform",       "normal",     "lognormal",
+                                          "extreme-value", "triangular", "log-pearson-3"};
   if (!table.has("distribution")) {
     table.refuse("distribution",
-                 "is missing.\n  It is uniform, normal, lognormal or extreme-value.");
+                 fmt::format("is missing.\n  It is one of {}.", fmt::join(names, ", ")));
   }
-  table.get_choice("distribution", law.kind, {"uniform", "normal", "lognormal", "extreme-value"});
+  table.get_choice("distribution", law.kind, names);
   table.get("min", law.min);
   table.get("max", law.max);
   if (law.kind == Kind::kUniform) {
     table.finish({"min", "max"});
+  } else if (law.kind == Kind::kTriangular) {
+    table.get("mode", law.location);
+    table.finish({"min", "mode", "max"});
+    if (law.location < law.min || law.location > law.max)
+      table.refuse("mode", "must be from min to max.");
   } else {
     static const std::map<Kind, std::pair<std::string, std::string>> kKeys = {
         {Kind::kNormal, {"mean", "sd"}},
         {Kind::kLognormal, {"median", "sigma"}},
-        {Kind::kExtremeValue, {"location", "scale"}}};
+        {Kind::kExtremeValue, {"location", "scale"}},
+        {Kind::kLogPearson3, {"log10_mean", "log10_sd"}}};
     const auto& [location, scale] = kKeys.at(law.kind);
     table.get(location, law.location);
     table.get(scale, law.scale);
     if (law.kind == Kind::kExtremeValue) table.get("shape", law.shape);
+    if (law.kind == Kind::kLogPearson3) table.get("log10_skew", law.shape);
     table.finish({location, scale});
+    if (law.kind == Kind::kLogPearson3 &&
+        (std::abs(law.location) > 30 || law.scale > 3 || std::abs(law.shape) > 9)) {
+      table.refuse(location,
+                   "with log10_sd and log10_skew describes no real quantity.\n  They are those of "
+                   "the logarithm: floods of about 1,000 have log10_mean = 3.");
+    }
     if (law.scale <= 0) table.refuse(scale, "must be positive.");
     if (law.kind == Kind::kLognormal && law.location <= 0) {
       table.refuse(location, "must be positive.");

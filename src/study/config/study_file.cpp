@@ -108,6 +108,7 @@ RunsSpec read_runs(TomlTable table) {
   for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
   table.get("templates", runs.templates);
   table.get("links", runs.links);
+  table.get("remove_work_dirs", runs.remove_work_dirs);
   table.get("stop_early", runs.stop_early);
   table.get("exit_timeout", runs.exit_timeout);
   table.get("max_attempts", runs.max_attempts, 1, 1'000'000);
@@ -212,6 +213,16 @@ Study parse_study(const std::string& text, const std::string& file,
   study.estimator.planned_runs = study.runs.count;
   check_sizes(top, study);
   return study;
+}
+
+std::string warnings_about(const Study& study) {
+  const std::vector<double>& percentiles = study.estimator.percentiles;
+  if (percentiles.back() >= 1 || percentiles.back() < 0.5) return "";
+  return fmt::format(
+      "warning: percentiles run from 0 to 100, so [{}] all lie in the lowest hundredth of the "
+      "runs.\n"
+      "  If you meant fractions, write {:g} for {:g}.\n",
+      fmt::join(percentiles, ", "), 100 * percentiles.back(), percentiles.back());
 }
 
 Study read_study(const std::filesystem::path& file) {

@@ -17,4 +17,7 @@ Study read_study(const std::filesystem::path& file);
 // The study as it was last started in this directory.
 Study read_study(const StudyDirectory& directory);
 
+// Lines about what is allowed, but is probably a mistake. Usually empty.
+std::string warnings_about(const Study& study);
+
 }  // namespace quorra::study

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <boost/math/distributions/normal.hpp>
+#include <boost/math/distributions/triangular.hpp>
+#include <boost/math/special_functions/gamma.hpp>
 #include <cmath>
 
 namespace quorra::study {
@@ -10,6 +12,25 @@ namespace {
 using Kind = Distribution::Kind;
 
 const boost::math::normal kStandardNormal;
+
+// Pearson's type III, with mean 0 and variance 1, is a gamma law, mirrored if its skew is negative.
+// With less skew than this it is normal, to within about as much.
+constexpr double kLeastSkew = 1e-4;
+
+double pearson_cdf(double skew, double z) {
+  if (std::abs(skew) < kLeastSkew) return cdf(kStandardNormal, z);
+  const double shape = 4 / (skew * skew);
+  const double x = std::max(0.0, shape + 2 * z / skew);
+  return skew > 0 ? boost::math::gamma_p(shape, x) : boost::math::gamma_q(shape, x);
+}
+
+double pearson_quantile(double skew, double p) {
+  if (std::abs(skew) < kLeastSkew) return quantile(kStandardNormal, p);
+  const double shape = 4 / (skew * skew);
+  const double x =
+      skew > 0 ? boost::math::gamma_p_inv(shape, p) : boost::math::gamma_q_inv(shape, p);
+  return (x - shape) * skew / 2;
+}
 
 double unrestricted_cdf(const Distribution& law, double x) {
   if (std::isinf(x)) return x > 0;
@@ -25,6 +46,10 @@ double unrestricted_cdf(const Distribution& law, double x) {
       if (law.shape == 0) return std::exp(-std::exp(-z));
       if (law.shape * z <= -1) return law.shape < 0;
       return std::exp(-std::exp(-std::log1p(law.shape * z) / law.shape));
+    case Kind::kTriangular:
+      return cdf(boost::math::triangular(law.min, law.location, law.max), x);
+    case Kind::kLogPearson3:
+      return x <= 0 ? 0 : pearson_cdf(law.shape, (std::log10(x) - law.location) / law.scale);
   }
   return NAN;
 }
@@ -37,6 +62,10 @@ double unrestricted_quantile(const Distribution& law, double p) {
       return law.location + law.scale * quantile(kStandardNormal, p);
     case Kind::kLognormal:
       return law.location * std::exp(law.scale * quantile(kStandardNormal, p));
+    case Kind::kTriangular:
+      return quantile(boost::math::triangular(law.min, law.location, law.max), p);
+    case Kind::kLogPearson3:
+      return std::pow(10, law.location + law.scale * pearson_quantile(law.shape, p));
     case Kind::kExtremeValue:
       const double gumbel = -std::log(-std::log(p));
       return law.location +

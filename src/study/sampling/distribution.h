@@ -12,6 +12,8 @@ struct Distribution {
     kNormal,        // location is the mean, and scale the standard deviation
     kLognormal,     // location is the median, and scale the standard deviation of the logarithm
     kExtremeValue,  // generalised: shape 0 is Gumbel's, and a positive one has a heavy upper tail
+    kTriangular,    // location is the mode; min and max must be finite
+    kLogPearson3,   // the mean, standard deviation and skewness of the logarithm to base 10
   };
 
   Kind kind = Kind::kUniform;

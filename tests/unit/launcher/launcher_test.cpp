@@ -61,6 +61,24 @@ TEST(Launcher, KeepsToTheWindowThroughRetriesRestartsAnExtensionAndMoreConcurren
   EXPECT_EQ(study.committed(), 114);  // so runs that failed for good gave up their places
 }
 
+TEST(Launcher, ACancelledRunIsEndedAndNeverStartedAgainUntilItIsRetried) {
+  ModelStudy study({20, 2, 5});
+  study.run_for(2s);
+  const RunId running = *study.ledger.running().begin();
+  const RunId waiting = study::launch_order(0, 20).back();
+  study.submit(protocol::Cancel{running});
+  study.submit(protocol::Cancel{waiting});
+  study.submit(protocol::ResetFailures{running, 1});  // as when its scheduler calls it blameless
+  EXPECT_EQ(outcome_of(study), Outcome::kSomeFailed);
+  EXPECT_EQ(study.committed(), 18);
+  EXPECT_EQ(study.started.size(), 19);
+
+  study.submit(protocol::ResetFailures{running});
+  study.submit(protocol::ResetFailures{waiting});
+  study.restart_launcher();
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+}
+
 TEST(Launcher, ARestartedLauncherAdoptsItsJobs) {
   ModelStudy study({40, 8, 1});
   while (!study.run_for(3700ms)) study.restart_launcher();

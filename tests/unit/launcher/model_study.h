@@ -162,6 +162,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
 
   JobSpec prepare(JobId) override { return {}; }
   bool was_prepared(JobId id) const override { return solvers_.contains(id); }
+  void release(JobId) override {}
   std::string describe_parameters(RunId) override { return {}; }
   std::string quote_log(JobId, size_t) const override { return "\nits last words"; }
 

@@ -5,6 +5,7 @@ import { count, figure } from "../numbers.js";
 const STATES = ["waiting", "running", "resubmitted", "failed"];
 const TONES = { committed: "good", failed: "bad", running: "", waiting: "" };
 const MOST_LISTED = 200;
+const MOST_SLOW = 5;
 
 export class RunsPanel {
   #api;
@@ -30,6 +31,21 @@ export class RunsPanel {
     });
   }
 
+  showSlowRuns(runs) {
+    const warnings = runs
+      .slice(0, MOST_SLOW)
+      .map(({ run, slowness, progress }) =>
+        html(
+          "p",
+          {},
+          badge("slow", "bad"),
+          ` Run ${run} has sent ${Math.round(100 * progress)}%, ${describeSlowness(slowness)}.`,
+        ),
+      );
+    const rest = runs.length > MOST_SLOW ? [note("`quorra status` lists more.")] : [];
+    fill(byId("slow-runs"), ...warnings, ...rest);
+  }
+
   async update() {
     if (!this.#counts) return;
     const state = this.#state;
@@ -49,12 +65,13 @@ export class RunsPanel {
   }
 }
 
+const describeSlowness = (times) => `after ${figure(times, 2)} times as long as most runs take`;
 const describeParameter = (value) => (typeof value === "number" ? figure(value, 6) : value);
 
-function describeAttempt({ attempt, state, reason, progress }) {
+function describeAttempt({ attempt, state, reason, progress, slowness }) {
   const text = {
     claimed: "starting",
-    live: `${Math.round(100 * progress)}% sent`,
+    live: `${Math.round(100 * progress)}% sent${slowness ? `, ${describeSlowness(slowness)}` : ""}`,
     fenced: reason,
   }[state];
   return text ? [html("div", {}, html("span", { class: "quiet" }, `#${attempt} `), text)] : [];

@@ -34,11 +34,20 @@ TEST(Distribution, QuantilesMatchTheirClosedForms) {
   EXPECT_NEAR((Distribution{Kind::kLognormal, 3, 0.5}).quantile(0.975), 7.993225, 1e-5);
   EXPECT_NEAR((Distribution{Kind::kExtremeValue, 800, 150}).quantile(0.99), 1490.0224, 1e-3);
   EXPECT_NEAR((Distribution{Kind::kExtremeValue, 0, 1, 0.2}).quantile(0.99), 7.546826, 1e-5);
+  EXPECT_NEAR((Distribution{Kind::kTriangular, 1, 1, 0, 0, 4}).quantile(0.8125), 2.5, 1e-12);
+  // The frequency factors of the hundred-year flood, as Bulletin 17B tabulates them.
+  for (const auto& [skew, factor] :
+       {std::pair{1.0, 3.02256}, {0.0, 2.32635}, {-0.5, 1.95472}, {2e-4, 2.3265}}) {
+    const Distribution law{Kind::kLogPearson3, 3, 0.2, skew};
+    EXPECT_NEAR(std::log10(law.quantile(0.99)), 3 + 0.2 * factor, 1e-5);
+  }
 }
 
 TEST(Distribution, BoundsRestrictTheLawRatherThanPileUpOnIt) {
   for (Distribution law : {Distribution{Kind::kNormal, 1, 2}, Distribution{Kind::kLognormal, 1, 2},
-                           Distribution{Kind::kExtremeValue, 1, 2, -0.3}}) {
+                           Distribution{Kind::kExtremeValue, 1, 2, -0.3},
+                           Distribution{Kind::kLogPearson3, 1, 0.3, -0.4},
+                           Distribution{Kind::kLogPearson3, 1, 0.3, 0.4}}) {
     const Distribution whole = law;
     law.min = whole.quantile(0.5);
     law.max = whole.quantile(0.9);
