@@ -96,9 +96,11 @@ void Leader::tick() {
   if (was_paused) sessions_.reset_silence();
   step();
   if (resigned_) return;
-  if (was_paused || !context_.serving() || !placement_.fully_replicated() ||
-      !election_.in_touch()) {
+  if (was_paused || !context_.serving() || !election_.in_touch() || epochs_.blocked() ||
+      !sequencer_.missing_voters().empty()) {
     attempts_.exclude_outage(elapsed);
+  } else if (!placement_.fully_replicated()) {
+    attempts_.exclude_lateness(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
   if (takeover_.complete() && founded()) stragglers_.tick(epochs_.proposal());
@@ -131,7 +133,7 @@ void Leader::step_after_takeover() {
     sessions_.send_entries();
     sequencer_.publish_if_persisted();
     if (context_.serving()) attempts_.step();
-    epochs_.commit_or_give_up();
+    epochs_.step();
     placement_.step(epochs_.proposal().has_value());
     arbiters_.step();
     record_silent_ranks();
@@ -181,8 +183,10 @@ void Leader::direct_ranks(bool always) {
       // A former holder's copy may be one that a commit counted, until the new holders have that.
       .settled = context_.serving() && placement_.settled() && replicated == published,
       .replicated = replicated};
+  auto handoffs = epochs_.handoffs_to_fetch();
   for (auto& [name, rank] : sessions_.views()) {
     directive.copies = placement_.copies_for(name);
+    directive.handoffs = std::move(handoffs[name]);
     sessions_.direct(rank, directive, always);
   }
 }
@@ -241,7 +245,12 @@ std::string Leader::waiting_for() const {
         "--replace {}`",
         describe_ranks(ledger, missing), missing.front());
   }
-  if (const auto& shards = placement_.short_of_copies(); !shards.empty()) {
+  if (epochs_.handoffs_full()) {
+    return "late shards to catch up, before more runs are acknowledged. The other ranks have no "
+           "more "
+           "room to keep their values meanwhile; server.handoff_disk says how much they may keep";
+  }
+  if (const auto& shards = placement_.short_of_copies(); !shards.empty() && epochs_.blocked()) {
     return fmt::format(
         "{} copies of shards {}, before more runs are acknowledged. They are being rebuilt if "
         "there are ranks enough; if not, start another rank or bring back {}",

@@ -31,6 +31,10 @@ bool RankView::keeps(Token token, ShardId shard) const {
   return up() && std::ranges::binary_search(report.handoffs, wire::HandoffId{token, shard});
 }
 
+bool RankView::keeps_any(Token token) const {
+  return up() && std::ranges::binary_search(report.handoffs, token, {}, &wire::HandoffId::token);
+}
+
 RankView* RankSessions::rank_on(protocol::ChannelId channel_id) {
   const auto found = names_.find(channel_id);
   return found == names_.end() ? nullptr : &views_.at(found->second);
@@ -219,7 +223,9 @@ std::optional<uint32_t> RankSessions::staging_slots() const {
 uint64_t RankSessions::record_room() const {
   uint64_t room = UINT64_MAX;
   for (const auto& [name, shards] : context_.appended().loads()) {
-    room = std::min(room, at(name).report.record_budget / shards);
+    // One that has yet to report is taken to be like the others.
+    if (const uint64_t budget = at(name).report.record_budget)
+      room = std::min(room, budget / shards);
   }
   return room;
 }

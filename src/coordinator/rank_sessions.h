@@ -34,15 +34,18 @@ struct RankView {
   Bytes directive_sent;
   Time directive_sent_at;
 
+  const RankName& name() const { return hello.card.name; }
+  const std::string& host() const { return hello.card.host; }
   bool up() const { return state == State::kUp; }
   bool down() const { return state == State::kDown; }
   const wire::Holding* holding(ShardId shard) const;
-  // These three are false unless it is up.
+  // These four are false unless it is up.
   // It has the sealed attempt's values for all its primary shards, or has folded them.
   bool has_whole(Token token) const;
   // Its log of the shard is unbroken, and ends with this proposal's record.
   bool has_prepared(ShardId shard, ProposalId proposal) const;
   bool keeps(Token token, ShardId shard) const;
+  bool keeps_any(Token token) const;
 };
 
 using RankViews = std::map<RankName, RankView>;

@@ -12,8 +12,7 @@ bool RankContext::is_primary(ShardId shard) const {
 
 const protocol::Commit* RankContext::proposal() const {
   const std::optional<wire::Proposal>& proposal = directive.proposal;
-  const bool current = proposal && proposal->commit.epoch == appended().epoch() + 1 &&
-                       proposal->placement_version == appended().placement_version();
+  const bool current = proposal && proposal->commit.epoch == appended().epoch() + 1;
   return current ? &proposal->commit : nullptr;
 }
 

@@ -32,7 +32,7 @@ struct RankContext {
   const RankName& name() const { return config.card.name; }
   const protocol::LedgerState& appended() const { return ledger.appended(); }
   bool is_primary(ShardId shard) const;
-  // The leader's proposal, if it is for the next epoch under the present placement.
+  // The leader's proposal, if it is for the next epoch.
   const protocol::Commit* proposal() const;
   // The leader's order to copy this shard, if any.
   const wire::Copy* copy_order(ShardId shard) const;

@@ -62,11 +62,15 @@ void Fetcher::reconcile() {
     download_if_due(shard, fetch);
     ask_for_record(shard, fetch);
   }
+  handoffs_.reconcile();
   std::erase_if(peers_, [this](const auto& peer) {
-    return std::ranges::none_of(shards_, [&](const auto& shard) {
-      const RankName* source = source_for(shard.first);
-      return source && *source == peer.first;
-    });
+    const bool unneeded =
+        !handoffs_.needs(peer.first) && std::ranges::none_of(shards_, [&](const auto& shard) {
+          const RankName* source = source_for(shard.first);
+          return source && *source == peer.first;
+        });
+    if (unneeded) handoffs_.forget(peer.first);
+    return unneeded;
   });
 }
 
@@ -99,6 +103,7 @@ void Fetcher::hang_up(const RankName& rank) {
     if (fetch.source == rank) end_download(fetch);
   }
   std::erase_if(fetches_, [&](const auto& entry) { return entry.second.source == rank; });
+  handoffs_.forget(rank);
   peer.channel.reset();
 }
 
@@ -197,6 +202,7 @@ void Fetcher::receive(const RankName& from, wire::Message& message, Buffer paylo
                    end_download(*fetch);
                    context_.changed();
                  },
+                 [&](const wire::Handoff& handoff) { handoffs_.receive(from, handoff, payload); },
                  [](const wire::Alive&) {},
                  [](const auto&) { throw CorruptData("not an answer to a fetch"); },
              },

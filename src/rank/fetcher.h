@@ -4,12 +4,14 @@
 #include <optional>
 
 #include "protocol/wire/channel.h"
+#include "rank/handoff_fetcher.h"
 #include "rank/shard.h"
 
 namespace quorra::rank {
 
 // Pulls records and checkpoints from other ranks. This one mechanism replicates each proposal,
-// truncates a backup's log, repairs an old or damaged copy, and fills a new holder.
+// truncates a backup's log, repairs an old or damaged copy, and fills a new holder. Handoffs share
+// its channels.
 class Fetcher {
  public:
   Fetcher(RankContext& context, Shards& shards) : context_(context), shards_(shards) {}
@@ -19,6 +21,7 @@ class Fetcher {
   std::vector<RankName> unreachable() const;
   // The bytes that have arrived of a checkpoint that the shard needs in order to catch up; or 0.
   uint64_t downloaded(const Shard& shard) const;
+  const HandoffFetcher& handoffs() const { return handoffs_; }
 
  private:
   struct Peer {
@@ -66,6 +69,7 @@ class Fetcher {
   Shards& shards_;
   std::map<RankName, Peer> peers_;
   std::map<ShardId, Fetch> fetches_;
+  HandoffFetcher handoffs_{context_, [this](const RankName& rank) { return channel_to(rank); }};
 };
 
 }  // namespace quorra::rank

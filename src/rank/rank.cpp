@@ -6,6 +6,7 @@
 
 #include "rank/fetcher.h"
 #include "rank/intake.h"
+#include "rank/keeper.h"
 #include "rank/ledger_replica.h"
 #include "rank/reads.h"
 #include "rank/supplier.h"
@@ -45,11 +46,13 @@ class RankNode : public Rank {
                            [this](protocol::ChannelId channel_id) {
                              intake_.forget(channel_id);
                              supplier_.forget(channel_id);
+                             keeper_.forget(channel_id);
                            }}),
         leader_(loop, network, contacts,
                 {[this] { greet_leader(); }, std::bind_front(&RankNode::hear_leader, this),
                  [this] { return vote(); }}) {
     context_.stats.staging_budget = config.staging_bytes;
+    context_.stats.handoff_budget = config.handoff_bytes;
     for (auto& [id, store] : ShardStore::recover(context_.volume)) {
       if (id < config.layout.shards()) shards_.try_emplace(id, context_, id, store);
     }
@@ -129,8 +132,15 @@ class RankNode : public Rank {
     if (!problem_.empty()) return inbound_.dismiss(channel_id);
     std::visit(
         protocol::Overloaded{
-            [&](const wire::OpenStream& opening) { intake_.receive(channel_id, opening); },
-            [&](const wire::Values& values) { intake_.receive(channel_id, values, payload); },
+            [&](const wire::OpenStream& opening) {
+              if (opening.handoffs.empty()) return intake_.receive(channel_id, opening);
+              keeper_.receive(channel_id, opening, most_keeper_senders());
+            },
+            [&](const wire::Values& values) {
+              keeper_.hears(channel_id) ? keeper_.receive(channel_id, values, payload)
+                                        : intake_.receive(channel_id, values, payload);
+            },
+            [&](const wire::GetHandoff& request) { keeper_.receive(channel_id, request); },
             [&](const wire::Alive&) { supplier_.greet(channel_id); },
             [&](const wire::GetRecord& request) { supplier_.receive(channel_id, request); },
             [&](const wire::GetCheckpoint& request) { supplier_.receive(channel_id, request); },
@@ -152,6 +162,7 @@ class RankNode : public Rank {
     upkeep_.start_due_work();
     if (ticks_ % (study::kRankHeartbeat / study::kRankTick) == 0) {
       intake_.heartbeat();
+      keeper_.heartbeat();
       supplier_.heartbeat();
       replica_.check_disk();
     }
@@ -164,6 +175,7 @@ class RankNode : public Rank {
       intake_.reconcile(has_folded(), most_senders());
       for (auto& [id, shard] : shards_) shard.foresee(intake_.staging());
       prepare();
+      keeper_.reconcile();
       supplier_.reconcile();
       fetcher_.reconcile();
       upkeep_.reconcile();
@@ -209,6 +221,13 @@ class RankNode : public Rank {
                                        context_.appended().loads().size(), files);
   }
 
+  // The leader sets no descriptors aside for handoffs, so they get a fixed few, and any that are
+  // free.
+  size_t most_keeper_senders() const {
+    return study::kKeeperDescriptors +
+           study::descriptors_left(most_senders(), context_.stats.senders);
+  }
+
   bool has_folded() const {
     const protocol::Commit* proposal = context_.proposal();
     return proposal && std::ranges::all_of(shards_, [&](const auto& shard) {
@@ -217,23 +236,36 @@ class RankNode : public Rank {
            });
   }
 
+  // Each primary folds its next epoch, whether that is only proposed or was committed without it.
   void prepare() {
+    const protocol::LedgerState& ledger = context_.appended();
     const protocol::Commit* proposal = context_.proposal();
-    if (!proposal) return;
-    const Staging& staging = intake_.staging();
     for (auto& [id, shard] : shards_) {
-      if (shard.overflowed(*proposal)) refused_ = proposal->proposal;
-      if (!context_.is_primary(id) || !shard.can_prepare(*proposal)) continue;
-      std::vector<RunValues> runs;
-      for (Token token : proposal->tokens) {
-        if (!staging.whole(token)) {
-          refused_ = proposal->proposal;
-          return;
-        }
-        runs.push_back(staging.values(token, id));
+      if (!context_.is_primary(id)) continue;
+      if (shard.stored() < ledger.epoch()) {
+        // The leader made sure that this epoch's record would not be too large.
+        prepare(shard, ledger.commit_of(shard.stored() + 1), UINT64_MAX);
+      } else if (proposal && shard.overflowed(*proposal)) {
+        refused_ = proposal->proposal;
+      } else if (proposal) {
+        prepare(shard, *proposal, context_.directive.proposal->most_record_bytes);
       }
-      shard.prepare(*proposal, runs, context_.directive.proposal->most_record_bytes);
     }
+  }
+
+  void prepare(Shard& shard, const protocol::Commit& next, uint64_t most_record_bytes) {
+    if (!shard.can_prepare(next)) return;
+    std::vector<RunValues> runs;
+    for (const Token token : next.tokens) {
+      if (intake_.staging().whole(token, shard.id())) {
+        runs.push_back(intake_.staging().values(token, shard.id()));
+      } else if (const auto fetched = fetcher_.handoffs().fetched({token, shard.id()})) {
+        runs.push_back(*fetched);
+      } else {
+        return;
+      }
+    }
+    shard.prepare(next, runs, most_record_bytes);
   }
 
   void report_preparation(const protocol::Commit& proposal, wire::Report& report) const {
@@ -270,6 +302,8 @@ class RankNode : public Rank {
                         .head = context_.ledger.head(),
                         .persisted = replica_.persisted(),
                         .caught_up = is_caught_up(),
+                        .handoffs = keeper_.kept(),
+                        .handoffs_shut = keeper_.shut(),
                         .refused = refused_,
                         .record_budget = context_.config.record_bytes,
                         .most_senders = most_senders(),
@@ -311,13 +345,13 @@ class RankNode : public Rank {
   void retire_if_drained() {
     const protocol::Ledger& ledger = context_.ledger;
     const protocol::LedgerState& published = ledger.published();
-    if (!is_caught_up() || !shards_.empty() || !published.retired(context_.name()) ||
-        !ledger.appended().retired(context_.name()) ||
+    if (!is_caught_up() || !shards_.empty() || !keeper_.empty() ||
+        !published.retired(context_.name()) || !ledger.appended().retired(context_.name()) ||
         ledger.entry(published.index()).published <
             std::max(published.placement_version(), ledger.voter_sets().front().from)) {
       return;
     }
-    if (context_.jobs_running[Lane::kBackground] > 0) return;  // its shards are being deleted
+    if (context_.jobs_running[Lane::kBackground] > 0) return;  // its files are being deleted
     problem_ = "it has been drained";
     context_.config.on_exit({});
   }
@@ -336,6 +370,7 @@ class RankNode : public Rank {
   Shards shards_;
   protocol::InboundChannels inbound_;
   Intake intake_{context_, inbound_};
+  Keeper keeper_{context_, inbound_};
   Supplier supplier_{context_, inbound_, shards_};
   Fetcher fetcher_{context_, shards_};
   Upkeep upkeep_{context_, shards_};

@@ -20,7 +20,8 @@ struct RankConfig {
   uint64_t staging_bytes = 0;  // exceeded only if a single run's share is larger
   // The most of that for attempts that their solvers could send again.
   uint64_t buffered_staging_bytes = UINT64_MAX;
-  uint64_t record_bytes = 0;  // for an epoch's records, its own and others'; likewise
+  uint64_t record_bytes = 0;   // for an epoch's records, its own and others'; likewise
+  uint64_t handoff_bytes = 0;  // on disk
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = 2;
   size_t descriptor_limit = SIZE_MAX;

@@ -70,8 +70,7 @@ void Shard::load(bool urgent) {
 bool Shard::can_prepare(const protocol::Commit& proposal) const {
   const std::optional<Label> label = loaded(context_.appended());
   return !live_.busy() && label && label->epoch + 1 == proposal.epoch &&
-         !in_memory(proposal.epoch, proposal.proposal) && !overflowed(proposal) &&
-         !(log_overgrown() && checkpoint_due());
+         !in_memory(proposal.epoch, proposal.proposal) && !(log_overgrown() && checkpoint_due());
 }
 
 void Shard::prepare(const protocol::Commit& proposal, const std::vector<RunValues>& runs,

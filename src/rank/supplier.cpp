@@ -38,6 +38,7 @@ bool Supplier::answer(protocol::ChannelId channel_id, const wire::GetRecord& req
       send_from_log(channel_id, shard, std::move(record));
       return true;
     }
+    if (request.epoch > shard.stored()) return false;  // it is late, or has yet to fold
   }
   if (request.epoch > context_.appended().epoch()) return false;
   inbound_.send(channel_id, not_held(request.shard));

@@ -10,6 +10,8 @@ namespace quorra::study {
 
 // The spare ones, the program's own, and room for callers that have yet to say who they are.
 constexpr size_t kReservedDescriptors = kSpareDescriptors + 96;
+// Of those, a rank may use this many for links that bring it handoffs.
+constexpr size_t kKeeperDescriptors = 16;
 // With fewer, a node does not start.
 constexpr size_t kFewestDescriptors = 256;
 // A rank keeps each of its shards' checkpoints and logs open. This is how many there usually are.

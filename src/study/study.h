@@ -61,6 +61,7 @@ struct ServerSpec {
   bool tls = false;
   uint32_t threads = 0;         // folding threads of each rank; 0: a share of the host's cores
   uint64_t staging_memory = 0;  // of each rank; 0: a share of the host's memory
+  uint64_t handoff_disk = 0;    // of each rank; 0: enough for a long fault
   double checkpoint_log_ratio = 2;
   std::chrono::nanoseconds rank_timeout = kDefaultRankTimeout;
   std::chrono::nanoseconds pin_lifetime = std::chrono::minutes(10);

@@ -118,6 +118,12 @@ static_assert(kLeaderSearchAfter < first_word_within(kDefaultRankTimeout),
 static_assert(kLeaderSilence + kLongestLeaderRedialPause < kIsolationTimeout,
               "Ranks must have time to redial a leader before it takes itself to be cut off.");
 
+// The shortest hedge: how long a finished run waits for one rank, before its values are handed off.
+constexpr Duration kLeastHedge = 1s;
+
+static_assert(kLeastHedge < kDefaultRankTimeout,
+              "Runs must stop waiting for a silent rank well before it is given up.");
+
 // How senders, readers and other ranks judge a rank.
 
 // After this long a sender asks for new routes, and the others turn to another copy.

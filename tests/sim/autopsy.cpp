@@ -1,6 +1,7 @@
 #include "sim/autopsy.h"
 
 #include "coordinator/log/etcd_value.h"
+#include "rank/store/handoff_files.h"
 #include "rank/store/ledger_file.h"
 #include "rank/store/shard_store.h"
 
@@ -45,12 +46,19 @@ Autopsy::Autopsy(const Cluster& cluster, Scope scope)
     for (const auto& [shard, store] : rank::ShardStore::recover(volume)) {
       stored_[{name, shard}] = store->stored(ledger_.appended());
     }
+    volume.damage_found = 0;
+    for (const auto& [id, file] : rank::recover_handoffs(volume)) handoffs_.emplace(name, id);
+    if (volume.damage_found > 0) damaged_.insert(name);
   }
 }
 
 bool Autopsy::holds(const RankName& rank, ShardId shard, Epoch epoch) const {
   const auto found = stored_.find({rank, shard});
   return (found == stored_.end() ? 0 : found->second) >= epoch;
+}
+
+bool Autopsy::keeps(const RankName& rank, RunId run, ShardId shard) const {
+  return handoffs_.contains({rank, {ledger_.appended().counted_token(run), shard}});
 }
 
 bool Autopsy::fully_replicated() const {
@@ -82,8 +90,14 @@ std::set<RankName> Autopsy::missing(uint64_t published) const {
   std::set<RankName> names;
   const protocol::LedgerState& state = ledger_.appended();
   for (ShardId shard = 0; shard < state.shards(); ++shard) {
-    const auto has_copy = [&](const auto& rank) { return holds(rank.first, shard, state.epoch()); };
-    if (std::ranges::any_of(heads_, has_copy)) continue;
+    Epoch furthest = 0;
+    for (const auto& [rank, head] : heads_) {
+      while (furthest < state.epoch() && holds(rank, shard, furthest + 1)) ++furthest;
+    }
+    const auto is_kept = [&](RunId run) {
+      return std::ranges::any_of(heads_, [&](auto& rank) { return keeps(rank.first, run, shard); });
+    };
+    if (std::ranges::all_of(state.runs_between(furthest, state.epoch()), is_kept)) continue;
     names.insert(state.holders(shard).begin(), state.holders(shard).end());
   }
   // Every voter set was named by a published entry, except perhaps the study's first.

@@ -19,6 +19,9 @@ class Autopsy {
   const protocol::Ledger& ledger() const { return ledger_; }
   // Whether the rank's files rebuild the shard at this epoch of that ledger, or at a later one.
   bool holds(const RankName& rank, ShardId shard, Epoch epoch) const;
+  // Whether the rank has a sound handoff of a run of that ledger's manifest.
+  bool keeps(const RankName& rank, RunId run, ShardId shard) const;
+  bool has_a_damaged_handoff(const RankName& rank) const { return damaged_.contains(rank); }
   // Whether every shard has `replicas` holders, each of which has the last epoch.
   bool fully_replicated() const;
   // Whether the rank's own ledger is the newest.
@@ -36,6 +39,8 @@ class Autopsy {
   std::map<RankName, protocol::Head> heads_;
   std::map<RankName, std::set<RankName>> voters_known_to_;
   std::map<std::pair<RankName, ShardId>, Epoch> stored_;
+  std::set<std::pair<RankName, wire::HandoffId>> handoffs_;
+  std::set<RankName> damaged_;
 };
 
 }  // namespace quorra::simulated

@@ -62,6 +62,9 @@ void Checker::check_report(const Node& from, const wire::Report& report) {
   const uint64_t one_run = cluster_.layout.run_bytes({0, cluster_.layout.shards()});
   require(report.stats.staged_bytes <= std::max(cluster_.shape.staging_bytes(), one_run),
           "bounded staging", "{} has staged {} bytes", from.address(), report.stats.staged_bytes);
+  require(report.handoffs.size() * cluster_.layout.run_bytes({0, 1}) / 2 <=
+              cluster_.shape.handoff_bytes,
+          "bounded handoffs", "{} keeps {} handoffs", from.address(), report.handoffs.size());
 }
 
 void Checker::check_durable(Epoch epoch) {
@@ -72,12 +75,18 @@ void Checker::check_durable(Epoch epoch) {
   require(disks.ledger().appended().epoch() >= epoch || !harmed_.empty(), "durable when shown",
           "no rank has synced the entry of epoch {}", epoch);
   if (disks.ledger().appended().epoch() < epoch) return;
+  // Every run is counted afresh, since a handoff that was deleted too soon leaves an old one short.
   for (ShardId shard = 0; shard < cluster_.layout.shards(); ++shard) {
-    const auto copies = std::ranges::count_if(cluster_.ranks, [&](const RankMachine& rank) {
-      return harmed_.contains(rank.name()) || disks.holds(rank.name(), shard, epoch);
-    });
-    require(copies >= cluster_.shape.replicas, "durable when shown",
-            "{} disks have synced epoch {} of shard {}", copies, epoch, shard);
+    for (Epoch each = 1; each <= epoch; ++each) {
+      for (const RunId run : disks.ledger().appended().runs_between(each - 1, each)) {
+        const auto copies = std::ranges::count_if(cluster_.ranks, [&](const RankMachine& rank) {
+          return harmed_.contains(rank.name()) || disks.holds(rank.name(), shard, each) ||
+                 disks.keeps(rank.name(), run, shard);
+        });
+        require(copies >= cluster_.shape.replicas, "durable when shown",
+                "{} disks have synced epoch {} of shard {}", copies, each, shard);
+      }
+    }
   }
 }
 
@@ -241,6 +250,7 @@ void Checker::note_repaired_disks() {
     // epoch that no disk's ledger names yet.
     const auto [process, time] = last_harm_[rank.name()];
     if (process == node.process() && cluster_.world.now() < time + 1s) continue;
+    if (disks.has_a_damaged_handoff(rank.name())) continue;
     const bool caught_up =
         caught_up_[node.address()] == node.process() && disks.ledger_file_sound(rank.name());
     // One that returns could still vote for an old ledger, in which it is a voter.

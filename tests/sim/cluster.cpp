@@ -34,6 +34,7 @@ void RankMachine::start() {
                                .layout = cluster_.layout,
                                .staging_bytes = cluster_.shape.staging_bytes(),
                                .record_bytes = cluster_.shape.record_bytes,
+                               .handoff_bytes = cluster_.shape.handoff_bytes,
                                .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
                                .descriptor_limit = cluster_.shape.rank_descriptors,
                                .on_exit = [this](const std::string& failure) { stop(failure); }});

@@ -22,8 +22,9 @@ struct Shape {
   uint32_t steps = 3;
   uint32_t fields = 1;  // the second is in float64
   estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
-  uint32_t staged_runs = 8;         // each rank's budget, in runs of its share at the start
-  uint64_t record_bytes = 1 << 30;  // each rank's budget
+  uint32_t staged_runs = 8;          // each rank's budget, in runs of its share at the start
+  uint64_t record_bytes = 1 << 30;   // each rank's budget
+  uint64_t handoff_bytes = 1 << 30;  // likewise
   double checkpoint_log_ratio = 0.5;
   bool high_water_mark_rises =
       true;  // or else the high-water mark knows only that the study has begun

@@ -28,6 +28,7 @@ class SimulatedStudy : public Cluster {
   std::optional<View> try_view(Duration timeout, Duration pin = {});
   // Every map of the view, from whichever holders have it. Nothing if some shard cannot be had.
   std::optional<Snapshot> try_read(const View& view);
+  std::optional<Bytes> try_read(const View& view, ShardId shard, uint32_t field);
   // The newest maps. It tries again until it has them.
   Snapshot query();
   // Repeats the operations until a leader has published them, and passes on what it then shows.
@@ -49,9 +50,6 @@ class SimulatedStudy : public Cluster {
   Checker checker{*this};
   Viewer viewer{*this, checker};
   std::deque<Solver> solvers;
-
- private:
-  std::optional<Bytes> try_read(const View& view, ShardId shard, uint32_t field);
 };
 
 }  // namespace quorra::simulated

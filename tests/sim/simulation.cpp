@@ -37,6 +37,8 @@ Shape random_shape(uint64_t seed) {
   if (dice.chance(0.1)) {
     shape.coordinator_descriptors = (reserved + dice.between(0, 6)) * 4 / 3;  // HTTP has a quarter
   }
+  if (dice.chance(0.2))
+    shape.handoff_bytes = dice.between(0, 12) * shape.layout().run_bytes({0, 1});
   return shape;
 }
 

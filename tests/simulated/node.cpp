@@ -69,7 +69,10 @@ void Node::offload(Lane lane, Task work, Task done) {
   const Duration typical = work_time * (lane == Lane::kBackground ? 10 : 1);
   // Bounded, so that the last job of a slow period does not outlast it by minutes.
   const auto wait = [this, typical] { return std::min<Duration>(world().around(typical), 50s); };
-  const Duration delay = lane == Lane::kBackground ? background_delay : Duration{};
+  const Duration delay = lane == Lane::kBackground ? background_delay
+                         : lane == Lane::kLoad     ? load_delay
+                         : lane == Lane::kCompute  ? compute_delay
+                                                   : Duration{};
   Task report = [this, entry = work_under_way_.insert(work_time), done = std::move(done)] {
     work_under_way_.erase(entry);
     done();

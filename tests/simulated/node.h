@@ -45,6 +45,8 @@ class Node final : public Loop, public Network {
   // How long offloaded work typically waits to run, and then again to report.
   Duration work_time = 500us;
   Duration background_delay{};  // added to the first of those waits
+  Duration compute_delay{};     // likewise
+  Duration load_delay{};        // likewise
 
   Time now() const override { return world().now() - time_lost_; }
   uint64_t random() override { return world().random(); }

@@ -213,6 +213,7 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
   if (std::exchange(caller.request, std::nullopt)) {
     watch->second.channel_id = channel_id;
     watch->second.last_heard = watch->second.silent_since = context_.now();
+    watch->second.order = {};
     watch->second.routes_version = context_.appended().placement_version();
     context_.inbound.send(channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
                                                      protocol::routes_of(context_.appended()),
@@ -384,9 +385,29 @@ void Attempts::exclude_outage(Duration outage) {
   const Time now = in_order_since_ = context_.now();
   for (auto& [token, watch] : watches_) {
     watch.silent_since = std::min(now, watch.silent_since + outage);
-    // A sealed attempt has done its part, and the outage may have undone the servers' work on it.
-    watch.last_progress = watch.sealed_at ? now : std::min(now, watch.last_progress + outage);
+    excuse_progress(watch, outage);
   }
+}
+
+void Attempts::exclude_lateness(Duration lateness) {
+  for (const Token token : unbuffered()) {
+    if (const auto watch = watches_.find(token); watch != watches_.end())
+      excuse_progress(watch->second, lateness);
+  }
+}
+
+void Attempts::excuse_progress(Watch& watch, Duration span) const {
+  const Time now = context_.now();
+  // A sealed attempt has done its part, and the fault may have undone the servers' work on it.
+  watch.last_progress = watch.sealed_at ? now : std::min(now, watch.last_progress + span);
+}
+
+void Attempts::hand_off(Token token, wire::HandOff order) {
+  Watch& watch = watches_.at(token);
+  QUORRA_CHECK(watch.sealed_at);
+  if (order == watch.order) return;
+  context_.inbound.send(watch.channel_id, order);
+  watch.order = std::move(order);
 }
 
 void Attempts::broadcast(const wire::Message& message) {

@@ -29,6 +29,10 @@ class Attempts {
   // The cluster or this process has been out of order for this long. That time does not count
   // towards any attempt's timeouts.
   void exclude_outage(Duration outage);
+  // Some shard has been late for this long, which only unbuffered attempts have to wait for.
+  void exclude_lateness(Duration lateness);
+  // Tells the sealed attempt's solver, unless it knows already.
+  void hand_off(Token token, wire::HandOff order);
   void broadcast(const wire::Message& message);
 
   // The live attempts that have sent everything, in the order in which ranks should stage them.
@@ -69,6 +73,7 @@ class Attempts {
     Time complaining_until;
     uint32_t slabs_sent = 0;
     uint64_t routes_version = 0;  // of the last that its solver was sent
+    wire::HandOff order;          // likewise
     std::optional<Time> sealed_at;
     std::vector<uint32_t> rounded_fields;
     bool fencing = false;
@@ -90,6 +95,7 @@ class Attempts {
   void fit_unbuffered_to_staging();
   // Whether a live solver has had this long to reach this leader, with nothing out of order.
   bool in_order_for(Duration span) const { return context_.now() - in_order_since_ > span; }
+  void excuse_progress(Watch& watch, Duration span) const;
   void fence_if_overdue(Token token, const Watch& watch);
   void send_step_timers();
   void record_silences();

@@ -21,6 +21,10 @@ constexpr Duration kStall = 4s;
 constexpr Duration kProposalTimeout = 60s;
 // Until then nobody asks which shards are behind, which saves each rank many reports.
 constexpr Duration kItemizeAfter = 200ms;
+// So many of the next attempts are handed off, even if staging has room for fewer.
+constexpr size_t kLeastFront = 8;
+// A late primary fetches ahead by at most so many runs, unless its next epoch has more.
+constexpr size_t kMostRunsFetched = 8;
 constexpr size_t kRatesRemembered = 16;
 
 Duration doubled(Duration duration, uint32_t times) {
@@ -34,89 +38,144 @@ void Epochs::give_up(const std::string& why) {
   proposal_.reset();
 }
 
-void Epochs::commit_or_give_up() {
-  if (!proposal_) return;
-  const protocol::Commit& commit = proposal_->commit;
-  const protocol::LedgerState& ledger = context_.appended();
-  if (commit_ticket_ != 0) {
-    if (!sequencer_.is_appended(commit_ticket_)) return;
-    recent_rates_.push_back(double(commit.tokens.size()) /
-                            seconds(context_.now() - proposed_at_ + 1ms));
-    if (recent_rates_.size() > kRatesRemembered) recent_rates_.pop_front();
-    commit_ticket_ = stalls_ = timeouts_ = 0;
-    return proposal_.reset();
-  }
-  if (sequencer_.reshaping() || ledger.placement_version() != proposal_->placement_version) {
-    return give_up("the placement has changed");
-  }
-  if (!std::ranges::all_of(commit.tokens,
-                           [&](Token token) { return ledger.find(token)->open(); })) {
-    return give_up("one of its attempts was fenced");
-  }
-  for (const auto& [name, shards] : ledger.loads()) {
-    const RankView& rank = sessions_.at(name);
-    if (!rank.up()) return give_up(name + " is away");
-    if (rank.report.refused == commit.proposal)
-      return give_up(name + " lacks one of its attempts, or room for its records");
-  }
-  if (context_.now() - proposed_at_ > kItemizeAfter) proposal_->itemize = true;
-  if (every_holder_has_prepared()) {
-    commit_ticket_ = sequencer_.submit(commit);
-  } else if (!every_copy_is_ready()) {
-    give_up("a copy was lost");
-  } else if (context_.now() - proposed_at_ > doubled(kProposalTimeout, timeouts_)) {
-    ++timeouts_;
-    give_up("it took too long");
-  }
+void Epochs::step() {
+  // First, because all that follows takes a proposal to be for the next epoch.
+  if (commit_ticket_ != 0 && sequencer_.is_appended(commit_ticket_)) note_appended();
+  rule_.emplace(context_.appended(), sessions_.views(), context_.config.replicas);
+  sound_ = rule_->every_shard_is_sound();
+  order_handoffs();
+  if (proposal_ && commit_ticket_ == 0) commit_or_give_up();
 }
 
-bool Epochs::every_copy_is_ready() const {
-  const protocol::LedgerState& ledger = context_.appended();
-  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
-    const std::vector<RankName>& holders = ledger.holders(shard);
-    if (holders.size() < context_.config.replicas) return false;
-    for (const RankName& holder : holders) {
-      const RankView& rank = sessions_.at(holder);
-      const bool ready = &holder == &holders.front() ? sessions_.loaded(rank, shard)
-                                                     : sessions_.current(rank, shard);
-      if (!ready || !sessions_.informed(rank)) return false;
+void Epochs::note_appended() {
+  recent_rates_.push_back(double(proposal_->commit.tokens.size()) /
+                          seconds(context_.now() - proposed_at_ + 1ms));
+  if (recent_rates_.size() > kRatesRemembered) recent_rates_.pop_front();
+  commit_ticket_ = stalls_ = timeouts_ = 0;
+  proposal_.reset();
+}
+
+std::vector<Lateness::Run> Epochs::front_of_queue() const {
+  std::vector<Lateness::Run> runs;
+  const size_t staged = awaited_batch();
+  size_t queued = 0;
+  for (const Token token : attempts_.sealed()) {
+    const bool has_its_room =
+        context_.appended().find(token)->unbuffered ||
+        (proposal_ && std::ranges::count(proposal_->commit.tokens, token) > 0);
+    queued += !has_its_room;
+    if (has_its_room || queued <= std::max(staged, kLeastFront))
+      runs.push_back(
+          {token, has_its_room || queued <= staged, plan_.awaited(sessions_.views(), token)});
+  }
+  return runs;
+}
+
+RankNames Epochs::avoided_by(std::span<const Token> batch) const {
+  RankNames names;
+  for (const Token token : batch) names.merge(plan_.avoided(token));
+  return names;
+}
+
+void Epochs::order_handoffs() {
+  const std::vector<Lateness::Run> front = front_of_queue();
+  lateness_.step(context_.now(), *rule_, proposal_ ? &proposal_->commit : nullptr, front);
+
+  // A rank that holds up the proposal holds up every run behind it too.
+  RankNames in_the_way;
+  if (proposal_) {
+    const protocol::Commit& commit = proposal_->commit;
+    for (const Token token : commit.tokens) in_the_way.merge(lateness_.late_for(token));
+    if (!in_the_way.empty() &&
+        rule_->filled(commit.tokens,
+                      rule_->unexpected(commit.tokens, commit.proposal, in_the_way))) {
+      in_the_way.clear();
     }
   }
-  return true;
-}
-
-bool Epochs::every_holder_has_prepared() const {
-  return std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
-    return sessions_.at(holder.first).report.prepared == proposal_->commit.proposal;
-  });
-}
-
-std::map<Token, size_t> Epochs::count_whole(
-    const protocol::LedgerState::Primaries& primaries) const {
-  std::map<Token, size_t> counts;
-  for (const auto& [name, shards] : primaries) {
-    for (Token token : sessions_.at(name).report.whole) ++counts[token];
+  std::vector<HandoffPlan::Run> runs;
+  for (const Lateness::Run& run : front) {
+    // A keeper could never delete the handoff of an attempt that etcd then forgot.
+    const protocol::Attempt* attempt = context_.published().find(run.token);
+    runs.push_back({run.token, attempt && !attempt->unbuffered, lateness_.late_for(run.token)});
+    runs.back().late.insert(in_the_way.begin(), in_the_way.end());
   }
-  return counts;
+  plan_.step(*rule_, lateness_, runs);
+  for (const HandoffPlan::Run& run : runs)
+    attempts_.hand_off(run.token, plan_.order(context_.appended(), run.token));
+}
+
+void Epochs::commit_or_give_up() {
+  const protocol::Commit& commit = proposal_->commit;
+  const auto is_open = [this](Token token) { return context_.appended().find(token)->open(); };
+  if (!std::ranges::all_of(commit.tokens, is_open))
+    return give_up("one of its attempts was fenced");
+  // A refusal is not lateness: the same record would be too large for whoever folded it later.
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (rank.report.refused == commit.proposal)
+      return give_up(name + " lacks room for its records");
+  }
+  // The copies must be counted under the placement that the Commit will follow in the ledger.
+  if (sequencer_.reshaping()) return;
+  if (rule_->may_commit(commit) &&
+      (commit.tokens.size() <= late_batch_limit() || rule_->unprepared(commit.proposal).empty())) {
+    commit_ticket_ = sequencer_.submit(commit);
+  } else if (const std::string why = why_give_up(); !why.empty()) {
+    give_up(why);
+  } else if (context_.now() - proposed_at_ > kItemizeAfter) {
+    proposal_->itemize = true;
+  }
+}
+
+std::string Epochs::why_give_up() {
+  const protocol::Commit& commit = proposal_->commit;
+  const Time now = context_.now();
+  if (now - proposed_at_ > doubled(kProposalTimeout, timeouts_)) {
+    ++timeouts_;
+    return "it took too long";
+  }
+  const CommitRule::Gaps gaps =
+      rule_->unexpected(commit.tokens, commit.proposal, avoided_by(commit.tokens));
+  if (rule_->filled(commit.tokens, gaps)) {
+    last_feasible_ = now;
+    return gaps.empty() || commit.tokens.size() <= late_batch_limit()
+               ? ""
+               : "it has too many runs for a late shard";
+  }
+  // Its own handoffs may never come, since its solver may be dead or may not have kept its values.
+  if (!choose(plan_.attempts()).empty())
+    return "it waits for a late shard, and another run need not";
+  if (rule_->filled(commit.tokens, rule_->unexpected(commit.tokens, commit.proposal, {})))
+    last_feasible_ = now;
+  // Its attempts come first in staging, so it must make way even if nothing else is ready.
+  return now - last_feasible_ > 2 * hedge() ? "a shard is late, and was not handed off" : "";
+}
+
+std::vector<Token> Epochs::choose(std::span<const Token> sealed) const {
+  return rule_->choose(sealed, [this](Token token) { return plan_.avoided(token); });
 }
 
 uint64_t Epochs::most_record_bytes() const {
   return std::min(kMostRecordBytes, sessions_.record_room());
 }
 
+size_t Epochs::runs_in_a_record(uint64_t bytes_per_run) const {
+  const double runs = double(most_record_bytes()) / (kRecordMargin * double(bytes_per_run));
+  return std::clamp<size_t>(static_cast<size_t>(runs), 1, 2 * kFullBatch);
+}
+
+// A late primary cannot refuse a record that is too large, so its batch must fit uncompressed.
+size_t Epochs::late_batch_limit() const {
+  return runs_in_a_record(context_.config.layout.run_bytes({0, 1}));
+}
+
 // A record's size depends on the data. It is about that of the values during the warm-up, or while
 // every run sets new extremes, and otherwise a seventh of that or less.
-size_t Epochs::runs_in_a_record() const {
+size_t Epochs::batch_limit() const {
   uint64_t per_run = 0;
   for (const auto& [name, shards] : context_.appended().loads()) {
     per_run = std::max(per_run, sessions_.at(name).report.record_bytes_per_run);
   }
-  if (per_run == 0) per_run = context_.config.layout.run_bytes({0, 1});
-  return static_cast<size_t>(double(most_record_bytes()) / (kRecordMargin * double(per_run)));
-}
-
-size_t Epochs::batch_limit() const {
-  return std::clamp<size_t>(runs_in_a_record(), 1, 2 * kFullBatch);
+  return per_run == 0 ? late_batch_limit() : runs_in_a_record(per_run);
 }
 
 // A batch takes all that is staged. But it never waits to fill more than half of the staging, so
@@ -140,24 +199,47 @@ void Epochs::propose_if_ready() {
   while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
   const protocol::LedgerState& ledger = context_.appended();
   if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
-      context_.published().epoch() != ledger.epoch() || !every_copy_is_ready()) {
+      context_.published().epoch() != ledger.epoch()) {
     return stalled_since_.reset();
   }
-  const protocol::LedgerState::Primaries ranks = ledger.primaries();
-  std::map<Token, size_t> whole = count_whole(ranks);
-  std::vector<Token> batch;
-  std::ranges::copy_if(attempts_.sealed(), std::back_inserter(batch),
-                       [&](Token token) { return whole[token] == ranks.size(); });
-  if (batch.empty()) return note_stall();
+  std::vector<Token> batch = choose(attempts_.sealed());
+  // A late rank may yet be quicker than the handoffs.
+  if (batch.empty()) batch = rule_->choose(attempts_.sealed(), [](Token) { return RankNames(); });
+  if (batch.empty()) return blocked() ? stalled_since_.reset() : note_stall();
   stalled_since_.reset();
   if (worth_waiting(batch.size())) return wake_.request();
   ready_since_.reset();
-  batch.resize(std::min(batch.size(), batch_limit()));
-  proposal_ = {
-      {ledger.epoch() + 1, context_.loop.random() | 1, batch, attempts_.rounded_fields(batch)},
-      ledger.placement_version(),
-      most_record_bytes()};
-  proposed_at_ = now;
+  const bool late = !rule_->unexpected(batch, 0, avoided_by(batch)).empty();
+  batch.resize(std::min({batch.size(), batch_limit(), late ? late_batch_limit() : SIZE_MAX}));
+  proposal_ = {.commit = {ledger.epoch() + 1, context_.loop.random() | 1, batch,
+                          attempts_.rounded_fields(batch)},
+               .most_record_bytes = most_record_bytes(),
+               .itemize = late};
+  proposed_at_ = last_feasible_ = now;
+}
+
+std::map<RankName, std::vector<wire::FetchHandoff>> Epochs::handoffs_to_fetch() const {
+  const protocol::LedgerState& ledger = context_.appended();
+  const Copies copies(ledger, sessions_.views());
+  std::map<RankName, std::vector<wire::FetchHandoff>> orders;
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const RankView& primary = *rule_->copies(shard).front().rank;
+    if (rule_->copies(shard).front().current) continue;
+    const Epoch stored = copies.stored(primary, shard).value_or(ledger.epoch());
+    if (stored == ledger.epoch()) continue;
+    const std::span<const RunId> missed = ledger.runs_between(stored, ledger.epoch());
+    const size_t ahead = std::max(ledger.runs_between(stored, stored + 1).size(),
+                                  std::min({missed.size(), kMostRunsFetched, late_batch_limit()}));
+    for (const RunId run : missed.first(ahead)) {
+      wire::FetchHandoff order{{ledger.counted_token(run), shard}};
+      for (const RankView* keeper : copies.keepers(order.id.token, shard))
+        order.keepers.push_back(keeper->name());
+      std::ranges::stable_partition(
+          order.keepers, [this](const RankName& name) { return !lateness_.was_late(name); });
+      orders[primary.name()].push_back(std::move(order));
+    }
+  }
+  return orders;
 }
 
 void Epochs::note_stall() {
@@ -170,7 +252,7 @@ void Epochs::note_stall() {
 
 bool Epochs::ranks_are_waiting() const {
   if (!proposal_) return context_.published().epoch() != context_.appended().epoch();
-  return every_holder_has_prepared();
+  return commit_ticket_ != 0;
 }
 
 double Epochs::capacity() const {

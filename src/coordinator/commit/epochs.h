@@ -5,34 +5,49 @@
 #include <vector>
 
 #include "coordinator/commit/attempts.h"
+#include "coordinator/commit/handoff_plan.h"
 
 namespace quorra::coordinator {
 
 // Turns sealed attempts into epochs, one proposal at a time. It proposes a batch of attempts that
-// every primary has staged, waits until every holder has synced the result, and submits the Commit.
+// can get all their copies, has handoffs made where holders are late, and submits the Commit once
+// the copies are synced. CommitRule, Lateness and HandoffPlan make those decisions.
 class Epochs {
  public:
   Epochs(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,
          Attempts& attempts)
       : context_(context), sessions_(sessions), sequencer_(sequencer), attempts_(attempts) {}
 
-  // Commits the proposal if every holder has prepared it, or gives it up if one never will.
-  void commit_or_give_up();
+  // Orders handoffs, and then commits the proposal or gives it up, if it is time to.
+  void step();
+  // Only after step(), in the same step of the leader.
   void propose_if_ready();
 
   const std::optional<wire::Proposal>& proposal() const { return proposal_; }
   // Every rank has prepared an epoch, and has nothing to fold until it is published.
   bool ranks_are_waiting() const;
+  // For each late primary, the handoffs that it should fetch now.
+  std::map<RankName, std::vector<wire::FetchHandoff>> handoffs_to_fetch() const;
+  Duration hedge() const { return lateness_.hedge(); }
+  // Commits are waiting for late copies that handoffs cannot make up for.
+  bool blocked() const { return !sound_ || plan_.short_of_keepers(); }
+  // That is for want of room in the keepers' budgets.
+  bool handoffs_full() const { return sound_ && plan_.budget_full(); }
   // How many runs a second recent commits could sustain; 0 until known.
   double capacity() const;
 
  private:
-  bool every_copy_is_ready() const;
-  bool every_holder_has_prepared() const;
-  // For each sealed attempt, how many of the primaries hold it whole.
-  std::map<Token, size_t> count_whole(const protocol::LedgerState::Primaries& primaries) const;
+  // The proposal's attempts and the next few, which may be handed off.
+  std::vector<Lateness::Run> front_of_queue() const;
+  void order_handoffs();
+  void note_appended();
+  void commit_or_give_up();
+  std::string why_give_up();
+  std::vector<Token> choose(std::span<const Token> sealed) const;
+  RankNames avoided_by(std::span<const Token> batch) const;
   uint64_t most_record_bytes() const;
-  size_t runs_in_a_record() const;
+  size_t runs_in_a_record(uint64_t bytes_per_run) const;
+  size_t late_batch_limit() const;
   size_t batch_limit() const;
   size_t awaited_batch() const;
   bool worth_waiting(size_t ready);
@@ -43,9 +58,14 @@ class Epochs {
   const RankSessions& sessions_;
   Sequencer& sequencer_;
   Attempts& attempts_;
+  std::optional<CommitRule> rule_;  // for the present step only
+  bool sound_ = false;              // what it said of the shards
+  Lateness lateness_;
+  HandoffPlan plan_;
   std::optional<wire::Proposal> proposal_;
   Sequencer::Ticket commit_ticket_ = 0;  // once the proposal has been submitted
   Time proposed_at_;
+  Time last_feasible_;  // when the proposal last had all its copies in prospect
   std::optional<Time> ready_since_;
   std::optional<Time> stalled_since_;
   uint32_t stalls_ = 0;    // since the last epoch

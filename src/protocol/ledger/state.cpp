@@ -207,6 +207,13 @@ void LedgerState::apply(const Commit& commit) {
   epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size()), index_});
 }
 
+Commit LedgerState::commit_of(Epoch epoch) const {
+  Commit commit{epoch, at(epoch).proposal};
+  for (const RunId run : runs_between(epoch - 1, epoch))
+    commit.tokens.push_back(counted_token(run));
+  return commit;
+}
+
 std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
   std::set<uint32_t> fields;
   for (const auto& [field, first] : first_rounded_) {

@@ -68,6 +68,8 @@ class LedgerState {
   }
   // The attempt by which a run of the manifest got there.
   Token counted_token(RunId run) const { return attempts_at(run).back().token; }
+  // The proposal that became this epoch, without its rounded fields.
+  Commit commit_of(Epoch epoch) const;
 
   // The fields in which some run of that epoch's manifest had a value rounded to float32.
   std::set<uint32_t> rounded_fields(Epoch epoch) const;

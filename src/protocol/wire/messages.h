@@ -222,12 +222,11 @@ struct Entries {
 // The next epoch, which the leader asks the ranks to fold and sync before it commits it.
 struct Proposal {
   Commit commit;
-  uint64_t placement_version = 0;
   // A rank refuses a proposal of several runs if the record of any shard would be larger.
   uint64_t most_record_bytes = 0;
   // Report each shard as it is prepared. Otherwise one report, when all are, is enough.
   bool itemize = false;
-  QUORRA_FIELDS(commit, placement_version, most_record_bytes, itemize)
+  QUORRA_FIELDS(commit, most_record_bytes, itemize)
 };
 
 // Names a handoff: one attempt's values for one shard, in a file on any rank.
@@ -236,6 +235,13 @@ struct HandoffId {
   ShardId shard = 0;
   auto operator<=>(const HandoffId&) const = default;
   QUORRA_FIELDS(token, shard)
+};
+
+// Where a late primary can get a run that it must fold.
+struct FetchHandoff {
+  HandoffId id;
+  std::vector<RankName> keepers;  // to be tried in this order
+  QUORRA_FIELDS(id, keepers)
 };
 
 // An order to bring a shard up to date from `source`, and to keep it even though the placement may
@@ -260,7 +266,9 @@ struct Directive {
   std::vector<Epoch> pins;  // keep what is needed to read these epochs
   bool settled = false;     // every shard has all its copies, so stray ones may be deleted
   Epoch replicated = 0;     // every holder of every shard has this published epoch
-  QUORRA_FIELDS(term, sequence, published, proposal, sealed, copies, pins, settled, replicated)
+  std::vector<FetchHandoff> handoffs;  // for the next epochs of its late primary shards
+  QUORRA_FIELDS(term, sequence, published, proposal, sealed, copies, pins, settled, replicated,
+                handoffs)
 };
 
 // How up to date one rank's copy of one shard is.
@@ -311,6 +319,7 @@ struct Report {
   // The sealed attempts that all its primary shards have staged whole, or have folded; ascending.
   std::vector<Token> whole;
   std::vector<HandoffId> handoffs;  // synced; ascending
+  bool handoffs_shut = false;       // its budget was full, and the late shards have yet to catch up
   ProposalId folded = 0;            // its primary shards have this proposal's record, synced
   ProposalId prepared = 0;          // every shard that it holds has this proposal's record, synced
   ProposalId refused = 0;
@@ -321,8 +330,8 @@ struct Report {
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, caught_up, holdings, whole,
-                handoffs, folded, prepared, refused, record_budget, record_bytes_per_run,
-                most_senders, unreachable, problem, stats)
+                handoffs, handoffs_shut, folded, prepared, refused, record_budget,
+                record_bytes_per_run, most_senders, unreachable, problem, stats)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without
@@ -343,13 +352,25 @@ struct Record {
 };
 
 // Asks for one epoch's log record of a shard. Answered by Record, as soon as that exists; or by
-// NotHeld, if the epoch has been appended and its record is not in the log. A later request for the
-// same shard replaces one that is still waiting.
+// NotHeld, if the rank's copy has passed that epoch without it. A later request for the same shard
+// replaces one that is still waiting.
 struct GetRecord {
   ShardId shard = 0;
   Epoch epoch = 0;
   ProposalId proposal = 0;
   QUORRA_FIELDS(shard, epoch, proposal)
+};
+
+// Answered by Handoff.
+struct GetHandoff {
+  HandoffId id;
+  QUORRA_FIELDS(id)
+};
+
+// The payload is the handoff's file; or nothing, if the rank does not keep it.
+struct Handoff {
+  HandoffId id;
+  QUORRA_FIELDS(id)
 };
 
 // Answered by CheckpointPart or NotHeld.
@@ -411,11 +432,11 @@ struct Answer {
   QUORRA_FIELDS(id, status, reason, sizes)
 };
 
-using Message =
-    std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress, Abandon,
-                 Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello, Lead, GetEntries,
-                 Entries, Directive, Report, Record, GetRecord, GetCheckpoint, CheckpointPart,
-                 NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind, StepTimer, HandOff>;
+using Message = std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress,
+                             Abandon, Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello,
+                             Lead, GetEntries, Entries, Directive, Report, Record, GetRecord,
+                             GetCheckpoint, CheckpointPart, NotHeld, Read, Answer, SpeedTest,
+                             WhoLeads, Behind, StepTimer, HandOff, GetHandoff, Handoff>;
 
 }  // namespace quorra::protocol::wire
 

@@ -1,5 +1,5 @@
-// Log records and checkpoints share one format, the segment: a header, a table, and one section for
-// each slab. Each section has its own checksum, so one slab can be read alone
+// Log records, checkpoints and handoffs share one format, the segment: a header, a table, and one
+// section for each slab. Each section has its own checksum, so one slab can be read alone
 // (docs/internals/formats.md).
 #pragma once
 
@@ -14,6 +14,7 @@ namespace quorra::rank {
 enum class SegmentKind : uint32_t {
   kRecord = 0x31524c51,      // "QLR1": the codes that take each slab through one epoch
   kCheckpoint = 0x31504351,  // "QCP1": each slab's state at one epoch
+  kHandoff = 0x314f4851,     // "QHO1": one attempt's values for each slab
 };
 
 struct SegmentLabel {

@@ -30,6 +30,12 @@ constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and 
 constexpr double kProgramBytes = 48e6;   // code, the ledger, sockets and messages
 constexpr double kThreadBytes = 16e6;    // its stack, and the codes that it is writing
 
+// In runs of a rank's share. While one of three ranks is dead, the others each keep 1.5 for each
+// run.
+constexpr double kHandoffRuns = 96;
+constexpr double kLeastHandoffBytes = 256e6;
+constexpr double kFreeDiskForHandoffs = 0.25;  // the shards' own files matter more
+
 double with_records(const Study& study, double staging) {
   return staging * (1 + study.server.replicas * kRecordsPerStagedByte);
 }
@@ -113,6 +119,14 @@ uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32
   if (study.server.staging_memory) return study.server.staging_memory;
   return staging_that_pays(
       static_cast<uint64_t>(needs.run * std::ceil(double(needs.shards) / ranks) / needs.shards));
+}
+
+uint64_t handoffs_of_rank(const Study& study, const Needs& needs, const Machine& machine,
+                          Share share) {
+  if (study.server.handoff_disk) return study.server.handoff_disk;
+  const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * needs.run / share.all);
+  return static_cast<uint64_t>(
+      std::min(wanted, kFreeDiskForHandoffs * machine.free_disk / std::max(share.here, 1u)));
 }
 
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,

@@ -40,6 +40,9 @@ uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& 
                          Share share);
 // The most of that for runs that their solvers keep: what the study file says, or else what pays.
 uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks);
+// The most disk for handoffs: what the study file says, or else enough for a long fault.
+uint64_t handoffs_of_rank(const Study& study, const Needs& needs, const Machine& machine,
+                          Share share);
 
 // The most that one of `ranks` ranks uses, while the shards are spread evenly among them.
 struct RankMemory {

@@ -86,7 +86,10 @@ TEST(Arbiters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
   study.complete_runs(0, 2);
   study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());
   study.complete_runs(2, 4);
-  ASSERT_THAT(ledger_of(study).loads(), SizeIs(2));
+  for (const Time deadline = study.world.now() + 60s; ledger_of(study).loads().size() != 2;) {
+    ASSERT_LT(study.world.now(), deadline);
+    study.world.run_for(100ms);
+  }
 
   study.ranks[2].kill();
   study.fabric.heal();

@@ -154,22 +154,22 @@ TEST(FewShards, PrimaryThatSolversCannotReachIsReplaced) {
 
 // As behind a choked link: no values reach it, and it is never away for long.
 TEST(ChokedRank, IsShedThoughItKeepsDroppingOutAndComingBack) {
-  SimulatedStudy study({.ranks = 4, .shards = 12});
+  SimulatedStudy study({.ranks = 4, .runs = 17, .shards = 12});
   study.complete_runs(0, 2);
   RankMachine& choked = study.ranks[1];
   const Address leader = study.leader()->node().address();
-  Solver& waiting = study.start_run(2, 1);
-  study.fabric.cut(waiting.node().address(), choked.node().address());
-  waiting.go_on();
-  for (int second = 0; second < 15 && !waiting.outcome(); ++second) {
+  for (RunId run = 2; run < 17 && shards_on(study, choked) > 0; ++run) {
+    Solver& solver = study.launch(run);
+    study.fabric.cut(solver.node().address(), choked.node().address());
     study.fabric.cut(leader, choked.node().address());
     study.fabric.reset_links(choked.node());
     study.world.run_for(700ms);
     study.fabric.heal(leader, choked.node().address());
     study.world.run_for(300ms);
   }
-  EXPECT_TRUE(waiting.counted());
   EXPECT_EQ(shards_on(study, choked), 0);
+  study.world.run_for(1s);
+  for (const Solver& solver : study.solvers) EXPECT_TRUE(solver.counted());
 }
 
 TEST(ChokedRank, TakesTheBlameForAllTheBackupsThatWaitForItsRecords) {

@@ -2,6 +2,7 @@
 // up a live solver's time.
 #include <gmock/gmock.h>
 
+#include "sim/autopsy.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -133,11 +134,15 @@ TEST(Timers, RankWithALongTimeoutIsGivenUpThoughTheLeaderKeepsChanging) {
   study.complete_runs(0, 1);
   study.ranks[0].cut_power();
   Solver& waiting = study.launch(1);
+  const auto holds_shards = [&] {
+    return Autopsy(study).ledger().appended().loads().contains(study.ranks[0].name());
+  };
   for (int change = 0; change < 4; ++change) {
-    EXPECT_TRUE(change >= 2 || !waiting.outcome());
+    EXPECT_TRUE(change >= 2 || holds_shards());
     restart_leader(study);
     study.world.run_for(20s);
   }
+  EXPECT_FALSE(holds_shards());
   EXPECT_TRUE(waiting.counted());
 }
 

@@ -1,0 +1,159 @@
+#include "coordinator/commit/commit_rule.h"
+
+#include <algorithm>
+
+namespace quorra::coordinator {
+namespace {
+
+// A shard has few holders and keepers, so this beats a set.
+template <class Range, class ToRank>
+size_t count_hosts(const Range& range, ToRank rank_of) {
+  size_t hosts = 0;
+  for (auto each = range.begin(); each != range.end(); ++each) {
+    hosts += std::none_of(range.begin(), each, [&](const auto& earlier) {
+      return rank_of(earlier)->host() == rank_of(*each)->host();
+    });
+  }
+  return hosts;
+}
+
+}  // namespace
+
+void count_in(CommitRule::Counted& ranks, const RankView* rank) {
+  if (std::ranges::count(ranks, rank) == 0) ranks.push_back(rank);
+}
+
+CommitRule::CommitRule(const protocol::LedgerState& ledger, const RankViews& ranks,
+                       uint32_t replicas)
+    : ledger_(ledger), ranks_(ranks), replicas_(replicas) {
+  const Copies copies(ledger, ranks);
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const std::vector<RankName>& holders = ledger.holders(shard);
+    QUORRA_CHECK(!holders.empty());
+    starts_.push_back(copies_.size());
+    bool any_is_current = false;
+    for (const RankName& holder : holders) {
+      const RankView& rank = ranks.at(holder);
+      const bool primary = &holder == &holders.front();
+      if (primary) count_in(primaries_, &rank);
+      std::optional<Epoch> epoch = copies.stored(rank, shard);
+      if (const wire::Holding* holding = rank.holding(shard);
+          epoch && primary && holding->loaded < holding->stored) {
+        epoch = holding->loaded;
+      }
+      // Under an older placement it may still obey an old order to delete this copy.
+      const bool counts = rank.up() && rank.report.head.index >= ledger.placement_version();
+      copies_.push_back({&rank, epoch.value_or(0), counts, counts && epoch == ledger.epoch()});
+      any_is_current |= copies_.back().current;
+    }
+    sound_ = sound_ && holders.size() >= replicas && (any_is_current || copies.rebuildable(shard));
+  }
+  starts_.push_back(copies_.size());
+  std::ranges::sort(primaries_, {}, &RankView::name);
+
+  std::set<std::string_view> hosts;
+  for (const auto& [name, member] : ledger.members()) {
+    const RankView& rank = ranks.at(name);
+    if (!rank.down() && !rank.shed && !member.draining) hosts.insert(rank.host());
+  }
+  working_hosts_ = hosts.size();
+}
+
+// A handoff is as well spread as the copies that it stands in for, unless those could now be no
+// better spread themselves.
+bool CommitRule::enough(ShardId shard, const Counted& ranks) const {
+  const size_t hosts = std::min(
+      {size_t{replicas_}, working_hosts_, count_hosts(copies(shard), std::mem_fn(&Copy::rank))});
+  return ranks.size() >= replicas_ && count_hosts(ranks, std::identity()) >= hosts;
+}
+
+CommitRule::Counted CommitRule::with_keepers(Counted ranks, Token token, ShardId shard) const {
+  for (const RankView* keeper : Copies(ledger_, ranks_).keepers(token, shard))
+    count_in(ranks, keeper);
+  return ranks;
+}
+
+bool CommitRule::filled(std::span<const Token> batch, const Gaps& gaps) const {
+  return std::ranges::all_of(batch, [&](Token token) {
+    return std::ranges::all_of(gaps, [&](const auto& gap) {
+      return enough(gap.first, with_keepers(gap.second, token, gap.first));
+    });
+  });
+}
+
+CommitRule::Gaps CommitRule::unprepared(ProposalId proposal) const {
+  Gaps gaps;
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    Counted counted;
+    for (const Copy& copy : copies(shard)) {
+      if (has_prepared(copy, shard, proposal)) counted.push_back(copy.rank);
+    }
+    if (counted.size() < copies(shard).size()) gaps.emplace_hint(gaps.end(), shard, counted);
+  }
+  return gaps;
+}
+
+bool CommitRule::may_commit(const protocol::Commit& proposal) const {
+  QUORRA_CHECK(proposal.epoch == ledger_.epoch() + 1 && !proposal.tokens.empty());
+  return sound_ && filled(proposal.tokens, unprepared(proposal.proposal));
+}
+
+CommitRule::Counted CommitRule::lacking(std::span<const Token> batch) const {
+  Counted ranks;
+  std::ranges::copy_if(primaries_, std::back_inserter(ranks), [&](const RankView* rank) {
+    return !std::ranges::all_of(batch, [&](Token token) { return rank->has_whole(token); });
+  });
+  return ranks;
+}
+
+CommitRule::Gaps CommitRule::unexpected(std::span<const Token> batch, ProposalId proposal,
+                                        const RankNames& avoided) const {
+  const Counted unsupplied = lacking(batch);
+  const auto works = [&](const Copy& copy) { return !avoided.contains(copy.rank->name()); };
+  Gaps gaps;
+  Counted counted;
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    const Copy& primary = copies(shard).front();
+    const bool supplied =
+        works(primary) && ((primary.current && std::ranges::count(unsupplied, primary.rank) == 0) ||
+                           has_prepared(primary, shard, proposal));
+    counted.clear();
+    for (const Copy& copy : copies(shard)) {
+      if ((supplied && copy.current && works(copy)) || has_prepared(copy, shard, proposal))
+        counted.push_back(copy.rank);
+    }
+    if (counted.size() < copies(shard).size()) gaps.emplace_hint(gaps.end(), shard, counted);
+  }
+  return gaps;
+}
+
+std::vector<Token> CommitRule::choose(std::span<const Token> sealed,
+                                      const std::function<RankNames(Token)>& avoided) const {
+  std::vector<Token> batch;
+  if (!sound_) return batch;
+  Gaps gaps = unexpected({}, 0, {});  // those that every attempt has
+  Counted unsupplied;
+  for (const Token& token : sealed) {
+    const std::span<const Token> alone(&token, 1);
+    if (!filled(alone, gaps)) continue;
+    const Counted lacks = lacking(alone);
+    if (!batch.empty()) {
+      if (std::ranges::includes(unsupplied, lacks, {}, &RankView::name, &RankView::name) &&
+          std::ranges::includes(avoided(batch.front()), avoided(token))) {
+        batch.push_back(token);
+      }
+      continue;
+    }
+    // This only saves time: most attempts that some primary lacks have no handoffs at all.
+    const auto keeps_some = [token](const auto& rank) { return rank.second.keeps_any(token); };
+    if (!lacks.empty() && std::ranges::none_of(ranks_, keeps_some)) continue;
+    if (Gaps own = unexpected(alone, 0, avoided(token)); filled(alone, own)) {
+      gaps = std::move(own);
+      unsupplied = lacks;
+      batch.push_back(token);
+    }
+  }
+  return batch;
+}
+
+}  // namespace quorra::coordinator

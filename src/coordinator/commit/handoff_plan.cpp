@@ -1,0 +1,149 @@
+#include "coordinator/commit/handoff_plan.h"
+
+#include <algorithm>
+
+namespace quorra::coordinator {
+
+// The choice of keepers at one moment.
+class HandoffPlan::Chooser {
+ public:
+  Chooser(const CommitRule& rule, const Lateness& lateness) : rule_(rule), lateness_(lateness) {
+    for (ShardId shard = 0; shard < rule.ledger().shards(); ++shard) {
+      any_late_ = any_late_ || std::ranges::any_of(rule.copies(shard), [&](const auto& copy) {
+                    return lateness.is_late(copy);
+                  });
+    }
+  }
+
+  // Adds to `named` the keepers that the attempt lacks, if the `late` ranks do nothing more for it.
+  // Returns false, and adds none, if there are too few.
+  bool complete(Token token, const RankNames& late, Named& named) {
+    if (!any_late_ && late.empty()) return true;
+    if (candidates_.empty()) list_candidates();
+    Named more = named;
+    for (ShardId shard = 0; shard < rule_.ledger().shards(); ++shard) {
+      CommitRule::Counted counted = holders_awaited(token, shard, late);
+      if (counted.size() == rule_.copies(shard).size()) continue;
+      counted = rule_.with_keepers(std::move(counted), token, shard);
+      for (const auto& [name, shards] : named) {
+        const RankView& keeper = rule_.ranks().at(name);
+        if (shards.contains(shard) && is_willing(keeper) && !late.contains(name))
+          count_in(counted, &keeper);
+      }
+      while (!rule_.enough(shard, counted)) {
+        Candidate* keeper = best_beside(counted, late, more);
+        if (!keeper) return false;
+        counted.push_back(keeper->rank);
+        more[keeper->rank->name()].insert(shard);
+      }
+    }
+    named = std::move(more);
+    return true;
+  }
+
+ private:
+  struct Candidate {
+    const RankView* rank = nullptr;
+    bool doubtful = false;
+  };
+
+  CommitRule::Counted holders_awaited(Token token, ShardId shard, const RankNames& late) const {
+    CommitRule::Counted counted;
+    for (const CommitRule::Copy& copy : rule_.copies(shard)) {
+      if (!lateness_.passes_over(token, shard, copy) && !late.contains(copy.rank->name())) {
+        counted.push_back(copy.rank);
+      } else if (counted.empty()) {
+        break;  // backups get their records from the primary
+      }
+    }
+    return counted;
+  }
+
+  bool is_willing(const RankView& rank) const {
+    return rank.up() && !rank.shed && !rule_.ledger().members().at(rank.name()).draining;
+  }
+
+  void list_candidates() {
+    for (const auto& [name, member] : rule_.ledger().members()) {
+      const RankView& rank = rule_.ranks().at(name);
+      if (!is_willing(rank) || rank.report.handoffs_shut) continue;
+      candidates_.push_back({&rank, lateness_.is_behind(name) || lateness_.was_late(name)});
+    }
+  }
+
+  Candidate* best_beside(const CommitRule::Counted& counted, const RankNames& late,
+                         const Named& named) {
+    const auto demerits = [&](const Candidate& candidate) {
+      const RankView& rank = *candidate.rank;
+      const auto work = named.find(rank.name());
+      return std::tuple(std::ranges::count(counted, rank.host(), &RankView::host) > 0,
+                        candidate.doubtful, work == named.end() ? 0 : work->second.size(),
+                        rank.report.handoffs.size());
+    };
+    Candidate* best = nullptr;
+    for (Candidate& candidate : candidates_) {
+      if (late.contains(candidate.rank->name()) || std::ranges::count(counted, candidate.rank) > 0)
+        continue;
+      if (!best || demerits(candidate) < demerits(*best)) best = &candidate;
+    }
+    return best;
+  }
+
+  const CommitRule& rule_;
+  const Lateness& lateness_;
+  bool any_late_ = false;
+  std::vector<Candidate> candidates_;
+};
+
+void HandoffPlan::step(const CommitRule& rule, const Lateness& lateness,
+                       std::span<const Run> runs) {
+  attempts_.clear();
+  for (const Run& run : runs) attempts_.push_back(run.token);
+  std::erase_if(
+      plans_, [this](const auto& plan) { return std::ranges::count(attempts_, plan.first) == 0; });
+  Chooser chooser(rule, lateness);
+  Named for_a_new_run;
+  short_of_keepers_ = !chooser.complete(0, {}, for_a_new_run);
+  bool waits = short_of_keepers_;
+  for (const Run& run : runs) {
+    Plan& plan = plans_[run.token];
+    // Handoffs that cannot add up to a commit would only use up the budget.
+    const bool avoids =
+        rule.every_shard_is_sound() && chooser.complete(run.token, run.late, plan.keepers);
+    if (!avoids && rule.every_shard_is_sound()) chooser.complete(run.token, {}, plan.keepers);
+    plan.avoided = avoids ? run.late : RankNames{};
+    if (!run.resendable) plan.keepers.clear();
+    waits = waits || !avoids;
+  }
+  budget_full_ = waits && std::ranges::any_of(rule.ranks(), [](const auto& rank) {
+                   return rank.second.up() && rank.second.report.handoffs_shut;
+                 });
+}
+
+RankNames HandoffPlan::avoided(Token token) const {
+  const auto plan = plans_.find(token);
+  return plan == plans_.end() ? RankNames() : plan->second.avoided;
+}
+
+wire::HandOff HandoffPlan::order(const protocol::LedgerState& ledger, Token token) const {
+  wire::HandOff order;
+  for (const auto& [name, shards] : plans_.at(token).keepers) {
+    order.keepers.push_back(
+        {ledger.members().at(name).card.address, {shards.begin(), shards.end()}});
+  }
+  return order;
+}
+
+CommitRule::Counted HandoffPlan::awaited(const RankViews& ranks, Token token) const {
+  CommitRule::Counted keepers;
+  const auto plan = plans_.find(token);
+  if (plan == plans_.end()) return keepers;
+  for (const auto& [name, shards] : plan->second.keepers) {
+    const RankView& rank = ranks.at(name);
+    const auto keeps = [&](ShardId shard) { return rank.keeps(token, shard); };
+    if (rank.up() && !std::ranges::all_of(shards, keeps)) keepers.push_back(&rank);
+  }
+  return keepers;
+}
+
+}  // namespace quorra::coordinator

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "coordinator/commit/lateness.h"
+
+namespace quorra::coordinator {
+
+// Names a keeper for each copy that a finished run should not wait for. A keeper that has been
+// named stays so, and another is added if it is late in its turn.
+class HandoffPlan {
+ public:
+  struct Run {
+    Token token = 0;
+    bool resendable = false;  // its solver still has its values. If not, no keeper is named
+    RankNames late;           // the ranks that it should not wait for
+  };
+
+  // Forgets the attempts that are not among `runs`.
+  void step(const CommitRule& rule, const Lateness& lateness, std::span<const Run> runs);
+
+  // Those of the last step, in its order.
+  const std::vector<Token>& attempts() const { return attempts_; }
+  // The run's late ranks, if there are keepers enough to do without them.
+  RankNames avoided(Token token) const;
+  // For its solver.
+  wire::HandOff order(const protocol::LedgerState& ledger, Token token) const;
+  // Its keepers that are up, and have yet to sync their handoffs.
+  CommitRule::Counted awaited(const RankViews& ranks, Token token) const;
+  // Some late copy has nobody to stand in for it, so no run can be committed.
+  bool short_of_keepers() const { return short_of_keepers_; }
+  // Some late copy or rank is waited for, and a rank whose budget is full might have stood in.
+  bool budget_full() const { return budget_full_; }
+
+ private:
+  using Named = std::map<RankName, std::set<ShardId>>;
+  struct Plan {
+    Named keepers;
+    RankNames avoided;
+  };
+  class Chooser;
+
+  std::vector<Token> attempts_;
+  std::map<Token, Plan> plans_;
+  bool short_of_keepers_ = false;
+  bool budget_full_ = false;
+};
+
+}  // namespace quorra::coordinator

@@ -1,0 +1,211 @@
+#include "coordinator/commit/lateness.h"
+
+#include <algorithm>
+
+namespace quorra::coordinator {
+namespace {
+
+constexpr int kHedgesRemembered = 5;
+constexpr size_t kRunsRemembered = 32;
+// The hedge, in multiples of the time for which the usual run waits for many ranks.
+constexpr int kHedgePerCrowding = 2;
+// Ranks that are more than a few, but no more than half, are late after four hedges.
+constexpr double kRateForSeveral = 0.25;
+// Any more between two steps is a pause of the leader's own.
+constexpr Duration kLongestStep = 250ms;
+
+size_t count_up(const RankViews& ranks, const std::function<bool(const RankView&)>& which) {
+  return std::ranges::count_if(
+      ranks, [&](const auto& rank) { return rank.second.up() && which(rank.second); });
+}
+
+}  // namespace
+
+void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* proposal,
+                    std::span<const Run> runs) {
+  const Duration elapsed = std::min(now - std::exchange(now_, now), kLongestStep);
+  note_epoch(rule.ledger().epoch());
+  note_late_copies(rule);
+  close_accounts(runs);
+  std::erase_if(remembered_until_, [now](const auto& rank) { return rank.second < now; });
+  if (runs.empty()) return;
+  const std::vector<Wait> shared = waits_of_all(rule, proposal);
+  for (const Run& run : runs) {
+    Account& account = accounts_.try_emplace(run.token, Account{now}).first->second;
+    let_time_pass(account, elapsed);
+    // Apart, because the next runs are arriving at every rank while one rank holds up the proposal.
+    blame(rule, shared, account);
+    blame(rule, waits_of(rule, run), account);
+  }
+}
+
+void Lateness::note_epoch(Epoch epoch) {
+  if (recent_epochs_.empty()) recent_epochs_.emplace_back(now_ - hedge_, epoch);
+  if (recent_epochs_.back().second != epoch) recent_epochs_.emplace_back(now_, epoch);
+  while (recent_epochs_.size() > 1 && now_ - recent_epochs_[1].first >= hedge_)
+    recent_epochs_.pop_front();
+  overdue_epoch_ = recent_epochs_.front().second;
+}
+
+void Lateness::note_late_copies(const CommitRule& rule) {
+  const auto before = std::exchange(late_copies_, {});
+  std::map<RankName, uint32_t> counts;
+  for (ShardId shard = 0; shard < rule.ledger().shards(); ++shard) {
+    for (const CommitRule::Copy& copy : rule.copies(shard)) {
+      if (!copy.rank->up() || !is_late(copy)) continue;
+      const std::pair key(shard, copy.rank->name());
+      const auto known = before.find(key);
+      // One that has only just become late is taken to be at work, unless it has nothing at all.
+      const bool advanced = copy.epoch > (known == before.end() ? 0 : known->second.epoch);
+      late_copies_[key] = {copy.epoch, advanced                ? now_
+                                       : known == before.end() ? now_ - hedge_
+                                                               : known->second.advanced_at};
+      ++counts[key.second];
+    }
+  }
+  mostly_late_.clear();
+  for (const auto& [name, count] : counts) {
+    if (2 * count > rule.ledger().loads().at(name)) mostly_late_.insert(name);
+  }
+}
+
+bool Lateness::passes_over(Token token, ShardId shard, const CommitRule::Copy& copy) const {
+  if (!is_late(copy)) return false;
+  if (!copy.rank->up()) return true;
+  const auto account = accounts_.find(token);
+  return now_ - late_copies_.at({shard, copy.rank->name()}).advanced_at >= hedge_ ||
+         (account != accounts_.end() && now_ - account->second.opened_at >= hedge_);
+}
+
+void Lateness::close_accounts(std::span<const Run> runs) {
+  const size_t closed = std::erase_if(accounts_, [&](const auto& account) {
+    if (std::ranges::find(runs, account.first, &Run::token) != runs.end()) return false;
+    recently_crowded_.push_back(account.second.crowded);
+    if (recently_crowded_.size() > kRunsRemembered) recently_crowded_.pop_front();
+    return true;
+  });
+  if (closed == 0) return;
+  std::vector<Duration> sorted(recently_crowded_.begin(), recently_crowded_.end());
+  std::ranges::sort(sorted);
+  hedge_ = std::max(study::kLeastHedge, kHedgePerCrowding * sorted[(sorted.size() - 1) / 2]);
+}
+
+void Lateness::let_time_pass(Account& account, Duration elapsed) {
+  if (std::exchange(account.in_a_crowd, false)) account.crowded += elapsed;
+  std::erase_if(account.debts, [this](const auto& debt) {
+    return now_ - debt.second.last_awaited > kHedgesRemembered * hedge_;
+  });
+  for (auto& [name, debt] : account.debts) {
+    debt.waited += std::chrono::duration_cast<Duration>(elapsed * std::exchange(debt.rate, 0));
+    // The study's first runs have no earlier ones to be judged by.
+    debt.late = debt.late || debt.waited >= std::max(hedge_, account.crowded);
+  }
+}
+
+// For the proposal to be prepared, or without one for every copy to reach the last epoch.
+std::vector<Lateness::Wait> Lateness::waits_of_all(const CommitRule& rule,
+                                                   const protocol::Commit* proposal) const {
+  std::vector<Wait> waits;
+  const auto add = [&](Wait wait) {
+    const auto same = [&](Wait other) {
+      return other.rank == wait.rank && other.supplier == wait.supplier;
+    };
+    // Only to keep the list short. A rank's shards are mostly neighbours.
+    if (waits.empty() || !same(waits.back())) waits.push_back(wait);
+  };
+  for (ShardId shard = 0; shard < rule.ledger().shards(); ++shard) {
+    const auto done = [&](const CommitRule::Copy& copy) {
+      return proposal ? rule.has_prepared(copy, shard, proposal->proposal) : copy.current;
+    };
+    const CommitRule::Copy& primary = rule.copies(shard).front();
+    if (is_late(primary)) continue;
+    if (!done(primary)) {
+      add({primary.rank, primary.rank});
+      continue;
+    }
+    for (const CommitRule::Copy& backup : rule.copies(shard).subspan(1)) {
+      if (!is_late(backup) && !done(backup)) add({backup.rank, primary.rank});
+    }
+  }
+  return waits;
+}
+
+// For its own values to arrive.
+std::vector<Lateness::Wait> Lateness::waits_of(const CommitRule& rule, const Run& run) const {
+  std::vector<Wait> waits;
+  for (const RankView* keeper : run.keepers) waits.push_back({keeper, keeper});
+  if (!run.staged) return waits;
+  for (const RankView* primary : rule.lacking({&run.token, 1})) {
+    if (primary->up()) waits.push_back({primary, primary});
+  }
+  return waits;
+}
+
+// Finds the fewest ranks that explain the waits. One rank explains its own, and those of the
+// backups that it has yet to supply.
+void Lateness::blame(const CommitRule& rule, std::vector<Wait> waits, Account& account) {
+  RankNames still_late;
+  std::erase_if(waits, [&](const Wait& wait) {
+    for (const RankView* rank : {wait.rank, wait.supplier}) {
+      const auto debt = account.debts.find(rank->name());
+      if (debt == account.debts.end() || !debt->second.late) continue;
+      still_late.insert(rank->name());
+      return true;
+    }
+    return false;
+  });
+
+  RankNames blamed;
+  const auto explains = [&](const std::function<bool(const RankView&)>& suspect) {
+    blamed.clear();
+    return std::ranges::all_of(waits, [&](const Wait& wait) {
+      const RankView* cause = suspect(*wait.rank) ? wait.rank : wait.supplier;
+      if (suspect(*cause)) blamed.insert(cause->name());
+      return suspect(*cause);
+    });
+  };
+  const auto anyone = [](const RankView&) { return true; };
+  const size_t up = count_up(rule.ranks(), anyone);
+  const auto one_rank = [&](const RankView* one) {
+    return explains([one](const RankView& rank) { return &rank == one; });
+  };
+  const auto one_host = [&](const RankView* one) {
+    const auto is_there = [one](const RankView& rank) { return rank.host() == one->host(); };
+    return 2 * count_up(rule.ranks(), is_there) <= up && explains(is_there);
+  };
+  const bool one_cause = waits.empty() || one_rank(waits[0].rank) || one_rank(waits[0].supplier) ||
+                         one_host(waits[0].rank) || one_host(waits[0].supplier);
+  if (!one_cause) explains(anyone);
+  // Those that are late already count too, or a busy study would give up its ranks one by one.
+  RankNames troubled = mostly_late_;
+  troubled.insert(blamed.begin(), blamed.end());
+  troubled.insert(still_late.begin(), still_late.end());
+  if (!blamed.empty() && 2 * troubled.size() > up) {
+    account.in_a_crowd = true;
+    return;
+  }
+  const bool few = 4 * troubled.size() <= up || (one_cause && troubled == blamed);
+  const double rate = few ? 1 : kRateForSeveral;
+
+  for (const RankName& name : blamed) {
+    Debt& debt = account.debts[name];
+    debt.rate = std::max(debt.rate, was_late(name) ? 2 * rate : rate);
+    debt.last_awaited = now_;
+  }
+  for (const RankName& name : still_late) {
+    account.debts.at(name).last_awaited = now_;
+    remembered_until_[name] = now_ + kHedgesRemembered * hedge_;
+  }
+}
+
+RankNames Lateness::late_for(Token token) const {
+  RankNames names;
+  if (const auto account = accounts_.find(token); account != accounts_.end()) {
+    for (const auto& [name, debt] : account->second.debts) {
+      if (debt.late) names.insert(name);
+    }
+  }
+  return names;
+}
+
+}  // namespace quorra::coordinator

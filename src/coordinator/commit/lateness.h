@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+
+#include "coordinator/commit/commit_rule.h"
+
+namespace quorra::coordinator {
+
+// Decides which copies and ranks a finished run should no longer wait for. A wrong verdict costs a
+// few handoffs, and never an answer.
+//
+// A copy is late if its rank is not up, or if it lacks an epoch that is a hedge old. A rank is late
+// for a run once the run has waited a hedge for it and few others. While a run waits for many
+// ranks, the study is merely busy; the longer runs do so, the longer the hedge.
+//
+// A late copy that is working through its epochs still gets a hedge from each run. In a saturated
+// study it could otherwise never catch up, since it is no quicker than the copies that are on time.
+class Lateness {
+ public:
+  // A sealed attempt near the front of the queue.
+  struct Run {
+    Token token = 0;
+    bool staged = false;  // every rank gives it room, so a primary that lacks it is to blame
+    CommitRule::Counted keepers;  // that have been asked for a handoff, and have not synced it
+  };
+
+  // Call it at least several times a hedge. `runs` must include the proposal's, if there is one.
+  void step(Time now, const CommitRule& rule, const protocol::Commit* proposal,
+            std::span<const Run> runs);
+
+  Duration hedge() const { return hedge_; }
+  bool is_late(const CommitRule::Copy& copy) const {
+    return !copy.rank->up() || copy.epoch < overdue_epoch_;
+  }
+  // Whether the attempt should do without this copy. For 0, whether one that has just sealed
+  // should.
+  bool passes_over(Token token, ShardId shard, const CommitRule::Copy& copy) const;
+  RankNames late_for(Token token) const;
+  // The rank has lately been late for some run. Others then wait only half a hedge for it.
+  bool was_late(const RankName& rank) const { return remembered_until_.contains(rank); }
+  // It is up, and most of its copies are late. One that is loading a shard or two is not.
+  bool is_behind(const RankName& rank) const { return mostly_late_.contains(rank); }
+
+ private:
+  // For a rank, which may itself be waiting for a record from `supplier`.
+  struct Wait {
+    const RankView* rank = nullptr;
+    const RankView* supplier = nullptr;
+  };
+  struct Debt {
+    Duration waited{};
+    double rate = 0;  // at which that grows, until the next step
+    Time last_awaited;
+    bool late = false;
+  };
+  struct Account {
+    Time opened_at;
+    std::map<RankName, Debt> debts;
+    Duration crowded{};  // for which it has waited for many ranks
+    bool in_a_crowd = false;
+  };
+  struct Progress {
+    Epoch epoch = 0;
+    Time advanced_at;
+  };
+
+  void note_epoch(Epoch epoch);
+  void note_late_copies(const CommitRule& rule);
+  void close_accounts(std::span<const Run> runs);
+  void let_time_pass(Account& account, Duration elapsed);
+  std::vector<Wait> waits_of_all(const CommitRule& rule, const protocol::Commit* proposal) const;
+  std::vector<Wait> waits_of(const CommitRule& rule, const Run& run) const;
+  void blame(const CommitRule& rule, std::vector<Wait> waits, Account& account);
+
+  Time now_;
+  Duration hedge_ = study::kLeastHedge;
+  std::deque<std::pair<Time, Epoch>> recent_epochs_;
+  Epoch overdue_epoch_ = 0;
+  std::map<std::pair<ShardId, RankName>, Progress> late_copies_;  // of ranks that are up
+  RankNames mostly_late_;                                         // likewise
+  std::deque<Duration> recently_crowded_;
+  std::map<Token, Account> accounts_;
+  std::map<RankName, Time> remembered_until_;
+};
+
+}  // namespace quorra::coordinator

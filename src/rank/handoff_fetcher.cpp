@@ -1,0 +1,86 @@
+#include "rank/handoff_fetcher.h"
+
+#include <algorithm>
+
+#include "rank/store/handoff_files.h"
+
+namespace quorra::rank {
+namespace {
+
+// Records share these channels, and an acknowledgment may be waiting for one.
+constexpr size_t kMostOutstanding = 8;
+constexpr Duration kAskAnotherAfter = 1s;
+constexpr Duration kRetryPause = 200ms;
+
+}  // namespace
+
+void HandoffFetcher::reconcile() {
+  const std::vector<wire::FetchHandoff>& orders = context_.directive.handoffs;
+  std::erase_if(fetches_, [&](const auto& fetch) {
+    return std::ranges::find(orders, fetch.first, &wire::FetchHandoff::id) == orders.end();
+  });
+  size_t outstanding = 0;
+  for (const wire::FetchHandoff& order : orders) {
+    Fetch& fetch = fetches_[order.id];
+    if (fetch.arrived) continue;
+    if (context_.loop.now() >= fetch.next_ask_at) ask(order, fetch);
+    outstanding += !fetch.asked.empty();
+    if (outstanding == kMostOutstanding) return;
+  }
+}
+
+void HandoffFetcher::ask(const wire::FetchHandoff& order, Fetch& fetch) {
+  for (size_t tries = 0; tries < order.keepers.size(); ++tries) {
+    const RankName& keeper = order.keepers[fetch.turn++ % order.keepers.size()];
+    if (!context_.appended().members().contains(keeper)) continue;
+    // It is called even if it has been asked, because that is how a silent channel is noticed.
+    protocol::Channel* channel = channel_to_(keeper);
+    if (!channel || !fetch.asked.insert(keeper).second) continue;
+    channel->send(wire::GetHandoff{order.id});
+    fetch.next_ask_at = context_.loop.now() + kAskAnotherAfter;
+    return;
+  }
+}
+
+void HandoffFetcher::receive(const RankName& keeper, const wire::Handoff& handoff,
+                             const Buffer& segment) {
+  const auto found = fetches_.find(handoff.id);
+  if (found == fetches_.end() || found->second.arrived) return;
+  Fetch& fetch = found->second;
+  fetch.asked.erase(keeper);
+  fetch.arrived = true;
+  const wire::HandoffId id = handoff.id;
+  const auto run =
+      std::make_shared<StagedRun>(context_.config.layout, id.token, std::vector{id.shard});
+  const auto unpack = [&volume = context_.volume, id, segment, run] {
+    SlabIndex slab = 0;
+    for (const ByteView part : parse_handoff(volume, id, segment.view())) {
+      const wire::Values values{{id.shard, id.shard + 1}, slab, slab, {uint32_t(part.size())}};
+      run->receive(values, Buffer::copy_of(part));  // a copy is aligned
+      ++slab;
+    }
+  };
+  context_.run(Lane::kCommitDisk, unpack, fetch.lifetime.guard([this, &fetch, run](bool sound) {
+    if (sound) fetch.run = run;
+    fetch.arrived = sound;
+    fetch.next_ask_at = context_.loop.now() + kRetryPause;
+  }));
+}
+
+void HandoffFetcher::forget(const RankName& keeper) {
+  for (auto& [id, fetch] : fetches_) fetch.asked.erase(keeper);
+}
+
+bool HandoffFetcher::needs(const RankName& keeper) const {
+  return std::ranges::any_of(context_.directive.handoffs, [&](const wire::FetchHandoff& order) {
+    return std::ranges::count(order.keepers, keeper) > 0;
+  });
+}
+
+std::optional<RunValues> HandoffFetcher::fetched(wire::HandoffId id) const {
+  const auto found = fetches_.find(id);
+  if (found == fetches_.end() || !found->second.run) return std::nullopt;
+  return RunValues{found->second.run};
+}
+
+}  // namespace quorra::rank

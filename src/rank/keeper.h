@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/wire/inbound_channels.h"
+#include "rank/context.h"
+#include "rank/staged_run.h"
+#include "rank/store/handoff_files.h"
+
+namespace quorra::rank {
+
+// Keeps handoffs, for any shard: takes them from solvers, syncs them, serves them to late
+// primaries, and deletes each once all of the shard's holders have its epoch.
+class Keeper {
+ public:
+  // Recovers from the disk, and so blocks.
+  Keeper(RankContext& context, protocol::InboundChannels& inbound)
+      : context_(context), inbound_(inbound), files_(recover_handoffs(context.volume)) {}
+
+  // Hangs up on the sender if there are `most_senders` already.
+  void receive(protocol::ChannelId channel_id, const wire::OpenStream& opening,
+               size_t most_senders);
+  bool hears(protocol::ChannelId channel_id) const { return senders_.contains(channel_id); }
+  // Only from a channel that it hears.
+  void receive(protocol::ChannelId channel_id, const wire::Values& values, const Buffer& payload);
+  void receive(protocol::ChannelId channel_id, const wire::GetHandoff& request);
+  void forget(protocol::ChannelId channel_id);
+  void reconcile();
+  void heartbeat();
+
+  std::vector<wire::HandoffId> kept() const;
+  // The budget has been used up, and the late shards have not caught up since.
+  bool shut() const { return shut_; }
+  bool empty() const { return files_.empty() && arrivals_.empty(); }
+
+ private:
+  struct Sender {
+    wire::OpenStream opening;
+    uint64_t newest_granted = 0;  // the highest serial number in its last Grant
+  };
+  // A handoff that has been given room, until it is synced.
+  struct Arrival {
+    uint64_t serial = 0;
+    std::shared_ptr<StagedRun> run;
+  };
+
+  uint64_t most_bytes(ShardId shard) const;
+  bool spent(Token token) const;
+  bool wanted(wire::HandoffId id) const;
+  bool has_disk_for(uint64_t bytes) const;
+  void delete_spent();
+  void drop_unwanted_arrivals();
+  void grant(protocol::ChannelId channel_id, Sender& sender);
+  void write(wire::HandoffId id, const std::shared_ptr<StagedRun>& run);
+  // Passes on nothing, and deletes the file, if it is damaged.
+  void read(Lane lane, wire::HandoffId id, std::function<void(const Buffer&)> done);
+  void remove(std::vector<std::string> names);
+  void scrub_next();
+
+  RankContext& context_;
+  protocol::InboundChannels& inbound_;
+  HandoffFiles files_;
+  std::map<protocol::ChannelId, Sender> senders_;
+  std::map<wire::HandoffId, Arrival> arrivals_;
+  uint64_t last_serial_ = 0;
+  // These two are counted afresh by each reconcile().
+  uint64_t file_bytes_ = 0;
+  uint64_t arriving_bytes_ = 0;
+  bool shut_ = false;
+  wire::HandoffId last_scrubbed_;
+  Time scrub_at_;
+};
+
+}  // namespace quorra::rank

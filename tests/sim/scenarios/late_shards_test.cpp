@@ -1,0 +1,374 @@
+// No acknowledgment waits for one rank, and what is handed off instead is as safe as any copy.
+#include <gmock/gmock.h>
+
+#include "sim/autopsy.h"
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Its ranks need 10 s to load a shard, so replacing one takes as long as in a real study.
+class LateStudy : public SimulatedStudy {
+ public:
+  explicit LateStudy(Shape shape) : SimulatedStudy(with_room(shape)) {
+    complete_runs(0, next_run_);
+    world.run_for(1s);
+    slow_loads(10s);
+  }
+
+  void slow_loads(Duration delay) {
+    for (RankMachine& rank : ranks) rank.node().load_delay = delay;
+  }
+
+  // Starts a run each second, whatever becomes of the others.
+  void keep_pace(int runs) {
+    for (; runs > 0; --runs) {
+      Solver& solver = launch(next_run_++);
+      if (on_launch) on_launch(solver);
+      waiting_.emplace_back(&solver, world.now());
+      watch(1s);
+    }
+  }
+  // Of any of those runs so far.
+  Duration longest_wait() {
+    watch(3s);
+    for (const auto& [solver, since] : waiting_) longest_ = std::max(longest_, world.now() - since);
+    return longest_;
+  }
+
+  std::vector<RankMachine*> keepers() {
+    std::vector<RankMachine*> found;
+    for (RankMachine& rank : ranks) {
+      const auto is_handoff = [](const std::string& name) { return name.starts_with("handoff"); };
+      if (std::ranges::any_of(rank.disk().list(), is_handoff)) found.push_back(&rank);
+    }
+    return found;
+  }
+  // Rank 1 dies, and five runs are acknowledged without its shards.
+  void make_shards_late() {
+    ranks[1].cut_power();
+    keep_pace(5);
+    ASSERT_LT(longest_wait(), 2s);
+    ASSERT_FALSE(keepers().empty());
+  }
+  // Every run is counted, every map is right, and no handoff is left.
+  void expect_recovery() {
+    await(
+        "every run", [this] { return std::ranges::all_of(solvers, &Solver::counted); }, 120s);
+    EXPECT_THAT(query().manifest, SizeIs(solvers.size()));
+    await_rest();
+    await("the handoffs to be deleted", [this] {
+      return std::ranges::none_of(keepers(), [](auto* rank) { return rank->node().running(); });
+    });
+  }
+
+  std::function<void(Solver&)> on_launch;
+  RunId next_run_ = 3;
+
+ private:
+  static Shape with_room(Shape shape) {
+    shape.runs = 200;
+    shape.shards = 4 * shape.ranks;
+    return shape;
+  }
+
+  void watch(Duration span) {
+    for (const Time end = world.now() + span; world.now() < end; world.run_for(20ms)) {
+      std::erase_if(waiting_, [this](const auto& run) {
+        if (run.first->counted()) longest_ = std::max(longest_, world.now() - run.second);
+        return run.first->counted();
+      });
+    }
+  }
+
+  std::vector<std::pair<const Solver*, Time>> waiting_;
+  Duration longest_{};
+};
+
+void cut_from_servers(LateStudy& study, const Node& node, bool out, bool in) {
+  for (const Node& other : study.nodes) {
+    if (&other == &node || other.address().starts_with("solver")) continue;
+    if (out) study.fabric.cut(node.address(), other.address());
+    if (in) study.fabric.cut(other.address(), node.address());
+  }
+}
+
+struct Fault {
+  const char* name;
+  void (*inflict)(LateStudy&, RankMachine&);
+};
+
+constexpr Fault kFaults[] = {
+    {"Killed", [](LateStudy&, RankMachine& rank) { rank.kill(); }},
+    {"Unplugged", [](LateStudy&, RankMachine& rank) { rank.cut_power(); }},
+    {"Wiped",
+     [](LateStudy& study, RankMachine& rank) {
+       study.checker.harm(rank);
+       rank.swap_disk({});
+     }},
+    {"Paused", [](LateStudy&, RankMachine& rank) { rank.node().pause(); }},
+    {"Slow", [](LateStudy&, RankMachine& rank) { rank.node().work_time = 2s; }},
+    {"Isolated",
+     [](LateStudy& study, RankMachine& rank) { study.fabric.isolate(rank.node().address()); }},
+    {"Mute", [](LateStudy& study,
+                RankMachine& rank) { cut_from_servers(study, rank.node(), true, false); }},
+    {"Deaf", [](LateStudy& study,
+                RankMachine& rank) { cut_from_servers(study, rank.node(), false, true); }},
+    {"CutFromSolvers",
+     [](LateStudy& study, RankMachine& rank) {
+       study.on_launch = [&study, &rank](Solver& solver) {
+         study.fabric.cut(solver.node().address(), rank.node().address());
+       };
+     }},
+    {"CutFromOtherRanks",
+     [](LateStudy& study, RankMachine& rank) {
+       for (const RankMachine& peer : study.ranks) {
+         if (&peer != &rank) study.fabric.cut(rank.node().address(), peer.node().address());
+       }
+     }},
+    {"Drained",
+     [](LateStudy& study, RankMachine& rank) { study.submit({protocol::Drain{rank.name()}}); }},
+    {"Joined", [](LateStudy& study, RankMachine&) { study.add_rank().node().load_delay = 10s; }},
+};
+
+struct OneRank : testing::TestWithParam<Fault> {};
+
+TEST_P(OneRank, DelaysNoAcknowledgmentByMuchMoreThanAHedge) {
+  for (const uint32_t ranks : {3, 4, 8}) {
+    SCOPED_TRACE(ranks);
+    LateStudy study({.ranks = ranks});
+    RankMachine& rank = study.ranks[1];
+    GetParam().inflict(study, rank);
+    study.keep_pace(20);
+    EXPECT_LT(study.longest_wait(), 2s);
+
+    study.on_launch = nullptr;
+    study.fabric.heal();
+    rank.node().resume();
+    rank.node().work_time = 500us;
+    study.start_all();
+    study.keep_pace(25);
+    EXPECT_LT(study.longest_wait(), 2s) << "after the repair";
+    study.expect_recovery();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(LateShards, OneRank, testing::ValuesIn(kFaults),
+                         [](const auto& fault) { return fault.param.name; });
+
+TEST(LateShards, HostOfSeveralRanksIsNotWaitedForAndNoHandoffRestsOnOneHost) {
+  for (const size_t lost_host : {0, 2, 3}) {
+    LateStudy study({.ranks = 12, .ranks_per_host = 3});
+    for (size_t rank = 3; rank < 6; ++rank) study.ranks[rank].node().pause();
+    study.keep_pace(5);
+    EXPECT_LT(study.longest_wait(), 2s);
+
+    for (size_t rank = 3 * lost_host; rank < 3 * lost_host + 3; ++rank) {
+      study.checker.harm(study.ranks[rank]);
+      study.ranks[rank].destroy();
+    }
+    for (size_t rank = 3; rank < 6; ++rank) study.ranks[rank].node().resume();
+    study.expect_recovery();
+  }
+}
+
+TEST(LateShards, ThreeReplicasAreKeptInHandoffsToo) {
+  LateStudy study({.ranks = 7, .replicas = 3});
+  study.make_shards_late();
+  for (RankMachine* keeper : {study.keepers().front(), study.keepers().back()}) {
+    study.checker.harm(*keeper);
+    keeper->swap_disk({});
+  }
+  study.start_all();
+  study.expect_recovery();
+}
+
+// Neither can be done without, but each can keep what it is not yet ready to fold.
+TEST(LateShards, TwoRanksGoOnWhileOneOfThemLoads) {
+  LateStudy study({.ranks = 2});
+  study.ranks[1].start();
+  study.keep_pace(8);
+  EXPECT_LT(study.longest_wait(), 2s);
+  study.expect_recovery();
+}
+
+uint64_t values_kept(SimulatedStudy& study) {
+  uint64_t values = 0;
+  for (const coordinator::RankHealth& rank : study.leader()->health().ranks)
+    values += rank.stats.values_kept;
+  return values;
+}
+
+// Runs end faster than the servers can take them, for a while.
+void saturate(SimulatedStudy& study) {
+  for (RunId run = 0; run < study.shape.runs; ++run) {
+    study.launch(run);
+    study.world.run_for(100ms);
+  }
+  study.await(
+      "every run", [&] { return std::ranges::all_of(study.solvers, &Solver::counted); }, 300s);
+}
+
+TEST(LateShards, SaturatedStudyHandsNothingOff) {
+  SimulatedStudy study({.ranks = 8, .runs = 60, .shards = 32});
+  for (RankMachine& rank : study.ranks) rank.node().compute_delay = 1500ms;
+  saturate(study);
+  EXPECT_EQ(values_kept(study), 0);
+}
+
+TEST(LateShards, RankThatPausedInASaturatedStudyCatchesUp) {
+  SimulatedStudy study({.ranks = 8, .runs = 100, .shards = 32, .staged_runs = 4});
+  for (RankMachine& rank : study.ranks) rank.node().compute_delay = 400ms;
+  study.world.after(3s, [&] { study.ranks[1].node().pause(); });
+  study.world.after(5s, [&] { study.ranks[1].node().resume(); });
+  saturate(study);
+  const uint64_t values_of_a_run = study.layout.cells * study.layout.slabs();
+  EXPECT_GT(values_kept(study), 0);
+  EXPECT_LT(values_kept(study), 12 * values_of_a_run);  // each run that misses it adds 3/8
+}
+
+TEST(LateShards, HealthyShardsAnswerAtOnceAndLateOnesOnceTheyHaveTheEpoch) {
+  LateStudy study({.ranks = 4});
+  const View before = study.try_view(1s, 60s).value();
+  study.make_shards_late();
+  const View view = study.try_view(1s, 60s).value();
+  ASSERT_THAT(view.manifest, SizeIs(8));
+  for (ShardId shard = 0; shard < study.layout.shards(); ++shard) {
+    const bool late = before.holders[shard].front() == study.ranks[1].node().address();
+    EXPECT_EQ(study.try_read(view, shard, 0).has_value(), !late) << "shard " << shard;
+  }
+  study.world.run_for(15s);
+  EXPECT_TRUE(study.try_read(view));
+}
+
+TEST(LateShards, RunThatIsTooBigToKeepWaitsAndHoldsUpNoOther) {
+  LateStudy study({.ranks = 4, .rank_timeout = 20s});
+  Solver& big = study.start_run(study.next_run_++, study.layout.steps - 1, {.unbuffered = true});
+  study.ranks[1].node().work_time = 4s;
+  big.go_on();
+  study.keep_pace(3);
+  EXPECT_LT(study.longest_wait(), 2s);
+  study.ranks[1].node().work_time = 500us;
+  study.await(
+      "its outcome", [&] { return big.outcome().has_value(); }, 120s);
+  study.query();
+}
+
+TEST(LateShards, FullBudgetMakesCommitsWaitUntilTheShardsHaveCaughtUp) {
+  constexpr uint64_t kBudget = 4000;
+  LateStudy study({.ranks = 4, .handoff_bytes = kBudget});
+  study.slow_loads(30s);
+  study.ranks[1].cut_power();
+  study.keep_pace(20);
+  EXPECT_TRUE(study.solvers[3].counted());
+  EXPECT_FALSE(study.solvers.back().outcome());
+  EXPECT_THAT(study.complaint(), HasSubstr("server.handoff_disk"));
+  study.expect_recovery();
+  EXPECT_THAT(study.complaint(), IsEmpty());
+}
+
+TEST(Keeper, ThatDiesIsNotMissed) {
+  LateStudy study({.ranks = 6});
+  study.make_shards_late();
+  study.ranks[1].start();
+  RankMachine& keeper = *study.keepers().back();
+  study.checker.harm(keeper);
+  keeper.destroy();
+  study.keep_pace(5);
+  study.expect_recovery();
+}
+
+TEST(Keeper, ThatIsSilentWhenNamedIsJoinedByAnother) {
+  LateStudy study({.ranks = 8, .rank_timeout = 20s});
+  study.ranks[1].kill();
+  study.keep_pace(2);
+  study.on_launch = [&](Solver& solver) {
+    study.fabric.cut(solver.node().address(), study.ranks[4].node().address());
+  };
+  study.keep_pace(5);
+  EXPECT_LT(study.longest_wait(), 2s);
+}
+
+TEST(Keeper, ThatComesBackOnAnOldDiskLosesNothing) {
+  LateStudy study({.ranks = 4});
+  study.ranks[1].cut_power();
+  study.keep_pace(3);
+  RankMachine& keeper = *study.keepers().front();
+  const SimulatedDisk::Image old = keeper.disk().image();
+  study.keep_pace(3);
+  study.checker.harm(keeper);
+  keeper.swap_disk(old);
+  study.start_all();
+  study.keep_pace(3);
+  study.expect_recovery();
+}
+
+TEST(Keeper, WhoseHandoffsRotIsPassedOver) {
+  LateStudy study({.ranks = 4});
+  study.make_shards_late();
+  RankMachine& keeper = *study.keepers().front();
+  study.checker.harm(keeper);
+  for (const std::string& name : keeper.disk().list()) {
+    if (name.starts_with("handoff")) keeper.disk().flip_bit(name);
+  }
+  study.expect_recovery();
+}
+
+TEST(Keeper, ThatIsDrainedStaysUntilItsHandoffsAreSpent) {
+  LateStudy study({.ranks = 4});
+  study.slow_loads(40s);
+  study.ranks[1].cut_power();
+  study.keep_pace(4);
+  // It joins while shards are short of copies, and is given none that it must pass on.
+  RankMachine& spare = study.add_rank();
+  study.keep_pace(4);
+  ASSERT_THAT(study.keepers(), Contains(&spare));
+  study.submit({protocol::Drain{spare.name()}});
+  study.keep_pace(15);
+  EXPECT_FALSE(spare.retired());
+  study.await(
+      "it to retire", [&] { return spare.retired(); }, 120s);
+  EXPECT_TRUE(Autopsy(study).fully_replicated());
+  study.expect_recovery();
+}
+
+TEST(LateShards, NewLeaderGoesOnHandingOff) {
+  LateStudy study({.ranks = 4});
+  study.slow_loads(30s);
+  study.make_shards_late();
+  study.leader()->node().cut_power();
+  study.keep_pace(10);
+  EXPECT_LT(study.longest_wait(), 5s);
+  study.expect_recovery();
+}
+
+TEST(LateShards, SurviveAPowerCutWithNoSolverLeftAndTheLatePrimaryGone) {
+  LateStudy study({.ranks = 5});
+  study.make_shards_late();
+  study.checker.harm(study.ranks[1]);
+  study.ranks[1].destroy();
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  study.start_all();
+  study.expect_recovery();
+}
+
+TEST(LateShards, PrimaryMayWakeAtAnyMomentOfItsReplacement) {
+  for (int asleep = 2; asleep < 18; asleep += 2) {
+    LateStudy study({.ranks = 4});
+    study.ranks[1].node().pause();
+    study.keep_pace(asleep);
+    study.ranks[1].node().resume();
+    study.keep_pace(4);
+    EXPECT_LT(study.longest_wait(), 2s) << "asleep for " << asleep;
+    study.expect_recovery();
+  }
+}
+
+}  // namespace
+}  // namespace quorra::simulated
