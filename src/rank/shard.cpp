@@ -184,7 +184,8 @@ wire::Holding Shard::holding() const {
           .loaded = label ? std::optional(label->epoch) : std::nullopt,
           .rebuilt = live_.slabs_loaded(),
           .unchecked =
-              !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0)};
+              !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0),
+          .overgrown = log_overgrown()};
 }
 
 Epoch Shard::checkpoint_epoch() const {

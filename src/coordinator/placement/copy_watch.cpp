@@ -6,7 +6,6 @@
 namespace quorra::coordinator {
 namespace {
 
-constexpr Duration kDeadline = 26s;
 constexpr Duration kDoubtSourceAfter = 15s;
 // Of a longer time between two steps, this process may have been paused for the rest.
 constexpr Duration kLongestStep = 1s;

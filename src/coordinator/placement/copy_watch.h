@@ -10,10 +10,12 @@ namespace quorra::coordinator {
 // Gives the copying and loading of shards a deadline that depends on progress, not on size.
 // Progress means that some copy has come further than ever before, so work that keeps starting
 // over, or never catches up with the commits, makes none. A rank with unfinished work and no
-// progress for 26 s is stuck. The timer is kept in the ledger, so a change of leader does
+// progress until the deadline is stuck. The timer is kept in the ledger, so a change of leader does
 // not restart it.
 class CopyWatch {
  public:
+  static constexpr Duration kDeadline = 26s;
+
   using Work = std::map<RankName, std::vector<wire::Copy>>;
 
   CopyWatch(const LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer)

@@ -30,7 +30,10 @@ Observation Observer::observe(const std::optional<wire::Proposal>& proposal) {
   time_epoch(seen);
   measure_trends(seen);
   observe_values(seen);
-  for (auto& [name, rank] : seen.ranks) rank.recovering |= trends_[name].gaining;
+  for (auto& [name, rank] : seen.ranks) {
+    rank.excused |=
+        awaits_checkpoint(name) || trends_[name].gaining || placement_.is_rebuilding(name);
+  }
   return seen;
 }
 
@@ -49,6 +52,15 @@ bool Observer::is_folding(const RankView& primary) const {
   return proposal_ != 0 && primary.report.folded != proposal_;
 }
 
+// When no disk can keep up with its checkpoints, the ranks take turns to keep the others waiting.
+bool Observer::awaits_checkpoint(const RankName& name) {
+  Time& room_at = trends_[name].had_room_at;
+  const bool overgrown =
+      std::ranges::any_of(sessions_.at(name).report.holdings, &wire::Holding::overgrown);
+  if (!overgrown || room_at == Time{}) room_at = context_.now();
+  return overgrown && context_.now() - room_at < CopyWatch::kDeadline;
+}
+
 Duration Observer::age_of_entry(uint64_t index) const {
   const auto first = heads_seen_.lower_bound(index);
   QUORRA_CHECK(first != heads_seen_.end());
@@ -64,8 +76,7 @@ void Observer::observe_rank(const RankName& name, Observation& seen) const {
                       .up = rank.up(),
                       .down = rank.down(),
                       .heard = sessions_.heard_lately(rank),
-                      .draining = ledger.members().at(name).draining,
-                      .recovering = placement_.is_rebuilding(name)};
+                      .draining = ledger.members().at(name).draining};
   if (!rank.up()) return;
   // One that has persisted nothing yet is waiting for its Register to be appended.
   if (const uint64_t persisted = sessions_.persisted(rank);
@@ -92,6 +103,9 @@ void Observer::observe_copies(ShardId shard, Observation& seen) const {
     const RankView& rank = sessions_.at(name);
     const RankName source = name == primary ? "" : primary;
     const std::optional<Epoch> stored = copies.stored(rank, shard);
+    // Its copy has a gap that no handoff fills, so it depends on another's, if there is one.
+    if (name == primary && stored && !copies.sufficient(rank, shard) && sessions_.informed(rank))
+      seen.ranks.at(name).excused = true;
     if (!stored || (name == primary && !rank.holding(shard)->loaded)) {
       seen.delays.push_back({.rank = name, .age = kTrendPeriod, .late_shard = shard});
     } else if (*stored < ledger.epoch()) {

@@ -21,10 +21,11 @@ class Observer {
   Observation observe(const std::optional<wire::Proposal>& proposal);
 
  private:
-  // What is measured over a second or two, for one rank.
+  // What is followed over time, for one rank.
   struct Trend {
     Duration behind{};  // the ages of its late copies, added up
     bool gaining = false;
+    Time had_room_at;  // in all its logs
     uint64_t bytes_received = 0;
     double intake = 0;       // bytes a second for each primary shard
     double best_intake = 0;  // the same at its recent best
@@ -32,6 +33,7 @@ class Observer {
 
   void note_news(const std::optional<wire::Proposal>& proposal);
   bool is_folding(const RankView& primary) const;
+  bool awaits_checkpoint(const RankName& name);
   Duration age_of_entry(uint64_t index) const;
   void observe_copies(ShardId shard, Observation& seen) const;
   void observe_rank(const RankName& name, Observation& seen) const;

@@ -75,7 +75,7 @@ std::vector<RankName> Shedder::find_causes(const Observation& seen) const {
       });
       const Observation::Rank& rank = seen.ranks.at(name);
       // Where nothing else tells two ranks apart, the last term keeps the choice from wavering.
-      return std::tuple(is_shed(name) || !rank.heard, rank.recovering && !delay.fault,
+      return std::tuple(is_shed(name) || !rank.heard, rank.excused && !delay.fault,
                         found.contains(name), others, lateness(name));
     };
     causes[i] = delay.rank;
@@ -102,7 +102,7 @@ void Shedder::add_up(Duration elapsed, const Observation& seen, std::span<const 
       lateness = 0;  // it loses its shards anyway, and will begin afresh
     } else if (!at_fault.contains(name) && !stands_out) {
       lateness -= weight * lateness;
-    } else if (at_fault.contains(name) || (oldest.at(name) >= kNoticeable && !rank.recovering)) {
+    } else if (at_fault.contains(name) || (oldest.at(name) >= kNoticeable && !rank.excused)) {
       lateness += weight * (1 - lateness);
     }
   }

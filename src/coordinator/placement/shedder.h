@@ -28,7 +28,7 @@ struct Observation {
     bool down = false;
     bool heard = false;  // lately enough for its report to be held against another rank
     bool draining = false;
-    bool recovering = false;  // it is rebuilding copies, or is gaining on the study
+    bool excused = false;  // it has a reason to be late, such as copies to rebuild
   };
 
   std::map<RankName, Rank> ranks;

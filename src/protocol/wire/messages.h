@@ -280,7 +280,8 @@ struct Holding {
   uint32_t rebuilt = 0;         // slabs so far, of a state that it is loading
   ProposalId prepared = 0;      // this proposal's record follows `stored`, and is synced
   bool unchecked = false;       // a leftover, which has not been reread since it was wanted again
-  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared, unchecked)
+  bool overgrown = false;       // its log takes no more records until it has a new checkpoint
+  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared, unchecked, overgrown)
 };
 
 // Totals since the rank's process began, and present levels.

@@ -129,8 +129,8 @@ TEST_F(ShedderTest, ARankThatFallsBehindASaturatedStudyIsShed) {
   EXPECT_THAT(shed(), ElementsAre("e"));
 }
 
-TEST_F(ShedderTest, ARankThatIsRecoveringIsSparedAndSoIsItsSource) {
-  seen.ranks["a"].recovering = seen.ranks["b"].recovering = true;
+TEST_F(ShedderTest, ARankWithAnExcuseIsSparedAndSoIsItsSource) {
+  seen.ranks["a"].excused = seen.ranks["b"].excused = true;
   watch(60s, {{"a", "", 9s}, {"a", "e", 9s}, {"b", "e", 9s}});
   EXPECT_THAT(shed(), IsEmpty());
   watch(5s, {{"a", "", 9s, true}});

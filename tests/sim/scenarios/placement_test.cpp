@@ -1,0 +1,49 @@
+// Shards stay where a failure can do the least harm, and move only for a reason.
+#include <gmock/gmock.h>
+
+#include "sim/shed_watch.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::IsEmpty;
+
+// The checker holds a study at rest to an even spread.
+TEST(Placement, BackupsAreSpreadAndShardsAreHomeAfterFaultUponFault) {
+  SimulatedStudy study({.ranks = 6, .runs = 20, .shards = 60});
+  for (RunId run = 0; run < 12; ++run) {
+    study.complete_runs(run, run + 1);
+    study.world.pick(study.ranks).kill();
+    study.world.run_for(3s);
+    study.start_all();
+    study.world.run_for(study.world.around(20ms));  // often too short for the moves back
+  }
+  study.await_rest();
+  study.submit({}, [](const protocol::LedgerState& ledger) {
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+      EXPECT_EQ(ledger.holders(shard).front(), ledger.home(shard));
+    }
+  });
+}
+
+TEST(Placement, NoRankIsShedWhenAllTakeTurnsToWaitForTheirCheckpoints) {
+  SimulatedStudy study({.runs = 200, .estimator = estimator::EstimatorKind::kCompact});
+  const ShedWatch watch(study);
+  for (RankMachine& rank : study.ranks) rank.node().background_delay = 6s;
+  study.complete_runs(0, 200);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
+}
+
+TEST(Placement, NoRankIsShedForLackingAShardThatNobodyHas) {
+  SimulatedStudy study({.ranks = 5, .replicas = 1, .shards = 5});
+  study.complete_runs(0, 2);
+  const ShedWatch watch(study);
+  study.checker.harm(study.ranks[0]);
+  study.ranks[0].swap_disk({});
+  study.start_all();
+  study.world.run_for(20s);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
+}
+
+}  // namespace
+}  // namespace quorra::simulated
