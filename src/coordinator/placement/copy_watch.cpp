@@ -43,7 +43,10 @@ CopyWatch::Worker CopyWatch::resume(const RankName& name,
 void CopyWatch::record_timers() {
   if (!context_.serving() || !sequencer_.is_appended(timers_ticket_)) return;
   for (const auto& [name, member] : context_.appended().members()) {
-    if (!sessions_.at(name).up()) continue;
+    // A shed rank has no work. Its timer stands, so that the next leader soon sheds it too.
+    if (!sessions_.at(name).up() || sessions_.at(name).shed) continue;
+    // Nor has any rank, until a new leader has heard from all and has chosen its targets.
+    if (!workers_.contains(name) && context_.now() - began_ < study::kTimeToReconnect) continue;
     protocol::CopyTimer timer{name};
     if (const auto worker = workers_.find(name); worker != workers_.end()) {
       const auto& [copies, idle] = worker->second;

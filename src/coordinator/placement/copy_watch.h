@@ -54,6 +54,7 @@ class CopyWatch {
   Sequencer& sequencer_;
   Sequencer::Ticket timers_ticket_ = 0;
   std::map<RankName, Worker> workers_;
+  const Time began_ = context_.now();
   Time last_step_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "study/timeouts.h"
 
@@ -54,11 +55,16 @@ bool Observer::is_folding(const RankView& primary) const {
 
 // When no disk can keep up with its checkpoints, the ranks take turns to keep the others waiting.
 bool Observer::awaits_checkpoint(const RankName& name) {
-  Time& room_at = trends_[name].had_room_at;
-  const bool overgrown =
-      std::ranges::any_of(sessions_.at(name).report.holdings, &wire::Holding::overgrown);
-  if (!overgrown || room_at == Time{}) room_at = context_.now();
-  return overgrown && context_.now() - room_at < CopyWatch::kDeadline;
+  std::map<ShardId, Time>& since = trends_[name].overgrown_since;
+  for (const wire::Holding& holding : sessions_.at(name).report.holdings) {
+    if (holding.overgrown) since.try_emplace(holding.shard, context_.now());
+  }
+  std::erase_if(since, [&](const auto& shard) {
+    const wire::Holding* holding = sessions_.at(name).holding(shard.first);
+    return !holding || !holding->overgrown;
+  });
+  return !since.empty() &&
+         context_.now() - std::ranges::min(std::views::values(since)) < CopyWatch::kDeadline;
 }
 
 Duration Observer::age_of_entry(uint64_t index) const {

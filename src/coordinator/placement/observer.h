@@ -25,7 +25,7 @@ class Observer {
   struct Trend {
     Duration behind{};  // the ages of its late copies, added up
     bool gaining = false;
-    Time had_room_at;  // in all its logs
+    std::map<ShardId, Time> overgrown_since;
     uint64_t bytes_received = 0;
     double intake = 0;       // bytes a second for each primary shard
     double best_intake = 0;  // the same at its recent best

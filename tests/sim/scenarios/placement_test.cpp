@@ -18,6 +18,8 @@ TEST(Placement, BackupsAreSpreadAndShardsAreHomeAfterFaultUponFault) {
     study.start_all();
     study.world.run_for(study.world.around(20ms));  // often too short for the moves back
   }
+  study.query();
+  study.world.run_for(10s);
   study.await_rest();
   study.submit({}, [](const protocol::LedgerState& ledger) {
     for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
