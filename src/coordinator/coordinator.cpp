@@ -122,7 +122,7 @@ class CoordinatorNode : public Coordinator {
   bool raising_ = false;
   bool founding_recorded_ = false;  // the high-water mark is above 0
   Deferred follow_election_{loop_, [this] { follow_election(); }};
-  Ticker high_water_mark_ticker_{loop_, 250ms, [this] { raise_high_water_mark(); }};
+  Ticker high_water_mark_ticker_{loop_, 1s, [this] { raise_high_water_mark(); }};
   Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};
 };
 

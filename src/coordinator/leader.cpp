@@ -197,7 +197,7 @@ void Leader::send_heartbeats() {
   for (const protocol::NodeCard& card : election_.coordinators()) {
     if (card.address != list.addresses.front()) list.addresses.push_back(card.address);
   }
-  attempts_.broadcast(list);
+  attempts_.send_heartbeat(list);
   for (const auto& [name, rank] : sessions_.views())
     context_.inbound.send_if_idle(rank.channel_id, list);
 }

@@ -18,6 +18,9 @@ constexpr Duration kRankTick = 250ms;
 constexpr Duration kReportPeriod = 500ms;  // a rank to the leader
 constexpr Duration kRankHeartbeat = 1s;    // a rank to senders, readers and other ranks
 constexpr Duration kSolverHeartbeat = 1s;  // a solver to the leader
+// Where many runs are under way, one that is far from its end *rests*: it and the leader leave out
+// their heartbeats for up to this long (journal/by-the-second.md).
+constexpr Duration kLongestRest = 6s;
 
 static_assert(kLeaderHeartbeat % kLeaderTick == 0s && kReportPeriod % kRankTick == 0s &&
                   kRankHeartbeat % kRankTick == 0s,

@@ -32,10 +32,7 @@ void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer,
 }  // namespace
 
 Gatherer::Gatherer(Loop& loop, Network& network, Task refresh)
-    : loop_(loop),
-      network_(network),
-      refresh_(std::move(refresh)),
-      ticker_(loop, 200ms, [this] { tick(); }) {}
+    : loop_(loop), network_(network), refresh_(std::move(refresh)) {}
 
 void Gatherer::learn(std::shared_ptr<const Placement> placement) {
   if (placement_ && placement->version <= placement_->version) return;
@@ -59,6 +56,7 @@ void Gatherer::learn(std::shared_ptr<const Placement> placement) {
 }
 
 void Gatherer::start(Job job) {
+  if (!ticker_) ticker_.emplace(loop_, 200ms, [this] { tick(); });
   const uint64_t id = next_id_++;
   const size_t parts = job.parts.size();
   Running& running = jobs_[id] = {std::move(job), parts, std::vector<Tries>(parts)};
@@ -192,6 +190,8 @@ void Gatherer::end(uint64_t job, std::optional<http::Error> error) {
 }
 
 void Gatherer::tick() {
+  const auto owes = [](const auto& peer) { return !peer.second.sent.empty(); };
+  if (jobs_.empty() && !troubled_ && std::ranges::none_of(peers_, owes)) return ticker_.reset();
   std::vector<Address> silent;
   for (const auto& [address, peer] : peers_) {
     const Duration silence = loop_.now() - std::max(peer.busy_since, peer.channel->last_heard());

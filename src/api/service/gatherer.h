@@ -90,8 +90,8 @@ class Gatherer {
   std::map<uint64_t, Running> jobs_;
   std::map<Address, Peer> peers_;
   uint64_t next_id_ = 1;
-  bool troubled_ = false;  // since the last tick
-  Ticker ticker_;
+  bool troubled_ = false;         // since the last tick
+  std::optional<Ticker> ticker_;  // while anything is awaited
 };
 
 }  // namespace quorra::api

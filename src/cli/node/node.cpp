@@ -1,9 +1,11 @@
 #include "cli/node/node.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <condition_variable>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
 #include "cluster/supervisor/processes.h"
@@ -13,8 +15,13 @@
 namespace quorra::cli {
 namespace {
 
-constexpr auto kRound = 100ms;
-constexpr int kRoundsBetweenChecks = 10;
+// The housekeeper makes its rounds quickly while anything is changing, and otherwise slowly.
+constexpr Duration kQuickRound = 100ms;
+constexpr Duration kCalmRound = 500ms;
+constexpr Duration kCalmAfter = 3s;
+constexpr Duration kCheckPeriod = 1s;
+constexpr Duration kBetweenErrors = 10s;
+constexpr Duration kLastMoment = 100ms;
 
 cluster::NodeSpec spec_of(const cluster::Roster& roster, const std::string& name) {
   if (auto spec = roster.spec(name)) return *spec;
@@ -88,6 +95,8 @@ protocol::NodeCard Node::card(const OsNetwork& network) const {
 void Node::announce(const protocol::NodeCard& card) {
   const std::lock_guard lock(mutex_);
   node_status_ = {card.address, card.url, card.dir, static_cast<int>(card.pid)};
+  disturbed_ = Time::clock::now();
+  disturbance_.notify_one();
 }
 
 std::map<std::string, cluster::NodeStatus> Node::etcd_members() const {
@@ -101,10 +110,14 @@ void Node::run(OsLoop& loop, Task before_stop) {
   } catch (const UserError&) {
     // The housekeeper tries again, and says why it cannot.
   }
-  const Ticker watch(loop, kRound, [&] {
-    if (!stop_requested_) return;
-    before_stop ? std::exchange(before_stop, {})() : loop.stop();
-  });
+  asio::posix::stream_descriptor stop_event(loop.context(),
+                                            fcntl(cluster::stop_event(), F_DUPFD_CLOEXEC, 0));
+  const Lifetime running;
+  stop_event.async_wait(stop_event.wait_read, running.guard([&](boost::system::error_code) {
+    if (!before_stop) return loop.stop();
+    before_stop();
+    loop.after(kLastMoment, [&loop] { loop.stop(); });
+  }));
   loop.run();
   loop.finish_work();
 }
@@ -114,11 +127,10 @@ void Node::keep_house(const std::stop_token& stop) {
   const std::string supervisor = cluster::supervisor_name(spec_.host_config.host);
   cluster::LockKeeper own_lock(directory_, roster_.lock_file(spec_.name));
   bool supervisor_missed = false;
-  std::mutex unused;
-  std::condition_variable_any sleep;
-  for (int round = 1; !stop.stop_requested(); ++round) {
-    std::unique_lock lock(unused);
-    sleep.wait_for(lock, stop, kRound, [] { return false; });
+  Time next_check = Time::clock::now() + kCheckPeriod, next_error;
+  while (!stop.stop_requested()) {
+    await_round(stop, own_lock.lost());
+    const Time now = Time::clock::now();
     try {
       if (!own_lock.keep()) {
         spdlog::warn("this node's lock file was deleted, and another process has taken its place");
@@ -126,7 +138,8 @@ void Node::keep_house(const std::stop_token& stop) {
         return;
       }
       exchange_with_roster();
-      if (round % kRoundsBetweenChecks != 0 || stop_requested_) continue;
+      if (now < next_check || stop_requested_) continue;
+      next_check = now + kCheckPeriod;
       if (abandoned()) {
         ::kill(::getpid(), SIGTERM);
         continue;
@@ -140,9 +153,19 @@ void Node::keep_house(const std::stop_token& stop) {
         restarter.keep(spec_of(roster_, supervisor));
       }
     } catch (const UserError& error) {
-      if (round % (10 * kRoundsBetweenChecks) == 1) spdlog::error(error.what());
+      if (now < next_error) continue;
+      next_error = now + kBetweenErrors;
+      spdlog::error(error.what());
     }
   }
+}
+
+void Node::await_round(const std::stop_token& stop, bool urgent) {
+  std::unique_lock lock(mutex_);
+  const Time last = disturbed_;
+  const bool calm = !urgent && Time::clock::now() - last > kCalmAfter;
+  disturbance_.wait_for(lock, stop, calm ? kCalmRound : kQuickRound,
+                        [&] { return disturbed_ != last; });
 }
 
 void Node::exchange_with_roster() {
@@ -151,6 +174,7 @@ void Node::exchange_with_roster() {
     roster_.refresh();
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
+    disturbed_ = Time::clock::now();
     etcd_members_.clear();
     for (const cluster::NodeSpec& spec : roster_.wanted_nodes(study_.server)) {
       if (spec.role == cluster::Role::kEtcd)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -52,6 +53,7 @@ class Node {
  private:
   static uint16_t port_of(const std::string& address);
   void keep_house(const std::stop_token& stop);
+  void await_round(const std::stop_token& stop, bool urgent);
   void exchange_with_roster();
   void take_data_dir();
   bool abandoned() const;
@@ -69,6 +71,8 @@ class Node {
   mutable std::mutex mutex_;
   std::optional<cluster::NodeStatus> node_status_;
   std::map<std::string, cluster::NodeStatus> etcd_members_;
+  Time disturbed_;  // when either of those last changed
+  std::condition_variable_any disturbance_;
 
   std::jthread housekeeper_;
 };

@@ -117,6 +117,11 @@ void be_etcd_member(Node& node) {
     return addresses;
   };
   const cluster::NodeSpec& spec = node.spec();
+  protocol::NodeCard card = node.card(*network);
+  const auto follow_member = [&](pid_t pid) {
+    card.pid = pid ? pid : ::getpid();
+    node.announce(card);
+  };
   const cluster::MemberManager manager(
       loop, *network,
       {.name = spec.name,
@@ -125,13 +130,10 @@ void be_etcd_member(Node& node) {
        .credentials = node.directory().credentials(),
        .peers = peers,
        .listen = spec.host_config.listen,
-       .first_port = static_cast<uint16_t>(spec.port ? spec.port + 1 : 0)});
-  protocol::NodeCard card = node.card(*network);
+       .first_port = static_cast<uint16_t>(spec.port ? spec.port + 1 : 0),
+       .on_new_pid = follow_member});
   card.url = manager.client_url();
-  const Ticker follow_member(loop, 50ms, [&] {
-    card.pid = manager.member_pid() ? manager.member_pid() : ::getpid();
-    node.announce(card);
-  });
+  node.announce(card);
   node.run(loop);
 }
 

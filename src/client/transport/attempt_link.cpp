@@ -13,7 +13,9 @@ AttemptLink::AttemptLink(Loop& loop, Network& network, Contacts& contacts, wire:
       contacts_(contacts),
       attach_(attach),
       handlers_(std::move(handlers)),
-      heartbeat_(loop, study::kSolverHeartbeat, [this] { report(); }) {
+      heartbeat_(loop, study::kSolverHeartbeat, [this] {
+        if (leader_ && !leader_->resting()) report();
+      }) {
   call();
 }
 
@@ -53,6 +55,11 @@ void AttemptLink::report() {
   if (leader_ && admitted_ && !abandon_) leader_->send(progress_);
 }
 
+void AttemptLink::end_rest() {
+  if (!leader_ || !leader_->resting()) return;
+  abandon_ ? leader_->send(*abandon_) : leader_->send(progress_);
+}
+
 void AttemptLink::wait(const wire::RetryLater& retry) {
   const Duration delay = std::chrono::milliseconds(retry.delay_ms);
   if (retry.hang_up && !admitted_ && !abandon_) {
@@ -81,6 +88,9 @@ void AttemptLink::receive(wire::Message& message) {
   } else if (const auto* timer = std::get_if<wire::StepTimer>(&message)) {
     if (timer->slabs_sent == progress_.slabs_sent)
       progress_.idle_ms = std::max(progress_.idle_ms, timer->idle_ms);
+  } else if (const auto* rest = std::get_if<wire::Rest>(&message)) {
+    const bool wanted = !progress_.sealed && !abandon_;  // either may have crossed it
+    loop_.after(wanted ? rest->ms * 1ms : 0ms, lifetime_.guard([this] { end_rest(); }));
   } else if (const auto* retry = std::get_if<wire::RetryLater>(&message)) {
     wait(*retry);
   } else if (const auto* outcome = std::get_if<wire::Outcome>(&message)) {

@@ -39,6 +39,7 @@ class AttemptLink {
   void introduce();
   void receive(wire::Message& message);
   void report();
+  void end_rest();
 
   Loop& loop_;
   Network& network_;

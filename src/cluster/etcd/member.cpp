@@ -59,8 +59,8 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
   process_.emplace(
       ProcessSpec{.command = command(ticket, alone),
-                  // Go would otherwise run a thread for every core of a large host.
-                  .environment = {{"GOMAXPROCS", "2"}},
+                  // With more, Go spends a third as much again on waking its threads.
+                  .environment = {{"GOMAXPROCS", "1"}},
                   .output = log.get(),
                   // etcd reserves 128 MB for its log, and has no option against it. Told that the
                   // file system cannot preallocate, it uses sparse files.
@@ -131,11 +131,13 @@ std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool a
       "--strict-reconfig-check=false",
       // A member's connections may leave by another address than the one where it listens.
       "--experimental-peer-skip-client-san-verification", "--pre-vote",
-      // Even a sole member waits out an election timeout before it serves.
-      alone ? "--heartbeat-interval=40" : "--heartbeat-interval=100",
-      alone ? "--election-timeout=200" : "--election-timeout=1000",
-      "--auto-compaction-retention=30s", "--snapshot-count=5000", "--max-snapshots=2",
-      "--max-wals=2", "--logger=zap", "--log-level=error"};
+      // Each heartbeat costs processor time, but even a sole member waits out an election timeout
+      // before it serves.
+      alone ? "--heartbeat-interval=100" : "--heartbeat-interval=200",
+      alone ? "--election-timeout=500" : "--election-timeout=1000",
+      // It is etcd's log that makes a write durable, so its database can follow at leisure.
+      "--backend-batch-interval=10s", "--auto-compaction-retention=30s", "--snapshot-count=5000",
+      "--max-snapshots=2", "--max-wals=2", "--logger=zap", "--log-level=error"};
   for (const std::string port : {"--", "--peer-"}) {
     words.insert(words.end(),
                  {port + "client-cert-auth", port + "trusted-ca-file=" + path("ca.pem"),

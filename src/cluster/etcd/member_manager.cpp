@@ -15,6 +15,8 @@ constexpr Duration kBusyTick = 25ms;
 constexpr Duration kCalmTick = 250ms;
 constexpr Duration kPeersPeriod = 200ms;
 constexpr Duration kCheckPeriod = 1s;
+// A sole member that still runs can only have hung, and is then given far longer than this.
+constexpr Duration kSoleCheckPeriod = 5s;
 // How long a majority waits for the rest before it founds a generation without them.
 constexpr Duration kFoundingGrace = 2s;
 // After a member has failed without ever serving.
@@ -50,6 +52,9 @@ class MemberManager::Impl {
     read_peers();
     // A DiskError ends the process: a member manager that stayed would be waited for as a founder.
     if (!peers_.empty() && loop_.now() >= rest_until_) act(elapsed);
+    if (std::exchange(pid_, member_.pid()) != member_.pid() && options_.on_new_pid) {
+      options_.on_new_pid(pid_);
+    }
     const Duration next = status_.serving ? kCalmTick : kBusyTick;
     loop_.after(next, lifetime_.guard([this, next] { tick(next); }));
   }
@@ -145,7 +150,7 @@ class MemberManager::Impl {
 
   void check_member() {
     member_.trim_log();
-    next_check_ = loop_.now() + kCheckPeriod;
+    next_check_ = loop_.now() + (member_.was_alone() ? kSoleCheckPeriod : kCheckPeriod);
     ask("maintenance/status", Json::object(), raft_status_in, [this](auto raft) {
       status_.serving = raft && raft->leader_id != 0;
       if (!status_.serving) return;
@@ -205,6 +210,7 @@ class MemberManager::Impl {
   EtcdPeers peers_;
   ManagerStatus status_;
   JoinTicket taken_;
+  pid_t pid_ = 0;
   bool clean_ = false;  // whether the member is known to have no data
   bool has_served_ = false;
   bool asking_ = false;

@@ -23,9 +23,10 @@ struct ManagerOptions {
   // throw. Changing its result is all that it takes to add, move, replace or remove a member. An
   // empty result is ignored. A manager that is not in the list stops its member.
   std::function<EtcdPeers()> peers;
-  std::string program = "etcd";  // looked up in PATH
-  std::string listen;            // the address to bind, if that is not `host`
-  uint16_t first_port = 0;       // etcd takes it and the next; 0: the kernel chooses
+  std::string program = "etcd";           // looked up in PATH
+  std::string listen;                     // the address to bind, if that is not `host`
+  uint16_t first_port = 0;                // etcd takes it and the next; 0: the kernel chooses
+  std::function<void(pid_t)> on_new_pid;  // of the member; 0 when there is none
 };
 
 // Keeps one etcd member running, as a child process that dies with the member manager, and agrees

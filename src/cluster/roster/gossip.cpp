@@ -9,52 +9,68 @@ namespace quorra::cluster {
 namespace {
 
 constexpr Duration kLongestExchange = 2s;
+constexpr size_t kBuckets = 64;
 
 bool shows_that_nobody_listens(const std::string& reason_for_closing) {
   return reason_for_closing.ends_with(std::strerror(ECONNREFUSED)) ||
          reason_for_closing.starts_with(kHandshakeRefused);
 }
 
+size_t bucket_of(const std::string& key) { return checksum(bytes_of(key)) % kBuckets; }
+
 }  // namespace
 
+// The caller opens with its digests. Each answer has the sender's items in the buckets that differ.
+struct RosterGossip::Offer {
+  std::vector<uint64_t> digests;
+  std::vector<MapItem> items;
+  QUORRA_FIELDS(digests, items)
+};
+
 RosterGossip::RosterGossip(Loop& loop, Network& network, Roster& roster)
-    : loop_(loop), network_(network), roster_(roster), sweeper_(loop, 500ms, [this] {
-        exchanges_.remove_if(
-            [&](const Exchange& e) { return loop_.now() - e.began > kLongestExchange; });
-      }) {}
+    : loop_(loop), network_(network), roster_(roster), turn_(loop.random() % UINT32_MAX) {}
 
 void RosterGossip::listen() {
   network_.listen([this](std::unique_ptr<Link> link) { begin(std::move(link), {}); });
 }
 
-void RosterGossip::call(const std::string& own_host, size_t most) {
-  std::vector<std::pair<std::string, Address>> peers;
-  for (const NodeSpec& spec : roster_.specs()) {
-    if (spec.role != Role::kSupervisor || spec.host_config.host == own_host) continue;
-    if (spec.state == NodeSpec::State::kRetired) continue;
-    const Address address = roster_.node_status(spec.name).address;
-    if (!address.empty()) peers.emplace_back(spec.host_config.host, address);
+void RosterGossip::follow_roster() {
+  if (std::exchange(changes_followed_, roster_.map().changes()) == roster_.map().changes()) return;
+  digests_.assign(kBuckets, 0);
+  for (const auto& [key, item] : roster_.map().items()) {
+    digests_[bucket_of(key)] += checksum(encode(item));
   }
-  for (; most > 0 && !peers.empty(); --most) {
-    std::swap(peers[loop_.random() % peers.size()], peers.back());
-    begin(network_.connect(peers.back().second), peers.back().first);
-    peers.pop_back();
+  hosts_.clear();
+  for (const NodeSpec& spec : roster_.specs()) {
+    if (spec.role != Role::kSupervisor || spec.state == NodeSpec::State::kRetired) continue;
+    const Address address = roster_.node_status(spec.name).address;
+    if (!address.empty()) hosts_.emplace_back(spec.host_config.host, address);
+  }
+}
+
+void RosterGossip::call(const std::string& own_host, size_t most) {
+  follow_roster();
+  for (size_t left = hosts_.size(); left > 0 && most > 0; --left) {
+    const auto& [host, address] = hosts_[turn_++ % hosts_.size()];
+    if (host == own_host) continue;
+    begin(network_.connect(address), host);
+    --most;
   }
 }
 
 void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) {
-  const auto exchange = exchanges_.insert(exchanges_.end(), {std::move(link), loop_.now()});
+  const auto exchange = exchanges_.emplace(exchanges_.end());
+  exchange->link = std::move(link);
+  loop_.after(kLongestExchange,
+              exchange->lifetime.guard([=, this] { exchanges_.erase(exchange); }));
   const auto on_frame = [=, this](ByteView head, Buffer) {
     try {
-      roster_.map().merge(decode<std::vector<MapItem>>(head));
+      if (!hear(*exchange, !called.empty(), decode<Offer>(head))) return;
+      last_answered_[called] = loop_.now();
+      silent_.erase(called);
     } catch (const std::runtime_error&) {
       // Nonsense from a port that some other node has taken, or a full disk. Exchanges repeat.
-      exchanges_.erase(exchange);
-      return;
     }
-    if (called.empty()) return send_items(*exchange->link);
-    last_answered_[called] = loop_.now();
-    silent_.erase(called);
     exchanges_.erase(exchange);
   };
   const auto on_closed = [=, this](const std::string& reason) {
@@ -64,15 +80,26 @@ void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) 
   exchange->link->start({on_frame, on_closed});
   if (called.empty()) return;
   silent_.insert(called);
-  send_items(*exchange->link);
+  exchange->link->send(encode(Offer{digests_}), {});
 }
 
-void RosterGossip::send_items(Link& link) {
-  std::vector<MapItem> items;
-  for (const auto& [key, item] : roster_.map().items()) {
-    if (key.ends_with(ending_)) items.push_back(item);
+// A caller that sends items waits for one more answer, and so knows that they have been stored.
+bool RosterGossip::hear(Exchange& exchange, bool calling, const Offer& theirs) {
+  if (theirs.digests.size() != kBuckets) throw CorruptData("not a roster's digests");
+  roster_.map().merge(theirs.items);
+  follow_roster();
+  Offer ours{digests_};
+  if (theirs.digests != digests_) {
+    for (const auto& [key, item] : roster_.map().items()) {
+      const size_t bucket = bucket_of(key);
+      if (digests_[bucket] != theirs.digests[bucket] && key.ends_with(ending_)) {
+        ours.items.push_back(item);
+      }
+    }
   }
-  link.send(encode(items), {});
+  if (calling && (ours.items.empty() || std::exchange(exchange.told, true))) return true;
+  exchange.link->send(encode(ours), {});
+  return false;
 }
 
 Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell tell) {

@@ -12,7 +12,7 @@
 namespace quorra::cluster {
 
 // Merges this host's roster with those of the other hosts' supervisors, so that hosts need no
-// shared file system. In one exchange each side sends all of its items.
+// shared file system. The two sides compare digests, and send only the items that may differ.
 class RosterGossip {
  public:
   RosterGossip(Loop& loop, Network& network, Roster& roster);
@@ -21,7 +21,7 @@ class RosterGossip {
   void tell_only(std::string_view ending) { ending_ = ending; }
   // Also answers those who call.
   void listen();
-  // Calls up to `most` of the other hosts, picked at random.
+  // Calls up to `most` of the other hosts, which take turns.
   void call(const std::string& own_host, size_t most);
   // Whether an exchange has yet to end.
   bool busy() const { return !exchanges_.empty(); }
@@ -33,12 +33,16 @@ class RosterGossip {
  private:
   struct Exchange {
     std::unique_ptr<Link> link;
-    Time began;
+    bool told = false;  // whether this side, the caller, has sent its items
+    Lifetime lifetime;
   };
+  struct Offer;
 
   // `called` is empty if the other side called.
   void begin(std::unique_ptr<Link> link, const std::string& called);
-  void send_items(Link& link);
+  // Returns whether the caller's part is over.
+  bool hear(Exchange& exchange, bool calling, const Offer& theirs);
+  void follow_roster();
 
   Loop& loop_;
   Network& network_;
@@ -47,7 +51,10 @@ class RosterGossip {
   std::map<std::string, Time> last_answered_;
   std::set<std::string> silent_;
   std::string_view ending_;
-  Ticker sweeper_;
+  uint64_t turn_;
+  uint64_t changes_followed_ = UINT64_MAX;  // by the next two
+  std::vector<uint64_t> digests_;           // by bucket
+  std::vector<std::pair<std::string, Address>> hosts_;
 };
 
 // A host that is in neither set has no supervisor: its machine has said so.

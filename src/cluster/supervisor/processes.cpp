@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/eventfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -27,14 +28,16 @@ constexpr auto kSoundLife = 3s;  // a node that lived this long is restarted at 
 constexpr auto kGraceOfServers = 5s;
 constexpr auto kGraceOfLauncher = 20s;
 constexpr auto kGraceOfOverseers = 45s;
-// Long enough not to hinder the deletion of a whole study, and shorter than the second for which a
-// supervisor must be missed before its nodes start another.
-constexpr auto kWaitBeforeRetaking = 500ms;
+// Long enough not to hinder the deletion of a whole study. Even with the half second that it takes
+// to notice, it is less than the second for which a supervisor must be missed before its nodes
+// start another.
+constexpr auto kWaitBeforeRetaking = 350ms;
 
 std::atomic<bool> stop_requested;
 
 void request_stop(int number) {
   stop_requested = true;
+  eventfd_write(stop_event(), 1);
   if (number == SIGINT) std::signal(SIGINT, SIG_DFL);
 }
 
@@ -83,7 +86,13 @@ std::chrono::seconds grace_of(const std::string& name) {
 
 }  // namespace
 
+int stop_event() {
+  static const int event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  return event;
+}
+
 const std::atomic<bool>& catch_stop_signals() {
+  QUORRA_CHECK(stop_event() >= 0);  // made now, since a handler must not
   for (const int number : {SIGINT, SIGTERM}) std::signal(number, request_stop);
   if (std::signal(SIGHUP, request_stop) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // under nohup
   return stop_requested;

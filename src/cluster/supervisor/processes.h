@@ -15,6 +15,8 @@ namespace quorra::cluster {
 
 // From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
 const std::atomic<bool>& catch_stop_signals();
+// A descriptor that becomes readable, for good, when that flag is set.
+int stop_event();
 
 // The pid of the node (or, for kRunLock, of `quorra run`), if it is running on this machine.
 std::optional<int> local_pid(const Roster& roster, const std::string& name);
@@ -33,6 +35,8 @@ class LockKeeper {
   // Call it a few times a second. False if another process has taken the lock meanwhile, so that
   // this one must stop. Throws UserError.
   bool keep();
+  // Whether keep() is waiting to take the lock again.
+  bool lost() const { return lost_since_.has_value(); }
 
  private:
   const study::StudyDirectory& directory_;

@@ -12,8 +12,12 @@
 namespace quorra::cluster {
 namespace {
 
-constexpr size_t kHostsCalledEachSecond = 3;
-// A host is called at random, so the silence that counts grows with the number of hosts.
+constexpr size_t kHostsToldOfNews = 3;
+// A child's exit is seen at the next tick. While nothing changes, the rest is looked at less often.
+constexpr Duration kTick = 100ms;
+constexpr Duration kCalmPass = 500ms;
+constexpr Duration kCalmAfter = 10s;
+// One host is called each second, so the silence that counts grows with the number of hosts.
 constexpr Duration kHostSilence = 15s;
 constexpr Duration kSilencePerHost = 4s;
 constexpr uintmax_t kLongestLog = 64 << 20;
@@ -39,10 +43,10 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
       roster_(directory_),
       restarter_(directory_, roster_),
       gossip_(loop, network, roster_),
-      ticker_(loop, 100ms, [this] { tick(); }),
+      ticker_(loop, kTick, [this] { tick(); }),
       gossip_ticker_(loop, 1s,
                      [this] {
-                       gossip_.call(host_, kHostsCalledEachSecond);
+                       gossip_.call(host_, 1);
                        log_failure([this] { demote_silent_hosts(); });
                      }),
       log_ticker_(loop, 30s, [this] { trim_logs(); }) {
@@ -51,10 +55,18 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
 }
 
 void Supervisor::tick() {
+  const Time now = loop_.now();
+  const std::vector<std::string> endings = restarter_.reap();
+  if (!endings.empty() || changes_followed_ != roster_.map().changes()) disturbed_ = now;
+  if (now > disturbed_ + kCalmAfter && now < last_pass_ + kCalmPass) return;
+  last_pass_ = now;
   roster_.refresh();
   if (!roster_.wants(host_)) return on_done_();
-  for (const std::string& ending : restarter_.reap()) spdlog::warn(ending);
-  if (changes_followed_ != roster_.map().changes()) log_failure([this] { follow_roster(); });
+  for (const std::string& ending : endings) spdlog::warn(ending);
+  if (changes_followed_ != roster_.map().changes()) {
+    disturbed_ = now;
+    log_failure([this] { follow_roster(); });
+  }
   for (const std::string& name : to_stop_) {
     if (const auto pid = local_pid(roster_, name)) ::kill(*pid, SIGTERM);
   }
@@ -69,6 +81,7 @@ void Supervisor::follow_roster() {
     study_ = study::read_study(directory_);
   }
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);
+  supervisors_ = active(roster_, Role::kSupervisor);
   to_run_.clear();
   to_stop_.clear();
   for (const NodeSpec& spec : roster_.specs()) {
@@ -81,7 +94,7 @@ void Supervisor::follow_roster() {
     }
   }
   changes_followed_ = roster_.map().changes();
-  gossip_.call(host_, kHostsCalledEachSecond);
+  gossip_.call(host_, kHostsToldOfNews);
   list_coordinators(wanted_nodes);
 }
 
@@ -104,7 +117,7 @@ void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
 // may do so, or one that was cut off would demote all the others.
 void Supervisor::demote_silent_hosts() {
   const Time now = loop_.now();
-  const std::vector<NodeSpec> hosts = active(roster_, Role::kSupervisor);
+  const std::vector<NodeSpec>& hosts = supervisors_;
   const Duration limit = kHostSilence + kSilencePerHost * hosts.size();
   const auto heard = [&](const std::string& host) {
     const auto answer = gossip_.last_answered().find(host);

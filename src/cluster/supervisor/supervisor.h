@@ -38,9 +38,12 @@ class Supervisor {
   Restarter restarter_;
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
+  std::vector<NodeSpec> supervisors_;  // the active ones
   std::vector<NodeSpec> to_run_;
   std::vector<std::string> to_stop_;
   std::map<std::string, Time> watched_since_;  // by the name of a node on another host
+  Time disturbed_;                             // by an exit, or a change of the roster
+  Time last_pass_;
   Ticker ticker_;
   Ticker gossip_ticker_;
   Ticker log_ticker_;

@@ -6,6 +6,7 @@
 
 #include "protocol/wire/routes.h"
 #include "study/descriptors.h"
+#include "study/staged_runs.h"
 #include "study/timeouts.h"
 
 namespace quorra::coordinator {
@@ -17,6 +18,7 @@ constexpr Duration kBetweenWarnings = 10min;
 constexpr Duration kTimerPeriod = 1s;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;
+constexpr size_t kMostQueuedForRest = 4 << 10;  // or its solver is not reading
 constexpr size_t kLongestReason = 4000;
 constexpr char kNoDescriptors[] = "the servers have no file descriptors to spare";
 
@@ -40,6 +42,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attac
   caller.told_to_wait.reset();
   caller.senders = attach.senders;
   caller.seen = attach.seen;
+  served_at_.reset();
   context_.changed();
 }
 
@@ -97,6 +100,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Abandon& aban
       callers_.try_emplace(channel_id, Caller{.told_to_wait = context_.now()}).first->second;
   caller.token = abandon.token;
   caller.abandon = abandon;
+  served_at_.reset();
   context_.changed();
 }
 
@@ -124,6 +128,39 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
     ++seals_seen_;
     context_.changed();
   }
+  offer_rest(found->first, watch);
+}
+
+// A run is wide awake long before it needs the leader, and before any timeout could fence it.
+Duration Attempts::rest_for(Token token, const Watch& watch) const {
+  const CoordinatorConfig& config = context_.config;
+  const auto [began, first] = watch.first_progress.value();
+  if (watches_.size() <= study::kRunsDue || watch.slabs_sent <= first ||
+      watch.slabs_sent >= config.layout.slabs() || watch.sealed_at || watch.fencing ||
+      !heartbeat_ || context_.appended().find(token)->unbuffered) {
+    return {};
+  }
+  const Time now = context_.now();
+  const Duration to_last_slab = (watch.last_progress - began) / (watch.slabs_sent - first) *
+                                (config.layout.slabs() - watch.slabs_sent - 1);
+  const Duration to_timeout =
+      std::min(config.silence_timeout, config.step_timeout - (now - watch.last_progress));
+  const Duration longest = std::min(study::kLongestRest, std::min(to_last_slab, to_timeout) / 4);
+  // Rests end on whole seconds, so that this process wakes once for many solvers.
+  return std::chrono::floor<std::chrono::seconds>(now + longest) - now;
+}
+
+void Attempts::offer_rest(Token token, Watch& watch) {
+  if (!watch.first_progress) watch.first_progress = {context_.now(), watch.slabs_sent};
+  if (std::exchange(watch.resting_until, {})) context_.inbound.send(watch.channel_id, *heartbeat_);
+  const Duration rest = rest_for(token, watch);
+  if (rest <= study::kSolverHeartbeat ||
+      context_.inbound.queued_bytes(watch.channel_id) > kMostQueuedForRest)
+    return;
+  send_step_timer(watch);
+  context_.inbound.send(watch.channel_id, wire::Rest{whole_milliseconds(rest)});
+  watch.resting_until = context_.now() + rest;
+  watch.silent_since = *watch.resting_until - study::kSolverHeartbeat;
 }
 
 void Attempts::receive(const wire::GetRoutes& request) {
@@ -138,7 +175,13 @@ bool Attempts::complaining(Token token) const {
   return found != watches_.end() && context_.now() < found->second.complaining_until;
 }
 
-void Attempts::forget(protocol::ChannelId channel_id) { callers_.erase(channel_id); }
+void Attempts::forget(protocol::ChannelId channel_id) {
+  const auto caller = callers_.extract(channel_id);
+  const auto found = caller ? watches_.find(caller.mapped().token) : watches_.end();
+  if (found == watches_.end()) return;
+  Time& silent_since = found->second.silent_since;
+  silent_since = std::min(silent_since, context_.now());  // the rest of a rest is not owed
+}
 
 bool Attempts::in_touch(Token token) const {
   const auto found = watches_.find(token);
@@ -150,15 +193,17 @@ void Attempts::follow_ledger() {
   const protocol::LedgerState& ledger = context_.appended();
   if (std::exchange(followed_index_, ledger.index()) == ledger.index()) return;
   const Time now = context_.now();
+  unbuffered_.clear();
   for (RunId run : ledger.running()) {
-    if (const Token token = ledger.attempts_at(run).back().token; token != 0) {
-      const protocol::AttemptTimer timer = ledger.timer_of(token);
-      watches_.try_emplace(token, Watch{.began = now,
-                                        .admitted_here = admitting_.contains(token),
-                                        .silent_since = now - timer.silent_ms * 1ms,
-                                        .last_progress = now,
-                                        .slabs_sent = timer.slabs_sent});
-    }
+    const protocol::Attempt& attempt = ledger.attempts_at(run).back();
+    if (attempt.unbuffered) unbuffered_.push_back(attempt.token);
+    if (attempt.token == 0 || watches_.contains(attempt.token)) continue;
+    const protocol::AttemptTimer timer = ledger.timer_of(attempt.token);
+    watches_.emplace(attempt.token, Watch{.began = now,
+                                          .admitted_here = admitting_.contains(attempt.token),
+                                          .silent_since = now - timer.silent_ms * 1ms,
+                                          .last_progress = now,
+                                          .slabs_sent = timer.slabs_sent});
   }
   std::erase_if(watches_, [&](const auto& watch) { return !ledger.find(watch.first)->open(); });
   std::erase_if(sealed_, [&](Token token) { return !watches_.contains(token); });
@@ -168,8 +213,12 @@ void Attempts::follow_ledger() {
 void Attempts::step() {
   follow_ledger();
   link_room_.reset();
-  for (auto it = callers_.begin(); it != callers_.end();) {
-    it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
+  // Only a caller's request, or the ledger, gives serve() anything to do.
+  const std::pair indices(context_.appended().index(), context_.published().index());
+  if (std::exchange(served_at_, indices) != indices) {
+    for (auto it = callers_.begin(); it != callers_.end();) {
+      it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
+    }
   }
   send_new_routes();
 }
@@ -180,9 +229,11 @@ void Attempts::step() {
 void Attempts::send_new_routes() {
   const uint64_t version = context_.appended().placement_version();
   std::optional<wire::Message> routes;
-  for (auto& [token, watch] : watches_) {
+  std::vector<Token> tokens = sealed_;
+  tokens.insert(tokens.end(), unbuffered_.begin(), unbuffered_.end());
+  for (const Token token : tokens) {
+    Watch& watch = watches_.at(token);
     if (watch.routes_version == version || !callers_.contains(watch.channel_id)) continue;
-    if (!watch.sealed_at && !context_.appended().find(token)->unbuffered) continue;
     if (context_.inbound.queued_bytes(watch.channel_id) > 0) continue;
     if (!routes) routes = protocol::routes_of(context_.appended());
     context_.inbound.send(watch.channel_id, *routes);
@@ -238,20 +289,11 @@ void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
   sequencer_.submit(*caller.request);
 }
 
-std::vector<Token> Attempts::unbuffered() const {
-  std::vector<Token> tokens;
-  for (RunId run : context_.appended().running()) {
-    const protocol::Attempt& attempt = context_.appended().attempts_at(run).back();
-    if (attempt.unbuffered) tokens.push_back(attempt.token);
-  }
-  return tokens;
-}
-
 // Unbuffered attempts may have half of the slots. A single slot is shared by taking turns.
 bool Attempts::may_admit_unbuffered() const {
   const uint32_t slots = sessions_.staging_slots().value_or(1);
   const size_t taken =
-      unbuffered().size() +
+      unbuffered_.size() +
       std::ranges::count_if(admitting_, [](const auto& admit) { return admit.second.unbuffered; });
   if (slots > 1) return taken < slots / 2;
   return taken == 0 && std::ranges::none_of(sealed_, [&](Token token) {
@@ -262,7 +304,7 @@ bool Attempts::may_admit_unbuffered() const {
 // Staging shrinks when ranks inherit shards. An unbuffered attempt without a slot could only wait,
 // and might meanwhile hold, on another rank, the slot that the others lack.
 void Attempts::fit_unbuffered_to_staging() {
-  const std::vector<Token> tokens = unbuffered();
+  const std::vector<Token>& tokens = unbuffered_;
   if (tokens.empty()) return;
   last_unbuffered_at_ = context_.now();
   const std::optional<uint32_t> slots = sessions_.staging_slots();
@@ -327,7 +369,10 @@ void Attempts::fence_the_dead() {
   }
   if (context_.now() - timers_saved_at_ >= kTimerPeriod) {
     timers_saved_at_ = context_.now();
-    send_step_timers();
+    for (const auto& [token, watch] : watches_) {
+      if (!watch.resting_until && context_.inbound.queued_bytes(watch.channel_id) == 0)
+        send_step_timer(watch);
+    }
     record_silences();
   }
   std::ranges::stable_partition(sealed_, [this](Token token) { return in_touch(token); });
@@ -354,13 +399,11 @@ void Attempts::fence_if_overdue(Token token, const Watch& watch) {
 }
 
 // Only a live solver can be fenced for its lack of progress, so it can keep that timer itself.
-void Attempts::send_step_timers() {
-  for (const auto& [token, watch] : watches_) {
-    const Duration idle = context_.now() - watch.last_progress;
-    if (watch.sealed_at || idle < kTimerPeriod) continue;
-    context_.inbound.send_if_idle(watch.channel_id,
-                                  wire::StepTimer{watch.slabs_sent, whole_milliseconds(idle)});
-  }
+void Attempts::send_step_timer(const Watch& watch) {
+  const Duration idle = context_.now() - watch.last_progress;
+  if (watch.sealed_at || idle < kTimerPeriod) return;
+  context_.inbound.send(watch.channel_id,
+                        wire::StepTimer{watch.slabs_sent, whole_milliseconds(idle)});
 }
 
 // A silence is recorded when the ledger's figure is off by a quarter of this leader's age, or by a
@@ -384,13 +427,13 @@ void Attempts::record_silences() {
 void Attempts::exclude_outage(Duration outage) {
   const Time now = in_order_since_ = context_.now();
   for (auto& [token, watch] : watches_) {
-    watch.silent_since = std::min(now, watch.silent_since + outage);
+    if (watch.silent_since < now) watch.silent_since = std::min(now, watch.silent_since + outage);
     excuse_progress(watch, outage);
   }
 }
 
 void Attempts::exclude_lateness(Duration lateness) {
-  for (const Token token : unbuffered()) {
+  for (const Token token : unbuffered_) {
     if (const auto watch = watches_.find(token); watch != watches_.end())
       excuse_progress(watch->second, lateness);
   }
@@ -410,9 +453,14 @@ void Attempts::hand_off(Token token, wire::HandOff order) {
   watch.order = std::move(order);
 }
 
-void Attempts::broadcast(const wire::Message& message) {
-  for (const auto& [channel_id, caller] : callers_)
-    context_.inbound.send_if_idle(channel_id, message);
+void Attempts::send_heartbeat(const wire::Coordinators& heartbeat) {
+  heartbeat_ = heartbeat;
+  for (const auto& [channel_id, caller] : callers_) {
+    const auto watch = watches_.find(caller.token);
+    const bool resting = watch != watches_.end() && watch->second.channel_id == channel_id &&
+                         watch->second.resting_until;
+    if (!resting) context_.inbound.send_if_idle(channel_id, heartbeat);
+  }
 }
 
 std::vector<uint32_t> Attempts::rounded_fields(const std::vector<Token>& tokens) const {

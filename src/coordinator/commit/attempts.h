@@ -33,7 +33,8 @@ class Attempts {
   void exclude_lateness(Duration lateness);
   // Tells the sealed attempt's solver, unless it knows already.
   void hand_off(Token token, wire::HandOff order);
-  void broadcast(const wire::Message& message);
+  // Goes now to every solver that is not resting, and to the others when they next speak.
+  void send_heartbeat(const wire::Coordinators& heartbeat);
 
   // The live attempts that have sent everything, in the order in which ranks should stage them.
   const std::vector<Token>& sealed() const { return sealed_; }
@@ -71,6 +72,8 @@ class Attempts {
     Time silent_since;  // this and the next are moved on by each outage
     Time last_progress;
     Time complaining_until;
+    std::optional<Time> resting_until;                        // until its solver next speaks
+    std::optional<std::pair<Time, uint32_t>> first_progress;  // when, and the slabs sent by then
     uint32_t slabs_sent = 0;
     uint64_t routes_version = 0;  // of the last that its solver was sent
     wire::HandOff order;          // likewise
@@ -89,15 +92,15 @@ class Attempts {
   void send_new_routes();
   void consider(protocol::ChannelId channel_id, Caller& caller);
   std::string why_wait(const Caller& caller);
-  // The live unbuffered attempts, in the order in which ranks give them slots.
-  std::vector<Token> unbuffered() const;
   bool may_admit_unbuffered() const;
   void fit_unbuffered_to_staging();
   // Whether a live solver has had this long to reach this leader, with nothing out of order.
   bool in_order_for(Duration span) const { return context_.now() - in_order_since_ > span; }
   void excuse_progress(Watch& watch, Duration span) const;
   void fence_if_overdue(Token token, const Watch& watch);
-  void send_step_timers();
+  Duration rest_for(Token token, const Watch& watch) const;
+  void offer_rest(Token token, Watch& watch);
+  void send_step_timer(const Watch& watch);
   void record_silences();
   void fence(Token token, std::string reason, bool counts, bool bad_input = false);
 
@@ -109,6 +112,8 @@ class Attempts {
   std::map<Token, protocol::Admit> admitting_;
   std::vector<Token> sealed_;
   RunTimes run_times_;
+  std::vector<Token> unbuffered_;  // the live ones, in the order in which ranks give them slots
+  std::optional<wire::Coordinators> heartbeat_;  // the last
   Time last_unbuffered_at_;  // when an unbuffered attempt was last seen to be live
   const Time began_ = context_.now();
   Time in_order_since_ = began_;
@@ -118,6 +123,9 @@ class Attempts {
   Time next_warning_;
   uint64_t seals_seen_ = 0;
   uint64_t followed_index_ = 0;
+  // The appended and published indices when the callers were last served, unless one has spoken
+  // since.
+  std::optional<std::pair<uint64_t, uint64_t>> served_at_;
 };
 
 }  // namespace quorra::coordinator

@@ -11,7 +11,8 @@ namespace {
 // no commit waits for is gathered, and for longer when many runs will go on meanwhile.
 Duration gathering(size_t running) { return std::clamp<Duration>(running * 500us, 10ms, 150ms); }
 // A ledger that has gone quiet gets an empty entry, which records that all before were published.
-constexpr Duration kQuiet = 250ms;
+// With many runs under way, another entry will soon say so anyway.
+Duration quiet_after(size_t running) { return std::clamp<Duration>(running * 10ms, 250ms, 3s); }
 
 }  // namespace
 
@@ -41,7 +42,8 @@ bool Sequencer::append_due() {
     return due;
   }
   const uint64_t published = ledger.published().index();
-  if (idle < kQuiet || published < ledger.head().index) return false;
+  if (idle < quiet_after(ledger.appended().running().size()) || published < ledger.head().index)
+    return false;
   const protocol::Entry& last = ledger.entry(published);
   return !last.operations.empty() || last.published + 1 < published ||
          (!voter_sets.empty() && voter_sets.back().from == published);

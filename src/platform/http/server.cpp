@@ -100,6 +100,7 @@ class Server::Listener final : public Connection::Owner {
       if (error) return loop_.after(10ms, [this] { accept(); });  // out of descriptors
       auto socket = std::make_unique<Socket>(std::move(tcp), *serving_tls_);
       const uint64_t id = next_id_++;
+      if (!deadlines_) deadlines_.emplace(loop_, 250ms, [this] { enforce_deadlines(); });
       connections_.try_emplace(id, *this, id, std::move(socket))
           .first->second.start(!config_.credentials.tls);
       accept();
@@ -143,6 +144,7 @@ class Server::Listener final : public Connection::Owner {
   }
 
   void enforce_deadlines() {
+    if (connections_.empty()) return deadlines_.reset();
     for (auto next = connections_.begin(); next != connections_.end();) {
       (next++)->second.enforce_deadline();
     }
@@ -187,7 +189,7 @@ class Server::Listener final : public Connection::Owner {
   Handlers handlers_;
   std::map<uint64_t, Connection> connections_;
   uint64_t next_id_ = 0;
-  Ticker deadlines_{loop_, 250ms, [this] { enforce_deadlines(); }};
+  std::optional<Ticker> deadlines_;  // while there are connections
   std::thread thread_;
 };
 

@@ -23,11 +23,14 @@ LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handler
 }
 
 void LeaderLink::send(const wire::Message& message) {
+  if (std::exchange(resting_, false)) rested_until_ = loop_.now();
   if (channel_) channel_->send(message);
 }
 
 void LeaderLink::watch() {
-  if (channel_ && loop_.now() - channel_->last_heard() > study::kLeaderSilence) {
+  if (resting_) return;
+  if (channel_ &&
+      loop_.now() - std::max(channel_->last_heard(), rested_until_) > study::kLeaderSilence) {
     hang_up("no answer");
   }
   if (++ticks_without_leader_ < study::kLeaderSearchAfter / study::kLeaderLinkTick) return;
@@ -81,6 +84,7 @@ void LeaderLink::receive(wire::Message& message) {
   failures_ = 0;
   turn_ = 0;
   trouble_.clear();
+  resting_ |= std::holds_alternative<wire::Rest>(message);
   if (const auto* admitted = std::get_if<wire::Admitted>(&message)) note(admitted->published);
   if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
     note(list->published);
@@ -94,6 +98,7 @@ void LeaderLink::receive(wire::Message& message) {
 void LeaderLink::hang_up(const std::string& reason) {
   trouble_ = "coordinator " + address_ + ": " + reason;
   channel_.reset();
+  resting_ = false;
   const Duration pause =
       std::min(study::kLongestLeaderRedialPause, kFirstPause * (1 << std::min(failures_++, 10u)));
   const bool follow_at_once = !suggested_.empty() && failures_ == 1;

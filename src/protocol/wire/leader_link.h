@@ -27,8 +27,11 @@ class LeaderLink {
   LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
              IfUnreachable if_unreachable = IfUnreachable::kWait);
 
-  // Dropped if there is no channel at the moment.
+  // Dropped if there is no channel at the moment. It ends any rest.
   void send(const wire::Message& message);
+  // Whether the leader has sent a Rest since the last send(). Its silence is not held against it
+  // meanwhile, so the owner must end the rest in time.
+  bool resting() const { return resting_; }
   // Why the last channel ended; empty once a leader has spoken on the present one.
   const std::string& trouble() const { return trouble_; }
   // The latest entry that any leader has said is published.
@@ -50,6 +53,8 @@ class LeaderLink {
   std::optional<Channel> channel_;
   Address address_;
   Address suggested_;
+  bool resting_ = false;
+  Time rested_until_;
   uint32_t ticks_without_leader_ = 0;
   std::optional<LeaderFinder> finder_;
   std::vector<Address> learnt_;

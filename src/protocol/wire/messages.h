@@ -107,6 +107,13 @@ struct StepTimer {
   QUORRA_FIELDS(slabs_sent, idle_ms)
 };
 
+// The leader's answer to a Progress from a run that is far from its end: neither need say anything
+// for this long. The solver's next Progress ends the rest, and may come sooner.
+struct Rest {
+  uint32_t ms = 0;
+  QUORRA_FIELDS(ms)
+};
+
 // Asks for the attempt to be fenced. May follow Attach at once. The attempt may have been committed
 // first, which only the Outcome tells.
 struct Abandon {
@@ -434,8 +441,8 @@ struct Answer {
 };
 
 using Message = std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress,
-                             Abandon, Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello,
-                             Lead, GetEntries, Entries, Directive, Report, Record, GetRecord,
+                             Rest, Abandon, Outcome, GetRoutes, OpenStream, Grant, Values, Alive,
+                             Hello, Lead, GetEntries, Entries, Directive, Report, Record, GetRecord,
                              GetCheckpoint, CheckpointPart, NotHeld, Read, Answer, SpeedTest,
                              WhoLeads, Behind, StepTimer, HandOff, GetHandoff, Handoff>;
 

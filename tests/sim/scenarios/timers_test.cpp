@@ -4,6 +4,7 @@
 
 #include "sim/autopsy.h"
 #include "sim/simulated_study.h"
+#include "study/timeouts.h"
 
 namespace quorra::simulated {
 namespace {
@@ -58,6 +59,50 @@ class RepeatedOutages : public testing::TestWithParam<Outage> {
 
   SimulatedStudy study{{.silence_timeout = 30s, .step_timeout = 120s}};
 };
+
+// So many runs, so far from their ends, that the leader lets them rest.
+class RestingRuns : public testing::TestWithParam<Outage> {
+ protected:
+  RestingRuns() {
+    for (RunId run = 0; run < study.shape.runs; ++run) study.launch(run, {.step_time = 1s});
+    study.world.run_for(15s);
+  }
+
+  // The most steps by which the leader's news of some run is out of date, over the next seconds.
+  uint32_t stalest_news() {
+    uint32_t stalest = 0;
+    for (int look = 0; look < 12; ++look) {
+      study.world.run_for(500ms);
+      for (const auto& [run, slabs] : study.leader()->health().slabs_sent) {
+        stalest = std::max(stalest, study.solvers[run].steps_sent() - slabs);
+      }
+    }
+    return stalest;
+  }
+
+  SimulatedStudy study{{.runs = 40, .shards = 3, .steps = 120, .silence_timeout = 30s}};
+};
+
+TEST_P(RestingRuns, OutliveAnOutage) {
+  EXPECT_GE(stalest_news(), 4u);
+  GetParam().inflict(study);
+  study.world.run_for(5min);
+  for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
+}
+
+TEST_P(RestingRuns, OneThatVanishesIsGivenUpWithinARestOfItsTimeout) {
+  study.solvers[0].node().cut_power();
+  study.world.run_for(20s);
+  GetParam().inflict(study);
+  study.query();
+  EXPECT_EQ(study.state_of(0), protocol::RunState::kRunning);
+  study.world.run_for(12s + study::kLongestRest);
+  EXPECT_EQ(study.state_of(0), protocol::RunState::kWaiting);
+  EXPECT_EQ(study.state_of(1), protocol::RunState::kRunning);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RestingRuns, testing::ValuesIn(kOutages),
+                         [](const auto& info) { return info.param.name; });
 
 TEST_P(RepeatedOutages, DeadRunIsGivenUpOnceTheStudyHasServedForItsTimeout) {
   study.start_run(0, 1).kill();
