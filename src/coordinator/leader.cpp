@@ -256,6 +256,13 @@ std::string Leader::waiting_for() const {
         "there are ranks enough; if not, start another rank or bring back {}",
         context_.config.replicas, describe_shards(shards), absent_holders(shards));
   }
+  if (const auto ranks = epochs_.short_of_memory(); !ranks.empty()) {
+    return fmt::format(
+        "memory on {}, before more runs are acknowledged. Keeping the stated error takes more than "
+        "was planned, as it does when runs finish in the order of their values. Add ranks, or "
+        "raise server.overflow_memory and start the servers again",
+        describe_ranks(ledger, ranks));
+  }
   return context_.serving() ? "" : "a majority of the ranks, old and new, to sync the ledger";
 }
 

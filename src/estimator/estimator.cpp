@@ -76,6 +76,13 @@ class SlabEstimator final : public Estimator {
     return runs == 0 ? 0 : sketch_bytes(slab) + kept_.in(slab).size() * runs * sizeof(Real);
   }
 
+  size_t overflow_bytes(const Slab& slab, const SlabState& state) const override {
+    if (spec_.kind != EstimatorKind::kStated) return 0;
+    const Settled& settled = state.settled();
+    const size_t bytes = settled.keys.size() + settled.counts.size() + settled.escapes.size();
+    return bytes - std::min(bytes, sketch_bytes(slab));
+  }
+
   SlabState fold(const Slab& slab, SlabState state, const RunSource& runs, Foresight& foresight,
                  Bytes& codes) const override {
     QUORRA_CHECK(slab.first_cell % kTileCells == 0);

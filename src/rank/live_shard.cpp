@@ -85,6 +85,17 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
                      lifetime_.guard(finish));
 }
 
+uint64_t LiveShard::overflow_bytes() const {
+  const ShardArithmetic& arithmetic = context_.arithmetic;
+  if (!last_ || arithmetic.layout().estimator.kind != estimator::EstimatorKind::kStated) return 0;
+  uint64_t bytes = 0;
+  for (SlabIndex index = 0; index < last_->slabs.size(); ++index) {
+    bytes += arithmetic.estimator(index).overflow_bytes(arithmetic.layout().slab(id_, index),
+                                                        last_->slabs[index]);
+  }
+  return bytes;
+}
+
 void LiveShard::unload() {
   last_ = nullptr;
   former_.clear();

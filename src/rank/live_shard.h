@@ -34,6 +34,8 @@ class LiveShard {
   void load(Recipe recipe, Label target, bool urgent, RankContext::Done done);
   uint32_t slabs_loaded() const { return loading_ ? loading_->slabs.load() : 0; }
   void unload();
+  // What its series hold beyond their plan, to keep a stated error.
+  uint64_t overflow_bytes() const;
 
   // Folds the runs of the epoch after label(), which can then no longer be undone. If their codes
   // would take more than `most_bytes`, label() stays as it is.

@@ -53,6 +53,7 @@ class RankNode : public Rank {
                  [this] { return vote(); }}) {
     context_.stats.staging_budget = config.staging_bytes;
     context_.stats.handoff_budget = config.handoff_bytes;
+    context_.stats.overflow_budget = config.overflow_bytes;
     for (auto& [id, store] : ShardStore::recover(context_.volume)) {
       if (id < config.layout.shards()) shards_.try_emplace(id, context_, id, store);
     }
@@ -309,13 +310,16 @@ class RankNode : public Rank {
                         .most_senders = most_senders(),
                         .unreachable = fetcher_.unreachable(),
                         .problem = problem_};
+    context_.stats.overflow_bytes = 0;
     for (const auto& [id, shard] : shards_) {
+      context_.stats.overflow_bytes += shard.overflow_bytes();
       report.holdings.push_back(shard.holding());
       report.holdings.back().downloaded = fetcher_.downloaded(shard);
       if (!context_.is_primary(id)) continue;
       report.record_bytes_per_run =
           std::max(report.record_bytes_per_run, shard.record_bytes_per_run());
     }
+    report.overflow_spent = context_.stats.overflow_bytes > context_.config.overflow_bytes;
     const std::vector<Token> folded =
         has_folded() ? context_.proposal()->tokens : std::vector<Token>{};
     for (Token token : directive.sealed) {

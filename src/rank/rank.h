@@ -22,6 +22,8 @@ struct RankConfig {
   uint64_t buffered_staging_bytes = UINT64_MAX;
   uint64_t record_bytes = 0;   // for an epoch's records, its own and others'; likewise
   uint64_t handoff_bytes = 0;  // on disk
+  // For series that outgrow their slots. Once it is spent, the leader proposes no more runs.
+  uint64_t overflow_bytes = UINT64_MAX;
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = 2;
   size_t descriptor_limit = SIZE_MAX;

@@ -38,6 +38,7 @@ class Shard {
   void foresee(const Staging& staging);
   // In the last fold, even if it overflowed.
   uint64_t record_bytes_per_run() const { return record_bytes_per_run_; }
+  uint64_t overflow_bytes() const { return live_.overflow_bytes(); }
   // Checks and logs records from another holder. `done` is told whether they were sound.
   void append(Buffer records, RankContext::Done done);
 

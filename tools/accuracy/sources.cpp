@@ -42,20 +42,15 @@ Source drawn_source(std::string name, uint32_t cells, uint32_t runs, uint64_t se
   return {std::move(name), cells, series};
 }
 
-// 300 runs at once. The log of a run's duration has a deviation of 0.35, and a correlation of 0.9
-// with the normal score of its value.
-Series by_completion(const Series& drawn, std::span<const uint32_t> ascending, double sign,
-                     std::mt19937_64& random) {
-  std::vector<float> scores(drawn.size());
-  for (size_t rank = 0; rank < drawn.size(); ++rank) {
-    scores[ascending[rank]] = synthetic::normal_quantile((rank + 0.5f) / drawn.size());
-  }
-  std::priority_queue free_slots(std::greater<>(), std::vector<double>(300));
+// Runs start in the order drawn, each as soon as a slot is free. `duration` is given a run's rank.
+Series by_completion(const Series& drawn, std::span<const uint32_t> ascending,
+                     const auto& duration) {
+  std::vector<uint32_t> ranks(drawn.size());
+  for (size_t rank = 0; rank < drawn.size(); ++rank) ranks[ascending[rank]] = rank;
+  std::priority_queue free_slots{std::greater<>(), std::vector<double>(kClusterSlots)};
   std::vector<std::pair<double, double>> ends;
-  std::normal_distribution<double> noise(0, std::sqrt(1 - 0.9 * 0.9));
   for (size_t run = 0; run < drawn.size(); ++run) {
-    const double duration = std::exp(0.35 * (0.9 * sign * scores[run] + noise(random)));
-    ends.emplace_back(free_slots.top() + duration, drawn[run]);
+    ends.emplace_back(free_slots.top() + duration(ranks[run]), drawn[run]);
     free_slots.pop();
     free_slots.push(ends.back().first);
   }
@@ -101,7 +96,21 @@ Source file_source(std::string name, const std::string& path, uint32_t runs) {
 Series reorder(const Series& drawn, std::span<const uint32_t> ascending, Order order, bool variant,
                std::mt19937_64& random) {
   if (order == Order::kRandom) return drawn;
-  if (order == Order::kCompletion) return by_completion(drawn, ascending, variant ? -1 : 1, random);
+  std::normal_distribution<double> noise(0, std::sqrt(1 - 0.9 * 0.9));
+  if (order == Order::kCompletion) {
+    // The log of a run's duration has a deviation of 0.35, and a correlation of 0.9 with the normal
+    // score of its value.
+    return by_completion(drawn, ascending, [&](uint32_t rank) {
+      const float score = synthetic::normal_quantile((rank + 0.5f) / drawn.size());
+      return std::exp(0.35 * (0.9 * (variant ? -score : score) + noise(random)));
+    });
+  }
+  if (order == Order::kStarved) {
+    // The runs on one side of some rank hang until they fill every slot.
+    return by_completion(drawn, ascending, [&, cut = random() % drawn.size()](uint32_t rank) {
+      return std::exp(0.35 * noise(random)) * ((rank < cut) == variant ? 1e6 : 1);
+    });
+  }
   Series values(drawn.size());
   for (size_t i = 0; i < values.size(); ++i) {
     const size_t from_both_ends = i % 2 ? values.size() - 1 - i / 2 : i / 2;

@@ -27,9 +27,12 @@ std::vector<Source> synthetic_sources(uint32_t cells, uint32_t runs, uint64_t se
 // From a file of doubles, as [cell][run].
 Source file_source(std::string name, const std::string& path, uint32_t runs);
 
-enum class Order { kRandom, kCompletion, kSorted, kAdversarial };
-constexpr std::array<std::string_view, 4> kOrderNames = {"random", "completion", "sorted",
-                                                         "adversarial"};
+// How many runs are under way at once, in the orders kCompletion and kStarved.
+constexpr uint32_t kClusterSlots = 300;
+
+enum class Order { kRandom, kCompletion, kStarved, kSorted, kAdversarial };
+constexpr std::array<std::string_view, 5> kOrderNames = {"random", "completion", "starved",
+                                                         "sorted", "adversarial"};
 
 // `drawn` is in random order, and `ascending` holds its indices by value. `variant` picks the
 // direction: whether large values finish late or early, or whether values close in or spread out.

@@ -34,6 +34,8 @@ constexpr RankFigure kRankFigures[] = {
     {"values_kept", &RankStats::values_kept, "values_kept_total", "Values kept for late shards."},
     {"handoff_bytes", &RankStats::handoff_bytes, "handoff_bytes", "Handoffs on disk."},
     {"handoff_budget", &RankStats::handoff_budget, "handoff_budget_bytes", "Handoff budget."},
+    {"overflow_bytes", &RankStats::overflow_bytes, "overflow_bytes", "State beyond the plan."},
+    {"overflow_budget", &RankStats::overflow_budget, "overflow_budget_bytes", "Overflow budget."},
 };
 
 const std::vector<std::string> kRankStates = {"up",   "catching-up", "slow",

@@ -48,6 +48,7 @@ void be_rank(Node& node) {
        .buffered_staging_bytes = study::buffered_staging_of_rank(study, needs, share.all),
        .record_bytes = memory.records,
        .handoff_bytes = study::handoffs_of_rank(study, needs, machine, share),
+       .overflow_bytes = study::overflow_of_rank(study, needs, machine, share),
        .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
        .descriptor_limit = descriptor_limit(),
        .on_exit = [&](const std::string& failure) {

@@ -193,13 +193,21 @@ bool Epochs::worth_waiting(size_t ready) {
   return quick && ready < enough && now - *ready_since_ < kLinger;
 }
 
+std::vector<RankName> Epochs::short_of_memory() const {
+  std::vector<RankName> names;
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (rank.up() && rank.report.overflow_spent) names.push_back(name);
+  }
+  return names;
+}
+
 void Epochs::propose_if_ready() {
   const Time now = context_.now();
   seal_counts_.emplace_back(now, attempts_.seals_seen());
   while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
   const protocol::LedgerState& ledger = context_.appended();
   if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
-      context_.published().epoch() != ledger.epoch()) {
+      !short_of_memory().empty() || context_.published().epoch() != ledger.epoch()) {
     return stalled_since_.reset();
   }
   std::vector<Token> batch = choose(attempts_.sealed());

@@ -24,6 +24,9 @@ class Epochs {
   void propose_if_ready();
 
   const std::optional<wire::Proposal>& proposal() const { return proposal_; }
+  // The primaries that have no memory left for series that overflow. Nothing is proposed while
+  // there are any, since the only other way on would be to loosen the stated error.
+  std::vector<RankName> short_of_memory() const;
   // Every rank has prepared an epoch, and has nothing to fold until it is published.
   bool ranks_are_waiting() const;
   // For each late primary, the handoffs that it should fetch now.

@@ -157,7 +157,10 @@ uint32_t Promise::next_round(uint32_t step, uint32_t runs) const {
   const uint32_t phase = step * 7 % kPhases;
   uint32_t round = warm_up_ - (keeps_every_value() ? 0 : slots_ * phase / 20);
   while (round <= runs && length(round) < tuning::kLongestRound) round += length(round);
-  return round > runs ? round : round + ((runs - round) / length(round) + 1) * length(round);
+  if (round <= runs) round += ((runs - round) / length(round) + 1) * length(round);
+  // A study that is over should leave no escapes waiting.
+  const auto end = std::ranges::upper_bound(run_counts_, std::max(runs, warm_up_));
+  return end != run_counts_.end() ? std::min(round, *end) : round;
 }
 
 uint32_t Promise::moves(uint32_t runs) const {

@@ -310,9 +310,12 @@ struct RankStats {
   uint64_t values_kept = 0;  // in the handoffs that it has synced
   uint64_t handoff_bytes = 0;
   uint64_t handoff_budget = 0;
+  uint64_t overflow_bytes = 0;
+  uint64_t overflow_budget = 0;
   QUORRA_FIELDS(values_folded, syncs, sync_ns, bytes_received, bytes_written, checkpoints,
                 evictions, repairs, reads, reads_replayed, staged_bytes, staging_budget,
-                stored_bytes, senders, values_kept, handoff_bytes, handoff_budget)
+                stored_bytes, senders, values_kept, handoff_bytes, handoff_budget, overflow_bytes,
+                overflow_budget)
 };
 
 // All that a rank has to tell the leader.
@@ -334,12 +337,13 @@ struct Report {
   uint64_t record_budget = 0;            // its memory for one epoch's records, of all its shards
   uint64_t record_bytes_per_run = 0;     // the most in any primary shard's last fold; 0 before any
   std::optional<uint64_t> most_senders;  // links from solvers, for which it has descriptors
+  bool overflow_spent = false;           // its states take more than it has room for
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, caught_up, holdings, whole,
                 handoffs, handoffs_shut, folded, prepared, refused, record_budget,
-                record_bytes_per_run, most_senders, unreachable, problem, stats)
+                record_bytes_per_run, most_senders, overflow_spent, unreachable, problem, stats)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -134,6 +134,7 @@ ServerSpec read_server(TomlTable table) {
   table.get("threads", server.threads, 1, 1024);
   table.get_size("staging_memory", server.staging_memory);
   table.get_size("handoff_disk", server.handoff_disk);
+  table.get_size("overflow_memory", server.overflow_memory);
   table.get("checkpoint_log_ratio", server.checkpoint_log_ratio);
   table.get("rank_timeout", server.rank_timeout);
   table.get("pin_lifetime", server.pin_lifetime);

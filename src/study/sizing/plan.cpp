@@ -19,6 +19,9 @@ namespace fs = std::filesystem;
 constexpr uint32_t kWarmUpRuns = 32;  // whose values are kept, and so logged, whole
 constexpr double kCodeBytes = 0.5;
 constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
+constexpr double kSpareMemoryForOverflow = 0.25;
+// Of the state. It is twice what runs that finish in biased order take (scripts/bench accuracy).
+constexpr double kUsualOverflow = 0.5;
 
 // Enough, for each replica, for the usual records of a batch that fills the staging.
 constexpr double kRecordsPerStagedByte = 1.0 / 6;
@@ -127,6 +130,14 @@ uint64_t handoffs_of_rank(const Study& study, const Needs& needs, const Machine&
   const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * needs.run / share.all);
   return static_cast<uint64_t>(
       std::min(wanted, kFreeDiskForHandoffs * machine.free_disk / std::max(share.here, 1u)));
+}
+
+uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
+                          Share share) {
+  if (study.server.overflow_memory) return study.server.overflow_memory;
+  const double spare = machine.memory - needs.memory * share.fraction();
+  return static_cast<uint64_t>(std::max(kSpareMemoryForOverflow * spare / std::max(share.here, 1u),
+                                        kUsualOverflow * needs.state / share.all));
 }
 
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,

@@ -43,6 +43,9 @@ uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32
 // The most disk for handoffs: what the study file says, or else enough for a long fault.
 uint64_t handoffs_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                           Share share);
+// For series that outgrow their slots: what the study file says, or else a part of what is spare.
+uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
+                          Share share);
 
 // The most that one of `ranks` ranks uses, while the shards are spread evenly among them.
 struct RankMemory {
