@@ -12,6 +12,7 @@ from support.reference import exact_quantiles
 from support.synthetic import Ensemble
 
 SAMPLED_SERIES = 20_000
+STATED_POINTS = [0.4, 1, 2, 1, 0.4]
 
 
 def main(path: str) -> int:
@@ -34,7 +35,14 @@ def main(path: str) -> int:
     outside = np.count_nonzero((exact < lower) | (exact > upper))
     print(f"  Depths reach {exact.max():.1f} m.")
     print(f"  Exact quantiles outside their guaranteed interval: {outside} of {exact.size}")
-    return 1 if outside else 0
+    # An estimate must lie between the runs that are so many places from the exact one.
+    runs, ordered = len(sent), np.sort(sent.astype("f4"), axis=0)
+    places = np.ceil(np.array(percentiles) * runs / 100).astype(int) - 1
+    allowed = (np.array(STATED_POINTS) * runs / 100).astype(int)
+    lowest, highest = (ordered[np.clip(places + side * allowed, 0, runs - 1)] for side in (-1, 1))
+    missed = np.count_nonzero((estimate < lowest) | (estimate > highest))
+    print(f"  Estimates outside the stated error: {missed} of {exact.size}")
+    return 1 if outside or missed else 0
 
 
 if __name__ == "__main__":

@@ -23,6 +23,7 @@ class Command {
 
   static constexpr int kIncomplete = 1;  // it ran, but did not achieve all that was asked
   static constexpr int kRefused = 2;
+  static constexpr int kOutsideStatedError = 3;  // the maps were written, but some cells miss it
   static constexpr int kInterrupted = 130;
 
   // Registers the subcommand. An empty summary hides it from --help.

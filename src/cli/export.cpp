@@ -33,7 +33,7 @@ int export_study(const std::string& path, api::ExportOptions options, bool if_st
   fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
              done.runs, readable_bytes(done.bytes));
   if (!done.warning.empty()) fmt::print(stderr, "warning: {}\n", done.warning);
-  return 0;
+  return done.verdict.outside > 0 && !if_stale ? Command::kOutsideStatedError : 0;
 }
 
 Command::Action define(CLI::App& app) {

@@ -1,4 +1,5 @@
 #include "study/sizing/plan.h"
+#include "study/statement.h"
 
 #include <fmt/format.h>
 
@@ -79,6 +80,7 @@ json plan_of(const study::Study& study, const Options& options) {
           {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
+          {"stated_error", study::error_statement(layout.estimator)},
           {"why_not_on_this_machine", why_not_here(study, needs)}};
 }
 
@@ -125,6 +127,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   }
   fmt::print("\nA typical cell's rank error, from a trial on normal data\n{}\n",
              aligned(errors, "  "));
+  fmt::print("{}", paragraph(plan["stated_error"]));
   const std::string problem = plan["why_not_on_this_machine"];
   fmt::print("On this machine alone, {}\n", problem.empty() ? "it fits." : problem);
   fmt::print("{}", study::descriptor_warning(plan["descriptors"], descriptor_limit()));

@@ -14,6 +14,7 @@
 #include "launcher/ending.h"
 #include "launcher/retry.h"
 #include "study/config/study_file.h"
+#include "study/statement.h"
 
 namespace quorra::cli {
 namespace {
@@ -73,21 +74,28 @@ std::string failures(json failed, size_t most) {
       count > most ? "  ... report.txt lists them all.\n" : "");
 }
 
-void write_results(const study::StudyDirectory& directory, const study::Study& study) {
+// Returns whether the maps keep the stated error, if there is one.
+bool write_results(const study::StudyDirectory& directory, const study::Study& study) {
   api::ApiClient api(api::api_access(directory), kTimeoutAtEnd);
   const std::filesystem::path maps = api::maps_file(directory);
-  export_with_progress(directory, study, {.file = maps});
-  const json accuracy = api.get("/v1/accuracy");
+  const api::Exported exported = export_with_progress(directory, study, {.file = maps});
+  const json accuracy = exported.accuracy.is_null() ? api.get("/v1/accuracy") : exported.accuracy;
+  const api::Verdict& verdict = exported.verdict;
+  const bool kept = verdict.outside == 0;
+  const std::string statement = study::error_statement(directory.layout().estimator);
   const json failed = api.get("/v1/runs?state=failed")["runs"];
   const json counts = api.get("/v1/attempts")["runs"];
   const auto report = [&](size_t most_failures) {
-    return fmt::format("{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}",
-                       directory.identity().name, shown(counts["committed"]),
-                       shown(counts["total"]), shown(counts["resubmitted"]), failed.size(),
-                       failures(failed, most_failures), readable_accuracy(accuracy));
+    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}",
+                       paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
+                       shown(counts["committed"]), shown(counts["total"]),
+                       shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
+                       paragraph(statement), paragraph(kept ? verdict.text : ""),
+                       readable_accuracy(accuracy));
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());
+  return kept;
 }
 
 void warn_if_jobs_cannot_reach(const StartedStudy& started) {
@@ -114,11 +122,12 @@ int run(const StartOptions& options, bool retry_failed) {
     std::fflush(stdout);
     return Command::kInterrupted;
   }
-  write_results(started.directory(), started.study());
+  const bool kept = write_results(started.directory(), started.study());
   if (ending->outcome == launcher::Ending::Outcome::kBroken) {
     std::fflush(stdout);
     fmt::print(stderr, "\nerror: {}\n", ending->message);
   }
+  if (!kept) return Command::kOutsideStatedError;
   return ending->outcome == launcher::Ending::Outcome::kComplete ? 0 : Command::kIncomplete;
 }
 

@@ -80,6 +80,10 @@ void Launcher::stop() {
 std::string Launcher::wait_reason() const {
   if (refusal_)
     return fmt::format("no run can start, and will be tried again: {}", refusal_->what());
+  if (config_.window != 0 && book_.settings().concurrency > config_.window) {
+    return fmt::format("only {} runs go at once, which is the window of the stated error",
+                       config_.window);
+  }
   if (streak_.failing_runs().empty()) return {};
   return fmt::format("{} runs in a row have failed; no others start until one run succeeds",
                      streak_.failing_runs().size());

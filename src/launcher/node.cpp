@@ -50,7 +50,8 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
   const auto scheduler = make_scheduler(study.runs, directory.timeline());
   WorkDirs work_dirs(study, directory.path(), directory.credentials(),
                      directory.layout().estimator.planned_runs);
-  Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout())},
+  Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout()),
+                     directory.layout().estimator.stated.window},
                     *servers, *scheduler, work_dirs);
   if (!stop) replace_file(jobs_flag_file(directory), "");
   const std::optional<Ending> ending = step_until_done(launcher, directory, stop);

@@ -30,6 +30,9 @@ struct SlurmSpec {
   std::chrono::nanoseconds submit_interval = std::chrono::milliseconds(100);
 };
 
+// What a stated error may assume of the order in which runs are launched.
+enum class RunOrder : uint8_t { kShuffled, kAny };
+
 // [runs]
 struct RunsSpec {
   uint32_t count = 0;
@@ -47,6 +50,10 @@ struct RunsSpec {
   std::chrono::nanoseconds silence_timeout = kDefaultSilenceTimeout;
   std::chrono::nanoseconds step_timeout = std::chrono::hours(1);
   uint64_t client_memory = uint64_t{1} << 30;  // the most that one solver process keeps
+  // As written, or unset. What they came to when the study began is in its Layout.
+  std::optional<RunOrder> order;
+  uint32_t window = 0;
+  std::vector<uint64_t> extensions;
 };
 
 // [server]

@@ -61,6 +61,7 @@ const Route kRoutes[] = {
     {"/v1/accuracy",
      R"({"runs":3,"stride":1,"warnings":["w"],"fields":{"depth":{"guaranteed":true,"series":9,
      "percentiles":[{"percentile":50,"bound":{"worst":0.1,"mean":0},"at_resolution":2,
+     "worst_cell":7,"worst_step":1,"outside":0,
      "measured":{"worst":0,"mean":0,"series":8}}]}}})",
      [](json accuracy) { cli::readable_accuracy(accuracy); }},
     {"/v1/snapshot",

@@ -59,6 +59,8 @@ def _study(study: Any) -> bool:
         percentiles=_list(_real(0, 100)),
         fields=_list(_object(name=_text, units=_text, precision=_one_of("float32", "float64"))),
         estimator=_text,
+        thresholds=_list(_real()),
+        stated_error=_optional(_object(statement=_text)),
         time=_optional(_object(start=_real(), step=_real(), units=_text)),
         mesh=_one_of("grid", "unstructured", None),
         parameters=_list(_text),

@@ -7,6 +7,7 @@ import functools
 import threading
 import weakref
 from typing import Any, Callable, Iterator
+from urllib.parse import quote
 
 import numpy as np
 import xarray as xr
@@ -23,19 +24,27 @@ _REQUEST_BYTES = 128 << 20
 _MOST_LISTED_STEPS = 2000  # a request's address has to hold them
 _WORTHWHILE_GAP = 4096  # cells that cost as much as one more request
 
-# The suffix, the statistic (None for each percentile), the plane and the meaning.
+# The suffix, the statistic (or the axis that has one at each place), the plane and the meaning.
 _VARIABLES = [
-    ("", None, "estimate", "percentile of {} over the runs"),
-    ("_lower", None, "lower", "lower bound on the exact percentile of {}"),
-    ("_upper", None, "upper", "upper bound on the exact percentile of {}"),
+    ("", "percentile", "estimate", "percentile of {} over the runs"),
+    ("_lower", "percentile", "lower", "lower bound on the exact percentile of {}"),
+    ("_upper", "percentile", "upper", "upper bound on the exact percentile of {}"),
     (
         "_rank_error",
-        None,
+        "percentile",
         "rank_error",
         "bound on the rank error of the percentile of {}, as a fraction of the runs",
     ),
     ("_min", "min", "estimate", "minimum of {} over the runs"),
     ("_max", "max", "estimate", "maximum of {} over the runs"),
+    (
+        "_exceedance",
+        "threshold",
+        "estimate",
+        "share of the runs in which {} is above the threshold",
+    ),
+    ("_exceedance_lower", "threshold", "lower", "lower bound on the exceedance of {}"),
+    ("_exceedance_upper", "threshold", "upper", "upper bound on the exceedance of {}"),
 ]
 
 Indices = NDArray[np.int64]
@@ -169,15 +178,21 @@ def _read_maps(
 
 
 def _maps(snapshot: Snapshot, study: Any, field: dict[str, str]) -> dict[str, xr.Variable]:
-    percentiles = [f"p{percentile}" for percentile in study["percentiles"]]
+    axes = {
+        "percentile": [f"p{percentile}" for percentile in study["percentiles"]],
+        "threshold": [quote(f"exceed:{threshold}") for threshold in study["thresholds"]],
+    }
     variables = {}
     for suffix, statistic, plane, meaning in _VARIABLES:
-        sizes = {"percentile": len(percentiles), "step": study["steps"], "cell": study["cells"]}
-        read = functools.partial(_read_maps, snapshot, field, plane, percentiles)
-        if statistic:
-            del sizes["percentile"]
+        sizes = {"step": study["steps"], "cell": study["cells"]}
+        if statistic not in axes:
             read = functools.partial(_read_extreme, snapshot, field, statistic)
-        units = "1" if plane == "rank_error" else field["units"]
+        elif axes[statistic]:
+            sizes = {statistic: len(axes[statistic]), **sizes}
+            read = functools.partial(_read_maps, snapshot, field, plane, axes[statistic])
+        else:
+            continue
+        units = "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
         name = field["name"]
         read_lasting = snapshot.lasting(name + suffix, read)
         array = _LazyArray(tuple(sizes.values()), field["precision"], read_lasting)
@@ -246,6 +261,8 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
             _labels("id of a run that failed, and is not in the maps"),
         ),
     }
+    if thresholds := study["thresholds"]:
+        axes["threshold"] = ("threshold", thresholds, _labels("threshold, in the field's units"))
     if time := study["time"]:
         times = time["start"] + steps * time["step"]
         axes["time"] = ("step", times, _labels("simulated time", time["units"]))
@@ -270,6 +287,8 @@ class LiveStudy(BackendEntrypoint):
                 "failed_run. The maps leave them out, which biases the percentiles if failure "
                 "depends on the parameters."
             )
+        if study["stated_error"]:
+            labels["stated_error"] = study["stated_error"]["statement"]
         if study["grid_shape"]:
             labels["grid_shape"] = np.array(study["grid_shape"])
         dataset = xr.Dataset(

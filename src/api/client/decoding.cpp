@@ -180,6 +180,9 @@ void check_accuracy(const json& accuracy) {
     for (const json& figures : list(field, "percentiles")) {
       real(figures, "percentile", 100);
       object(figures, "bound");
+      whole(figures, "worst_cell", UINT64_MAX);
+      whole(figures, "worst_step");
+      whole(figures, "outside", UINT64_MAX);
       whole(figures, "at_resolution", UINT64_MAX);
       whole(object(figures, "measured"), "series", UINT64_MAX);
     }

@@ -16,6 +16,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "study/mesh/study_fingerprint.h"
+#include "study/statement.h"
 
 namespace quorra::api {
 namespace {
@@ -267,11 +268,13 @@ std::string digest_of_sources(const study::StudyDirectory& directory, const stud
 
 Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options, bool as_xdmf) {
+  std::vector<double> thresholds = study.estimator.thresholds;
+  thresholds.insert(thresholds.end(), options.thresholds.begin(), options.thresholds.end());
   Contents contents = {.study = study,
                        .fields = choose_fields(study, options.fields),
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles
                                                                   : ascending(options.percentiles),
-                       .thresholds = ascending(options.thresholds),
+                       .thresholds = ascending(thresholds),
                        .mesh = load_mesh(directory, study, as_xdmf)};
   check_room(options.file, map_bytes(contents));
   const ApiAccess access = api_access(directory);
@@ -283,6 +286,14 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("failed").get_to(contents.failed);
   contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
+  contents.error_statement = study::error_statement(layout.estimator);
+  nlohmann::json accuracy;
+  if (!contents.error_statement.empty()) {
+    accuracy =
+        ApiClient(access, kTimeout).get(fmt::format("/v1/accuracy?epoch={}", contents.epoch));
+    const bool ended = contents.manifest.size() + contents.failed.size() == contents.planned_runs;
+    contents.verdict = judge_stated_error(layout.estimator, accuracy, ended);
+  }
   if (options.fields.empty() && options.percentiles.empty()) {
     contents.study_id = directory.id();
     contents.made_from =
@@ -301,8 +312,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
   draft.move_into_place();
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
-  return {contents.epoch, contents.manifest.size(), fs::file_size(arrays),
-          failure_warning(contents)};
+  return {contents.epoch,          contents.manifest.size(), fs::file_size(arrays),
+          warning_about(contents), contents.verdict,         accuracy};
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "api/export/verdict.h"
 #include "study/directory/directory.h"
 
 namespace quorra::api {
@@ -13,7 +14,8 @@ struct ExportOptions {
   std::filesystem::path file;
   std::vector<std::string> fields;  // empty: all
   std::vector<double> percentiles;  // empty: the study's
-  std::vector<double> thresholds;   // for maps of the probability of exceeding each
+  std::vector<double>
+      thresholds;  // for maps of the probability of exceeding each, besides the study's
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
 };
@@ -22,7 +24,9 @@ struct Exported {
   Epoch epoch = 0;
   size_t runs = 0;
   uint64_t bytes = 0;
-  std::string warning;  // empty unless runs have failed
+  std::string warning;  // empty unless runs have failed, or cells miss the stated error
+  Verdict verdict;
+  nlohmann::json accuracy;  // from /v1/accuracy, if the verdict needed it
 };
 
 // Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file

@@ -62,6 +62,8 @@ struct Contents {
   std::vector<RunId> failed;
   study::ParameterTable failed_parameters;  // likewise
   std::optional<study::Mesh> mesh;
+  std::string error_statement;
+  Verdict verdict;
   // These are empty unless the file has all of the study's fields and percentiles.
   std::string study_id;
   std::string made_from;  // a digest of all but the epoch
@@ -83,13 +85,14 @@ struct Contents {
   size_t count(estimator::Statistic::Kind kind) const { return arguments(kind).size(); }
 };
 
-// For whoever has only the file. Empty if no run has failed.
-inline std::string failure_warning(const Contents& contents) {
-  if (contents.failed.empty()) return "";
+// For whoever has only the file. Empty if no run has failed, and no cell misses the stated error.
+inline std::string warning_about(const Contents& contents) {
+  std::string warning = contents.verdict.outside > 0 ? contents.verdict.text : "";
+  if (contents.failed.empty()) return warning;
   return fmt::format(
-      "{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases the "
-      "percentiles if failure depends on the parameters.",
-      contents.failed.size(), contents.planned_runs);
+      "{}{}{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases "
+      "the percentiles if failure depends on the parameters.",
+      warning, warning.empty() ? "" : " ", contents.failed.size(), contents.planned_runs);
 }
 
 // Some steps of some cells of one field.

@@ -84,6 +84,7 @@ class NetcdfFile final : public MapFile {
   void put_identity(const Contents& contents) {
     const study::Study& study = contents.study;
     const long long epoch = contents.epoch, planned_runs = contents.planned_runs;
+    put_text(NC_GLOBAL, "warning", warning_about(contents));
     put_text(NC_GLOBAL, "Conventions", "CF-1.9");
     put_text(NC_GLOBAL, "title", study.name);
     put_text(NC_GLOBAL, "source", "Quorra");
@@ -98,7 +99,12 @@ class NetcdfFile final : public MapFile {
                    "guaranteed to lie between the lower and upper bounds.");
     check(nc_put_att_longlong(id_, NC_GLOBAL, "epoch", NC_INT64, 1, &epoch));
     check(nc_put_att_longlong(id_, NC_GLOBAL, "planned_runs", NC_INT64, 1, &planned_runs));
-    put_text(NC_GLOBAL, "warning", failure_warning(contents));
+    put_text(NC_GLOBAL, "stated_error", contents.error_statement);
+    put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
+    if (const unsigned long long outside = contents.verdict.outside; contents.verdict.judged) {
+      check(nc_put_att_ulonglong(id_, NC_GLOBAL, "cells_outside_stated_error", NC_UINT64, 1,
+                                 &outside));
+    }
     if (study.mesh && study.mesh->is_grid()) {
       const std::vector<long long> shape(study.mesh->shape.begin(), study.mesh->shape.end());
       check(

@@ -253,7 +253,12 @@ std::string xdmf_text(const Contents& contents, const std::string& arrays_file) 
   inform("epoch", contents.epoch);
   inform("runs", contents.manifest.size());
   inform("planned_runs", contents.planned_runs);
-  if (!contents.failed.empty()) inform("warning", failure_warning(contents));
+  if (const std::string warning = warning_about(contents); !warning.empty())
+    inform("warning", warning);
+  if (!contents.error_statement.empty()) {
+    inform("stated_error", contents.error_statement);
+    inform("stated_error_verdict", contents.verdict.text);
+  }
   pugi::xml_node series =
       add(domain, "Grid",
           {{"Name", study.name}, {"GridType", "Collection"}, {"CollectionType", "Temporal"}});

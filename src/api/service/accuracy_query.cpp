@@ -19,6 +19,9 @@ Json summary_json(const estimator::AccuracySummary& summary) {
          {"bound",
           {{"worst", none_left ? Json() : Json(bound.worst)},
            {"mean", none_left ? Json() : Json(bound.mean())}}},
+         {"worst_cell", worst.cell},
+         {"worst_step", worst.step},
+         {"outside", outside},
          {"at_resolution", at_resolution},
          {"measured",
           {{"worst", measured.worst}, {"mean", measured.mean()}, {"series", measured.count}}}});
@@ -26,6 +29,7 @@ Json summary_json(const estimator::AccuracySummary& summary) {
   return {{"guaranteed", summary.guaranteed},
           {"series", summary.series},
           {"unresolved_series", summary.unresolved_series},
+          {"overflowed_series", summary.overflowed_series},
           {"broken_intervals", summary.broken_intervals},
           {"percentiles", percentiles}};
 }

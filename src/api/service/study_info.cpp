@@ -6,6 +6,7 @@
 #include "study/config/study_file.h"
 #include "study/mesh/study_fingerprint.h"
 #include "study/sampling/design.h"
+#include "study/statement.h"
 
 namespace quorra::api {
 namespace {
@@ -84,6 +85,15 @@ Json StudyInfo::describe() const {
     description["fields"].push_back({{"name", field.name},
                                      {"units", field.units},
                                      {"precision", estimator::name_of(field.precision)}});
+  }
+  description["thresholds"] = layout.estimator.thresholds;
+  description["stated_error"] = nullptr;
+  if (const std::string statement = study::error_statement(layout.estimator); !statement.empty()) {
+    const estimator::StatedError& stated = layout.estimator.stated;
+    description["stated_error"] = {{"points", stated.errors},
+                                   {"run_counts", stated.run_counts},
+                                   {"window", stated.window ? Json(stated.window) : Json()},
+                                   {"statement", statement}};
   }
   if (const auto& time = now->time) {
     description["time"] = {{"start", time->start}, {"step", time->step}, {"units", time->units}};

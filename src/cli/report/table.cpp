@@ -29,6 +29,19 @@ std::string percent(const nlohmann::json& share) {
   return share.is_number() ? fmt::format("{:.2f}%", 100 * share.get<double>()) : "-";
 }
 
+std::string paragraph(const std::string& text) {
+  constexpr size_t kWidth = 100;
+  std::string lines = text;
+  for (size_t start = 0; lines.size() - start > kWidth;) {
+    size_t space = lines.rfind(' ', start + kWidth);
+    if (space == std::string::npos || space < start) space = lines.find(' ', start);
+    if (space == std::string::npos) break;
+    lines[space] = '\n';
+    start = space + 1;
+  }
+  return lines.empty() ? "" : lines + "\n\n";
+}
+
 std::string first_line(const std::string& text) { return text.substr(0, text.find('\n')); }
 
 }  // namespace quorra::cli

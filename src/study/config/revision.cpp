@@ -8,19 +8,26 @@ namespace quorra::study {
 namespace {
 
 std::map<std::string, std::string> fixed_facts(const Study& study) {
-  constexpr const char* kEstimators[] = {"bracketed", "compact"};
   std::vector<std::string> fields;
   for (const FieldSpec& field : study.fields) {
     fields.push_back(
         fmt::format("{} (float{})", field.name, 8 * estimator::value_bytes(field.precision)));
   }
   const estimator::EstimatorSpec& estimator = study.estimator;
+  const RunsSpec& runs = study.runs;
   return {{"name", fmt::format("\"{}\"", study.name)},
           {"cells", fmt::to_string(study.cells)},
           {"steps", fmt::to_string(study.steps)},
           {"fields", fmt::format("{}", fmt::join(fields, ", "))},
           {"percentiles", fmt::format("[{}]", fmt::join(estimator.percentiles, ", "))},
-          {"estimator", kEstimators[static_cast<size_t>(estimator.kind)]},
+          {"estimator", estimator::name_of(estimator.kind)},
+          {"error", fmt::format("[{}]", fmt::join(estimator.stated.errors, ", "))},
+          {"thresholds", fmt::format("[{}]", fmt::join(estimator.thresholds, ", "))},
+          {"runs.order", !runs.order                    ? "unset"
+                         : runs.order == RunOrder::kAny ? "any"
+                                                        : "shuffled"},
+          {"runs.window", runs.window ? fmt::to_string(runs.window) : "unset"},
+          {"runs.extensions", fmt::format("[{}]", fmt::join(runs.extensions, ", "))},
           {"seed", fmt::to_string(estimator.seed)},
           {"gauges", fmt::format("[{}]", fmt::join(estimator.gauges, ", "))},
           {"server.tls", fmt::to_string(study.server.tls)}};

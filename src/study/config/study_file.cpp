@@ -9,6 +9,7 @@
 #include "estimator/kept_series.h"
 #include "platform/os/files.h"
 #include "study/config/design_keys.h"
+#include "study/config/error_keys.h"
 #include "study/config/geometry.h"
 #include "study/config/toml_table.h"
 
@@ -29,12 +30,6 @@ const std::set<std::string> kReservedPrefixes = {"parameter_", "failed_parameter
 const std::set<std::string> kReservedSuffixes = {
     "_lower", "_upper",      "_rank_error",       "_min",
     "_max",   "_exceedance", "_exceedance_lower", "_exceedance_upper"};
-
-template <class T>
-void sort_without_repeats(std::vector<T>& values) {
-  std::ranges::sort(values);
-  values.erase(std::unique(values.begin(), values.end()), values.end());
-}
 
 bool is_field_name(const std::string& name) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '_' || c == '.'; };
@@ -71,21 +66,11 @@ std::vector<FieldSpec> read_fields(TomlTable table) {
 }
 
 void read_estimator(TomlTable& top, estimator::EstimatorSpec& estimator) {
-  top.get_choice("estimator", estimator.kind, {"bracketed", "compact"});
+  read_accuracy_keys(top, estimator);
   top.get("seed", estimator.seed, 0, INT64_MAX);
   top.get("gauges", estimator.gauges);
-  top.get("percentiles", estimator.percentiles);
-  const auto inside = [](double p) { return p > 0 && p < 100; };
-  if (estimator.percentiles.empty() || !std::ranges::all_of(estimator.percentiles, inside)) {
-    top.refuse("percentiles",
-               "must list at least one number, each above 0 and below 100.\n"
-               "  The minimum and the maximum are always kept.");
-  }
-  sort_without_repeats(estimator.percentiles);
-  if (estimator.percentiles.size() > 250) {
-    top.refuse("percentiles", "may list at most 250.\n  Any others can still be read afterwards.");
-  }
-  sort_without_repeats(estimator.gauges);
+  const std::set<uint64_t> gauges(estimator.gauges.begin(), estimator.gauges.end());
+  estimator.gauges.assign(gauges.begin(), gauges.end());
 }
 
 SlurmSpec read_slurm(TomlTable table) {
@@ -115,6 +100,9 @@ RunsSpec read_runs(TomlTable table) {
   table.get("silence_timeout", runs.silence_timeout);
   table.get("step_timeout", runs.step_timeout);
   table.get_size("client_memory", runs.client_memory);
+  if (table.has("order")) table.get_choice("order", runs.order.emplace(), {"shuffled", "any"});
+  table.get("window", runs.window, 1, kMostRuns);
+  table.get("extensions", runs.extensions);
   table.finish({"count"});
   return runs;
 }
@@ -209,6 +197,7 @@ Study parse_study(const std::string& text, const std::string& file,
   if (top.has("mesh")) study.mesh = read_mesh_table(mesh, study);
   if (top.has("time")) study.time = read_time_table(time);
   study.runs = read_runs(runs);
+  state_assumptions(runs, study.runs, study.estimator);
   read_design(design, parameters, table_copy, study);
   check_placeholders(runs, study);
   study.server = read_server(server);

@@ -18,6 +18,7 @@ class TomlTable {
   TomlTable(const toml::table& table, std::string file, std::string prefix = {});
 
   bool has(const std::string& key);
+  bool is_list(const std::string& key) const { return table_[key].is_array(); }
   std::vector<std::string> keys();
   // Empty if absent.
   TomlTable subtable(const std::string& key);

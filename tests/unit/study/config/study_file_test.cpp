@@ -40,6 +40,34 @@ TEST(StudyFile, DefaultsAreTheDocumentedOnes) {
   EXPECT_EQ(Text{.server = "ranks = 1"}.parse().server.replicas, 1);
 }
 
+estimator::StatedError stated(const std::string& top, const std::string& runs = "count = 10") {
+  return Text{.top = "cells = 1000\nsteps = 4\n" + top, .runs = runs}.parse().estimator.stated;
+}
+
+TEST(StudyFile, AnErrorIsSharedOutOrGivenForEachPercentile) {
+  EXPECT_THAT(stated("error = 2").errors,
+              testing::Pointwise(testing::DoubleNear(1e-9), {0.4, 1.0, 2.0, 1.0, 0.4}));
+  EXPECT_THAT(stated("percentiles = [99, 50]\nerror = [0.1, 3]").errors, ElementsAre(3, 0.1));
+  EXPECT_THAT([] { stated("error = [1, 2]"); }, IsRefusedWith("2 errors for 5 percentiles"));
+  EXPECT_THAT([] { stated("error = -1"); }, IsRefusedWith("percentile points"));
+  EXPECT_THAT([] { stated("error = 2\nestimator = \"compact\""); }, IsRefusedWith("Keep one"));
+  EXPECT_THAT([] { stated("thresholds = [1.5]"); }, IsRefusedWith("error = 2"));
+}
+
+TEST(StudyFile, AnErrorAssumesAShuffleOnlyOfQuorrasOwnLauncher) {
+  const std::string own = "count = 4000\nconcurrency = 300\n";
+  const std::string ours = own + "command = [\"solver\"]\n";
+  EXPECT_EQ(stated("error = 2", ours).window, 330);
+  EXPECT_EQ(stated("error = 2", ours + "window = 600").window, 600);
+  EXPECT_EQ(stated("error = 2", ours + "order = \"any\"").window, 0);
+  EXPECT_EQ(stated("error = 2", own).window, 0);
+  EXPECT_EQ(stated("error = 2", own + "order = \"shuffled\"").window, 330);
+  EXPECT_THAT(stated("error = 2", ours + "extensions = [8000, 4000, 6000]").run_counts,
+              ElementsAre(4000, 6000, 8000));
+  EXPECT_THAT([&] { stated("error = 2", own + "window = 5"); }, IsRefusedWith("any order"));
+  EXPECT_THAT([&] { stated("", ours + "window = 5"); }, IsRefusedWith("error = 2"));
+}
+
 TEST(StudyFile, TimesAndSizesTakeUnits) {
   const Study study = Text{.runs =
                                "count = 1\nstep_timeout = \"1.5 min\"\nsilence_timeout = 2\n"

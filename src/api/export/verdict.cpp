@@ -1,0 +1,79 @@
+#include "api/export/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace quorra::api {
+namespace {
+
+using nlohmann::json;
+
+// Of all fields, for each percentile.
+struct Worst {
+  double points = 0;
+  std::string place;
+};
+
+std::vector<Worst> worst_cells(const json& accuracy, size_t percentiles) {
+  std::vector<Worst> worst(percentiles);
+  for (const auto& [name, field] : accuracy.at("fields").items()) {
+    for (size_t i = 0; i < std::min(percentiles, field.at("percentiles").size()); ++i) {
+      const json& figures = field.at("percentiles").at(i);
+      const json& bound = figures.at("bound");
+      if (!bound.contains("worst") || !bound.at("worst").is_number()) continue;
+      const double points = 100 * bound.at("worst").get<double>();
+      if (points <= worst[i].points) continue;
+      worst[i] = {points,
+                  fmt::format(" ({}, cell {}, step {})", name, figures.at("worst_cell").dump(),
+                              figures.at("worst_step").dump())};
+    }
+  }
+  return worst;
+}
+
+uint64_t count_outside(const json& accuracy) {
+  uint64_t outside = 0;
+  for (const json& field : accuracy.at("fields")) {
+    for (const json& one : field.at("percentiles")) outside += one.at("outside").get<uint64_t>();
+  }
+  return outside;
+}
+
+}  // namespace
+
+Verdict judge_stated_error(const estimator::EstimatorSpec& spec, const json& accuracy, bool ended) {
+  if (spec.kind != estimator::EstimatorKind::kStated) return {};
+  const uint32_t runs = accuracy.at("runs");
+  const bool declared = std::ranges::count(spec.stated.run_counts, runs) > 0;
+  Verdict verdict{.judged = declared || ended};
+  if (verdict.judged) verdict.outside = count_outside(accuracy);
+
+  const std::string other_count = fmt::format("was stated for {} runs, and these maps have {}",
+                                              fmt::join(spec.stated.run_counts, " or "), runs);
+  if (!verdict.judged) {
+    verdict.text = fmt::format("The error {}. Meanwhile each cell has its own bound.", other_count);
+  } else if (verdict.outside > 0) {
+    verdict.text = fmt::format(
+        "{} percentiles of cells and steps are outside the stated error, {}. Each cell's own bound "
+        "still holds: see the _rank_error variables.",
+        verdict.outside,
+        declared ? "probably because the runs were not launched as it assumed"
+                 : "which " + other_count);
+  } else {
+    verdict.text = "Every cell is within the stated error";
+    verdict.text += declared ? "." : fmt::format(", although it {}.", other_count);
+  }
+
+  std::vector<std::string> each;
+  const std::vector<Worst> worst = worst_cells(accuracy, spec.percentiles.size());
+  for (size_t i = 0; i < worst.size(); ++i) {
+    each.push_back(
+        fmt::format("{:.3g} at p{:g}{}", worst[i].points, spec.percentiles[i], worst[i].place));
+  }
+  verdict.text += fmt::format(" The worst cells are certified to within, in percentile points: {}.",
+                              fmt::join(each, ", "));
+  return verdict;
+}
+
+}  // namespace quorra::api

@@ -1,0 +1,132 @@
+#include "study/config/error_keys.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "estimator/stated/promise.h"
+
+namespace quorra::study {
+namespace {
+
+using estimator::EstimatorKind;
+
+constexpr size_t kMostPercentiles = 250;
+constexpr size_t kMostThresholds = 16;
+constexpr double kLargestError = 25;
+
+// One for each percentile, in the order of the file.
+std::vector<double> read_errors(TomlTable& top, const std::vector<double>& percentiles) {
+  std::vector<double> errors;
+  if (top.is_list("error")) {
+    top.get("error", errors);
+  } else {
+    double at_median = 0;
+    top.get("error", at_median);
+    for (const double p : percentiles) errors.push_back(at_median * estimator::default_share(p));
+  }
+  if (errors.size() != percentiles.size()) {
+    top.refuse("error", fmt::format("lists {} errors for {} percentiles.\n  Give one for each, or "
+                                    "a single number for the median.",
+                                    errors.size(), percentiles.size()));
+  }
+  if (!std::ranges::all_of(errors, [](double e) { return e >= 0 && e <= kLargestError; })) {
+    top.refuse("error", fmt::format("must be from 0 to {} percentile points.\n  With error = 2, "
+                                    "the median lies between p48 and p52.",
+                                    kLargestError));
+  }
+  return errors;
+}
+
+void read_thresholds(TomlTable& top, estimator::EstimatorSpec& spec) {
+  top.get("thresholds", spec.thresholds);
+  if (!std::ranges::all_of(spec.thresholds, [](double value) { return std::isfinite(value); })) {
+    top.refuse("thresholds", "must be finite numbers.");
+  }
+  const std::set<double> distinct(spec.thresholds.begin(), spec.thresholds.end());
+  spec.thresholds.assign(distinct.begin(), distinct.end());
+  if (distinct.size() > kMostThresholds) {
+    top.refuse("thresholds", fmt::format("may list at most {}.\n  Any others can still be read "
+                                         "afterwards, with bounds.",
+                                         kMostThresholds));
+  }
+  if (!distinct.empty() && spec.kind != EstimatorKind::kStated) {
+    top.refuse("thresholds",
+               "are counted exactly only in a study that states its error.\n  Add "
+               "error = 2, or ask for them afterwards with `quorra export --exceed`.");
+  }
+}
+
+}  // namespace
+
+void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {
+  top.get("percentiles", spec.percentiles);
+  const auto inside = [](double p) { return p > 0 && p < 100; };
+  if (spec.percentiles.empty() || !std::ranges::all_of(spec.percentiles, inside)) {
+    top.refuse("percentiles",
+               "must list at least one number, each above 0 and below 100.\n"
+               "  The minimum and the maximum are always kept.");
+  }
+  std::vector<double> errors(spec.percentiles.size());
+  if (top.has("error")) {
+    if (top.has("estimator")) {
+      top.refuse("estimator",
+                 "cannot be chosen together with `error`, which has an estimator of "
+                 "its own.\n  Keep one of them.");
+    }
+    spec.kind = EstimatorKind::kStated;
+    errors = read_errors(top, spec.percentiles);
+  } else {
+    bool compact = false;
+    top.get_choice("estimator", compact, {"bracketed", "compact"});
+    spec.kind = compact ? EstimatorKind::kCompact : EstimatorKind::kBracketed;
+  }
+
+  std::map<double, double> sorted;
+  for (size_t i = 0; i < errors.size(); ++i) sorted.emplace(spec.percentiles[i], errors[i]);
+  if (sorted.size() > kMostPercentiles) {
+    top.refuse("percentiles", fmt::format("may list at most {}.\n  Any others can still be read "
+                                          "afterwards.",
+                                          kMostPercentiles));
+  }
+  spec.percentiles.clear();
+  for (const auto& [percentile, error] : sorted) {
+    spec.percentiles.push_back(percentile);
+    if (spec.kind == EstimatorKind::kStated) spec.stated.errors.push_back(error);
+  }
+  read_thresholds(top, spec);
+}
+
+void state_assumptions(TomlTable table, const RunsSpec& runs, estimator::EstimatorSpec& spec) {
+  if (spec.kind != EstimatorKind::kStated) {
+    for (const char* key : {"order", "window", "extensions"}) {
+      if (!table.has(key)) continue;
+      table.refuse(key, "matters only to a stated error.\n  Add error = 2, or remove it.");
+    }
+    return;
+  }
+  std::set<uint32_t> counts{runs.count};
+  for (const uint64_t count : runs.extensions) {
+    if (count > UINT32_MAX) table.refuse("extensions", "lists more runs than a study can have.");
+    if (count > runs.count) counts.insert(static_cast<uint32_t>(count));
+  }
+  spec.stated.run_counts.assign(counts.begin(), counts.end());
+
+  // Only Quorra's own launcher is known to shuffle.
+  const RunOrder usual = runs.command.empty() ? RunOrder::kAny : RunOrder::kShuffled;
+  if (runs.order.value_or(usual) == RunOrder::kAny) {
+    if (runs.window == 0) return;
+    table.refuse("window",
+                 "has no meaning when runs may come in any order.\n  Remove it, or set "
+                 "runs.order = \"shuffled\" if your launcher shuffles them.");
+  }
+  // The extra tenth is for runs that wait for their acknowledgment, or to be tried again.
+  const uint32_t window =
+      runs.window ? runs.window : runs.concurrency + (runs.concurrency + 9) / 10;
+  spec.stated.window = window < *counts.rbegin() ? window : 0;
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "study/config/toml_table.h"
+#include "study/study.h"
+
+namespace quorra::study {
+
+// Reads `estimator`, `percentiles`, `error` and `thresholds`, and so settles the estimator's kind.
+void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec);
+
+// Works out what a stated error assumes of the runs. Refuses keys of [runs] that need one.
+void state_assumptions(TomlTable table, const RunsSpec& runs, estimator::EstimatorSpec& spec);
+
+}  // namespace quorra::study

@@ -1,0 +1,44 @@
+#include "study/statement.h"
+
+#include <fmt/format.h>
+
+#include "estimator/stated/promise.h"
+
+namespace quorra::study {
+
+std::string error_statement(const estimator::EstimatorSpec& spec) {
+  if (spec.kind != estimator::EstimatorKind::kStated) return "";
+  const estimator::StatedError& stated = spec.stated;
+  const uint32_t runs = stated.run_counts.front();
+  std::string text =
+      fmt::format("Once {} runs are counted, ", fmt::join(stated.run_counts, " or "));
+  if (estimator::keeps_every_value(spec)) {
+    return text +
+           "every percentile of every cell and step is exact, but for rounding to its field's "
+           "precision. A study this small keeps its values, since that takes less memory.";
+  }
+  std::vector<std::string> errors;
+  std::vector<uint32_t> places;
+  for (size_t i = 0; i < spec.percentiles.size(); ++i) {
+    errors.push_back(fmt::format("{:.3g} at p{:g}", stated.errors[i], spec.percentiles[i]));
+    places.push_back(estimator::allowed_ranks(stated.errors[i], runs));
+  }
+  text += fmt::format(
+      "the estimate in every cell and step is within this many percentile points of the exact "
+      "percentile of those runs: {}. Among {} sorted values, each rounded to its field's "
+      "precision, "
+      "that is at most {} places away. ",
+      fmt::join(errors, ", "), runs, fmt::join(places, ", "));
+  if (stated.window == 0) return text + "This holds for any values, finishing in any order.";
+  text += fmt::format(
+      "This assumes that runs are launched in a shuffled order, with at most {} launched and not "
+      "yet counted, as Quorra's launcher ensures",
+      stated.window);
+  if (stated.run_counts.size() > 1) text += ", and that added runs are drawn like the first";
+  return text + fmt::format(
+                    ". It then holds for any values and run times, except with a probability of "
+                    "{:g} for each cell and step. Every cell is checked at the end.",
+                    estimator::kRiskPerSeries);
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,101 @@
+"""A study that states its error, from its plan to its report."""
+
+import subprocess
+
+import numpy as np
+import xarray
+
+import quorra
+from support.cluster import QUORRA, TIMEOUT_S
+from support.studies import synthetic_study
+from support.synthetic import Ensemble
+
+CELLS = 64
+
+
+def words(text: str) -> str:
+    return " ".join(text.split())
+
+
+def send_runs(cluster, values: np.ndarray) -> None:
+    """One step of each row, in that order."""
+    for run, row in enumerate(values):
+        with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=run) as attempt:
+            attempt.send("depth", 0, row)
+
+
+def export(cluster) -> subprocess.CompletedProcess:
+    command = [QUORRA, "export", "--dir", cluster.dir]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+def assert_within(maps: xarray.Dataset, values: np.ndarray, points: list[float]) -> None:
+    ordered, runs = np.sort(values.astype("f4"), axis=0), len(values)
+    for percentile, error in zip(maps["percentile"].values, points):
+        exact, allowed = int(np.ceil(percentile * runs / 100)) - 1, int(error * runs / 100)
+        estimate = maps["depth"].sel(percentile=percentile).values.reshape(-1)
+        assert np.all(ordered[max(exact - allowed, 0)] <= estimate)
+        assert np.all(estimate <= ordered[min(exact + allowed, runs - 1)])
+
+
+def test_the_plan_the_report_and_the_maps_give_one_statement_which_every_cell_keeps(make_cluster):
+    changes = {"error": 5, "thresholds": [1.5], "runs": {"concurrency": 8}}
+    crashes = ("--fault=die", "--fault-at=halfway", "--fault-share=0.1")
+    cluster = make_cluster(synthetic_study(200, *crashes, changes=changes))
+    plan = subprocess.check_output([QUORRA, "plan", cluster.study_file], text=True)
+
+    report = cluster.run().stdout
+
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        statement = maps.attrs["stated_error"]
+        assert "5 at p50" in statement and "2, 5, 10, 5, 2 places" in statement
+        assert "at most 9 launched" in statement
+        assert statement in words(plan) and statement in words(report)
+        assert maps.attrs["stated_error_verdict"] in words(report)
+        assert maps.attrs["cells_outside_stated_error"] == 0 and "warning" not in maps.attrs
+        steps, cells = (index.ravel() for index in np.indices((4, 1000)))
+        values = Ensemble("lognormal", 1000, 4, seed=5).values(range(200), cells, steps)
+        assert_within(maps, values, [1, 2.5, 5, 2.5, 1])
+        above = np.count_nonzero(values.astype("f4") > 1.5, axis=0)
+        for suffix in ("", "_lower", "_upper"):
+            shares = maps["depth_exceedance" + suffix].sel(threshold=1.5).values.reshape(-1)
+            np.testing.assert_allclose(200 * shares, above, atol=1e-3)
+
+
+def sorted_study(make_cluster, order: dict):
+    runs = {"count": 600, "concurrency": 1, **order}
+    cluster = make_cluster(
+        {"cells": CELLS, "steps": 1, "error": 4, "thresholds": [0], "runs": runs}
+    )
+    cluster.up()
+    values = np.sort(np.random.default_rng(1).normal(size=(600, CELLS)), axis=0)
+    send_runs(cluster, values)
+    return cluster, values
+
+
+def test_with_a_launcher_of_ones_own_the_error_holds_in_sorted_order(make_cluster):
+    cluster, values = sorted_study(make_cluster, {})
+
+    live = quorra.open(cluster.dir)
+
+    assert "any order" in live.attrs["stated_error"]
+    assert_within(live, values, [0.8, 2, 4, 2, 0.8])
+    assert export(cluster).returncode == 0
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        xarray.testing.assert_identical(maps["depth_exceedance"], live["depth_exceedance"])
+
+
+def test_cells_outside_the_error_are_owned_up_to_first_and_in_the_exit_code(make_cluster):
+    cluster, _ = sorted_study(make_cluster, {"order": "shuffled"})
+
+    done = export(cluster)
+
+    assert done.returncode == 3 and "outside the stated error" in done.stderr
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        assert next(iter(maps.attrs)) == "warning"
+        assert maps.attrs["cells_outside_stated_error"] > 0
+    cluster.down()
+    cluster.revise({"runs": {"command": ["true"]}})
+    command = [QUORRA, "run", cluster.study_file, "--dir", cluster.dir]
+    assert subprocess.run(command, capture_output=True, timeout=TIMEOUT_S).returncode == 3
+    assert (cluster.dir / "report.txt").read_text().startswith("WARNING")
