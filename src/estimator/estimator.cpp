@@ -233,7 +233,7 @@ class SlabEstimator final : public Estimator {
     const auto size = static_cast<RunSize>(coded.size());
     QUORRA_CHECK(size == coded.size());
     std::memcpy(coded.data(), &size, sizeof size);
-    return Buffer::copy_of(coded);
+    return Buffer::unaligned_copy_of(coded);
   }
 
   // Classifies the run `first`, and with it those that are likely to follow before the round, since

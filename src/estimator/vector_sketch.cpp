@@ -26,7 +26,7 @@ namespace {
 // A tile's lines begin with its minimum and its maximum, once the warm-up is over. A kernel has:
 //
 //   plan(state)        what all tiles share while that state's backlog is added up
-//   code(keys, x)      the code of x; it is 0 if every key equals x
+//   coder(keys)        gives the code of a value, which is 0 if every key equals it
 //   plain_range(keys)  the lowest and the highest value that do not escape for their size
 //   count(...)         adds a tally to a tile's counts
 //   spread(...)        a whole tile from the values of a constant one, counted but for its escapes

@@ -136,7 +136,10 @@ class Trial {
                        : void(std::ranges::transform(sent, reinterpret_cast<float*>(values.data()),
                                                      estimator::narrow));
       for (size_t copy = i++; copy < parts_.size(); copy += options_.slabs) {
-        parts_[copy].staged.runs.push_back(Buffer::copy_of(values.view()));
+        if (spare_.empty()) spare_.push_back(Buffer::allocate(values.size()));
+        std::copy_n(values.data(), values.size(), spare_.back().data());
+        parts_[copy].staged.runs.push_back(std::move(spare_.back()));
+        spare_.pop_back();
       }
     }
   }
@@ -145,6 +148,7 @@ class Trial {
     codes_.clear();
     part.staged.folding = runs;
     part.state = estimator_->fold(part.slab, part.state, part.staged, part.foresight, codes_);
+    std::move(part.staged.runs.begin(), part.staged.runs.begin() + runs, back_inserter(spare_));
     part.staged.runs.erase(part.staged.runs.begin(), part.staged.runs.begin() + runs);
     part.staged.first += runs;
     if (part.slab.step < options_.slabs) part.log.push_back({runs, Buffer::copy_of(codes_)});
@@ -188,6 +192,7 @@ class Trial {
   std::unique_ptr<const estimator::Estimator> estimator_;
   synthetic::Ensemble ensemble_;
   std::vector<Part> parts_;
+  std::vector<Buffer> spare_;  // for values
   Bytes codes_;
 };
 

@@ -37,8 +37,15 @@ class BracketedKernel {
     return {state.settled.runs, state.runs(), rules_.moment(std::max(state.runs(), kWarmUp))};
   }
 
-  static HWY_INLINE Keys code(Lines<Key> keys, Keys x) {
-    return count_below<kMarkers>(keys.from(2), x);
+  struct Coder {
+    Keys keys[kMarkers];
+    HWY_INLINE Keys operator()(Keys x) const { return count_below<kMarkers>(keys, x); }
+  };
+  static HWY_INLINE Coder coder(Lines<Key> keys) {
+    Coder coder;
+#pragma GCC unroll 15
+    for (size_t i = 0; i < kMarkers; ++i) coder.keys[i] = keys[2 + i];
+    return coder;
   }
 
   static HWY_INLINE std::array<Keys, 2> plain_range(Lines<Key> keys) {
@@ -134,6 +141,10 @@ class BracketedKernel {
   static_assert(kWarmUp == State::kWords + 1, "the last value of the warm-up is never stored");
 
   HWY_INLINE void edit(const Plan& plan, std::byte* tile, auto change) const {
+    if constexpr (kLanes<Key> == kTileCells) {  // the tile is one vector, so it needs no copy
+      State& series = *reinterpret_cast<State*>(tile);
+      return change(Editor(words_, plan.now, series), series, 0);
+    }
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       State series;
       series.load(tile + lane * sizeof(Key));

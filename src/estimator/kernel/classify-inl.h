@@ -61,30 +61,36 @@ void write_whole(const Slab& slab, const std::byte* values, Bytes& out) {
   }
 }
 
-// It goes through the slab in strips of tiles, whose keys stay in the first cache while each run
-// passes by. So every run is read a kilobyte at a time, which memory serves faster than lines.
+// A tile's keys stay in registers while every run passes by. That makes more streams than the
+// processor can follow, so during each strip of tiles the next one is fetched: a line with each
+// row, but all the lines of one run together, which memory serves faster.
 template <class Real, class Kernel>
 class Classifier {
  public:
   Classifier(const Kernel& kernel, const TileShape& shape, const SketchState& state,
              std::span<const std::byte* const> values, std::span<Bytes> codes)
-      : kernel_(kernel), tiles_(shape.tiles), store_(shape, state.settled) {
+      : kernel_(kernel),
+        tiles_(shape.tiles),
+        whole_tiles_(state.slab.cells / kTileCells),
+        store_(shape, state.settled),
+        values_(values) {
     QUORRA_CHECK(values.size() <= kMostClassified);
     runs_.reserve(values.size());
     for (size_t run = 0; run < values.size(); ++run) {
       runs_.push_back({{state.slab, values[run]}, {tiles_, nibbles(), codes[run]}});
+      ragged_[run] = runs_[run].values.of(whole_tiles_);
+      for (size_t i = 0; i < kStrip; ++i) {
+        __builtin_prefetch(values[run] + i * kLineBytes, 0, kIntoSecondCache);
+        next_strip_[run * kStrip + i] = values[run] + (kStrip + i) * kLineBytes;
+      }
     }
   }
 
   HWY_NOINLINE void run() {
     for (size_t first = 0; first < tiles_; first += kStrip) {
       const size_t end = std::min(first + kStrip, tiles_);
-      for (size_t tile = first; tile < end; ++tile) open_gate(tile);
-      next_keys_ = store_.keys(std::min(end, tiles_ - 1));
-      for (size_t run = 0; run < runs_.size(); ++run) {
-        pass_strip(run, first, end);
-        if (end % kBlockTiles == 0 || end == tiles_) runs_[run].writer.end_block(words_[run]);
-      }
+      for (size_t tile = first; tile < end; ++tile) classify(tile);
+      for (size_t run = 0; run < runs_.size(); ++run) write_strip(run, first, end);
     }
   }
 
@@ -92,125 +98,132 @@ class Classifier {
   using Key = KeyOf<Real>;
   using Keys = Pack<Key>;
   static constexpr size_t kLineBytes = TiledValues<Real>::kLineBytes;
-  static constexpr size_t kStrip = 1024 / kLineBytes;
-  static constexpr size_t kStripsAhead = 3;
+  static constexpr size_t kStrip = 16;
+  static constexpr size_t kKeysAhead = 4;  // tiles
 
   struct Run {
     TiledValues<Real> values;
     CodeWriter writer;
   };
 
-  // What escapes from one tile.
-  struct Gate {
-    // A value is outside the plain range if adding `shift` takes it above `ceiling`, since those
-    // below the range wrap round.
-    alignas(kCacheLine) Key shift[kTileCells], ceiling[kTileCells], watched[kTileCells];
-
-    HWY_INLINE Flags<Key> outside(Keys x, size_t lane) const {
-      return x + Keys::load(shift + lane) > Keys::load(ceiling + lane);
-    }
-  };
-
   size_t nibbles() const { return nibbles_for(kernel_.codes()); }
 
-  // The keys of a constant tile are all its one line.
-  HWY_INLINE const std::byte* spread_keys(const std::byte* line) {
+  // As Lines, whether or not the tile is constant.
+  HWY_INLINE const std::byte* keys_of_tile(size_t tile) {
+    if (!store_.place(tile).constant()) return store_.keys(tile);
     spread_.resize(kernel_.key_lines() * kLineBytes);
     for (size_t offset = 0; offset < spread_.size(); offset += kLineBytes) {
-      std::memcpy(&spread_[offset], line, kLineBytes);
+      std::memcpy(&spread_[offset], store_.keys(tile), kLineBytes);
     }
     return spread_.data();
   }
 
-  HWY_INLINE void open_gate(size_t tile) {
-    const size_t i = tile % kStrip;
-    const TilePlace& place = store_.place(tile);
-    keys_[i] = store_.keys(tile), constant_[i] = place.constant();
-    const CodeRow watched = row_of(place.watched);
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      const Lines<Key> keys{keys_[i] + lane * sizeof(Key)};
-      const auto [floor, ceiling] =
-          constant_[i] ? std::array{keys[0], keys[0]} : kernel_.plain_range(keys);
-      const Keys shift = Keys(std::numeric_limits<Key>::min()) - floor;
-      const Keys gap = load_bytes<Key>(&watched[lane]);
-      shift.store(gates_[i].shift + lane);
-      (ceiling + shift).store(gates_[i].ceiling + lane);
-      minus(gap, gap == 0).store(gates_[i].watched + lane);
-    }
-  }
+  HWY_INLINE void classify(size_t tile) {
+    const size_t i = tile % kStrip, runs = runs_.size();
+    const std::byte* const* const rows = tile < whole_tiles_ ? values_.data() : ragged_;
+    const size_t offset = tile < whole_tiles_ ? tile * kLineBytes : 0;
+    const std::byte* const* const next_rows = &next_strip_[i * runs];
+    const size_t next_offset = (tile - i) * kLineBytes;
+    if (store_.place(tile).constant() && stays_constant(tile, rows, offset)) return;
 
-  HWY_INLINE void pass_strip(size_t run, size_t first, size_t end) {
-    const size_t later = run + kStripsAhead;
-    const std::byte* const next_values =
-        runs_[later % runs_.size()].values.unchecked(first + later / runs_.size() * kStrip);
-    // The next strip's keys are fetched a few lines with each row, so that nothing waits for them.
+    // The keys are fetched a line with each row too, as far as there are rows.
+    const std::byte* const next_keys = store_.keys(std::min(tile + kKeysAhead, tiles_ - 1));
     const size_t key_bytes = kernel_.key_lines() * kLineBytes;
-    const size_t share = (key_bytes / kCacheLine + runs_.size() - 1) / runs_.size();
-    const std::byte* next_keys = next_keys_;
-    const TiledValues<Real>& values = runs_[run].values;
-    CodeRow rows[kStrip];
-    uint16_t escaped[kStrip];
-    uint32_t with_escapes = 0;
-    for (size_t i = 0; i < end - first; ++i) {
-      for (size_t byte = 0; byte < kLineBytes; byte += kCacheLine) {
-        __builtin_prefetch(next_values + i * kLineBytes + byte, 0, kIntoSecondCache);
-      }
-      const std::byte* const row = values.of(first + i);
-      const std::byte* keys = keys_[i];
-      if (HWY_UNLIKELY(constant_[i])) {
-        rows[i] = {};
-        if (!any_outside(gates_[i], row)) continue;
-        keys = spread_keys(keys);
-      }
-      for (size_t line = 0; line < share; ++line, next_keys += kCacheLine) {
-        __builtin_prefetch(next_keys, 0, kIntoSecondCache);
-      }
-      uint32_t lanes = 0;
-#pragma GCC unroll 4
-      for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-        const Keys x = keys_of<Real>(row, lane);
-        const Keys code = kernel_.code({keys + lane * sizeof(Key)}, x);
-        store_bytes(code, &rows[i][lane]);
-        const auto watched = code == Keys::load(gates_[i].watched + lane);
-        lanes |= (gates_[i].outside(x, lane) | watched).bits() << lane;
-      }
-      escaped[i] = lanes;
-      with_escapes |= uint32_t{lanes != 0} << i;
+    for (size_t byte = runs * kLineBytes; byte < key_bytes; byte += kCacheLine) {
+      __builtin_prefetch(next_keys + byte, 0, kIntoSecondCache);
     }
-    next_keys_ = next_keys;
-    for (size_t nibble = 0; nibble < nibbles(); ++nibble) {
-      uint64_t* const words = &words_[run][nibble][first % kBlockTiles];
-      for (size_t i = 0; i < end - first; ++i) words[i] = word_of(rows[i], nibble);
-    }
-    for (; with_escapes != 0; with_escapes &= with_escapes - 1) {
-      const size_t i = std::countr_zero(with_escapes);
-      write_escapes(runs_[run], first + i, escaped[i]);
+    const std::byte* const lines = keys_of_tile(tile);
+    const CodeRow gaps = row_of(store_.place(tile).watched);
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const Lines<Key> own{lines + lane * sizeof(Key)};
+      const auto code_of = kernel_.coder(own);
+      // Shifted, so that the values below the floor wrap round to above the ceiling.
+      const auto [floor, top] = kernel_.plain_range(own);
+      const Keys shift = Keys(std::numeric_limits<Key>::min()) - floor, ceiling = top + shift;
+      const Keys gap = load_bytes<Key>(&gaps[lane]), watched = minus(gap, gap == 0);
+      const size_t byte = lane * sizeof(Key);
+#pragma GCC unroll 2
+      for (size_t run = 0; run < runs; ++run) {
+        if (sizeof(Keys) == kCacheLine || byte % kCacheLine == 0) {
+          __builtin_prefetch(next_rows[run] + (next_offset + byte), 0, kIntoSecondCache);
+          __builtin_prefetch(next_keys + (run * kLineBytes + byte), 0, kIntoSecondCache);
+        }
+        const Keys x = keys_of<Real>(rows[run] + offset, lane);
+        const Keys code = code_of(x);
+        store_bytes(code, &rows_[run][i][lane]);
+        const uint32_t lanes = ((x + shift > ceiling) | (code == watched)).bits();
+        escaped_[run][i] = lane == 0 ? lanes : escaped_[run][i] | lanes << lane;
+      }
     }
   }
 
-  static HWY_INLINE bool any_outside(const Gate& gate, const std::byte* row) {
-    auto outside = Flags<Key>::all(false);
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      outside = outside | gate.outside(keys_of<Real>(row, lane), lane);
+  // If so, it has given the tile its codes.
+  HWY_INLINE bool stays_constant(size_t tile, const std::byte* const* rows, size_t offset) {
+    auto changes = Flags<Key>::all(false);
+    for (size_t run = 0; run < runs_.size(); ++run) {
+      for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+        const Keys value = Keys::load(store_.keys(tile) + lane * sizeof(Key));
+        changes = changes | (keys_of<Real>(rows[run] + offset, lane) != value);
+      }
+      rows_[run][tile % kStrip] = {};
+      escaped_[run][tile % kStrip] = 0;
     }
-    return outside.any();
+    return !changes.any();
+  }
+
+  HWY_INLINE void write_strip(size_t run, size_t first, size_t end) {
+    for (size_t nibble = 0; nibble < nibbles(); ++nibble) {
+      pack_rows(rows_[run], nibble, &words_[run][nibble][first % kBlockTiles]);
+    }
+    const hn::CappedTag<uint16_t, kStrip> tag;
+    uint32_t tiles = 0;
+    for (size_t i = 0; i < kStrip; i += hn::Lanes(tag)) {
+      uint64_t bits = 0;
+      hn::StoreMaskBits(tag, hn::Ne(hn::LoadU(tag, &escaped_[run][i]), hn::Zero(tag)),
+                        reinterpret_cast<uint8_t*>(&bits));
+      tiles |= bits << i;
+    }
+    for (tiles &= (1 << (end - first)) - 1; tiles != 0; tiles &= tiles - 1) {
+      const size_t i = std::countr_zero(tiles);
+      write_escapes(runs_[run], first + i, escaped_[run][i]);
+    }
+    if (end % kBlockTiles == 0 || end == tiles_) runs_[run].writer.end_block(words_[run]);
+  }
+
+  // word_of(), for a strip.
+  static HWY_INLINE void pack_rows(const CodeRow* rows, size_t nibble, uint64_t* words) {
+#if HWY_TARGET == HWY_SCALAR
+    for (size_t i = 0; i < kStrip; ++i) words[i] = word_of(rows[i], nibble);
+#else
+    const hn::CappedTag<uint64_t, kStrip> tag;
+    const auto halves = [&](size_t row) HWY_ATTR {
+      const auto codes = hn::LoadU(tag, reinterpret_cast<const uint64_t*>(rows + row));
+      return hn::And(hn::ShiftRightSame(codes, 4 * nibble), hn::Set(tag, kLowNibbles));
+    };
+    for (size_t i = 0; i < kStrip; i += hn::Lanes(tag)) {
+      const auto low = halves(i), high = halves(i + hn::Lanes(tag) / 2);
+      const auto second = hn::ShiftLeft<4>(hn::ConcatOdd(tag, high, low));
+      hn::StoreU(hn::Or(hn::ConcatEven(tag, high, low), second), tag, words + i);
+    }
+#endif
   }
 
   HWY_NOINLINE void write_escapes(Run& run, size_t tile, uint32_t escaped) {
-    const size_t i = tile % kStrip;
     const std::byte* const row = run.values.of(tile);
-    uint32_t outside = 0, below = 0, above = 0, at_min = 0;
+    const std::byte* const lines = keys_of_tile(tile);
+    uint32_t below = 0, above = 0, under_floor = 0, over_ceiling = 0;
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      const Lines<Key> keys{keys_[i] + lane * sizeof(Key)};
+      const Lines<Key> keys{lines + lane * sizeof(Key)};
+      const auto [floor, ceiling] = kernel_.plain_range(keys);
       const Keys x = keys_of<Real>(row, lane);
-      outside |= gates_[i].outside(x, lane).bits() << lane;
-      below |= (x < keys[0]).bits() << lane;
-      at_min |= (x == keys[0]).bits() << lane;
-      above |= (x > keys[constant_[i] ? 0 : 1]).bits() << lane;
+      below |= (x < keys[0]).bits() << lane, above |= (x > keys[1]).bits() << lane;
+      under_floor |= (x < floor).bits() << lane, over_ceiling |= (x > ceiling).bits() << lane;
     }
-    const std::array<uint32_t, kEscapeKinds> lanes = {
-        below, above, escaped & ~outside, outside & at_min, outside & ~(below | above | at_min)};
+    const std::array<uint32_t, kEscapeKinds> lanes = {below, above,
+                                                      escaped & ~(under_floor | over_ceiling),
+                                                      under_floor & ~below, over_ceiling & ~above};
     uint32_t kinds = 0;
+#pragma GCC unroll 5
     for (size_t kind = 0; kind < kEscapeKinds; ++kind) kinds |= uint32_t{lanes[kind] != 0} << kind;
     for (; kinds != 0; kinds &= kinds - 1) {
       const auto kind = Escape(std::countr_zero(kinds));
@@ -220,15 +233,16 @@ class Classifier {
   }
 
   const Kernel& kernel_;
-  const size_t tiles_;
+  const size_t tiles_, whole_tiles_;
   const TileStore store_;
+  const std::span<const std::byte* const> values_;
   std::vector<Run> runs_;
-  const std::byte* next_keys_ = nullptr;
+  const std::byte* ragged_[kMostClassified];  // each run's last tile, if the slab ends within it
+  const std::byte* next_strip_[kMostClassified * kStrip];  // what to fetch during the first strip
   Bytes spread_;
-  // Of the strip.
-  const std::byte* keys_[kStrip];
-  bool constant_[kStrip];
-  Gate gates_[kStrip];
+  // By run.
+  alignas(kCacheLine) CodeRow rows_[kMostClassified][kStrip] = {};
+  uint16_t escaped_[kMostClassified][kStrip] = {};
   BlockWords words_[kMostClassified];
 };
 

@@ -185,11 +185,16 @@ class CompactKernel {
   }
 
   // The minimum has the lowest code to itself, and the maximum the highest.
-  HWY_INLINE Keys code(Lines<Key> keys, Keys x) const {
-    Keys code = 1;
-    for (size_t i = 0; i < iterates(); ++i) code = plus(code, keys[2 + i] < x);
-    return pick(x == keys[0], Keys(0), pick(x == keys[1], Keys(iterates() + 2), code));
-  }
+  struct Coder {
+    Lines<Key> keys;
+    size_t iterates;
+    HWY_INLINE Keys operator()(Keys x) const {
+      Keys code = 1;
+      for (size_t i = 0; i < iterates; ++i) code = plus(code, keys[2 + i] < x);
+      return pick(x == keys[0], Keys(0), pick(x == keys[1], Keys(iterates + 2), code));
+    }
+  };
+  HWY_INLINE Coder coder(Lines<Key> keys) const { return {keys, iterates()}; }
 
   static HWY_INLINE std::array<Keys, 2> plain_range(Lines<Key> keys) { return {keys[0], keys[1]}; }
 

@@ -23,12 +23,12 @@ struct Lines {
 
 // The key at which a binary search of `kCount` keys arrives after taking the given turns.
 template <int kCount, class Key, class... Turns>
-HWY_INLINE Pack<Key> pivot(Lines<Key> keys, Flags<Key> right, Turns... later) {
+HWY_INLINE Pack<Key> pivot(const Pack<Key>* keys, Flags<Key> right, Turns... later) {
   constexpr int kHalf = kCount / 2;
   if constexpr (sizeof...(later) == 0) {
     return pick(right, keys[kHalf + 1 + kHalf / 2], keys[kHalf / 2]);
   } else {
-    return pick(right, pivot<kHalf>(keys.from(kHalf + 1), later...), pivot<kHalf>(keys, later...));
+    return pick(right, pivot<kHalf>(keys + kHalf + 1, later...), pivot<kHalf>(keys, later...));
   }
 }
 
@@ -41,7 +41,8 @@ HWY_INLINE Pack<Key> with_bit(Pack<Key> found, Flags<Key> set) {
 }
 
 template <int kCount, class Key, class... Turns>
-HWY_INLINE Pack<Key> search_on(Lines<Key> keys, Pack<Key> x, Pack<Key> found, Turns... turns) {
+HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> found,
+                               Turns... turns) {
   constexpr int kStride = (kCount + 1) >> (sizeof...(turns) + 1);
   if constexpr (kStride == 0) {
     return found;
@@ -53,7 +54,7 @@ HWY_INLINE Pack<Key> search_on(Lines<Key> keys, Pack<Key> x, Pack<Key> found, Tu
 
 // How many of `kCount` ascending keys are below x. kCount + 1 is a power of two.
 template <int kCount, class Key>
-HWY_INLINE Pack<Key> count_below(Lines<Key> keys, Pack<Key> x) {
+HWY_INLINE Pack<Key> count_below(const Pack<Key>* keys, Pack<Key> x) {
   const Flags<Key> right = keys[kCount / 2] < x;
   return search_on<kCount>(keys, x, with_bit<kCount / 2 + 1>(Pack<Key>(0), right), right);
 }

@@ -33,6 +33,8 @@ class Buffer {
   // Uninitialised, and aligned to kCacheLine (to kDiskBlock, if a multiple of it or from 64 KiB).
   static Buffer allocate(size_t size);
   static Buffer copy_of(ByteView bytes);
+  // Several times cheaper to make and to free, for small buffers that come and go by the million.
+  static Buffer unaligned_copy_of(ByteView bytes);
 
   std::byte* data() const { return data_.get(); }
   size_t size() const { return size_; }
