@@ -24,8 +24,6 @@ constexpr int kFewestStepsToResolve = 256;
 // save little, and would slow reads (journal/frozen-keys.md).
 constexpr uint32_t kBacklogRuns = 64;
 constexpr uint32_t kRunsToNearRound = 24;
-// Or once it takes this share of the state's size, as it soon does if every value escapes.
-constexpr double kBacklogShare = 0.4;
 // In the warm-up each run is whole, so slabs take turns to settle, after this many or up to twice
 // it.
 constexpr uint32_t kWarmBacklogRuns = 6;

@@ -156,6 +156,10 @@ struct CorruptBatch : CorruptData {
   size_t index;  // among those given to replay()
 };
 
+// A backlog is settled once it takes this share of the state's size, as it soon does if every value
+// escapes.
+constexpr double kBacklogShare = 0.4;
+
 // One field's estimator. Immutable, so any number of threads may share it.
 //
 // A slab's keys are frozen between its rounds, so a run can be classified before its turn, and

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
+#include "study/state_memory.h"
+
 namespace quorra::rank {
 namespace {
 
 constexpr Duration kLoadWorthLogging = 500ms;
-// Former states are kept while what they alone hold is within an eighth of the state, or is tiny.
 constexpr size_t kMostFormerStates = 4;
-constexpr uint64_t kStatesPerFormer = 8;
-constexpr uint64_t kTinyBytes = 1 << 20;
+constexpr double kLeastFormerBytes = 1 << 20;  // however small the state is
 // Loading or settling a slab is about as much work as folding this many runs into it.
 constexpr size_t kRunsOfWork = 32;
 
@@ -29,8 +29,9 @@ struct Codes {
 LiveShard::LiveShard(RankContext& context, ShardId id)
     : context_(context),
       id_(id),
-      former_room_(std::max(context.arithmetic.state_bytes(id, 1) / kStatesPerFormer, kTinyBytes)) {
-}
+      former_room_(
+          std::max(study::kFormerStatesShare * double(context.arithmetic.state_bytes(id, 1)),
+                   kLeastFormerBytes)) {}
 
 std::optional<Label> LiveShard::label() const {
   return last_ ? std::optional(last_->label) : std::nullopt;
@@ -196,7 +197,7 @@ void LiveShard::forget_costly_states() {
     for (size_t slab = 0; slab < later->slabs.size(); ++slab) {
       bytes += former_[kept]->slabs[slab].bytes_apart_from(later->slabs[slab]);
     }
-    if (bytes > former_room_) break;
+    if (double(bytes) > former_room_) break;
   }
   former_.resize(kept);
 }

@@ -70,7 +70,7 @@ class LiveShard {
 
   RankContext& context_;
   const ShardId id_;
-  const uint64_t former_room_;
+  const double former_room_;
   StatePtr last_;
   // Newest first. They are kept for readers, who may be an epoch or two behind, and the first for
   // undo().

@@ -175,7 +175,9 @@ size_t Epochs::batch_limit() const {
   for (const auto& [name, shards] : context_.appended().loads()) {
     per_run = std::max(per_run, sessions_.at(name).report.record_bytes_per_run);
   }
-  return per_run == 0 ? late_batch_limit() : runs_in_a_record(per_run);
+  const protocol::LedgerState& ledger = context_.appended();
+  return std::min(per_run == 0 ? late_batch_limit() : runs_in_a_record(per_run),
+                  cap_.most_runs_after(ledger.at(ledger.epoch()).runs));
 }
 
 // A batch takes all that is staged. But it never waits to fill more than half of the staging, so

@@ -6,6 +6,7 @@
 
 #include "coordinator/commit/attempts.h"
 #include "coordinator/commit/handoff_plan.h"
+#include "study/state_memory.h"
 
 namespace quorra::coordinator {
 
@@ -65,6 +66,7 @@ class Epochs {
   bool sound_ = false;              // what it said of the shards
   Lateness lateness_;
   HandoffPlan plan_;
+  const study::EpochCap cap_{context_.config.layout};
   std::optional<wire::Proposal> proposal_;
   Sequencer::Ticket commit_ticket_ = 0;  // once the proposal has been submitted
   Time proposed_at_;

@@ -62,9 +62,10 @@ Buffer Buffer::copy_of(ByteView bytes) {
 
 Buffer Buffer::unaligned_copy_of(ByteView bytes) {
   if (bytes.size() >= kPooledFrom) return copy_of(bytes);
-  const auto memory = std::make_shared_for_overwrite<std::byte[]>(bytes.size());
+  auto memory = std::make_shared_for_overwrite<std::byte[]>(bytes.size());
+  std::byte* const start = memory.get();
   Buffer buffer;
-  buffer.data_ = {memory, memory.get()};
+  buffer.data_ = {std::move(memory), start};
   buffer.size_ = bytes.size();
   std::copy_n(bytes.data(), bytes.size(), buffer.data());
   return buffer;

@@ -10,13 +10,14 @@
 #include "platform/base/readable.h"
 #include "study/descriptors.h"
 #include "study/staged_runs.h"
+#include "study/state_memory.h"
 
 namespace quorra::study {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kWarmUpRuns = 32;  // whose values are kept, and so logged, whole
+constexpr uint32_t kWarmUpRuns = 33;  // whose values are kept, and so logged, whole
 constexpr double kCodeBytes = 0.5;
 constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
 constexpr double kSpareMemoryForOverflow = 0.25;
@@ -27,8 +28,8 @@ constexpr double kUsualOverflow = 0.5;
 constexpr double kRecordsPerStagedByte = 1.0 / 6;
 constexpr double kLeastRecordBytes = 32e6;
 constexpr double kWorstRecordGrowth = 1.25;  // a value, its code and its share of a header
-// A checkpoint and a reader may each hold on to a state that has been replaced.
-constexpr uint32_t kLingeringStates = 2;
+// A checkpoint copies its shard, and a settling or a reader may hold on to one that was replaced.
+constexpr uint32_t kLingeringShards = 2;
 constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
 constexpr double kProgramBytes = 48e6;   // code, the ledger, sockets and messages
 constexpr double kThreadBytes = 16e6;    // its stack, and the codes that it is writing
@@ -39,8 +40,9 @@ constexpr double kHandoffRuns = 96;
 constexpr double kLeastHandoffBytes = 256e6;
 constexpr double kFreeDiskForHandoffs = 0.25;  // the shards' own files matter more
 
+// The primary also keeps the codes of the runs that it has classified.
 double with_records(const Study& study, double staging) {
-  return staging * (1 + study.server.replicas * kRecordsPerStagedByte);
+  return staging * (1 + (study.server.replicas + 1) * kRecordsPerStagedByte);
 }
 
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
@@ -77,7 +79,8 @@ Needs needs_of(const Study& study, const Layout& layout) {
   Needs needs{.run = static_cast<double>(layout.run_bytes({0, layout.shards()})),
               .shards = layout.shards()};
   for (const Field& field : layout.fields) needs.state += state_bytes(layout, field, runs);
-  needs.memory = 2 * needs.state + needs.run;
+  needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
+  needs.memory = needs.held + needs.run;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
   const double whole_log =
       needs.run * std::min(runs, kWarmUpRuns) + kCodeBytes * layout.cells * layout.slabs() * runs;
@@ -112,7 +115,7 @@ unsigned threads_of_rank(const Study& study, const Machine& machine, Share share
 uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                          Share share) {
   if (study.server.staging_memory) return study.server.staging_memory;
-  const double spare = machine.memory - 2 * needs.state * share.fraction();
+  const double spare = machine.memory - needs.held * share.fraction();
   const double budget =
       kSpareMemoryForStaging * spare / with_records(study, std::max(share.here, 1u));
   return static_cast<uint64_t>(std::max(budget, needs.run / share.all));
@@ -145,11 +148,14 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
   const double primaries = std::ceil(double(needs.shards) / ranks);
   const double run = needs.run * primaries / needs.shards;
   const double staged = std::max(run, double(staging));
-  const double records = std::max({with_records(study, staged) - staged, kLeastRecordBytes,
-                                   study.server.replicas * kWorstRecordGrowth * run});
-  const double states = (2 * primaries + kLingeringStates) * needs.state / needs.shards;
-  const double buffers =
-      (states + staged + records) * (1 + kBufferRounding) + kTransferBytes + kLeastBufferSlack;
+  const double records =
+      std::max({staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
+                study.server.replicas * kWorstRecordGrowth * run});
+  const double shard = needs.state / needs.shards;
+  const double states = memory_for_state(primaries * shard) + kLingeringShards * shard;
+  const double classified = records / study.server.replicas;
+  const double buffers = (states + staged + classified + records) * (1 + kBufferRounding) +
+                         kTransferBytes + kLeastBufferSlack;
   return {uint64_t(records), uint64_t(buffers),
           uint64_t(buffers + kProgramBytes + threads * kThreadBytes)};
 }
@@ -221,7 +227,7 @@ void check_memory(const Study& study, const Needs& needs, const Machine& machine
         std::ceil(needs.memory / machine.memory)));
   }
   const double staged = std::min<double>(study.server.staging_memory, needs.staging / share.all);
-  const double spare = machine.memory - 2 * needs.state * share.fraction();
+  const double spare = machine.memory - needs.held * share.fraction();
   if (with_records(study, staged) * share.here > spare) {
     throw UserError(fmt::format(
         "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "

@@ -11,7 +11,8 @@ namespace quorra::study {
 struct Needs {
   double run = 0;      // one run's values
   double state = 0;    // the estimators, at their largest
-  double memory = 0;   // the least that works: two states, and one run staged
+  double held = 0;     // those, with their backlogs and what readers and rounds keep
+  double memory = 0;   // the least that works: `held`, and one run staged
   double staging = 0;  // enough for every run in flight to be staged whole
   double disk = 0;     // every replica's checkpoints and logs, at their largest
   uint32_t shards = 1;

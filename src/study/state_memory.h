@@ -1,0 +1,37 @@
+// What a rank holds beside its settled state, and how an epoch is kept from adding much to that.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "study/layout.h"
+
+namespace quorra::study {
+
+// States of recent epochs are kept for readers, while what they alone hold is within this share.
+constexpr double kFormerStatesShare = 1.0 / 8;
+
+// If a slab's round falls between two runs of an epoch, the slab exists twice until that epoch is
+// published. So many bytes of a rank's state may.
+constexpr double most_doubled(double state) { return std::min(state, std::max(state / 5, 512e6)); }
+
+// The most that a rank needs for a state of this size. Staged runs and their codes come on top.
+constexpr double memory_for_state(double state) {
+  return state * (1 + estimator::kBacklogShare + kFormerStatesShare) + most_doubled(state);
+}
+
+// Keeps an epoch within most_doubled(). It is the leader's: a shard folds whatever was committed.
+class EpochCap {
+ public:
+  explicit EpochCap(const Layout& layout);
+
+  // At least 1.
+  size_t most_runs_after(uint32_t runs) const;
+
+ private:
+  const Layout& layout_;
+  std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;  // by field
+  mutable std::pair<uint32_t, size_t> last_answer_{UINT32_MAX, 0};
+};
+
+}  // namespace quorra::study
