@@ -59,12 +59,18 @@ SMALL_CLUSTERS = {
     "spare": "majority_goes_back_in_time all_but_a_quorum_down",
     "five": "majority_goes_back_in_time all_but_a_quorum_down",
 }
+WHILE_LATE = {
+    "keepers": "keeper_killed keeper_restored keeper_drained late_rank_wiped",
+    "others": """late_rank_wakes_as_it_is_replaced leader_killed_while_shards_are_late
+        everything_loses_power_while_shards_are_late
+        study_stopped_and_exported_while_shards_are_late""",
+}
 # It takes too long for the suite.
 ONLY_IN_THE_BENCHMARK = "shards_move_under_a_pin"
 
 
 def test_no_fault_is_left_out() -> None:
-    lists = [*SCENARIOS.values(), *SMALL_CLUSTERS.values(), ONLY_IN_THE_BENCHMARK]
+    lists = [*(SCENARIOS | SMALL_CLUSTERS | WHILE_LATE).values(), ONLY_IN_THE_BENCHMARK]
     assert set(" ".join(lists).split()) == set(FAULTS)
 
 
@@ -76,6 +82,11 @@ def test_every_promise_is_kept_under_faults(tmp_path: Path, scenario: str) -> No
 @pytest.mark.parametrize("layout", SMALL_CLUSTERS)
 def test_small_clusters_keep_every_promise(tmp_path: Path, layout: str) -> None:
     audit(tmp_path, SMALL_CLUSTERS[layout].split(), layout=layout)
+
+
+@pytest.mark.parametrize("scenario", WHILE_LATE)
+def test_every_promise_is_kept_while_shards_are_late(tmp_path: Path, scenario: str) -> None:
+    audit(tmp_path, WHILE_LATE[scenario].split(), layout="late")
 
 
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:

@@ -2,7 +2,7 @@
 
 from types import ModuleType
 
-from audit.rig import host_faults, node_faults, quorum_faults
+from audit.rig import host_faults, late_faults, node_faults, quorum_faults
 from audit.rig.fault import Fault
 
 
@@ -11,4 +11,5 @@ def faults_in(module: ModuleType) -> dict[str, Fault]:
 
 
 QUORUM_FAULTS = faults_in(quorum_faults)  # each needs a certain layout
-FAULTS = faults_in(node_faults) | faults_in(host_faults) | QUORUM_FAULTS
+LATE_FAULTS = faults_in(late_faults)  # and so do these
+FAULTS = faults_in(node_faults) | faults_in(host_faults) | LATE_FAULTS | QUORUM_FAULTS

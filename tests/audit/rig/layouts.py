@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterable, Mapping
 
-from audit.rig.faults import FAULTS, QUORUM_FAULTS
+from audit.rig.faults import FAULTS, LATE_FAULTS, QUORUM_FAULTS
 from audit.rig.rig import Rig
 from support.cluster import merged
 
@@ -24,7 +24,7 @@ def without(names: Iterable[str], *unwanted: str) -> list[str]:
 
 
 # One etcd member of several is wiped when it restarts, and so cannot serve a garbled ledger.
-GENERAL = without(FAULTS, *QUORUM_FAULTS, "etcd_garbles_the_ledger")
+GENERAL = without(FAULTS, *QUORUM_FAULTS, *LATE_FAULTS, "etcd_garbles_the_ledger")
 OF_ODD = [*GENERAL, "all_but_a_quorum_down", "majority_goes_back_in_time"]
 OF_THREE = [*OF_ODD, "one_of_three_gone_as_another_restarts"]
 # These need more than the one shard that 16 cells make.
@@ -41,6 +41,8 @@ OF_TWO = """rank_killed rank_killed_while_recovering rank_wiped rank_restored ra
 
 LAYOUTS = {
     "six": Layout({}, 2, GENERAL),
+    # A silent rank keeps its shards for longer, so that other faults find them late.
+    "late": Layout({"server": {"rank_timeout": "8 s"}}, 2, list(LATE_FAULTS)),
     "two": Layout({"server": {"ranks": 2, "coordinators": 2}}, 1, OF_TWO),
     "three": Layout({"server": {"ranks": 3}}, 1, OF_THREE),
     "spare": Layout({"cells": 16, "server": {"ranks": 3}}, 1, without(OF_THREE, *OF_SHARES)),

@@ -1,0 +1,115 @@
+"""Faults on top of faults: each strikes while a rank is late, and others keep its handoffs."""
+
+import contextlib
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Iterator
+
+from audit.rig import damage
+from audit.rig.exports import exporting
+from audit.rig.fault import fault
+from audit.rig.host import Target
+from audit.rig.rig import Rig
+from audit.rig.strikes import back_up, without_power
+from support.cluster import wait_until
+
+
+def keepers(rig: Rig) -> list[Target]:
+    nodes = rig.clients.status()["nodes"]
+    names = [node["name"] for node in nodes if node.get("stats", {}).get("handoff_bytes")]
+    return [rank for rank in rig.nodes("rank") if rank.name in names]
+
+
+@contextlib.contextmanager
+def late(rig: Rig, rank: Target) -> Iterator[list[Target]]:
+    """Freezes it, and gives the keepers once a run has been acknowledged without it."""
+    with rank.stopped():
+        keeping = wait_until(lambda: keepers(rig), "a rank to keep a handoff")
+        rig.await_acknowledgment()
+        yield keeping
+
+
+@fault("several")
+def keeper_killed(rig: Rig) -> Iterator[None]:
+    with late(rig, rig.any("rank")) as keeping:
+        for keeper in keeping:
+            keeper.kill()
+        yield
+
+
+@fault("several")
+def keeper_restored(rig: Rig) -> Iterator[None]:
+    """To before its handoffs. The late rank then wakes, as it may have the only other copy."""
+    copies = {rank: back_up(rig, rank) for rank in rig.nodes("rank")}
+    rig.await_health()
+    with late(rig, rig.any("rank")) as keeping:
+        keeper = rig.random.choice(keeping)
+        with keeper.down():
+            damage.restore(keeper.dir, copies.pop(keeper))
+    yield
+    for copy in copies.values():
+        shutil.rmtree(copy)
+
+
+@fault("several")
+def keeper_drained(rig: Rig) -> Iterator[None]:
+    """Its directory is deleted as soon as the drain returns, and a new rank takes its place."""
+    with ThreadPoolExecutor(1) as pool, late(rig, rig.any("rank")) as keeping:
+        keeper = rig.random.choice(keeping)
+        drained = pool.submit(rig.clients.quorra, "drain", keeper.name)
+        drained.add_done_callback(lambda done: done.exception() or damage.wipe(keeper.dir))
+        yield
+    drained.result()
+    keeper.host.quorra("server", *keeper.host.host_options, "--ranks", 1)
+
+
+@fault("several")
+def late_rank_wiped(rig: Rig) -> Iterator[None]:
+    """What was acknowledged without it must be in its backups' logs, or with the keepers."""
+    rank = rig.any("rank")
+    with late(rig, rank), rank.down():
+        damage.wipe(rank.dir)
+    yield
+
+
+@fault("several")
+def late_rank_wakes_as_it_is_replaced(rig: Rig) -> Iterator[None]:
+    def primaries(status: dict[str, Any]) -> int:
+        return sum(
+            node.get("primaries", 0) for node in status["nodes"] if node["name"] != rank.name
+        )
+
+    rank = rig.any("rank")
+    before = primaries(rig.clients.wait_for(lambda status: True, "a leader"))
+    with late(rig, rank):
+        rig.await_status(lambda status: primaries(status) > before, "a shard to move")
+    yield
+
+
+@fault("several")
+def leader_killed_while_shards_are_late(rig: Rig) -> Iterator[None]:
+    leader = rig.any("leader")
+    with late(rig, rig.any("rank")), leader.down():
+        yield
+
+
+@fault("several", needs_root=True)
+def everything_loses_power_while_shards_are_late(rig: Rig) -> Iterator[None]:
+    """No solver is left to send anything again, so the handoffs must have been synced."""
+    with late(rig, rig.any("rank")), without_power(rig, rig.hosts):
+        rig.kill_load()
+    rig.start_load()
+    yield
+
+
+@fault("several")
+def study_stopped_and_exported_while_shards_are_late(rig: Rig) -> Iterator[None]:
+    rank = rig.any("rank")
+    with exporting(rig):
+        with late(rig, rank), rank.down():
+            rig.random.choice(rig.hosts).down()
+        for host in [*rig.hosts, rig.clients]:
+            host.boot()
+        yield
+        time.sleep(2)
