@@ -22,6 +22,7 @@ from harness import brakes
 from harness.meter import Repeater
 from support.cluster import BUILD, ROOT, wait_until
 
+_HEADS = 3  # the first hosts, which also have a coordinator and an etcd member
 # What a slow link and a slow disk let through each second, for a rank with Lockgate's share.
 _LINK_BYTES = 100e6 / 8
 _DISK_BYTES = 20 << 20
@@ -41,7 +42,7 @@ class Machine(Host):
 
 
 class Testbed:
-    """The first three hosts have the coordinators and etcd. Use it in a `with`. Needs root.
+    """Use it in a `with`, which starts the study. Needs root.
 
     Each host has `cores_each` cores to itself, if that is not 0, and the clients have the rest.
     """
@@ -53,7 +54,7 @@ class Testbed:
         self._cores = sorted(os.sched_getaffinity(0))
         self._cleanup = contextlib.ExitStack()
         self._network = Network()
-        self._numbers, self._turns = itertools.count(), itertools.count()
+        self._numbers = itertools.count()
 
     def __enter__(self) -> "Testbed":
         with self._cleanup:
@@ -77,7 +78,7 @@ class Testbed:
             self.own_disk = host
             self._cleanup.enter_context(_own_file_system(host))
         if self.hosts:
-            heads = int(number < 3)
+            heads = int(number < _HEADS)
             self._join(host, "--ranks", 1, "--coordinators", heads, "--etcd", heads)
         else:
             host.up(*host.host_options, "--ranks", 1, "--no-wait")
@@ -103,15 +104,23 @@ class Testbed:
         return process
 
     def rank_on(self, host: Host) -> Target:
-        def found() -> list[Target]:
-            nodes = (n for n in self.clients.nodes("rank") if n["host"] == host.address)
-            return [Target(host, node["name"], Path(node["dir"])) for node in nodes]
+        """Waits until it has most of its share, without which a fault would be an easy one."""
 
-        return wait_until(found, f"the rank on {host.address}")[0]
+        def found() -> Optional[Target]:
+            ranks = self.clients.nodes("rank")
+            even = sum(rank.get("primaries", 0) for rank in ranks) / len(self.hosts)
+            for rank in ranks:
+                if rank["host"] == host.address and rank.get("primaries", 0) > 0.75 * even:
+                    return Target(host, rank["name"], Path(rank["dir"]))
+            return time.sleep(1)
+
+        if host in self.hosts[_HEADS:]:
+            self.hosts = [*self.servers_but(host), host]
+        return wait_until(found, f"the rank on {host.address} to have its share", 300)
 
     def next_rank(self) -> Target:
-        """Of each host in turn that has no coordinator and no etcd member."""
-        return self.rank_on(self.hosts[3 + next(self._turns) % (len(self.hosts) - 3)])
+        """Of those with a host to themselves, the one that has been left in peace longest."""
+        return self.rank_on(self.hosts[_HEADS])
 
     def leader(self) -> Target:
         nodes = self.clients.wait_for(lambda status: True, "a leader")["nodes"]
