@@ -23,6 +23,8 @@ from lockgate import Line, Records, check_history, check_values
 from support.cluster import merged, wait_until
 
 _LOCKGATE_SHARE = 8_000_000 * 120 / 48
+# Variants of other faults, which would make the study too long.
+_ON_REQUEST = "deaf mute leader_down leader_paused leader_cut_off leader_of_etcd_cut_off".split()
 _CALM = "calm"
 _SHED = ("slow", "shed", "down")
 _NOTICED_WITHIN_S = 10
@@ -37,7 +39,7 @@ class Tail(Workload):
     hold_s: float = 25  # how long a fault lasts
     rest_s: float = 10  # at least, after each repair
     cores_each: int = 3  # of each host; with 0, or too few cores, all are shared
-    faults: str = ",".join(name for name in FAULTS if name not in ("deaf", "mute"))
+    faults: str = ",".join(name for name in FAULTS if name not in _ON_REQUEST)
     records: str = ""
 
 

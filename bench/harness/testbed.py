@@ -131,7 +131,7 @@ class Testbed:
     def rank_beside(self, study_leader: bool, etcd_leader: bool) -> Target:
         """On a host that has just those of the two leaders. etcd's is moved to suit."""
         leading = self.leader().host
-        other = next(host for host in self.hosts[:3] if host is not leading)
+        other = next(host for host in self.hosts[:_HEADS] if host is not leading)
         self._lead_etcd_from(leading if study_leader == etcd_leader else other)
         return self.rank_on(leading if study_leader else other)
 
@@ -140,7 +140,7 @@ class Testbed:
             status = _ask_etcd(host, "status", {})
             wanted = status.get("header", {}).get("member_id", "")
             if status.get("leader") != wanted:
-                for member in self.hosts[:3]:
+                for member in self.hosts[:_HEADS]:
                     _ask_etcd(member, "transfer-leadership", {"targetID": wanted})
             return bool(status.get("leader") == wanted)
 
