@@ -42,7 +42,11 @@ void LeaderFinder::receive(const Address& from, const wire::Message& message) {
   if (std::exchange(asked.named, answer->leader) != answer->leader) asked.times_named = 0;
   if (asked.named.empty()) return;
   ++asked.times_named;
-  on_named_(asked.named, asked.named == from);
+  // A leader that is short of descriptors must not spend them on these links, or it could never
+  // accept the ones on which it is heard.
+  const bool first_hand = asked.named == from;
+  if (first_hand) asked.channel.reset();
+  on_named_(asked.named, first_hand);
 }
 
 }  // namespace quorra::protocol
