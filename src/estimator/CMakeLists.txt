@@ -8,8 +8,9 @@ if(QUORRA_SANITIZE OR CMAKE_CXX_FLAGS_RELEASE MATCHES "-fcoverage-mapping")
 endif()
 set_source_files_properties(vector_sketch.cpp PROPERTIES COMPILE_OPTIONS "${kernel_options}")
 
-# Its loops are written to be vectorised. Neither option changes a bit of any result.
-set(stated_options -O3 -fno-trapping-math)
+# Its loops are written to be vectorised, which fails if GCC unrolls them first. No option here
+# changes a bit of any result.
+set(stated_options -O3 -fno-trapping-math $<$<CXX_COMPILER_ID:GNU>:--param=max-completely-peel-times=4>)
 if(kernel_options MATCHES "-O0")
   set(stated_options -O0)
 endif()

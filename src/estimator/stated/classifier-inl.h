@@ -8,13 +8,13 @@
 #define QUORRA_STATED_CLASSIFIER
 #endif
 
-#include "estimator/stated/series.h"
+#include "estimator/stated/search-inl.h"
 #include "estimator/stated/slab-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::stated::HWY_NAMESPACE {
 
-// Its notes are a Header, then a byte for each gap of each series, then the tight gaps by cell.
+// Its notes are a Header, then a byte for the gap below each marker, then the tight gaps by cell.
 template <class Real, class Word>
 class Classifier {
  public:
@@ -25,39 +25,30 @@ class Classifier {
       : promise_(promise), state_(state), stored_(state.slab.cells, state.settled), notes_(notes) {}
 
   void classify(std::span<const std::byte* const> values, std::span<Bytes> out) {
+    squares_ = {};
     if (notes_.empty() && !stored_.is_warming_up()) measure_room();
     std::vector<CodeWriter<Real, Code>> writers;
     for (Bytes& bytes : out) writers.emplace_back(bytes, stored_.cells);
-    // The padding keeps the runs' codes for one cell in different sets of the cache.
-    struct Row {
-      BlockCodes<Code> codes;
-      std::byte padding[kCacheLine];
-    };
-    thread_local std::array<Row, kMostClassified> all_rows;
-    const std::span rows = std::span(all_rows).first(values.size());
-    size_t marker = 0;
-    for (size_t block = 0; block < blocks_in(stored_.cells); ++block) {
+    thread_local std::array<BlockCodes<Code>, kMostClassified> all_codes;
+    const std::span codes = std::span(all_codes).first(values.size());
+    for (size_t block = 0, marker = 0; block < blocks_in(stored_.cells); ++block) {
       const size_t first = block * kBlockCells, cells = cells_in_block(block, stored_.cells);
+      hits_.reset(stored_.sizes_in(block), cells);
       for (size_t tile = 0; tile < cells; tile += kTileCells) {
-        const size_t count = std::min<size_t>(kTileCells, cells - tile);
-        std::array<std::array<Key, kTileCells>, kMostClassified> keys;
-        for (size_t run = 0; run < rows.size(); ++run)
-          load_tile(values[run] + (first + tile) * sizeof(Real), count, keys[run]);
-        for (size_t lane = 0; lane < count; ++lane) {
-          const size_t cell = first + tile + lane;
-          classify_series(
-              cell, marker, rows.size(), [&](size_t run) { return keys[run][lane]; },
-              [&](size_t run, Code code) { rows[run].codes[tile + lane] = code; });
-          marker += stored_.size(cell);
-        }
+        classify_tile(values, first + tile, marker + hits_.first_marker(tile), codes);
       }
-      for (size_t run = 0; run < rows.size(); ++run)
-        writers[run].add(rows[run].codes, cells, values[run] + first * sizeof(Real));
+      for (size_t run = 0; run < codes.size(); ++run) {
+        writers[run].add(codes[run], cells, values[run] + first * sizeof(Real));
+        hits_.add(codes[run]);
+      }
+      if (!stored_.is_warming_up()) use_room(first, marker);
+      marker += hits_.markers();
     }
     if (found_.empty()) return;
     const ByteView found = std::as_bytes(std::span(found_));
     notes_.insert(notes_.end(), found.begin(), found.end());
-    std::ranges::sort(tight_gaps(), {}, &TightGap::cell);
+    std::ranges::inplace_merge(tight_gaps(), tight_gaps().end() - found_.size(), {},
+                               &TightGap::cell);
   }
 
   bool confirm(ByteView coded, const std::function<const std::byte*()>& values, Bytes& amended) {
@@ -84,7 +75,8 @@ class Classifier {
   }
 
  private:
-  static constexpr uint8_t kMostRoom = 253, kTight = 254, kWatched = 255;
+  // A byte of room that is no longer used up, since its gap is tight or is not a gap.
+  static constexpr uint8_t kIgnored = 255;
 
   struct Header {
     uint32_t measured;   // the run count at which the room was
@@ -93,186 +85,182 @@ class Classifier {
   struct TightGap {
     uint64_t first_marker;  // of its series
     uint32_t cell, gap;
-    uint32_t room;  // it can take at least so many of the next runs' values
+    // Exact, from the first value that falls in the gap. Until then, `counted` is 0.
+    uint32_t up_to = 0, below = 0, counted = 0;
+
+    void count(Code code) {
+      if (code == 0) return;
+      ++counted, up_to += code < 2 * gap, below += code <= 2 * gap;
+    }
   };
 
   Header& header() const { return *reinterpret_cast<Header*>(notes_.data()); }
-  uint8_t* room(size_t cell, size_t first_marker) const {
-    return reinterpret_cast<uint8_t*>(&notes_[sizeof(Header) + first_marker + cell]);
+  uint8_t* room(size_t marker) const {
+    return reinterpret_cast<uint8_t*>(&notes_[sizeof(Header) + marker]);
   }
-  // The bytes of room may be written a block at a time.
+  // The bytes of room may be read or written a cache line at a time.
   size_t tight_start() const {
-    return (sizeof(Header) + stored_.keys.size() + stored_.cells) / kCacheLine * kCacheLine +
-           kCacheLine;
+    return ((sizeof(Header) + stored_.keys.size()) / kCacheLine + 2) * kCacheLine;
   }
   std::span<TightGap> tight_gaps() const {
     return {reinterpret_cast<TightGap*>(notes_.data() + tight_start()),
             (notes_.size() - tight_start()) / sizeof(TightGap)};
   }
 
-  std::vector<Corridor> widest_corridors() const {
-    return promise_.widest_corridors(state_.runs(),
-                                     promise_.next_round(state_.slab.step, state_.runs()));
-  }
-
-  // How many more values a gap can take before the round, with no chance of finding it full. Counts
-  // only grow, so a gap that is outside a corridor at its widest cannot enter it.
-  static void room_in(std::span<const Corridor> widest, const Word* words, int gaps,
-                      int32_t counted, int32_t* __restrict room) {
-    std::fill_n(room, gaps, INT32_MAX);
-    for (const Corridor& corridor : widest) {
-      const int32_t limit = corridor.limit, under = corridor.under, over = corridor.over;
-      for (int i = 0; i < gaps; ++i) {
-        const int32_t up_to = Counts<Word>::up_to(words[i]),
-                      below = Counts<Word>::below(words[i + 1]);
-        const int32_t left = limit - (below - up_to);
-        const bool guarded = (left >= 0) & (up_to < under) & (counted - below < over);
-        room[i] = std::min(room[i], guarded ? left : INT32_MAX);
-      }
-    }
-  }
-
+  // How many more values each gap can take before the round, with no chance of finding it full.
+  // Counts only grow, so a gap that is outside a corridor at its widest cannot enter it.
   void measure_room() {
     notes_.resize(tight_start());
     header() = {state_.runs(), state_.runs()};
-    const std::vector<Corridor> widest = widest_corridors();
+    const std::vector<Corridor> widest = promise_.widest_corridors(
+        state_.runs(), promise_.next_round(state_.slab.step, state_.runs()));
+    if (state_.runs() == state_.settled.runs)
+      return measure_room(widest, stored_.words, stored_.sizes, room(0));
     BlockTally<Real, Word> tally(state_);
-    std::vector<Word> words;
-    std::vector<int32_t> left;
-    for (size_t cell = 0, marker = 0; cell < stored_.cells; marker += stored_.size(cell++)) {
-      tally.seek(cell);
-      const std::span<const Key> keys = tally.keys(cell);
-      const size_t padded = (keys.size() + 14) / 16 * 16;  // whole vectors are quicker
-      if (words.size() <= padded) words.resize(padded + 1), left.resize(padded);
-      tally.count(cell, words.data());
-      room_in(widest, words.data(), padded, Counts<Word>::up_to(words[keys.size() - 1]),
-              left.data());
-      uint8_t* __restrict const bytes = room(cell, marker);
-      for (size_t gap = 1; gap < keys.size(); ++gap)
-        bytes[gap] = std::min<int32_t>(left[gap - 1], kMostRoom);
-      for (size_t gap = 2; gap < keys.size(); ++gap)
-        bytes[gap] |= is_watched(keys, gap) ? kWatched : 0;
-      bytes[0] = bytes[keys.size()] = kWatched;
+    for (size_t block = 0, marker = 0; block < blocks_in(stored_.cells); ++block) {
+      tally.seek(block * kBlockCells);
+      measure_room(widest, tally.words(), stored_.sizes_in(block), room(marker));
+      marker += tally.words().size();
     }
   }
 
-  static void load_tile(const std::byte* values, size_t count, std::array<Key, kTileCells>& keys) {
-    hwy::Prefetch(values + 4 * kTileCells * sizeof(Real));
-    std::array<Real, kTileCells> tile{};
-    count == kTileCells ? std::memcpy(&tile, values, sizeof tile)
-                        : std::memcpy(&tile, values, count * sizeof(Real));
-    for (size_t lane = 0; lane < kTileCells; ++lane) keys[lane] = to_key(tile[lane]);
-  }
-
-  void classify_series(size_t cell, size_t first_marker, size_t runs, const auto& key_of,
-                       const auto& put) {
-    if (stored_.is_warming_up()) {
-      for (size_t run = 0; run < runs; ++run) put(run, key_of(run) == 0);
-      return;
-    }
-    const Key* const keys = &stored_.keys[first_marker];
-    const size_t size = stored_.sizes[cell];
-    uint8_t* const left = room(cell, first_marker);
-    const auto classify_each = [&](const auto& count_below) HWY_ATTR {
-      for (size_t run = 0; run < runs; ++run) {
-        const Key key = key_of(run);
-        const size_t gap = count_below(key);
-        const bool tie = keys[std::min(gap, size - 1)] == key;
-        const uint8_t before = left[gap];
-        if (uint8_t(before - 1) < kMostRoom) [[likely]] {
-          left[gap] = before - !tie;
-        } else if (before == 0 && !tie) {
-          left[gap] = kTight;
-          found_.push_back({first_marker, uint32_t(cell), uint32_t(gap), 0});
+  // Takes all the series' markers as one list, and then ignores the gaps between two series.
+  void measure_room(std::span<const Corridor> widest, std::span<const Word> words,
+                    std::span<const Code> sizes, uint8_t* room) const {
+    constexpr size_t kAtOnce = 1024;
+    // No series has counted fewer values, and taking too few only widens the corridors.
+    int32_t counted = INT32_MAX;
+    for (size_t end = 0; const Code size : sizes)
+      counted = std::min(counted, Counts<Word>::up_to(words[(end += size) - 1]));
+    for (size_t first = 1; first < words.size(); first += kAtOnce) {
+      const size_t count = std::min(kAtOnce, words.size() - first);
+      std::array<int32_t, kAtOnce> up_to, below, left;
+      for (size_t i = 0; i < count; ++i) {
+        up_to[i] = Counts<Word>::up_to(words[first + i - 1]),
+        below[i] = Counts<Word>::below(words[first + i]);
+        left[i] = kIgnored - 1;
+      }
+      for (const Corridor& corridor : widest) {
+        const int32_t limit = corridor.limit, under = corridor.under,
+                      least_below = counted - int32_t(corridor.over);
+        for (size_t i = 0; i < count; ++i) {
+          const uint32_t spare = limit - (below[i] - up_to[i]);  // huge, if the gap has been let go
+          const bool inside = (up_to[i] < under) & (below[i] > least_below);
+          left[i] = std::min<uint32_t>(left[i], inside ? spare : UINT32_MAX);
         }
-        put(run, before == kWatched && !tie ? 0 : 2 * gap + tie);
       }
-    };
-    // Comparing with all keys at once beats a search, as long as they fit in a few registers.
-    if (size <= 32) return classify_each(Ruler<32>(keys, size));
-    if (size <= 64) return classify_each(Ruler<64>(keys, size));
-    classify_each([&](Key key) {
-      size_t first = 0;
-      for (size_t span = size; span > 1; span -= span / 2)
-        first += keys[first + span / 2] < key ? span / 2 : 0;
-      return first + (keys[first] < key);
-    });
+      std::copy_n(left.begin(), count, room + first);
+    }
+    for (size_t first = 0; const Code size : sizes)
+      room[std::exchange(first, first + size)] = kIgnored;
   }
 
-  // Counts how many of a series' keys are below a value.
-  template <size_t kKeys>
-  class Ruler {
-   public:
-    HWY_INLINE Ruler(const Key* keys, size_t size) {
-      std::array<Key, kKeys> padded;
-      if (size < kKeys) {
-        padded.fill(std::numeric_limits<Key>::max());
-        keys = std::copy_n(keys, size, padded.data()) - size;
+  void classify_tile(std::span<const std::byte* const> values, size_t first, size_t first_marker,
+                     std::span<BlockCodes<Code>> codes) {
+    const size_t count = std::min<size_t>(kTileCells, stored_.cells - first);
+    const auto row = [&](size_t run) -> auto& {
+      return squares_[run / kTileCells].at[run % kTileCells];
+    };
+    for (size_t run = 0; run < values.size(); ++run) {
+      const std::byte* from = values[run] + first * sizeof(Real);
+      hwy::Prefetch(from + 4 * kTileCells * sizeof(Real));
+      std::array<Real, kTileCells> padded;
+      if (count < kTileCells) {
+        padded.fill(0);
+        from = static_cast<const std::byte*>(std::memcpy(&padded, from, count * sizeof(Real)));
       }
-      for (size_t i = 0; i < std::size(parts_); ++i)
-        parts_[i] = hn::LoadU(Tag(), keys + i * hn::Lanes(Tag()));
+      Key* __restrict const keys = row(run);
+      for (size_t i = 0; i < kTileCells; ++i) keys[i] = to_key(load<Real>(from, i));
     }
-    HWY_INLINE size_t operator()(Key key) const {
-      size_t count = 0;
-#pragma GCC unroll 16
-      for (const auto& part : parts_)
-        count += hn::CountTrue(Tag(), hn::Lt(part, hn::Set(Tag(), key)));
-      return count;
+    if (stored_.is_warming_up()) {
+      for (size_t run = 0; run < values.size(); ++run) {
+        for (Key& key : row(run)) key = key == 0;
+      }
+    } else {
+      search_tile(
+          &stored_.keys[first_marker], stored_.sizes.subspan(first, count), values.size(),
+          std::span<Square<Key>>(squares_).first((values.size() + kTileCells - 1) / kTileCells));
     }
+    for (size_t run = 0; run < values.size(); ++run) {
+      Code* __restrict const to = &codes[run][first % kBlockCells];
+      for (size_t i = 0; i < kTileCells; ++i) to[i] = row(run)[i];
+    }
+  }
 
-   private:
-    using Tag = hn::CappedTag<Key, 16>;
-    hn::Vec<Tag> parts_[kKeys / hn::MaxLanes(Tag())];
-  };
+  // Takes the block's hits from its room, and notes the gaps that had too little.
+  void use_room(size_t first_cell, size_t first_marker) {
+    for (size_t first = 0; first < hits_.markers(); first += kGroupCells) {
+      uint8_t* __restrict const left = room(first_marker + first);
+      const auto* const counts = reinterpret_cast<const std::byte*>(hits_.counts() + 2 * first);
+      std::array<uint8_t, kGroupCells> spent;
+      for (size_t i = 0; i < kGroupCells; ++i) {
+        const uint8_t before = left[i], hits = load<uint16_t>(counts, i);  // without the ties
+        spent[i] = hits > before;
+        left[i] = (hits > before) | (before == kIgnored) ? kIgnored : before - hits;
+      }
+      for (uint64_t bits = ~zeros_of(spent.data()); bits != 0; bits &= bits - 1) {
+        const size_t i = std::countr_zero(bits);
+        const size_t series = hits_.series_of(first + i), own = hits_.first_marker(series);
+        found_.push_back(
+            {first_marker + own, uint32_t(first_cell + series), uint32_t(first + i - own)});
+      }
+    }
+  }
 
   // The cells whose value in the next run finds its gap full.
   std::vector<uint32_t> full_cells(ByteView coded) {
     QUORRA_CHECK(state_.runs() >= header().measured);
-    // What was learned from runs that have been undone no longer holds.
+    // What was counted from runs that have been undone no longer holds.
     const bool undone = std::exchange(header().confirmed, state_.runs() + 1) != state_.runs();
+    const std::span<TightGap> gaps = tight_gaps();
+    if (undone) {
+      for (TightGap& tight : gaps) tight.counted = 0;
+    }
+    const std::span<const Corridor> corridors = promise_.corridors(state_.runs());
     std::vector<uint32_t> full;
     std::vector<ByteView> backlog;
-    std::vector<Corridor> widest;
-    BlockCodes<Code> codes;
-    size_t block = SIZE_MAX;
-    for (TightGap& tight : tight_gaps()) {
-      if (undone) tight.room = 0;
-      if (std::exchange(block, tight.cell / kBlockCells) != tight.cell / kBlockCells) {
-        CodedBlock<Real, Code>(coded, block, stored_.cells).decode(codes);
+    for (auto first = gaps.begin(), end = first; first != gaps.end(); first = end) {
+      const size_t block = first->cell / kBlockCells;
+      BlockCodes<Code> codes;
+      CodedBlock<Real, Code>(coded, block, stored_.cells).decode(codes);
+      for (; end != gaps.end() && end->cell / kBlockCells == block; ++end) {
+        Code& code = codes[end->cell % kBlockCells];
+        if (code != 2 * end->gap) continue;
+        if (end->counted == 0) {
+          if (backlog.empty()) backlog = state_.backlog();
+          count_exactly({first, std::partition_point(end, gaps.end(),
+                                                     [&](const TightGap& tight) {
+                                                       return tight.cell / kBlockCells == block;
+                                                     })},
+                        backlog);
+        }
+        if (is_full(corridors, end->up_to, end->below, end->counted))
+          full.push_back(end->cell), code = 0;
       }
-      if (codes[tight.cell % kBlockCells] != 2 * tight.gap) continue;
-      if (tight.room > 0) {
-        --tight.room;
-        continue;
+      for (TightGap& tight : std::span(first, end)) {
+        if (tight.counted > 0) tight.count(codes[tight.cell % kBlockCells]);
       }
-      if (backlog.empty()) backlog = state_.backlog(), widest = widest_corridors();
-      if (check_exactly(tight, backlog, widest)) full.push_back(tight.cell);
     }
     return full;
   }
 
-  // Whether the gap is full. If not, it takes the value, and learns how much room is left.
-  bool check_exactly(TightGap& tight, std::span<const ByteView> backlog,
-                     std::span<const Corridor> widest) const {
-    const std::span words = stored_.words.subspan(tight.first_marker, stored_.sizes[tight.cell]);
-    std::array ends = {words[tight.gap - 1], words[tight.gap]};
-    int32_t counted = Counts<Word>::up_to(words.back());
+  // Going through the backlog costs a cache miss for each run, so it serves all of a block's gaps.
+  void count_exactly(std::span<TightGap> gaps, std::span<const ByteView> backlog) const {
+    std::vector<TightGap*> fresh;
+    for (TightGap& tight : gaps) {
+      if (tight.counted > 0) continue;
+      const std::span words = stored_.words.subspan(tight.first_marker, stored_.sizes[tight.cell]);
+      tight.up_to = Counts<Word>::up_to(words[tight.gap - 1]);
+      tight.below = Counts<Word>::below(words[tight.gap]);
+      tight.counted = Counts<Word>::up_to(words.back());
+      fresh.push_back(&tight);
+    }
+    const size_t block = gaps[0].cell / kBlockCells;
+    for (const ByteView run : backlog) CodedBlock<Real, Code>::prefetch(run, block, stored_.cells);
     for (const ByteView run : backlog) {
-      const Code code = CodedBlock<Real, Code>(run, tight.cell / kBlockCells, stored_.cells)
-                            .at(tight.cell % kBlockCells);
-      counted += code != 0;
-      ends[0] += code != 0 && code < 2 * tight.gap ? Counts<Word>::kUpTo : 0;
-      ends[1] += code != 0 && code <= 2 * tight.gap ? Counts<Word>::kBelow : 0;
+      const CodedBlock<Real, Code> coded(run, block, stored_.cells);
+      for (TightGap* tight : fresh) tight->count(coded.at(tight->cell % kBlockCells));
     }
-    if (is_full(promise_.corridors(state_.runs()), Counts<Word>::up_to(ends[0]),
-                Counts<Word>::below(ends[1]), counted)) {
-      return true;
-    }
-    ends[1] += Counts<Word>::kBelow;
-    int32_t left = 0;
-    room_in(widest, ends.data(), 1, counted + 1, &left);
-    tight.room = left;
-    return false;
   }
 
   const Promise& promise_;
@@ -280,6 +268,8 @@ class Classifier {
   const StoredSlab<Real, Word> stored_;
   Bytes& notes_;
   std::vector<TightGap> found_;
+  Hits<Code> hits_;
+  std::array<Square<Key>, kMostClassified / kTileCells> squares_;
 };
 
 }  // namespace quorra::estimator::stated::HWY_NAMESPACE

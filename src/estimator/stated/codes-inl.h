@@ -7,6 +7,7 @@
 #define QUORRA_STATED_CODES
 #endif
 
+#include <hwy/cache_control.h>
 #include <hwy/highway.h>
 
 #include <array>
@@ -57,12 +58,28 @@ HWY_INLINE uint64_t bits_of(const Code* group, const auto& test) {
 }
 
 template <class Code>
+HWY_INLINE uint64_t zeros_of(const Code* group) {
+  return bits_of(group, [](auto tag, auto code) HWY_ATTR { return hn::Eq(code, hn::Zero(tag)); });
+}
+
+template <class Code>
 HWY_INLINE void for_each_escape(const BlockCodes<Code>& codes, size_t cells, const auto& visit) {
   for (size_t first = 0; first < cells; first += kGroupCells) {
-    uint64_t bits = bits_of(
-        &codes[first], [](auto tag, auto code) HWY_ATTR { return hn::Eq(code, hn::Zero(tag)); });
+    uint64_t bits = zeros_of(&codes[first]);
     if (cells - first < kGroupCells) bits &= (uint64_t{1} << (cells - first)) - 1;
     for (; bits != 0; bits &= bits - 1) visit(first + std::countr_zero(bits));
+  }
+}
+
+// A block's first byte is its number of planes, and these.
+constexpr uint8_t kSomeTies = 64, kMostlyTies = 128;
+
+using TieWords = std::array<uint64_t, kBlockCells / kGroupCells>;
+
+inline void invert(TieWords& ties, size_t cells) {
+  for (size_t group = 0; group * kGroupCells < cells; ++group) {
+    ties[group] ^=
+        ~uint64_t{0} >> (kGroupCells - std::min(kGroupCells, cells - group * kGroupCells));
   }
 }
 
@@ -74,29 +91,41 @@ class CodeWriter {
     out.resize(start_ + blocks_in(cells) * sizeof(uint32_t));
   }
 
-  // Codes are stored as their differences from the first, bit by bit, and a word of zeros is left
-  // out. So a dry block costs next to nothing, and so does a bit that few cells need.
+  // Each bit of the codes is a plane, with a word for each group that needs it. Ties are rare, or
+  // else nearly universal, so theirs is stored by the byte. A dry block then costs next to nothing.
   void add(BlockCodes<Code>& codes, size_t cells, const std::byte* values) {
-    const Code base = codes[0];
-    std::fill(codes.begin() + cells, codes.end(), base);
-    Code differences = 0;
-    for (const Code code : codes) differences |= code ^ base;
-    const int planes = std::bit_width(differences);
+    std::fill(codes.begin() + cells, codes.end(), 0);
+    Code used = 0;
+    for (const Code code : codes) used |= code;
+    const int planes = std::bit_width(Code(used >> 1));
+    const auto word_of = [&](size_t group, int bit) HWY_ATTR {
+      return bits_of(&codes[group * kGroupCells], [&](auto tag, auto code) HWY_ATTR {
+        return hn::TestBit(code, hn::Set(tag, Code(1u << bit)));
+      });
+    };
 
-    std::array<std::byte, sizeof(Code) * (9 + kBlockCells) + 1 + kBlockCells * sizeof(Real)> block;
-    std::byte* const present = store<uint8_t>(planes, store(base, block.data()));
-    std::byte* next = std::fill_n(present, planes, std::byte{0});
+    std::array<std::byte, 2 * kBlockCells*(sizeof(Code) + sizeof(Real))> block;
+    std::array<uint8_t, 8 * sizeof(Code)> present{};
+    std::byte* next = &block[1 + planes];
     for (size_t group = 0; group * kGroupCells < cells; ++group) {
       for (int plane = 0; plane < planes; ++plane) {
-        const uint64_t word = bits_of(&codes[group * kGroupCells], [&](auto tag,
-                                                                       auto code) HWY_ATTR {
-          return hn::TestBit(hn::Xor(code, hn::Set(tag, base)), hn::Set(tag, Code(1u << plane)));
-        });
+        const uint64_t word = word_of(group, plane + 1);
         store(word, next);
         next += word != 0 ? sizeof word : 0;
-        present[plane] |= std::byte((word != 0) << group);
+        present[plane] |= (word != 0) << group;
       }
     }
+    uint8_t header = planes;
+    if (used & 1) {
+      TieWords ties{};
+      size_t count = 0;
+      for (size_t group = 0; group < ties.size(); ++group)
+        count += std::popcount(ties[group] = word_of(group, 0));
+      header |= 2 * count > cells ? kSomeTies | kMostlyTies : kSomeTies;
+      if (header & kMostlyTies) invert(ties, cells);
+      next = store_ties(ties, next);
+    }
+    std::memcpy(store(header, block.data()), present.data(), planes);
     for_each_escape(codes, cells,
                     [&](size_t cell) { next = store(load<Real>(values, cell), next); });
     copy({block.data(), next});
@@ -108,6 +137,24 @@ class CodeWriter {
   }
 
  private:
+  // A bit for each word that is not 0; for each of those, one for each byte that is not; the bytes.
+  static std::byte* store_ties(const TieWords& ties, std::byte* next) {
+    std::byte& words = *next++ = std::byte{0};
+    for (size_t group = 0; group < ties.size(); ++group) {
+      if (ties[group] == 0) continue;
+      words |= std::byte(1 << group);
+      unsigned bytes = 0;
+      std::byte* const bytes_place = next++;
+      for (int i = 0; i < 8; ++i) {
+        const uint8_t byte = ties[group] >> 8 * i;
+        *next = std::byte{byte};
+        next += byte != 0, bytes |= (byte != 0) << i;
+      }
+      *bytes_place = std::byte(bytes);
+    }
+    return next;
+  }
+
   Bytes& out_;
   size_t start_, blocks_ = 0;
 };
@@ -121,27 +168,36 @@ class CodedBlock {
     if (run.size() < table) throw CorruptData("a run's table of blocks is cut short");
     const size_t first = block == 0 ? table : load<uint32_t>(run.data(), block - 1);
     const size_t end = load<uint32_t>(run.data(), block);
-    if (end > run.size() || first + kHeader > end || (block + 1 == blocks && end < run.size())) {
+    if (end > run.size() || first >= end || (block + 1 == blocks && end < run.size())) {
       throw CorruptData("a block of codes is out of place");
     }
     bytes_ = run.subspan(first, end - first);
-    planes_ = load<uint8_t>(&bytes_[sizeof(Code)]);
-    if (planes_ > 8 * sizeof(Code) || kHeader + planes_ > bytes_.size() ||
-        words_of(8) > bytes_.size()) {
-      throw CorruptData("a block of codes is cut short");
-    }
+    const uint8_t header = byte(0);
+    planes_ = header % kSomeTies;
+    if (planes_ >= 8 * sizeof(Code) || planes_ >= bytes_.size()) cut_short();
+    escapes_ = words_of(ties_.size());
+    if (header & kSomeTies) load_ties();
+    if (header & kMostlyTies) invert(ties_, cells_in_block(block, cells));
+    if (escapes_ > bytes_.size()) cut_short();
+  }
+
+  // Asks for the memory that the constructor will read, given that it has the table.
+  static void prefetch(ByteView run, size_t block, size_t cells) {
+    const size_t first =
+        block == 0 ? blocks_in(cells) * sizeof(uint32_t) : load<uint32_t>(run.data(), block - 1);
+    for (size_t line = 0; line < 6; ++line) hwy::Prefetch(run.data() + first + line * kCacheLine);
   }
 
   ByteView bytes() const { return bytes_; }
   // The values whose code is 0, in the order of their cells.
-  ByteView escapes() const { return bytes_.subspan(words_of(8)); }
+  ByteView escapes() const { return bytes_.subspan(escapes_); }
 
   Code at(size_t cell) const {
-    const size_t group = cell / kGroupCells;
-    Code code = load<Code>(bytes_.data());
+    const size_t group = cell / kGroupCells, lane = cell % kGroupCells;
+    Code code = ties_[group] >> lane & 1;
     for (size_t plane = 0, word = words_of(group); plane < planes_; ++plane) {
       if (!(present(plane) >> group & 1)) continue;
-      code ^= Code(load<uint64_t>(&bytes_[word]) >> cell % kGroupCells & 1) << plane;
+      code |= Code(load<uint64_t>(&bytes_[word]) >> lane & 1) << (plane + 1);
       word += sizeof(uint64_t);
     }
     return code;
@@ -150,18 +206,21 @@ class CodedBlock {
   void decode(BlockCodes<Code>& codes) const {
     constexpr hn::CappedTag<Code, kGroupCells> kTag;
     constexpr size_t kLanes = hn::MaxLanes(kTag);
-    const std::byte* next = bytes_.data() + words_of(0);
-    for (size_t group = 0; group < 8; ++group) {
+    const std::byte* next = bytes_.data() + 1 + planes_;
+    for (size_t group = 0; group < ties_.size(); ++group) {
       hn::Vec<hn::CappedTag<Code, kGroupCells>> parts[kGroupCells / kLanes];
-      for (auto& part : parts) part = hn::Set(kTag, load<Code>(bytes_.data()));
-      for (size_t plane = 0; plane < planes_; ++plane) {
-        if (!(present(plane) >> group & 1)) continue;
-        const auto word = load<uint64_t>(std::exchange(next, next + sizeof(uint64_t)));
+      const auto add_plane = [&](uint64_t word, Code bit) HWY_ATTR {
         for (size_t i = 0; i < std::size(parts); ++i) {
           const uint64_t bits = word >> i * kLanes & ((uint64_t{1} << kLanes) - 1);
           const auto set = hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&bits));
-          parts[i] = hn::Xor(parts[i], hn::IfThenElseZero(set, hn::Set(kTag, Code(1u << plane))));
+          parts[i] = hn::IfThenElse(set, hn::Add(parts[i], hn::Set(kTag, bit)), parts[i]);
         }
+      };
+      for (auto& part : parts) part = hn::Zero(kTag);
+      add_plane(ties_[group], 1);
+      for (size_t plane = 0; plane < planes_; ++plane) {
+        if (!(present(plane) >> group & 1)) continue;
+        add_plane(load<uint64_t>(std::exchange(next, next + sizeof(uint64_t))), 2u << plane);
       }
       for (size_t i = 0; i < std::size(parts); ++i)
         hn::StoreU(parts[i], kTag, &codes[group * kGroupCells + i * kLanes]);
@@ -169,20 +228,76 @@ class CodedBlock {
   }
 
  private:
-  static constexpr size_t kHeader = sizeof(Code) + 1;
+  [[noreturn]] static void cut_short() { throw CorruptData("a block of codes is cut short"); }
 
+  uint8_t byte(size_t place) const {
+    if (place >= bytes_.size()) cut_short();
+    return uint8_t(bytes_[place]);
+  }
   // A bit for each group that has a word in this plane.
-  unsigned present(size_t plane) const { return load<uint8_t>(&bytes_[kHeader + plane]); }
+  unsigned present(size_t plane) const { return uint8_t(bytes_[1 + plane]); }
   // Where a group's words begin.
   size_t words_of(size_t group) const {
     size_t words = 0;
     for (size_t plane = 0; plane < planes_; ++plane)
       words += std::popcount(present(plane) & ((1u << group) - 1));
-    return kHeader + planes_ + words * sizeof(uint64_t);
+    return 1 + planes_ + words * sizeof(uint64_t);
+  }
+
+  void load_ties() {
+    for (unsigned words = byte(escapes_++); words != 0; words &= words - 1) {
+      for (unsigned bytes = byte(escapes_++); bytes != 0; bytes &= bytes - 1) {
+        ties_[std::countr_zero(words)] |= uint64_t{byte(escapes_++)} << 8 * std::countr_zero(bytes);
+      }
+    }
   }
 
   ByteView bytes_;
-  size_t planes_;
+  size_t planes_, escapes_;
+  TieWords ties_{};
+};
+
+// How often each code of each series of a block has come, in at most 255 runs. A series has two
+// codes for each marker, so a marker's place in the block is half that of its codes.
+template <class Code>
+class Hits {
+ public:
+  // In the warm-up there are no `sizes`, and a series has the codes of one marker.
+  void reset(std::span<const Code> sizes, size_t cells) {
+    cells_ = cells;
+    for (size_t i = 0; i < cells; ++i)
+      start_[i + 1] = start_[i] + 2 * (sizes.empty() ? 1 : sizes[i]);
+    counts_.assign(start_[cells] + 2 * kGroupCells, 0);
+  }
+
+  // Throws CorruptData if a series lacks its code.
+  void check(const BlockCodes<Code>& codes) const {
+    uint32_t unknown = 0;
+    for (size_t i = 0; i < cells_; ++i) unknown |= codes[i] >= start_[i + 1] - start_[i];
+    if (unknown) throw CorruptData("a code names a marker that its series lacks");
+  }
+
+  void add(const BlockCodes<Code>& codes) {
+    uint8_t* const counts = counts_.data();
+    std::array<uint32_t, kBlockCells> places;
+    for (size_t i = 0; i < kBlockCells; ++i) places[i] = start_[i] + codes[i];
+#pragma GCC unroll 8
+    for (const uint32_t place : std::span(places).first(cells_)) ++counts[place];
+  }
+
+  size_t markers() const { return start_[cells_] / 2; }
+  size_t first_marker(size_t series) const { return start_[series] / 2; }
+  size_t series_of(size_t marker) const {
+    return std::upper_bound(start_.begin(), start_.begin() + cells_, 2 * marker) - start_.begin() -
+           1;
+  }
+  // They are followed by zeros for a group of markers.
+  const uint8_t* counts() const { return counts_.data(); }
+
+ private:
+  size_t cells_ = 0;
+  std::array<uint32_t, kBlockCells + 1> start_{};
+  std::vector<uint8_t> counts_;
 };
 
 }  // namespace quorra::estimator::stated::HWY_NAMESPACE

@@ -11,6 +11,9 @@
 
 namespace quorra::estimator::stated {
 
+// Loops over markers may run on to the end of a block, over entries that mean nothing.
+constexpr int kBlock = 16;
+
 // A marker's counts. At least `up_to` values are at or below its key, and at most `below` are below
 // it. A tie raises only `up_to`, so an atom needs one marker and never widens a gap. From the
 // lowest bit: those two, and where its rank is thought to be, in 15ths from up_to to below + 1.
@@ -33,17 +36,13 @@ template <class Real>
 class Markers {
  public:
   using Key = KeyOf<Real>;
-  // Loops may run on to the end of a block, over entries that mean nothing.
-  static constexpr int kBlock = 16;
 
   std::vector<Key> key;
   std::vector<float> up_to, below, rank;
   int size = 0;
 
   void reserve(size_t markers) {
-    if (key.size() >= markers + 2 * kBlock) return;
-    key.resize(2 * markers + 2 * kBlock);
-    for (std::vector<float>* counts : {&up_to, &below, &rank}) counts->resize(key.size());
+    if (key.size() < markers + 2 * kBlock) grow(2 * markers + 2 * kBlock);
   }
 
   void push(Key new_key, float new_up_to, float new_below, float new_rank) {
@@ -63,23 +62,25 @@ class Markers {
     size += end - first;
   }
 
+  // `words` has room to the end of a block, here and in pack().
   template <class Word>
   void unpack(std::span<const Key> keys, const Word* words) {
     size = keys.size();
     reserve(size);
     std::ranges::copy(keys, key.begin());
-    for (int i = 0, end = size; i < end; ++i) {
-      const float least = Counts<Word>::up_to(words[i]), most = Counts<Word>::below(words[i]);
-      up_to[i] = least, below[i] = most;
-      rank[i] = least + (most + 1 - least) * (Counts<Word>::guess(words[i]) * (1.f / 15));
-    }
+    for (int first = 0; first < size; first += kBlock)
+      unpack_block(words + first, &up_to[first], &below[first], &rank[first]);
   }
 
   template <class Word>
-  void pack(Word* words) const {
-    for (int i = 0, end = size; i < end; ++i) {
-      const float share = (rank[i] - up_to[i]) / std::max(below[i] + 1 - up_to[i], 1.f);
-      words[i] = Counts<Word>::of(up_to[i], below[i], std::clamp(share, 0.f, 1.f) * 15 + 0.5f);
+  void pack(Word* __restrict words) const {
+    for (int first = 0, end = size; first < end; first += kBlock) {
+      for (size_t lane = 0; lane < kBlock; ++lane) {
+        const size_t i = first + lane;
+        const float share = (rank[i] - up_to[i]) / std::max(below[i] + 1 - up_to[i], 1.f);
+        words[i] =
+            Counts<Word>::of(up_to[i], below[i], std::min(std::max(share, 0.f), 1.f) * 15 + 0.5f);
+      }
     }
   }
 
@@ -105,15 +106,44 @@ class Markers {
       // No escape equals a marker, since a tie is counted.
       const Key next = done < escapes.size() ? escapes[done] : std::numeric_limits<Key>::max();
       const int first = gap++;
-      while (gap < old.size && old.key[gap] < next && old.key[gap] != old.key[gap - 1]) ++gap;
+      gap = old.end_of_run(gap, next);
       append(old, first, gap, done);
       gap += gap < old.size && old.key[gap] == old.key[gap - 1];
     }
   }
 
  private:
+  [[gnu::noinline]] void grow(size_t room) {
+    key.resize(room);
+    for (std::vector<float>* counts : {&up_to, &below, &rank}) counts->resize(room);
+  }
+
+  template <class Word>
+  static void unpack_block(const Word* words, float* __restrict up_to, float* __restrict below,
+                           float* __restrict rank) {
+    for (int i = 0; i < kBlock; ++i) {
+      const float least = Counts<Word>::up_to(words[i]), most = Counts<Word>::below(words[i]);
+      up_to[i] = least, below[i] = most;
+      rank[i] = least + (most + 1 - least) * (Counts<Word>::guess(words[i]) * (1.f / 15));
+    }
+  }
+
   static void add_block(const float* __restrict from, float added, float* __restrict to) {
     for (int i = 0; i < kBlock; ++i) to[i] = from[i] + added;
+  }
+
+  // The first marker from `first` on that is a copy, or is not below `limit`; or else the size.
+  int end_of_run(int first, Key limit) const {
+    for (; first < size; first += kBlock) {
+      const Key* const keys = &key[first - 1];
+      int found = kBlock;
+      for (int i = 0; i < kBlock; ++i) {
+        const int other = ((keys[i + 1] < limit) & (keys[i + 1] != keys[i])) * kBlock + i;
+        found = other < found ? other : found;
+      }
+      if (found < kBlock) return std::min(first + found, size);
+    }
+    return size;
   }
 
   // `lower` escapes lie below the gap. The gaps beyond the extremes held nothing.

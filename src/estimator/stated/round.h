@@ -2,11 +2,11 @@
 // that are filling fastest are split. Only a drop widens a gap, and price() checks each one.
 #pragma once
 
-#include <bit>
 #include <cfloat>
 #include <utility>
 
 #include "estimator/stated/markers.h"
+#include "estimator/stated/prices.h"
 #include "estimator/stated/promise.h"
 
 namespace quorra::estimator::stated {
@@ -23,6 +23,7 @@ class Round {
       : corridors_(promise.corridors(runs - 1)),
         thresholds_(thresholds),
         runs_(runs),
+        per_run_(1 / runs_),
         slots_(promise.slots()),
         moves_(promise.moves(runs)),
         most_pressure_(promise.most_pressure(runs)) {}
@@ -30,7 +31,7 @@ class Round {
   // `escapes` ascend. The result lasts until the next call.
   const Markers<Real>& hold(const Markers<Real>& old, std::span<const Key> escapes) {
     list_.admit(old, escapes);
-    if (!escapes.empty()) pin_thresholds();
+    if (!escapes.empty() && !thresholds_.empty()) pin_thresholds();
     while (list_.size > slots_ && drop_some()) {
     }
     if (moves_ > 0) move();
@@ -38,7 +39,6 @@ class Round {
   }
 
  private:
-  static constexpr int kBlock = Markers<Real>::kBlock;
   static constexpr float kNever = FLT_MAX;
 
   // The marker before which a change falls, and the key that it adds, if it is not a drop.
@@ -53,10 +53,17 @@ class Round {
   void pin_thresholds() {
     for (const Key threshold : thresholds_) {
       const int i = place_of(threshold);
-      if (i > 0 && i < list_.size && list_.key[i] != threshold)
-        changes_.push_back({i, true, threshold});
+      if (i > 0 && i < list_.size && list_.key[i] != threshold) note({i, true, threshold});
     }
     apply();
+  }
+
+  // Keeps the changes in order of place, and otherwise in the order in which they were noted.
+  [[gnu::noinline]] void note(Change change) {
+    changes_.push_back(change);
+    size_t i = changes_.size() - 1;
+    for (; i > 0 && changes_[i - 1].place > change.place; --i) changes_[i] = changes_[i - 1];
+    changes_[i] = change;
   }
 
   int place_of(Key key) const {
@@ -68,73 +75,63 @@ class Round {
   // how long it will stay in a corridor, over the room left in it. If the reach is 2, it is kNever
   // where such a gap would break a promise.
   template <int kReach>
-  void price(std::vector<float>& prices) const {
-    prices.resize(list_.key.size());
-    for (int first = 0; first + kReach < list_.size; first += kBlock) {
-      price_block<kReach>(&list_.up_to[first], &list_.below[first], &list_.rank[first],
-                          &prices[first]);
-    }
-  }
-
-  template <int kReach>
-  void price_block(const float* up_to, const float* below, const float* rank,
-                   float* __restrict out) const {
-    using namespace tuning;
-    float width[kBlock], filling[kBlock], over[kBlock];
-    for (int i = 0; i < kBlock; ++i) {
-      const int end = i + kReach;
-      const float mass = std::min(rank[end], below[end] + 1) - std::max(rank[i], up_to[i]);
-      width[i] = below[end] - up_to[i];
-      over[i] = runs_ - below[end];
-      filling[i] = std::max(mass, 0.f) + kWidthShare * width[i] + 1;
-      out[i] = width[i] * (1 / runs_);
-    }
-    for (const Corridor c : corridors_) {
+  void price(Prices& prices) const {
+    const int count = list_.size - kReach;
+    prices.reset(count);
+    for (int first = 0; first < count; first += kBlock) {
+      const float *up_to = &list_.up_to[first], *below = &list_.below[first + kReach];
+      const float* rank = &list_.rank[first];
+      float width[kBlock], filling[kBlock], out[kBlock];
       for (int i = 0; i < kBlock; ++i) {
-        const float depth = std::min(
-            std::min((c.under - up_to[i]) * c.per_under, (c.over - over[i]) * c.per_over), 1.f);
-        const float stay = c.weight * (kEdgeUrgency + depth * (1 + kMiddleUrgency * depth));
-        const float room = std::max(kSpareRoom * c.limit - width[i], 0.25f);
-        const float pressure =
-            width[i] > c.limit ? (kReach == 2 ? kNever : 0) : filling[i] * stay / room;
-        out[i] = std::max(out[i], depth > 0 ? pressure : 0);
+        const float mass = std::min(rank[i + kReach], below[i] + 1) - std::max(rank[i], up_to[i]);
+        width[i] = below[i] - up_to[i];
+        filling[i] = std::max(mass, 0.f) + tuning::kWidthShare * width[i] + 1;
+        out[i] = width[i] * per_run_;
       }
+      const float least_over = runs_ - below[std::min(count - first, kBlock) - 1];
+      for (const Corridor& c : corridors_) {
+        if (!c.holds(up_to[0], least_over)) continue;
+        for (int i = 0; i < kBlock; ++i) {
+          using namespace tuning;
+          const float depth = std::min(std::min((c.under - up_to[i]) * c.per_under,
+                                                (c.over - runs_ + below[i]) * c.per_over),
+                                       1.f);
+          const float stay = c.weight * (kEdgeUrgency + depth * (1 + kMiddleUrgency * depth));
+          const float room = std::max(kSpareRoom * c.limit - width[i], 0.25f);
+          const float pressure =
+              width[i] > c.limit ? (kReach == 2 ? kNever : 0) : filling[i] * stay / room;
+          out[i] = std::max(out[i], depth > 0 ? pressure : 0);
+        }
+      }
+      for (int i = 0; kReach == 1 && i < kBlock; ++i) {
+        const bool closed =
+            (list_.key[first + i] + 1 >= list_.key[first + i + 1]) | (width[i] <= 0);
+        out[i] = closed ? 0 : out[i];
+      }
+      prices.set_block(first, out, kReach == 2 ? kNever : 0);
     }
   }
 
   // drops_[i] is the price of dropping marker i + 1.
   void price_drops() {
     price<2>(drops_);
-    for (const Key threshold : thresholds_) spare(place_of(threshold));
+    for (const Key threshold : thresholds_) spare(place_of(threshold), place_of(threshold));
   }
-  void spare(int marker) {
-    if (marker > 0) drops_[marker - 1] = kNever;
-  }
+  void spare(int first, int last) { drops_.set(first - 1, last - 1, kNever); }
   void drop(int marker) {
-    changes_.push_back({marker, false});
-    for (int i = marker - 1; i <= marker + 1; ++i) spare(i);  // their prices assumed that it stays
-  }
-
-  // The first of the lowest, or highest, of `count` prices. They are not negative, so their bits
-  // compare as they do.
-  template <bool kHighest>
-  static int best(const float* prices, int count) {
-    int32_t found = std::bit_cast<int32_t>(prices[0]);
-    for (int i = 0; i < count; ++i) {
-      const auto bits = std::bit_cast<int32_t>(prices[i]);
-      found = kHighest ? std::max(found, bits) : std::min(found, bits);
-    }
-    int place = 0;
-    while (std::bit_cast<int32_t>(prices[place]) != found) ++place;
-    return place;
+    note({marker, false});
+    spare(marker - 1, marker + 1);  // their prices assumed that it stays
   }
 
   // If no marker can be spared, the series overflows: memory gives way, and the error does not.
   bool drop_some() {
     price_drops();
-    for (int left = (list_.size - slots_ + 1) / 2; left > 0; --left) {
-      const int i = best<false>(drops_.data(), list_.size - 2);
-      if (drops_[i] > most_pressure_) break;
+    // Prices go stale as markers go, so a large surplus takes several passes.
+    const int surplus = list_.size - slots_;
+    for (int left = std::max(surplus / 2, std::min(surplus, tuning::kDropsAtOnce)); left > 0;
+         --left) {
+      const auto [i, price] = drops_.lowest();
+      if (price > most_pressure_) break;
       drop(i + 1);
     }
     return apply();
@@ -143,27 +140,22 @@ class Round {
   void move() {
     if (list_.size < 2) return;
     price<1>(splits_);
-    for (int i = 0; i + 1 < list_.size; ++i) {
-      const bool closed =
-          list_.key[i] + 1 >= list_.key[i + 1] || list_.below[i + 1] <= list_.up_to[i];
-      splits_[i] = closed ? 0 : splits_[i];
-    }
     price_drops();
     for (int moves = 0, free = slots_ - list_.size; moves < moves_; ++moves, --free) {
-      const int gap = best<true>(splits_.data(), list_.size - 1) + 1;
-      const float pressure = std::exchange(splits_[gap - 1], 0);
+      const auto [lower, pressure] = splits_.highest();
       if (pressure == 0) break;
-      spare(gap - 1), spare(gap);
+      splits_.set(lower, lower, 0);
+      spare(lower, lower + 1);
       if (free <= 0) {
-        const int i = best<false>(drops_.data(), list_.size - 2);
-        if (drops_[i] <= most_pressure_ && pressure > tuning::kWorthMoving * drops_[i]) {
+        const auto [i, price] = drops_.lowest();
+        if (price <= most_pressure_ && pressure > tuning::kWorthMoving * price) {
           drop(i + 1);
-          splits_[i] = splits_[i + 1] = 0;
+          splits_.set(i, i + 1, 0);
         } else if (pressure <= tuning::kWorthMoving * most_pressure_) {
           break;
         }
       }
-      changes_.push_back({gap, true, step_into(gap)});
+      note({lower + 1, true, step_into(lower + 1)});
     }
     apply();
   }
@@ -203,7 +195,6 @@ class Round {
   // because counts rise with the key.
   bool apply() {
     if (changes_.empty()) return false;
-    std::ranges::sort(changes_, {}, [](const Change& c) { return std::pair(c.place, c.key); });
     std::swap(list_, earlier_);
     list_.reserve(earlier_.size + changes_.size());
     list_.size = 0;
@@ -226,11 +217,11 @@ class Round {
 
   std::span<const Corridor> corridors_;
   std::span<const Key> thresholds_;
-  float runs_;
+  float runs_, per_run_;
   int slots_, moves_;
   float most_pressure_;
   Markers<Real> list_, earlier_;
-  std::vector<float> splits_, drops_;  // splits_[i] is the pressure in gap i + 1
+  Prices splits_, drops_;  // splits_[i] is the pressure in gap i + 1
   std::vector<Change> changes_;
 };
 

@@ -62,7 +62,7 @@ class Series {
     Round<Real> round(promise_, thresholds_, runs_);
     const Markers<Real>& after = round.hold(markers(), escapes_);
     keys_.assign(after.key.begin(), after.key.begin() + after.size);
-    words_.resize(after.size);
+    words_.resize(after.size + kBlock);
     after.pack(words_.data());
     escapes_.clear();
     round_ = promise_.next_round(step_, runs_);
@@ -80,7 +80,7 @@ class Series {
 
   bool full(size_t gap) const {
     return is_full(promise_.corridors(runs_), Words::up_to(words_[gap - 1]),
-                   Words::below(words_[gap]), Words::up_to(words_.back()));
+                   Words::below(words_[gap]), Words::up_to(words_[keys_.size() - 1]));
   }
 
   Markers<Real> markers() const {

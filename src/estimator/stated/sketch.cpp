@@ -19,6 +19,14 @@ HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::stated::HWY_NAMESPACE {
 namespace {
 
+// It takes long to compile, and the one-lane build gains nothing by it.
+#undef QUORRA_FLATTEN
+#if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
+#define QUORRA_FLATTEN
+#else
+#define QUORRA_FLATTEN HWY_FLATTEN
+#endif
+
 template <class Real, class Word>
 class SlabReader final : public SketchReader<Real> {
  public:
@@ -128,7 +136,8 @@ class StatedSketch final : public Sketch<Real> {
     BufferBuilder<Key> escapes(2 * tally.stored.escapes.size());
     for (size_t cell = 0; cell < state.slab.cells; ++cell) {
       tally.seek(cell);
-      tally.count(cell, words.extend(tally.stored.size(cell)));
+      if (cell % kBlockCells == 0)
+        std::ranges::copy(tally.words(), words.extend(tally.words().size()));
       const std::span<const Key> own = tally.escapes(cell);
       if (own.empty()) continue;
       Key* const entry = escapes.extend(2 + own.size());
@@ -138,7 +147,7 @@ class StatedSketch final : public Sketch<Real> {
     return {.keys = state.settled.keys, .counts = words.finish(), .escapes = escapes.finish()};
   }
 
-  Settled hold_round(const SketchState& state) const {
+  QUORRA_FLATTEN Settled hold_round(const SketchState& state) const {
     BlockTally<Real, Word> tally(state);
     Round<Real> round(promise_, thresholds_, state.runs());
     const size_t cells = state.slab.cells, first_key = Stored::first_key(cells);

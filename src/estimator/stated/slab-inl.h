@@ -46,6 +46,10 @@ struct StoredSlab {
 
   bool is_warming_up() const { return sizes.empty(); }
   size_t size(size_t cell) const { return is_warming_up() ? 0 : sizes[cell]; }
+  std::span<const Code> sizes_in(size_t block) const {
+    return is_warming_up() ? sizes
+                           : sizes.subspan(block * kBlockCells, cells_in_block(block, cells));
+  }
 
   size_t cells;
   std::span<const Code> sizes;  // each series' number of markers
@@ -66,49 +70,14 @@ class BlockTally {
   explicit BlockTally(const SketchState& state)
       : stored(state.slab.cells, state.settled), backlog_(state.backlog()), runs_(state.runs()) {}
 
-  // Makes the calls below valid for the cells of that block. Throws CorruptRun.
+  // Makes the calls below valid for the cells of the block that has this one. Throws CorruptRun.
   void seek(size_t cell) {
-    const size_t block = cell / kBlockCells;
-    if (block * kBlockCells == first_cell_ && !codes_start_.empty()) return;
-    if (block * kBlockCells < first_cell_) first_cell_ = first_marker_ = first_escape_ = 0;
-    for (; first_cell_ < block * kBlockCells; ++first_cell_)
-      first_marker_ += stored.size(first_cell_);
-    while (first_escape_ < stored.escapes.size() &&
-           size_t(stored.escapes[first_escape_]) < first_cell_) {
-      first_escape_ += 2 + stored.escapes[first_escape_ + 1];
-    }
-    const size_t cells = cells_in_block(block, stored.cells);
-    codes_start_.assign(cells + 1, 0);
-    for (size_t i = 0; i < cells; ++i) {
-      limits_[i] = 2 * std::max<size_t>(stored.size(first_cell_ + i), 1);
-      codes_start_[i + 1] = codes_start_[i] + limits_[i];
-    }
-    hits_.assign(codes_start_.back(), 0);
-    fresh_.clear();
-    for (size_t run = 0; run < backlog_.size(); ++run) {
-      try {
-        add(CodedBlock<Real, Code>(backlog_[run], block, stored.cells), cells);
-      } catch (const CorruptData& error) {
-        throw CorruptRun(run, error.what());
-      }
-    }
-    gather_escapes(cells);
+    if (cell - first_cell_ >= cells_) load_block(cell / kBlockCells);
   }
 
-  std::span<const Key> keys(size_t cell) const {
-    return stored.keys.subspan(first_marker(cell), stored.size(cell));
-  }
-
-  // Writes one word for each of its keys.
-  void count(size_t cell, Word* words) const {
-    const uint8_t* hits = &hits_[codes_start_[cell - first_cell_]];
-    const Word* before = stored.words.data() + first_marker(cell);
-    constexpr Word kBoth = Counts<Word>::kUpTo + Counts<Word>::kBelow;
-    Word passed = -(hits[0] * kBoth);  // escapes are not counted
-    for (size_t i = 0, size = stored.size(cell); i < size; ++i) {
-      passed += (hits[2 * i] + hits[2 * i + 1]) * kBoth;
-      words[i] = before[i] + passed - hits[2 * i + 1] * Counts<Word>::kBelow;
-    }
+  // Of all the block's markers, up to date. There is room to read a vector beyond them.
+  std::span<const Word> words() const {
+    return {words_.data(), stored.is_warming_up() ? 0 : hits_.markers()};
   }
 
   // All since the last round, as they are stored.
@@ -120,9 +89,8 @@ class BlockTally {
 
   // The results last until the next call.
   std::pair<const Markers<Real>&, std::span<const Key>> unpack(size_t cell) {
-    words_.resize(std::max(words_.size(), stored.size(cell)));
-    count(cell, words_.data());
-    markers_.unpack(keys(cell), words_.data());
+    const size_t first = stored.is_warming_up() ? 0 : hits_.first_marker(cell - first_cell_);
+    markers_.unpack(stored.keys.subspan(first_marker_ + first, stored.size(cell)), &words_[first]);
     sort(escapes(cell));
     if (stored.is_warming_up())
       sorted_.insert(std::ranges::lower_bound(sorted_, 0), runs_ - sorted_.size(), 0);
@@ -132,23 +100,63 @@ class BlockTally {
   const StoredSlab<Real, Word> stored;
 
  private:
-  size_t first_marker(size_t cell) const {
-    return stored.is_warming_up() ? 0 : first_marker_ + codes_start_[cell - first_cell_] / 2;
+  HWY_NOINLINE void load_block(size_t block) {
+    if (block * kBlockCells < first_cell_) first_cell_ = first_marker_ = first_escape_ = 0;
+    for (; first_cell_ < block * kBlockCells; ++first_cell_)
+      first_marker_ += stored.size(first_cell_);
+    while (first_escape_ < stored.escapes.size() &&
+           size_t(stored.escapes[first_escape_]) < first_cell_) {
+      first_escape_ += 2 + stored.escapes[first_escape_ + 1];
+    }
+    cells_ = cells_in_block(block, stored.cells);
+    hits_.reset(stored.sizes_in(block), cells_);
+    fresh_.clear();
+    for (size_t run = 0; run < backlog_.size(); ++run) {
+      try {
+        const CodedBlock<Real, Code> coded(backlog_[run], block, stored.cells);
+        for (size_t line = 0; line < 6; ++line)
+          hwy::Prefetch(coded.bytes().data() + coded.bytes().size() + line * kCacheLine);
+        add(coded);
+      } catch (const CorruptData& error) {
+        throw CorruptRun(run, error.what());
+      }
+    }
+    gather_escapes();
+    count();
   }
 
-  void add(const CodedBlock<Real, Code>& coded, size_t cells) {
+  // A running sum over a series' codes gives, in turn, how many values were below each marker and
+  // how many were up to it. No sum passes 255, so one multiplication makes eight of them.
+  void count() {
+    words_.resize(hits_.markers() + kBlock);
+    if (stored.is_warming_up()) return;
+    sums_.resize(2 * hits_.markers() + sizeof(uint64_t));
+    for (size_t i = 0; i < cells_; ++i) {
+      const size_t first = 2 * hits_.first_marker(i), end = 2 * hits_.first_marker(i + 1);
+      const auto* const counts = reinterpret_cast<const std::byte*>(hits_.counts());
+      uint64_t carried = -uint64_t(counts[first]);  // escapes are not counted
+      for (size_t code = first; code < end; code += sizeof(uint64_t)) {
+        const uint64_t sums = (load<uint64_t>(counts + code) + carried) * 0x0101010101010101;
+        std::memcpy(&sums_[code], &sums, sizeof sums);
+        carried = sums >> 56;
+      }
+    }
+    const Word* const before = &stored.words[first_marker_];
+    const uint8_t* const sums = sums_.data();
+    Word* __restrict const words = words_.data();
+    for (size_t i = 0, end = hits_.markers(); i < end; ++i) {
+      words[i] =
+          before[i] + sums[2 * i] * Counts<Word>::kBelow + sums[2 * i + 1] * Counts<Word>::kUpTo;
+    }
+  }
+
+  void add(const CodedBlock<Real, Code>& coded) {
     BlockCodes<Code> codes;
     coded.decode(codes);
-    Code unknown = 0;
-    for (size_t i = 0; i < cells; ++i) unknown |= codes[i] >= limits_[i];
-    if (unknown) throw CorruptData("a code names a marker that its series lacks");
-    uint8_t* const hits = hits_.data();
-    const uint32_t* const start = codes_start_.data();
-#pragma GCC unroll 8
-    for (size_t i = 0; i < cells; ++i) ++hits[start[i] + codes[i]];
-
+    hits_.check(codes);
+    hits_.add(codes);
     ByteView values = coded.escapes();
-    for_each_escape(codes, cells, [&](size_t i) {
+    for_each_escape(codes, cells_, [&](size_t i) {
       const Real value = values.size() < sizeof(Real) ? NAN : load<Real>(values.data());
       if (!std::isfinite(value)) throw CorruptData("an escape is missing, or is not finite");
       fresh_.emplace_back(i, to_key(value));
@@ -157,14 +165,16 @@ class BlockTally {
     if (!values.empty()) throw CorruptData("a block has more escapes than its codes");
   }
 
-  void gather_escapes(size_t cells) {
+  void gather_escapes() {
+    const size_t cells = cells_;
     std::array<std::span<const Key>, kBlockCells> earlier;
     for (auto rest = stored.escapes.subspan(first_escape_);
          !rest.empty() && size_t(rest[0]) < first_cell_ + cells; rest = rest.subspan(2 + rest[1])) {
       earlier[rest[0] - first_cell_] = rest.subspan(2, rest[1]);
     }
     for (size_t i = 0; i < cells; ++i)
-      escapes_start_[i + 1] = escapes_start_[i] + earlier[i].size() + hits_[codes_start_[i]];
+      escapes_start_[i + 1] =
+          escapes_start_[i] + earlier[i].size() + hits_.counts()[2 * hits_.first_marker(i)];
     escapes_.resize(escapes_start_[cells]);
     std::array<Key*, kBlockCells> next;
     for (size_t i = 0; i < cells; ++i)
@@ -188,14 +198,13 @@ class BlockTally {
 
   std::vector<ByteView> backlog_;
   uint32_t runs_;
-  size_t first_cell_ = 0, first_marker_ = 0, first_escape_ = 0;  // of the block
-  BlockCodes<Code> limits_;                                      // how many codes each series has
-  std::vector<uint32_t> codes_start_;                            // in hits_
-  std::vector<uint8_t> hits_;                                    // how often each code came
+  size_t first_cell_ = 0, cells_ = 0, first_marker_ = 0, first_escape_ = 0;  // of the block
+  Hits<Code> hits_;
   static_assert(kLongestBacklog <= UINT8_MAX);
   std::vector<std::pair<uint32_t, Key>> fresh_;  // the backlog's escapes
   std::array<size_t, kBlockCells + 1> escapes_start_{};
   std::vector<Key> escapes_, sorted_;
+  std::vector<uint8_t> sums_;
   std::vector<Word> words_;
   Markers<Real> markers_;
 };
@@ -204,14 +213,16 @@ class BlockTally {
 template <class T>
 class BufferBuilder {
  public:
-  explicit BufferBuilder(size_t expected) : buffer_(Buffer::allocate(expected * sizeof(T))) {}
+  explicit BufferBuilder(size_t expected)
+      : buffer_(Buffer::allocate((expected + kBlock) * sizeof(T))) {}
 
   T* data() const { return reinterpret_cast<T*>(buffer_.data()); }
 
-  // The room for so many more, which lasts until the next call.
+  // The room for so many more, and to the end of a block. It lasts until the next call.
   T* extend(size_t count) {
-    if ((size_ + count) * sizeof(T) > buffer_.size()) {
-      const Buffer old = std::exchange(buffer_, Buffer::allocate(2 * (size_ + count) * sizeof(T)));
+    if ((size_ + count + kBlock) * sizeof(T) > buffer_.size()) {
+      const Buffer old =
+          std::exchange(buffer_, Buffer::allocate(2 * (size_ + count + kBlock) * sizeof(T)));
       std::copy_n(old.data(), size_ * sizeof(T), buffer_.data());
     }
     return data() + std::exchange(size_, size_ + count);

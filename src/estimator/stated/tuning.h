@@ -11,6 +11,7 @@ namespace quorra::estimator::stated::tuning {
 constexpr uint32_t kRunsPerRoundRun = 5;
 constexpr uint32_t kShortestRound = 4, kLongestRound = 224;
 constexpr uint32_t kSlotsPerMove = 5;
+constexpr int kDropsAtOnce = 4;       // or half of the surplus, if that is more
 constexpr float kLastMove = 0.875f;   // as a share of the study
 constexpr float kWorthMoving = 1.1f;  // a split must relieve this much more than a drop adds
 
