@@ -254,14 +254,18 @@ TEST_P(SolversThatQueue, HideNoHangOfTheServers) {
   EXPECT_LT(study.world.now() - began, 241s + computed);
 }
 
+// An attempt's time is counted only once it is lost, so the limit can be overrun by that much.
 TEST_P(SolversThatQueue, HideNoLivelock) {
+  std::map<const Solver*, Duration> computed;
+  Duration longest{};
   const Ticker saboteur(study.add_node("saboteur"), 100ms, [&] {
     for (Solver* solver : workload.running_solvers()) {
+      if (solver->computing()) longest = std::max(longest, computed[solver] += 100ms);
       if (solver->steps_sent() == study.shape.steps - 1) solver->abandon();
     }
   });
   expect_overrun(workload);
-  EXPECT_LT(study.world.elapsed(), 240s + 2 * study.shape.steps * GetParam().load.step_time);
+  EXPECT_LT(study.world.elapsed(), 241s + longest);
 }
 
 INSTANTIATE_TEST_SUITE_P(, SolversThatQueue, testing::ValuesIn(kQueues),
