@@ -22,6 +22,8 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The commit protocol](commit-protocol.md): which steps proved unnecessary, and what the rest cost.
 - [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
 - [Changing the voters](changing-voters.md): why the leader first asks for a sign of life.
+- [Voters are nominated first](nominating-voters.md): why no takeover waits for a rank that only etcd has heard of.
+- [Voting a leader out](voting-out.md): noticing its silence in 2 s, while asking etcd less.
 - [Timers that outlast outages](timers-across-outages.md): finding dead runs while leaders keep failing.
 - [Failover](failover.md): where its seconds went, and why one rank received every lost copy.
 - [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
@@ -73,6 +75,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Synthetic solvers](synthetic-solvers.md): values that a checker can recompute.
 - [Models and simulation](simulation.md): what they found, and where they were themselves wrong.
 - [Tests that had been weakened](weakened-tests.md): making each as strict again, and what that showed.
+- [Seeds that failed once in ten thousand](rare-seeds.md): whose fault each was, and scenarios that held by luck.
 - [The audit](audit.md): checking each promise from outside, on real processes under faults.
 - [Tests that failed now and then](flaky-tests.md): why load hides races, and stalls show them.
 - [The site and the checks](site-and-checks.md): what clang-tidy costs and found, and counting lines in killed processes.
