@@ -55,8 +55,7 @@ void Leader::receive(protocol::ChannelId channel_id, wire::Message& message) {
           [&](const wire::Attach& attach) { attempts_.receive(channel_id, attach); },
           [&](const wire::Progress& progress) { attempts_.receive(channel_id, progress); },
           [&](const wire::Abandon& abandon) { attempts_.receive(channel_id, abandon); },
-          [&](const wire::GetRoutes& request) {
-            attempts_.receive(request);
+          [&](const wire::GetRoutes&) {
             if (!takeover_.complete() || !founded()) return context_.inbound.dismiss(channel_id);
             context_.inbound.send(channel_id, protocol::routes_of(context_.appended()));
           },
@@ -103,7 +102,7 @@ void Leader::tick() {
     attempts_.exclude_lateness(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
-  if (takeover_.complete() && founded()) stragglers_.tick(epochs_.proposal());
+  if (takeover_.complete() && founded()) stragglers_.tick();
   if (++ticks_ % (study::kLeaderHeartbeat / study::kLeaderTick) == 0) send_heartbeats();
   yield_if_isolated();
 }
@@ -134,10 +133,10 @@ void Leader::step_after_takeover() {
     sequencer_.publish_if_persisted();
     if (context_.serving()) attempts_.step();
     epochs_.step();
-    placement_.step(epochs_.proposal().has_value());
+    placement_.step();
     arbiters_.step();
     record_silent_ranks();
-    if (context_.serving() && !placement_.holds_commits()) epochs_.propose_if_ready();
+    if (context_.serving()) epochs_.propose_if_ready();
   } else if (!std::exchange(founding_, true)) {
     const size_t ranks = std::ranges::count_if(
         sessions_.views(), [](const auto& view) { return view.second.registered; });

@@ -58,7 +58,7 @@ class Leader {
   VoterCheck voters_{context_, sessions_, sequencer_};
   Placement placement_{context_, sessions_, sequencer_, voters_};
   Arbiters arbiters_{context_, sessions_, sequencer_, voters_};
-  Stragglers stragglers_{context_, sessions_, attempts_, placement_};
+  Stragglers stragglers_{context_, sessions_, epochs_, placement_};
 
   bool resigned_ = false;
   bool founding_ = false;

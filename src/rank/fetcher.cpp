@@ -124,6 +124,11 @@ uint64_t Fetcher::downloaded(const Shard& shard) const {
   return download && download->epoch > shard.stored() ? download->offset : 0;
 }
 
+bool Fetcher::is_downloading(ShardId shard) const {
+  const auto fetch = fetches_.find(shard);
+  return fetch != fetches_.end() && fetch->second.download;
+}
+
 bool Fetcher::urgent(ShardId shard) const {
   const wire::Copy* order = context_.copy_order(shard);
   return order && order->urgent;

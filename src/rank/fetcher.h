@@ -21,6 +21,7 @@ class Fetcher {
   std::vector<RankName> unreachable() const;
   // The bytes that have arrived of a checkpoint that the shard needs in order to catch up; or 0.
   uint64_t downloaded(const Shard& shard) const;
+  bool is_downloading(ShardId shard) const;
   const HandoffFetcher& handoffs() const { return handoffs_; }
 
  private:

@@ -315,6 +315,8 @@ class RankNode : public Rank {
       context_.stats.overflow_bytes += shard.overflow_bytes();
       report.holdings.push_back(shard.holding());
       report.holdings.back().downloaded = fetcher_.downloaded(shard);
+      report.holdings.back().awaits_checkpoint =
+          shard.log_overgrown() && (shard.checkpoint_due() || fetcher_.is_downloading(id));
       if (!context_.is_primary(id)) continue;
       report.record_bytes_per_run =
           std::max(report.record_bytes_per_run, shard.record_bytes_per_run());

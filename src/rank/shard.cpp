@@ -184,8 +184,7 @@ wire::Holding Shard::holding() const {
           .loaded = label ? std::optional(label->epoch) : std::nullopt,
           .rebuilt = live_.slabs_loaded(),
           .unchecked =
-              !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0),
-          .overgrown = log_overgrown()};
+              !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0)};
 }
 
 Epoch Shard::checkpoint_epoch() const {

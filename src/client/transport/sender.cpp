@@ -128,7 +128,7 @@ void Sender::check_streams() {
 void Sender::ask_for_routes() {
   if (gave_up_ || std::exchange(asking_, true)) return;
   loop_.after(jittered(loop_, kAskWithin), lifetime_.guard([this] {
-    routes_request_.emplace(loop_, network_, contacts_, wire::GetRoutes{options_.token},
+    routes_request_.emplace(loop_, network_, contacts_, wire::GetRoutes{},
                             [this](const wire::Routes& routes) {
                               asking_ = false;
                               route(routes);

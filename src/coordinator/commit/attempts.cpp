@@ -163,18 +163,6 @@ void Attempts::offer_rest(Token token, Watch& watch) {
   watch.silent_since = *watch.resting_until - study::kSolverHeartbeat;
 }
 
-void Attempts::receive(const wire::GetRoutes& request) {
-  const auto found = watches_.find(request.token);
-  if (found != watches_.end()) {
-    found->second.complaining_until = context_.now() + 2 * study::kSolverSilence;
-  }
-}
-
-bool Attempts::complaining(Token token) const {
-  const auto found = watches_.find(token);
-  return found != watches_.end() && context_.now() < found->second.complaining_until;
-}
-
 void Attempts::forget(protocol::ChannelId channel_id) {
   const auto caller = callers_.extract(channel_id);
   const auto found = caller ? watches_.find(caller.mapped().token) : watches_.end();

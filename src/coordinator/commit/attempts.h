@@ -20,7 +20,6 @@ class Attempts {
   void receive(protocol::ChannelId channel_id, const wire::Attach& attach);
   void receive(protocol::ChannelId channel_id, const wire::Progress& progress);
   void receive(protocol::ChannelId channel_id, const wire::Abandon& abandon);
-  void receive(const wire::GetRoutes& request);
   void forget(protocol::ChannelId channel_id);
 
   // Only while serving.
@@ -44,8 +43,6 @@ class Attempts {
   std::vector<uint32_t> rounded_fields(const std::vector<Token>& tokens) const;
   // Its solver is connected, and has spoken lately.
   bool in_touch(Token token) const;
-  // One of its senders is alive, and has lately been unable to reach a rank.
-  bool complaining(Token token) const;
   uint64_t seals_seen() const { return seals_seen_; }
   size_t live() const { return watches_.size(); }
   std::map<RunId, uint32_t> slabs_sent() const;
@@ -71,7 +68,6 @@ class Attempts {
     bool admitted_here = false;
     Time silent_since;  // this and the next are moved on by each outage
     Time last_progress;
-    Time complaining_until;
     std::optional<Time> resting_until;                        // until its solver next speaks
     std::optional<std::pair<Time, uint32_t>> first_progress;  // when, and the slabs sent by then
     uint32_t slabs_sent = 0;

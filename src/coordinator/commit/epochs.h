@@ -33,6 +33,7 @@ class Epochs {
   // For each late primary, the handoffs that it should fetch now.
   std::map<RankName, std::vector<wire::FetchHandoff>> handoffs_to_fetch() const;
   Duration hedge() const { return lateness_.hedge(); }
+  bool keeps_being_late(const RankName& rank) const { return lateness_.keeps_being_late(rank); }
   // Commits are waiting for late copies that handoffs cannot make up for.
   bool blocked() const { return !sound_ || plan_.short_of_keepers(); }
   // That is for want of room in the keepers' budgets.

@@ -78,16 +78,27 @@ bool Lateness::passes_over(Token token, ShardId shard, const CommitRule::Copy& c
 }
 
 void Lateness::close_accounts(std::span<const Run> runs) {
+  std::map<RankName, uint32_t> in_a_row;
   const size_t closed = std::erase_if(accounts_, [&](const auto& account) {
     if (std::ranges::find(runs, account.first, &Run::token) != runs.end()) return false;
+    for (const auto& [name, debt] : account.second.debts) {
+      if (debt.late) in_a_row[name] = late_in_a_row_[name] + 1;
+    }
     recently_crowded_.push_back(account.second.crowded);
     if (recently_crowded_.size() > kRunsRemembered) recently_crowded_.pop_front();
     return true;
   });
   if (closed == 0) return;
+  late_in_a_row_ = std::move(in_a_row);
+  last_closed_ = now_;
   std::vector<Duration> sorted(recently_crowded_.begin(), recently_crowded_.end());
   std::ranges::sort(sorted);
   hedge_ = std::max(study::kLeastHedge, kHedgePerCrowding * sorted[(sorted.size() - 1) / 2]);
+}
+
+bool Lateness::keeps_being_late(const RankName& rank) const {
+  const auto found = late_in_a_row_.find(rank);
+  return found != late_in_a_row_.end() && found->second > 1 && now_ - last_closed_ < 2 * hedge_;
 }
 
 void Lateness::let_time_pass(Account& account, Duration elapsed) {

@@ -40,6 +40,9 @@ class Lateness {
   bool was_late(const RankName& rank) const { return remembered_until_.contains(rank); }
   // It is up, and most of its copies are late. One that is loading a shard or two is not.
   bool is_behind(const RankName& rank) const { return mostly_late_.contains(rank); }
+  // Epoch after epoch has gone without the rank, up to a moment ago. It may still catch up quickly
+  // from each one's handoffs, as it does if only the solvers cannot reach it.
+  bool keeps_being_late(const RankName& rank) const;
 
  private:
   // For a rank, which may itself be waiting for a record from `supplier`.
@@ -81,6 +84,8 @@ class Lateness {
   std::deque<Duration> recently_crowded_;
   std::map<Token, Account> accounts_;
   std::map<RankName, Time> remembered_until_;
+  std::map<RankName, uint32_t> late_in_a_row_;  // counting runs that end together as one
+  Time last_closed_;
 };
 
 }  // namespace quorra::coordinator

@@ -1,8 +1,6 @@
 #include "coordinator/placement/observer.h"
 
 #include <algorithm>
-#include <cmath>
-#include <ranges>
 
 #include "study/timeouts.h"
 
@@ -10,30 +8,26 @@ namespace quorra::coordinator {
 namespace {
 
 constexpr Duration kTrendPeriod = 1500ms;
-constexpr Duration kBestIntakeFades = 60s;
 constexpr size_t kEpochTimesRemembered = 4;
 constexpr size_t kMostHeadsRemembered = 4096;
 // Entries from before those are taken to have come at this pace, so that a rank which works through
 // them is seen to gain.
 constexpr Duration kEntryPeriod = 500ms;
-// Fewer runs than this may have failed to reach a rank through the fault of their own solvers.
-constexpr size_t kFewestRunsMissed = 3;
 
 }  // namespace
 
-Observation Observer::observe(const std::optional<wire::Proposal>& proposal) {
-  note_news(proposal);
+Observation Observer::observe() {
+  note_news(epochs_.proposal());
   Observation seen;
   for (const auto& [name, member] : context_.appended().members()) observe_rank(name, seen);
   for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
     observe_copies(shard, seen);
   }
   time_epoch(seen);
+  excuse_checkpoints(seen);
   measure_trends(seen);
-  observe_values(seen);
   for (auto& [name, rank] : seen.ranks) {
-    rank.excused |=
-        awaits_checkpoint(name) || trends_[name].gaining || placement_.is_rebuilding(name);
+    rank.excused |= trends_[name].gaining || placement_.is_rebuilding(name);
   }
   return seen;
 }
@@ -41,7 +35,6 @@ Observation Observer::observe(const std::optional<wire::Proposal>& proposal) {
 void Observer::note_news(const std::optional<wire::Proposal>& proposal) {
   heads_seen_.try_emplace(context_.ledger.head().index, context_.now());
   if (heads_seen_.size() > kMostHeadsRemembered) heads_seen_.erase(heads_seen_.begin());
-  itemized_ = proposal && proposal->itemize;
   const ProposalId id = proposal ? proposal->commit.proposal : 0;
   if (std::exchange(proposal_, id) == id || id == 0) return;
   proposed_at_ = context_.now();
@@ -53,18 +46,24 @@ bool Observer::is_folding(const RankView& primary) const {
   return proposal_ != 0 && primary.report.folded != proposal_;
 }
 
-// When no disk can keep up with its checkpoints, the ranks take turns to keep the others waiting.
-bool Observer::awaits_checkpoint(const RankName& name) {
-  std::map<ShardId, Time>& since = trends_[name].overgrown_since;
-  for (const wire::Holding& holding : sessions_.at(name).report.holdings) {
-    if (holding.overgrown) since.try_emplace(holding.shard, context_.now());
+// When no disk can keep up with its checkpoints, the ranks take turns to be late. So to wait for
+// one is an excuse, until a rank has done so for long and most others have not at all.
+void Observer::excuse_checkpoints(Observation& seen) {
+  const Time now = context_.now();
+  size_t lately = 0;
+  for (const auto& [name, rank] : seen.ranks) {
+    const bool waits =
+        std::ranges::any_of(sessions_.at(name).report.holdings, &wire::Holding::awaits_checkpoint);
+    Trend& trend = trends_.try_emplace(name, Trend{.had_room_at = now}).first->second;
+    (waits ? trend.lacked_room_at : trend.had_room_at) = now;
+    lately += now - trend.lacked_room_at < CopyWatch::kDeadline;
   }
-  std::erase_if(since, [&](const auto& shard) {
-    const wire::Holding* holding = sessions_.at(name).holding(shard.first);
-    return !holding || !holding->overgrown;
-  });
-  return !since.empty() &&
-         context_.now() - std::ranges::min(std::views::values(since)) < CopyWatch::kDeadline;
+  for (auto& [name, rank] : seen.ranks) {
+    const Trend& trend = trends_.at(name);
+    rank.excused |=
+        trend.lacked_room_at == now && (now - trend.had_room_at < CopyWatch::kDeadline ||
+                                        2 * lately > context_.appended().loads().size());
+  }
 }
 
 Duration Observer::age_of_entry(uint64_t index) const {
@@ -83,19 +82,26 @@ void Observer::observe_rank(const RankName& name, Observation& seen) const {
                       .down = rank.down(),
                       .heard = sessions_.heard_lately(rank),
                       .draining = ledger.members().at(name).draining};
+  if (epochs_.keeps_being_late(name))
+    seen.delays.push_back(
+        {.rank = name, .age = epochs_.hedge(), .what = "its part in one run after another"});
   if (!rank.up()) return;
   // One that has persisted nothing yet is waiting for its Register to be appended.
   if (const uint64_t persisted = sessions_.persisted(rank);
       holder && 0 < persisted && persisted < context_.ledger.head().index) {
-    seen.delays.push_back({.rank = name, .age = age_of_entry(persisted + 1)});
+    seen.delays.push_back({.rank = name, .age = age_of_entry(persisted + 1), .what = "the ledger"});
   }
   for (const RankName& peer : rank.report.unreachable) {
     if (!ledger.members().contains(peer)) continue;
-    seen.delays.push_back({name, peer, study::kRankSilence, true});
+    seen.delays.push_back({name, peer, study::kRankSilence, true, {}, "any answer"});
   }
   for (const wire::Copy& copy : placement_.stuck_copies(name)) {
-    seen.delays.push_back(
-        {name, copy.source == name ? "" : copy.source, study::kRankSilence, true});
+    seen.delays.push_back({name,
+                           copy.source == name ? "" : copy.source,
+                           study::kRankSilence,
+                           true,
+                           {},
+                           "progress in copying or loading"});
   }
 }
 
@@ -104,7 +110,9 @@ void Observer::observe_copies(ShardId shard, Observation& seen) const {
   const Copies copies(ledger, sessions_.views());
   const RankName& primary = ledger.holders(shard).front();
   const std::optional<Epoch> supplied = copies.stored(sessions_.at(primary), shard);
-  const bool folded = sessions_.at(primary).has_prepared(shard, proposal_);
+  // Until the reports itemize, they do not say which of a backup's primaries it is waiting for.
+  const bool offered =
+      sessions_.at(primary).has_prepared(shard, proposal_) && epochs_.proposal()->itemize;
   for (const RankName& name : ledger.holders(shard)) {
     const RankView& rank = sessions_.at(name);
     const RankName source = name == primary ? "" : primary;
@@ -113,39 +121,16 @@ void Observer::observe_copies(ShardId shard, Observation& seen) const {
     if (name == primary && stored && !copies.sufficient(rank, shard) && sessions_.informed(rank))
       seen.ranks.at(name).excused = true;
     if (!stored || (name == primary && !rank.holding(shard)->loaded)) {
-      seen.delays.push_back({.rank = name, .age = kTrendPeriod, .late_shard = shard});
+      seen.delays.push_back(
+          {.rank = name, .age = epochs_.hedge(), .late_shard = shard, .what = "a copy"});
     } else if (*stored < ledger.epoch()) {
       if (name != primary && supplied <= stored) continue;
-      seen.delays.push_back(
-          {name, source, age_of_entry(ledger.at(*stored + 1).index), false, shard});
+      seen.delays.push_back({name, source, age_of_entry(ledger.at(*stored + 1).index), false, shard,
+                             "a committed epoch"});
     } else if (name == primary ? is_folding(rank)
-                               : itemized_ && folded && !rank.has_prepared(shard, proposal_)) {
-      seen.delays.push_back({name, source, context_.now() - proposed_at_});
-    }
-  }
-}
-
-// When the network is full, some rank is always the last to get a run's values, however small its
-// deficit. So values are owed only by a rank to which they trickle.
-void Observer::observe_values(Observation& seen) const {
-  const protocol::LedgerState::Primaries primaries = context_.appended().primaries();
-  std::map<RankName, size_t> missed;
-  for (Token token : attempts_.sealed()) {
-    if (!attempts_.in_touch(token)) continue;
-    std::vector<RankName> lacking;
-    for (const auto& [name, shards] : primaries) {
-      if (!sessions_.at(name).has_whole(token)) lacking.push_back(name);
-    }
-    // A small mesh has too few primaries to compare, so a solver's complaint is set against all.
-    const bool complaint =
-        attempts_.complaining(token) && 2 * lacking.size() < sessions_.count_up();
-    if (!complaint && 2 * lacking.size() >= primaries.size()) continue;
-    for (const RankName& name : lacking) missed[name] += complaint ? kFewestRunsMissed : 1;
-  }
-  for (const auto& [name, runs] : missed) {
-    if (runs >= kFewestRunsMissed && trends_.contains(name) &&
-        4 * trends_.at(name).intake <= usual_best_intake_) {
-      seen.delays.push_back({.rank = name, .age = kTrendPeriod});
+                               : offered && !rank.has_prepared(shard, proposal_)) {
+      seen.delays.push_back(
+          {name, source, context_.now() - proposed_at_, false, {}, "the proposed epoch"});
     }
   }
 }
@@ -172,18 +157,6 @@ void Observer::measure_trends(const Observation& seen) {
     trend.gaining = behind.contains(name) && behind.at(name) < trend.behind;
     trend.behind = behind[name];
   }
-  std::vector<double> bests;
-  for (const auto& [name, shards] : context_.appended().primaries()) {
-    Trend& trend = trends_[name];
-    const uint64_t total = sessions_.at(name).report.stats.bytes_received;
-    const uint64_t before = std::exchange(trend.bytes_received, total);
-    const uint64_t bytes = before == 0 || before > total ? 0 : total - before;
-    trend.intake = double(bytes) / seconds(elapsed) / double(shards.size());
-    trend.best_intake *= std::exp(-seconds(elapsed) / seconds(kBestIntakeFades));
-    bests.push_back(trend.best_intake = std::max(trend.best_intake, trend.intake));
-  }
-  std::ranges::sort(bests);
-  usual_best_intake_ = bests[bests.size() / 2];
 }
 
 }  // namespace quorra::coordinator

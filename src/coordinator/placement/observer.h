@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "coordinator/commit/attempts.h"
+#include "coordinator/commit/epochs.h"
 #include "coordinator/placement/placement.h"
 #include "coordinator/placement/shedder.h"
 
@@ -13,45 +13,40 @@ namespace quorra::coordinator {
 // what it could have by now: a backup owes no record that its primary has not made.
 class Observer {
  public:
-  Observer(const LeaderContext& context, const RankSessions& sessions, const Attempts& attempts,
+  Observer(const LeaderContext& context, const RankSessions& sessions, const Epochs& epochs,
            const Placement& placement)
-      : context_(context), sessions_(sessions), attempts_(attempts), placement_(placement) {}
+      : context_(context), sessions_(sessions), epochs_(epochs), placement_(placement) {}
 
   // Call it at each tick. Ages count from the tick at which a thing was first seen.
-  Observation observe(const std::optional<wire::Proposal>& proposal);
+  Observation observe();
 
  private:
   // What is followed over time, for one rank.
   struct Trend {
     Duration behind{};  // the ages of its late copies, added up
     bool gaining = false;
-    std::map<ShardId, Time> overgrown_since;
-    uint64_t bytes_received = 0;
-    double intake = 0;       // bytes a second for each primary shard
-    double best_intake = 0;  // the same at its recent best
+    Time had_room_at;  // in all its logs
+    Time lacked_room_at;
   };
 
   void note_news(const std::optional<wire::Proposal>& proposal);
   bool is_folding(const RankView& primary) const;
-  bool awaits_checkpoint(const RankName& name);
+  void excuse_checkpoints(Observation& seen);
   Duration age_of_entry(uint64_t index) const;
   void observe_copies(ShardId shard, Observation& seen) const;
   void observe_rank(const RankName& name, Observation& seen) const;
-  void observe_values(Observation& seen) const;
   void time_epoch(Observation& seen);
   void measure_trends(const Observation& seen);
 
   const LeaderContext& context_;
   const RankSessions& sessions_;
-  const Attempts& attempts_;
+  const Epochs& epochs_;
   const Placement& placement_;
   std::map<uint64_t, Time> heads_seen_;  // by the ledger's length
   ProposalId proposal_ = 0;
-  bool itemized_ = false;
   Time proposed_at_;
   std::deque<Duration> epoch_times_;  // the last few
   std::map<RankName, Trend> trends_;
-  double usual_best_intake_ = 0;
   Time measured_at_;
 };
 

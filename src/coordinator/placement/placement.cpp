@@ -10,6 +10,7 @@ namespace quorra::coordinator {
 namespace {
 
 constexpr Epoch kNearlyCurrent = 2;
+constexpr Duration kTimeToCatchUp = 5s;
 // How long a step waits for the reports that follow an epoch or a move.
 constexpr Duration kReportsDue = 500ms;
 // A rank that is late for this share of the time is given no more shards, until it is less so.
@@ -158,15 +159,10 @@ Epoch Placement::lag(ShardId shard, const Holders& target) const {
   return lag;
 }
 
-bool Placement::can_leave_shed_ranks() const {
-  const auto is_shed = [this](const RankName& rank) { return sessions_.at(rank).shed; };
-  bool any = false;
-  for (const auto& [shard, target] : targets_) {
-    if (std::ranges::none_of(context_.appended().holders(shard), is_shed)) continue;
-    if (lag(shard, target) != 0) return false;
-    any = true;
-  }
-  return any;
+// In a saturated study the new holders may never quite catch up, until commits wait for them too.
+bool Placement::is_ready(ShardId shard, const Holders& target) const {
+  const bool overdue = context_.now() - moving_since_.at(shard) > kTimeToCatchUp;
+  return lag(shard, target) <= (overdue ? kNearlyCurrent : 0);
 }
 
 void Placement::order_copies(ShardId shard, const Holders& target, const RankName& source) {
@@ -193,7 +189,7 @@ std::set<RankName> Placement::voters_after_moves() const {
   const protocol::LedgerState& ledger = context_.appended();
   std::map<RankName, uint32_t> loads = ledger.loads();
   for (const auto& [shard, target] : targets_) {
-    if (lag(shard, target) != 0) continue;
+    if (!is_ready(shard, target)) continue;
     for (const RankName& rank : target) ++loads[rank];
     for (const RankName& rank : ledger.holders(shard)) --loads[rank];
   }
@@ -215,6 +211,8 @@ void Placement::replace_failed_primary(ShardId shard, const Holders& target) {
   std::ranges::stable_partition(backups, [&](const RankName& r) { return r == target.front(); });
   const RankName* heir = furthest_on(shard, backups);
   if (!heir || (sessions_.at(*heir).shed && !primary.down() && !damaged)) return;
+  // One that was placed while nearly current is about to fetch what it lacks.
+  if (!has_failed(primary) && lag(shard, holders) <= kNearlyCurrent) return;
   spdlog::info("{} takes over shard {} from {}, which is {}", *heir, shard, holders.front(),
                primary.down() ? "down"
                : damaged      ? "without a sound copy"
@@ -236,21 +234,18 @@ void Placement::step_shard(ShardId shard, bool may_move) {
   const Holders& target = planned == targets_.end() ? holders : planned->second;
   order_copies(shard, target, *source);
 
-  const Epoch behind = planned == targets_.end() ? UINT32_MAX : lag(shard, target);
-  if (behind == 0 && may_move) {
+  if (may_move && planned != targets_.end() && is_ready(shard, target)) {
     spdlog::info("moved shard {} from {} to {}, after {:.1f} s", shard, fmt::join(holders, "+"),
                  fmt::join(target, "+"), seconds(context_.now() - moving_since_.at(shard)));
     sequencer_.submit(protocol::Place{shard, target});
-    return;
+  } else {
+    replace_failed_primary(shard, target);
   }
-  replace_failed_primary(shard, target);
-  nearly_ready_ |= behind <= kNearlyCurrent && is_current(*source);
 }
 
-void Placement::step(bool proposal_open) {
+void Placement::step() {
   const protocol::LedgerState& ledger = context_.appended();
   const Time now = context_.now();
-  if (proposal_open || !nearly_ready_) holding_since_ = now;
   // Reports from before the last epoch or placement would make every copy look old.
   const bool informed = std::ranges::all_of(ledger.loads(), [this](const auto& holder) {
     return !sessions_.at(holder.first).up() || sessions_.informed(sessions_.at(holder.first));
@@ -265,11 +260,7 @@ void Placement::step(bool proposal_open) {
   orders_.clear();
   short_.clear();
   lost_.clear();
-  nearly_ready_ = false;
-  // A move undoes the open proposal. That is a saving only if the next need not wait for a shed
-  // rank.
-  const bool may_move = !targets_.empty() && (!proposal_open || can_leave_shed_ranks()) &&
-                        voters_.allows(voters_after_moves());
+  const bool may_move = !targets_.empty() && voters_.allows(voters_after_moves());
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) step_shard(shard, may_move);
   watch_progress();
   log_finished_copies();

@@ -13,7 +13,7 @@ namespace quorra::coordinator {
 
 // Keeps every shard on `replicas` healthy ranks. A shard that should move gets a target, which is
 // its future list of holders; the new holders copy it while commits go on; and it is placed on them
-// between two epochs, once they are current. Only a failed primary is replaced at once, by one of
+// once they are current. Only a failed primary is replaced at once, by one of
 // its backups.
 class Placement {
  public:
@@ -23,16 +23,13 @@ class Placement {
 
   // Submits the study's first placement, on the ranks that are up.
   void found();
-  void step(bool proposal_open);
+  void step();
 
   std::vector<wire::Copy> copies_for(const RankName& rank) const;
   // Whether the rank is loading or downloading a shard that is short of a copy until it has.
   bool is_rebuilding(const RankName& name) const;
   // All that the rank should be copying or loading, if none of it has advanced for a long time.
   std::span<const wire::Copy> stuck_copies(const RankName& rank) const;
-  // Whether commits should pause for a moment: a new copy is nearly current, and another epoch
-  // would put it behind again.
-  bool holds_commits() const { return nearly_ready_ && context_.now() - holding_since_ < 500ms; }
   bool fully_replicated() const { return short_.empty(); }
   bool settled() const { return settled_ && !sequencer_.reshaping(); }
   // Shards with fewer current copies than they should have; and of those, with no sufficient one.
@@ -55,8 +52,7 @@ class Placement {
   void order_copies(ShardId shard, const Holders& target, const RankName& source);
   void watch_progress();
   void log_finished_copies();
-  // Whether every move off a shed rank is ready, and there is one.
-  bool can_leave_shed_ranks() const;
+  bool is_ready(ShardId shard, const Holders& target) const;
   // The voters that there would be after every move that is ready.
   std::set<RankName> voters_after_moves() const;
   void replace_failed_primary(ShardId shard, const Holders& target);
@@ -79,8 +75,6 @@ class Placement {
   std::map<ShardId, Time> moving_since_;
   std::map<std::pair<RankName, ShardId>, Time> copying_since_;
   Time informed_at_ = context_.now();
-  bool nearly_ready_ = false;
-  Time holding_since_;
   std::vector<ShardId> short_{0};
   std::vector<ShardId> lost_;
   bool settled_ = false;

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "platform/env/loop.h"
@@ -18,6 +19,7 @@ struct Delay {
   // No study is so busy as to explain it, as when two ranks cannot reach each other at all.
   bool fault = false;
   std::optional<ShardId> late_shard;  // if a copy of this shard lacks what is already committed
+  std::string_view what;              // for the log
 };
 
 // What is seen of the study at one moment.

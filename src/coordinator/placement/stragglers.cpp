@@ -15,20 +15,35 @@ constexpr uint64_t kMostTestPayload = 4 << 20;
 constexpr uint32_t kSpeedTestsToPass = 3;
 constexpr size_t kHealthySpeedTestsRemembered = 8;
 
+// The oldest delay that the rank causes now.
+std::string example(const RankName& rank, std::span<const Delay> delays,
+                    std::span<const RankName> causes) {
+  const Delay* oldest = nullptr;
+  for (size_t i = 0; i < delays.size(); ++i) {
+    if (causes[i] == rank && (!oldest || delays[i].age > oldest->age)) oldest = &delays[i];
+  }
+  if (!oldest) return "";
+  return fmt::format(": {} is waiting for {} from {}",
+                     oldest->source.empty() ? "the study" : oldest->rank, oldest->what,
+                     oldest->source.empty() ? oldest->rank : oldest->source);
+}
+
 }  // namespace
 
-void Stragglers::tick(const std::optional<wire::Proposal>& proposal) {
+void Stragglers::tick() {
   if (context_.now() - speed_tested_at_ >= kSpeedTestPeriod) {
     judge_speed_tests();
     send_speed_tests();
   }
-  const Observation seen = observer_.observe(proposal);
-  note_late_shards(seen.delays, shedder_.observe(context_.now(), seen));
+  const Observation seen = observer_.observe();
+  const std::vector<RankName> causes = shedder_.observe(context_.now(), seen);
+  note_late_shards(seen.delays, causes);
   for (auto& [name, rank] : sessions_.views()) {
     rank.lateness = shedder_.lateness(name);
     if (std::exchange(rank.shed, shedder_.is_shed(name)) == rank.shed) continue;
     if (rank.shed) {
-      spdlog::warn("{} keeps being later than its peers, and will give up its shards", name);
+      spdlog::warn("{} keeps being later than its peers, and will give up its shards{}", name,
+                   example(name, seen.delays, causes));
       trials_[name] = {};
     } else {
       spdlog::info("{} may hold shards again", name);

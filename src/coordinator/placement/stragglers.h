@@ -14,14 +14,14 @@ namespace quorra::coordinator {
 // quickly as a healthy rank.
 class Stragglers {
  public:
-  Stragglers(LeaderContext& context, RankSessions& sessions, const Attempts& attempts,
+  Stragglers(LeaderContext& context, RankSessions& sessions, const Epochs& epochs,
              const Placement& placement)
       : context_(context),
         sessions_(sessions),
-        observer_(context, sessions, attempts, placement),
+        observer_(context, sessions, epochs, placement),
         shedder_(context.config.replicas) {}
 
-  void tick(const std::optional<wire::Proposal>& proposal);
+  void tick();
   void receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test);
 
   // Leaves out those that have been late for only a moment.

@@ -150,8 +150,7 @@ struct Outcome {
 // From any sender, on a short-lived link, when a primary cannot be reached. Answered by Routes.
 // A sender whose unbuffered data is lost sends Abandon in the same way, and is answered by Outcome.
 struct GetRoutes {
-  Token token = 0;
-  QUORRA_FIELDS(token)
+  QUORRA_FIELDS()
 };
 
 // ---- A sender and a primary or keeper ----
@@ -287,8 +286,8 @@ struct Holding {
   uint32_t rebuilt = 0;         // slabs so far, of a state that it is loading
   ProposalId prepared = 0;      // this proposal's record follows `stored`, and is synced
   bool unchecked = false;       // a leftover, which has not been reread since it was wanted again
-  bool overgrown = false;       // its log takes no more records until it has a new checkpoint
-  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared, unchecked, overgrown)
+  bool awaits_checkpoint = false;  // its log is overgrown, and one is being written or fetched
+  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared, unchecked, awaits_checkpoint)
 };
 
 // Totals since the rank's process began, and present levels.

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/autopsy.h"
-#include "sim/simulated_study.h"
+#include "sim/shed_watch.h"
 
 namespace quorra::simulated {
 namespace {
@@ -101,6 +101,7 @@ void cut_from_servers(LateStudy& study, const Node& node, bool out, bool in) {
 struct Fault {
   const char* name;
   void (*inflict)(LateStudy&, RankMachine&);
+  bool harms = true;
 };
 
 constexpr Fault kFaults[] = {
@@ -132,9 +133,19 @@ constexpr Fault kFaults[] = {
        }
      }},
     {"Drained",
-     [](LateStudy& study, RankMachine& rank) { study.submit({protocol::Drain{rank.name()}}); }},
-    {"Joined", [](LateStudy& study, RankMachine&) { study.add_rank().node().load_delay = 10s; }},
+     [](LateStudy& study, RankMachine& rank) { study.submit({protocol::Drain{rank.name()}}); },
+     false},
+    {"Joined", [](LateStudy& study, RankMachine&) { study.add_rank().node().load_delay = 10s; },
+     false},
 };
+
+void repair(LateStudy& study, RankMachine& rank) {
+  study.on_launch = nullptr;
+  study.fabric.heal();
+  rank.node().resume();
+  rank.node().work_time = 500us;
+  study.start_all();
+}
 
 struct OneRank : testing::TestWithParam<Fault> {};
 
@@ -147,14 +158,31 @@ TEST_P(OneRank, DelaysNoAcknowledgmentByMuchMoreThanAHedge) {
     study.keep_pace(20);
     EXPECT_LT(study.longest_wait(), 2s);
 
-    study.on_launch = nullptr;
-    study.fabric.heal();
-    rank.node().resume();
-    rank.node().work_time = 500us;
-    study.start_all();
+    repair(study, rank);
     study.keep_pace(25);
     EXPECT_LT(study.longest_wait(), 2s) << "after the repair";
     study.expect_recovery();
+  }
+}
+
+TEST_P(OneRank, LosesItsShardsWithinSecondsAndNoOtherRankIsShed) {
+  for (const uint32_t ranks : {4, 8}) {
+    SCOPED_TRACE(ranks);
+    LateStudy study({.ranks = ranks});
+    ShedWatch watch(study);
+    RankMachine& rank = study.ranks[1];
+    GetParam().inflict(study, rank);
+    study.keep_pace(8);
+    for (const coordinator::RankHealth& health : study.leader()->health().ranks) {
+      if (health.card.name != rank.name() || !GetParam().harms) continue;
+      EXPECT_EQ(health.primaries, 0);
+    }
+    study.keep_pace(15);
+    repair(study, rank);
+    study.keep_pace(60);
+    watch.first_shed_at.erase(rank.name());
+    EXPECT_THAT(watch.first_shed_at, IsEmpty());
+    EXPECT_EQ(study.leader()->health().ranks[1].primaries > 0, !rank.retired());
   }
 }
 
