@@ -6,7 +6,7 @@ from typing import Collection, Sequence
 import numpy as np
 
 from harness.workload import Figures, Workload, WrongAnswer
-from support.reference import PERCENTILES, exact_quantiles, reference_maps
+from support.reference import PERCENTILES, estimator_of, exact_quantiles, reference_maps
 from support.synthetic import Array
 from support.viewer import Viewer
 
@@ -23,11 +23,17 @@ def check_manifest(manifest: Sequence[int], acknowledged: Collection[int]) -> No
 
 
 def check_series(
-    workload: Workload, manifest: Sequence[int], cells: Array, steps: Array, served: Array
+    workload: Workload,
+    manifest: Sequence[int],
+    cells: Array,
+    steps: Array,
+    served: Array,
+    estimator: Figures = {},
 ) -> Array:
-    """`served` is [estimate/lower/upper, percentile, series]. Returns the rank errors."""
+    """`served` is [estimate/lower/upper, percentile, series]. Returns the rank errors.
+    `estimator` is from estimator_of(), which a stated error needs."""
     values = workload.ensemble.values(manifest, cells, steps)
-    study: Figures = {"estimator": workload.estimator, "precision": workload.precision}
+    study: Figures = {"estimator": workload.estimator, "precision": workload.precision, **estimator}
     expected = np.array(reference_maps(values, cells, steps, planned_runs=workload.runs, **study))
     bits = f"u{served.itemsize}"
     exact = exact_quantiles(values)
@@ -77,12 +83,16 @@ def check_answers(api: Viewer, workload: Workload, acknowledged: Collection[int]
     parts = np.array_split(
         np.arange(all_cells.size), 1 + all_cells.size * len(manifest) // _VALUES_AT_ONCE
     )
+    estimator = estimator_of(api.json("/v1/study"))
     errors = np.hstack(
         [
-            check_series(workload, manifest, all_cells[p], all_steps[p], served[..., p])
+            check_series(workload, manifest, all_cells[p], all_steps[p], served[..., p], estimator)
             for p in parts
         ]
     )
+    if (stated := estimator["stated_error"]) and len(manifest) in stated["run_counts"]:
+        if np.any(100 * errors.max(axis=1) > np.array(stated["points"]) + 1e-9):
+            raise WrongAnswer(f"the worst errors, {100 * errors.max(axis=1)}, pass the stated ones")
     return {
         "checked_pairs": all_cells.size,
         "rank_error_worst": float(errors.max()),

@@ -33,14 +33,17 @@ def _study_file(workload: Workload) -> dict[str, Any]:
         server["threads"] = workload.threads
     if workload.staging_mb:
         server["staging_memory"] = f"{workload.staging_mb} MB"
+    runs: dict[str, Any] = {"count": workload.runs, "concurrency": workload.concurrency}
+    if workload.error:
+        # Values are drawn at random, so this is as under Quorra's own launcher.
+        runs |= {"order": "shuffled", "window": -(-11 * workload.concurrency // 10)}
     return {
         "name": "bench",
         "cells": workload.cells,
         "steps": workload.steps,
-        "estimator": workload.estimator,
-        **({"error": workload.error} if workload.error else {}),
+        **({"error": workload.error} if workload.error else {"estimator": workload.estimator}),
         "fields": {"depth": {"units": "m", "precision": workload.precision}},
-        "runs": {"count": workload.runs, "concurrency": workload.concurrency},
+        "runs": runs,
         "server": server,
     }
 

@@ -89,6 +89,12 @@ def test_every_promise_is_kept_while_shards_are_late(tmp_path: Path, scenario: s
     audit(tmp_path, WHILE_LATE[scenario].split(), layout="late")
 
 
+def test_a_study_that_states_its_error_keeps_every_promise(tmp_path: Path) -> None:
+    faults = """rank_killed rank_wiped leader_killed rank_torn rank_joins_and_one_is_drained
+        everything_killed rank_stopped"""
+    audit(tmp_path, faults.split(), {"error": 10, "thresholds": [0]})
+
+
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:
     audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 3, {"server": {"replicas": 3}})
 

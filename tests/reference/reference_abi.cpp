@@ -15,7 +15,13 @@ struct Request {
   uint64_t series;
   uint64_t percentile_count;
   uint64_t statistic_count;
+  uint64_t window;
+  uint64_t run_count_count;
+  uint64_t threshold_count;
   const double* percentiles;
+  const double* errors;  // one for each percentile
+  const uint32_t* run_counts;
+  const double* thresholds;
   const uint8_t* statistic_kinds;
   const double* statistic_arguments;
   const uint64_t* cells;
@@ -27,10 +33,15 @@ struct Request {
 namespace {
 
 estimator::EstimatorSpec spec_of(const Request& request) {
-  return {.kind = static_cast<estimator::EstimatorKind>(request.kind),
-          .percentiles = {request.percentiles, request.percentiles + request.percentile_count},
-          .planned_runs = request.planned_runs,
-          .seed = request.seed};
+  return {
+      .kind = static_cast<estimator::EstimatorKind>(request.kind),
+      .percentiles = {request.percentiles, request.percentiles + request.percentile_count},
+      .planned_runs = request.planned_runs,
+      .seed = request.seed,
+      .stated = {.errors = {request.errors, request.errors + request.percentile_count},
+                 .run_counts = {request.run_counts, request.run_counts + request.run_count_count},
+                 .window = static_cast<uint32_t>(request.window)},
+      .thresholds = {request.thresholds, request.thresholds + request.threshold_count}};
 }
 
 std::vector<estimator::Statistic> statistics_of(const Request& request) {

@@ -7,13 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 from math import ceil
 from pathlib import Path
-from typing import Any, Optional, Sequence
+from typing import Any, Mapping, Optional, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 PERCENTILES = (1, 5, 50, 95, 99)
-ESTIMATORS = ("bracketed", "compact")
+ESTIMATORS = ("bracketed", "compact", "stated")
 PRECISIONS = ("float32", "float64")
 STATISTICS = ("percentile", "minimum", "maximum", "exceedance")
 
@@ -27,7 +27,8 @@ class _Request(ctypes.Structure):
             (name, ctypes.c_uint64)
             for name in ("seed", "rounded", "series", "percentiles", "statistics")
         ),
-        ("arrays", ctypes.c_void_p * 7),
+        *((name, ctypes.c_uint64) for name in ("window", "run_counts", "thresholds")),
+        ("arrays", ctypes.c_void_p * 10),
     ]
 
 
@@ -49,6 +50,8 @@ def reference_readings(
     planned_runs: Optional[int] = None,
     seed: int = 0,
     rounded: Optional[bool] = None,
+    stated_error: Optional[Mapping[str, Any]] = None,
+    thresholds: Sequence[float] = (),
 ) -> Array:
     """Returns [plane, statistic, series]: estimate, lower, upper and rank error bound.
 
@@ -56,7 +59,9 @@ def reference_readings(
     each series, and broadcast. A statistic is a name from STATISTICS and its argument. The other
     arguments are the study's; `planned_runs` defaults to the number of runs given. `rounded` says
     whether any value of the whole field was not a float; by default, whether any of these is not.
+    `stated_error` is as /v1/study gives it, and goes with the estimator "stated".
     """
+    stated = stated_error or {"points": [0] * len(percentiles), "run_counts": [], "window": None}
     table = np.asarray(values)
     if rounded is None:
         rounded = precision == "float32" and bool(np.any(table != table.astype(np.float32)))
@@ -68,6 +73,9 @@ def reference_readings(
     def read(part: slice) -> None:
         arrays: list[Array] = [
             np.array(percentiles, np.float64),
+            np.array(stated["points"], np.float64),
+            np.array(stated["run_counts"], np.uint32),
+            np.array(thresholds, np.float64),
             np.array([STATISTICS.index(name) for name, _ in statistics], np.uint8),
             np.array([argument for _, argument in statistics], np.float64),
             np.ascontiguousarray(all_cells[part]),
@@ -85,6 +93,9 @@ def reference_readings(
             len(readings[part]),
             len(percentiles),
             len(statistics),
+            stated["window"] or 0,
+            len(stated["run_counts"]),
+            len(thresholds),
             tuple(array.ctypes.data for array in arrays),
         )
         _library().quorra_reference(ctypes.byref(request))
@@ -93,6 +104,11 @@ def reference_readings(
     with ThreadPoolExecutor(min(8, os.cpu_count() or 1)) as pool:
         list(pool.map(read, (slice(first, first + size) for first in range(0, series, size))))
     return np.ascontiguousarray(readings.T)
+
+
+def estimator_of(described: Mapping[str, Any]) -> dict[str, Any]:
+    """The arguments of reference_readings that follow from the answer to /v1/study."""
+    return {key: described[key] for key in ("estimator", "stated_error", "thresholds")}
 
 
 def reference_maps(

@@ -1,8 +1,10 @@
 """A study that states its error, from its plan to its report."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 import xarray
 
 import quorra
@@ -99,3 +101,25 @@ def test_cells_outside_the_error_are_owned_up_to_first_and_in_the_exit_code(make
     command = [QUORRA, "run", cluster.study_file, "--dir", cluster.dir]
     assert subprocess.run(command, capture_output=True, timeout=TIMEOUT_S).returncode == 3
     assert (cluster.dir / "report.txt").read_text().startswith("WARNING")
+
+
+def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_cluster):
+    runs = {"count": 300, "concurrency": 1}
+    changes = {"cells": CELLS, "steps": 1, "error": 4, "runs": runs}
+    cluster = make_cluster({**changes, "server": {"overflow_memory": "2 kB"}}).up()
+    ordered = np.sort(np.random.default_rng(2).normal(size=(300, CELLS)), axis=0)
+    values = np.stack([ordered[:150], ordered[:149:-1]], axis=1).reshape(300, CELLS)  # closing in
+
+    with ThreadPoolExecutor() as pool:
+        sent = pool.submit(send_runs, cluster, values)
+        cluster.wait_for(lambda status: "overflow_memory" in (status["waiting_for"] or ""), "why")
+        counted = quorra.open(cluster.dir).sizes["run"]  # reads go on meanwhile
+        with pytest.raises(TimeoutError):
+            sent.result(timeout=1)
+        assert quorra.open(cluster.dir).sizes["run"] == counted < 300
+        cluster.down()
+        cluster.revise({"server": {"overflow_memory": "100 MB"}})
+        cluster.up()
+        sent.result()
+
+    assert_within(quorra.open(cluster.dir), values, [0.8, 2, 4, 2, 0.8])

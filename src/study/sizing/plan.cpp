@@ -7,6 +7,7 @@
 #include <cmath>
 #include <fstream>
 
+#include "estimator/stated/promise.h"
 #include "platform/base/readable.h"
 #include "study/descriptors.h"
 #include "study/staged_runs.h"
@@ -43,6 +44,14 @@ constexpr double kFreeDiskForHandoffs = 0.25;  // the shards' own files matter m
 // The primary also keeps the codes of the runs that it has classified.
 double with_records(const Study& study, double staging) {
   return staging * (1 + (study.server.replicas + 1) * kRecordsPerStagedByte);
+}
+
+// The runs that are logged whole, and the bytes for each later value.
+std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
+  if (spec.kind != estimator::EstimatorKind::kStated) return {kWarmUpRuns, kCodeBytes};
+  const estimator::stated::Promise promise(spec);
+  // A code, and a bit for the ties and the escapes.
+  return {promise.longest_warm_up(), (std::bit_width(promise.slots() - 1) + 1) / 8.0};
 }
 
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
@@ -82,8 +91,9 @@ Needs needs_of(const Study& study, const Layout& layout) {
   needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
   needs.memory = needs.held + needs.run;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
+  const auto [warm_up, code_bytes] = log_of(layout.estimator);
   const double whole_log =
-      needs.run * std::min(runs, kWarmUpRuns) + kCodeBytes * layout.cells * layout.slabs() * runs;
+      needs.run * std::min(runs, warm_up) + code_bytes * layout.cells * layout.slabs() * runs;
   const double longest_log = study.server.checkpoint_log_ratio * needs.state;
   needs.disk =
       study.server.replicas * (whole_log < longest_log ? whole_log : needs.state + longest_log);

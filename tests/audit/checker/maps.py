@@ -13,7 +13,7 @@ from audit.checker.history import History
 from audit.recorder.events import Event
 from audit.recorder.values import noise
 from audit.recorder.viewer import finest_stride
-from support.reference import Array, exact_quantiles, reference_readings
+from support.reference import Array, estimator_of, exact_quantiles, reference_readings
 
 
 class Slab:
@@ -45,10 +45,10 @@ class Slab:
             self._step,
             [("percentile", percentile) for percentile in percentiles],
             percentiles=percentiles,
-            estimator=self._study["estimator"],
             precision=self._precision,
             planned_runs=self._final["planned_runs"],
             seed=self._final["seed"],
+            **estimator_of(self._study),
         ).transpose(1, 0, 2)
 
     def flaws(self, answer: Event) -> list[tuple[str, str]]:
