@@ -2,9 +2,8 @@
 
 import dataclasses
 import random
-import statistics
 import time
-from typing import Any, Callable
+from typing import Any, Callable, Optional
 
 import numpy as np
 
@@ -16,13 +15,16 @@ _WARM_UP_RUNS = 64
 _CHECKED_PER_ANSWER = 16
 _WINDOW_CELLS = 100_000
 _SCREEN_CELLS = 1_000_000
+_SETTLING_S = 1.5  # a viewer first asks after about a second
+_CHANGING_S = 0.5  # allowed for the last answers of a turn
 
 
 @dataclasses.dataclass(frozen=True)
 class QueryWorkload(Workload):
     viewers: int = 16
     phase_s: float = 12
-    rounds: int = 2
+    rounds: int = 12
+    turn_s: float = 4
     series_cells: int = 40_000  # the mesh of a second study, which has many steps
     series_steps: int = 120
 
@@ -68,25 +70,54 @@ def _time_requests(
 
 
 def _ingest_shares(study: Study, workload: QueryWorkload) -> Figures:
-    """The share of its rate that ingest keeps, from phases with and without viewers in turn."""
+    """The share of its rate that ingest keeps while viewers watch.
+
+    The rate drifts, with the study's age and the machine's mood. So one unbroken ingest goes
+    through many short turns, each kind once a round, in random order. The control is a second kind
+    with no viewers, whose share shows what the method makes of no difference.
+    """
     screen = f"0:{workload.cells}:{max(1, workload.cells // _SCREEN_CELLS)}"
-    kinds: dict[str, Figures] = {
-        "nobody": {},
+    kinds: dict[str, Optional[Figures]] = {
+        "nobody": None,
+        "control": None,
         "viewers": {"statistics": "p5,p50,p95", "cells": screen},
         "whole_map_viewers": {},
     }
-    rates: dict[str, list[float]] = {kind: [] for kind in kinds}
-    figures: Figures = {}
-    for turn in range(workload.rounds):
-        for kind in reversed(kinds) if turn % 2 else kinds:
-            viewers = Viewers(study, 0 if kind == "nobody" else workload.viewers, **kinds[kind])
-            rates[kind].append(study.throughput(workload.phase_s))
-            for key, value in viewers.stop().items():
-                figures.setdefault(f"{kind}_{key}", []).append(value)
-    alone = statistics.mean(rates["nobody"])
-    for kind in list(kinds)[1:]:
-        figures[f"ingest_share_with_{kind}"] = statistics.mean(rates[kind]) / alone
-    return {**figures, "runs_per_s": rates}
+    turns: dict[str, list[tuple[float, float]]] = {kind: [] for kind in kinds}
+    waits: dict[str, list[float]] = {kind: [] for kind in kinds}
+    seconds = workload.rounds * len(kinds) * (_SETTLING_S + workload.turn_s + _CHANGING_S)
+    hosts = study.start_runs(stop_after=seconds)
+    deadline = time.time() + seconds
+    while time.time() + len(kinds) * (_SETTLING_S + workload.turn_s + _CHANGING_S) <= deadline:
+        for kind, request in random.sample(list(kinds.items()), len(kinds)):
+            viewers = Viewers(study, 0 if request is None else workload.viewers, **request or {})
+            time.sleep(_SETTLING_S)
+            began = time.time()
+            time.sleep(workload.turn_s)
+            turns[kind].append((began, time.time()))
+            waits[kind].append(viewers.stop().get("map_p99_s", 0))
+    attempts = study.wait_for(hosts)
+
+    # Runs are acknowledged in batches, so each batch is spread over the time since the last.
+    batches: dict[int, list[float]] = {}
+    for attempt in attempts.counted:
+        batches.setdefault(attempt["epoch"], []).append(attempt["ended"])
+    times = [min(batches[epoch]) for epoch in sorted(batches)]
+    counts = np.cumsum([len(batches[epoch]) for epoch in sorted(batches)])
+    rates = {
+        kind: np.diff(np.interp(spans, times, counts)).ravel() / np.diff(spans).ravel()
+        for kind, spans in turns.items()
+    }
+    alone = rates.pop("nobody")
+    figures: Figures = {"runs_per_s": alone.mean(), "rounds": len(alone)}
+    for kind, rate in rates.items():
+        share = rate.mean() / alone.mean()
+        error = (rate - share * alone).std(ddof=1) / len(alone) ** 0.5 / alone.mean()
+        figures[f"ingest_share_with_{kind}"] = share
+        figures[f"ingest_share_with_{kind}_standard_error"] = error
+        if kinds[kind] is not None:
+            figures[f"{kind}_map_p99_s"] = max(waits[kind])
+    return figures
 
 
 def _some(size: int, count: int) -> range:
@@ -120,5 +151,5 @@ def measure(workload: QueryWorkload) -> Figures:
 
 if __name__ == "__main__":
     run_benchmark(
-        measure, QueryWorkload(runs=20_000, cells=8_000_000, steps=2, ranks=4, concurrency=32)
+        measure, QueryWorkload(runs=60_000, cells=8_000_000, steps=2, ranks=4, concurrency=32)
     )
