@@ -121,16 +121,14 @@ void Shard::append(Buffer records, RankContext::Done done) {
   context_.run(Lane::kCommitDisk, verify_and_append, std::move(done));
 }
 
-uint64_t Shard::log_file_limit() const {
-  return context_.arithmetic.state_bytes(id_, 1) / kLogFilesPerState;
-}
+uint64_t Shard::log_file_limit() const { return first_state_bytes_ / kLogFilesPerState; }
 
 // A log with no checkpoint before it may be as big as both would be.
 double Shard::log_excess() const {
   const Epoch last = checkpoint_epoch();
   const double allowed = context_.config.checkpoint_log_ratio * stagger() + (last == 0);
   const uint32_t runs = context_.appended().at(context_.appended().epoch()).runs;
-  const uint64_t state_bytes = context_.arithmetic.state_bytes(id_, std::max(runs, 1u));
+  const uint64_t state_bytes = first_state_bytes_ + state_growth_ * (std::max(runs, 1u) - 1);
   return double(store_->log_bytes_after(last)) / double(state_bytes) - allowed;
 }
 

@@ -78,6 +78,9 @@ class Shard {
   RankContext& context_;
   const ShardId id_;
   std::shared_ptr<ShardStore> store_;
+  // The state's size after one run, and what each further run adds. They take long to work out.
+  const uint64_t first_state_bytes_ = context_.arithmetic.state_bytes(id_, 1);
+  const uint64_t state_growth_ = context_.arithmetic.state_bytes(id_, 2) - first_state_bytes_;
   Epoch stored_ = 0;
   LiveShard live_{context_, id_};
   uint64_t foresight_version_ = 0;

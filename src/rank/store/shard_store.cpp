@@ -97,6 +97,7 @@ void ShardStore::index(const std::shared_ptr<File>& file, SegmentPtr segment) {
     checkpoints_.emplace(label.epoch, segment);
   } else {
     records_.emplace(std::pair(label.epoch, label.proposal), segment);
+    if (log_size_ && label.epoch > log_size_->after) log_size_->bytes += segment->bytes();
   }
 }
 
@@ -130,14 +131,26 @@ std::vector<SegmentPtr> ShardStore::records(const protocol::LedgerState& ledger,
 }
 
 Epoch ShardStore::stored(const protocol::LedgerState& ledger) const {
+  // First, so that damage which is found during the walk makes the next call walk again.
+  const uint64_t damage_reports = StoredSegment::damage_reports();
+  std::unique_lock lock(mutex_);
+  const auto known = [&] {
+    return reach_ && reach_->damage_reports == damage_reports &&
+                   ledger.appended(reach_->epoch, reach_->proposal)
+               ? reach_->epoch
+               : 0;
+  };
+  if (known() == ledger.epoch()) return ledger.epoch();
+  lock.unlock();
   Epoch last = epoch_of(checkpoint(ledger, ledger.epoch()));
-  // A rank asks this of every shard after every event, so it is one walk and not records().
-  const std::lock_guard lock(mutex_);
+  lock.lock();
+  last = std::max(last, known());
   for (auto it = records_.lower_bound({last + 1, 0}); it != records_.end(); ++it) {
     const auto [epoch, proposal] = it->first;
     if (epoch > last + 1) break;
     if (ledger.appended(epoch, proposal) && !it->second->damaged()) last = epoch;
   }
+  if (!files_.empty()) reach_ = {last, ledger.at(last).proposal, damage_reports};
   return last;
 }
 
@@ -151,11 +164,13 @@ std::optional<Recipe> ShardStore::recipe(const protocol::LedgerState& ledger, Ep
 
 uint64_t ShardStore::log_bytes_after(Epoch epoch) const {
   const std::lock_guard lock(mutex_);
-  uint64_t bytes = 0;
-  for (auto it = records_.lower_bound({epoch + 1, 0}); it != records_.end(); ++it) {
-    bytes += it->second->bytes();
+  if (!log_size_ || log_size_->after != epoch) {
+    log_size_ = {epoch, 0};
+    for (auto it = records_.lower_bound({epoch + 1, 0}); it != records_.end(); ++it) {
+      log_size_->bytes += it->second->bytes();
+    }
   }
-  return bytes;
+  return log_size_->bytes;
 }
 
 size_t ShardStore::file_count() const {
@@ -203,6 +218,8 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
   std::erase_if(checkpoints_, goes);
   std::erase_if(records_, goes);
   for (const std::string& name : names) files_.erase(name);
+  reach_.reset();
+  log_size_.reset();
   return {names.begin(), names.end()};
 }
 
@@ -292,6 +309,8 @@ void ShardStore::destroy() {
     files.swap(files_);
     checkpoints_.clear();
     records_.clear();
+    reach_.reset();
+    log_size_.reset();
   }
   for (const auto& [name, stored] : files) volume_.disk.remove(name);
   volume_.disk.sync_names();

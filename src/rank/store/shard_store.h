@@ -85,6 +85,17 @@ class ShardStore {
     uint64_t bytes = 0;
   };
 
+  // An epoch that the files rebuild, unless damage has been reported since.
+  struct Reach {
+    Epoch epoch = 0;
+    ProposalId proposal = 0;
+    uint64_t damage_reports = 0;
+  };
+  struct LogSize {
+    Epoch after = 0;
+    uint64_t bytes = 0;
+  };
+
   std::string new_file_name(std::string_view kind);
   // Indexes the sound segments in a synced file, and returns whether there were any.
   bool scan(const std::string& name, const std::shared_ptr<File>& file);
@@ -103,6 +114,9 @@ class ShardStore {
   // A segment may have been stored twice, and then either copy will do.
   std::multimap<Epoch, SegmentPtr> checkpoints_;
   std::multimap<std::pair<Epoch, ProposalId>, SegmentPtr> records_;
+  // A rank asks two questions of every shard after every event, so their answers are kept up.
+  mutable std::optional<Reach> reach_;
+  mutable std::optional<LogSize> log_size_;
 };
 
 }  // namespace quorra::rank

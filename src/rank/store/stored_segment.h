@@ -41,7 +41,12 @@ class StoredSegment {
   // Reads all of it, a part at a time, and returns whether it is sound.
   bool verify() const;
   // Also for a reader that finds impossible contents behind a good checksum.
-  void set_damaged() const { damaged_ = true; }
+  void set_damaged() const {
+    damaged_ = true;
+    ++damage_reports_;
+  }
+  // Grows after any segment of this process has been found damaged.
+  static uint64_t damage_reports() { return damage_reports_; }
 
  private:
   template <class Read>
@@ -53,6 +58,7 @@ class StoredSegment {
   SegmentHeader header_;
   uint64_t study_id_;
   mutable std::atomic<bool> damaged_ = false;
+  static inline std::atomic<uint64_t> damage_reports_ = 0;
 };
 
 using SegmentPtr = std::shared_ptr<const StoredSegment>;
