@@ -13,12 +13,14 @@ namespace {
 constexpr size_t kHugePage = 2 << 20;
 // Some stretches of idle pages are always too short to be of use, so the pool needs some slack.
 constexpr size_t kMostSlack = 256 << 20;
+// A pool with this much slack cuts its smaller buffers from huge pages too. They cost more to get
+// and less to use, which pays in a large pool that lasts (journal/by-the-second.md).
+constexpr size_t kStretch = kLeastBufferSlack;
 
 void unmap(const std::vector<MutableBytes>& blocks) {
   for (MutableBytes block : blocks) munmap(block.data(), block.size());
 }
 
-// Huge pages for small buffers too were slower on a virtual machine (journal/data-path.md).
 std::byte* map_pages(size_t size) {
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return nullptr;
@@ -37,11 +39,16 @@ std::byte* Pool::take(size_t size) {
   const size_t former_peak = std::exchange(peak_, std::max(peak_, used_));
   const auto fit = by_size_.lower_bound({size, nullptr});
   if (fit != by_size_.end()) return cut_from_idle(fit->second, size).data();
-  const std::vector<MutableBytes> surplus = trim(peak_ + slack() - used_);
+  const size_t spare = size < kHugePage && slack() >= kStretch ? kStretch - size : 0;
+  const std::vector<MutableBytes> surplus = trim(peak_ + slack() - used_ - spare);
   lock.unlock();
   unmap(surplus);
-  if (std::byte* memory = map_pages(size)) return memory;
+  std::byte* const memory = map_pages(spare + size);
   lock.lock();
+  if (memory) {
+    add_idle({memory, spare});
+    return memory + spare;
+  }
   used_ -= size;
   peak_ = std::max(former_peak, used_);
   throw std::bad_alloc();
