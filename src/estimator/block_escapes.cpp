@@ -6,7 +6,7 @@ namespace quorra::estimator {
 namespace {
 
 // A count and its place. The entry of a keyed kind is followed by its key, and then by entries for
-// its ties and for the values under a witness, unless there are none.
+// its ties and for the values under an observed one, unless there are none.
 struct Entry {
   uint32_t lane : 4;
   uint32_t row : 3;  // a kind, kTies or kUnder
@@ -43,7 +43,7 @@ void BlockEscapes<Key>::load(ByteView saved, size_t blocks, size_t block) {
     const auto entry = value_at<Entry>(saved, std::exchange(next, next + sizeof(Entry)));
     Tile& tile = tiles_[entry.tile];
     if (entry.row >= kEscapeKinds) {
-      (entry.row == kTies ? tile.ties[keyed] : tile.under_witness)[entry.lane] = entry.count;
+      (entry.row == kTies ? tile.ties[keyed] : tile.under_observed)[entry.lane] = entry.count;
       continue;
     }
     mark(entry.tile, entry.lane, entry.row);
@@ -51,7 +51,7 @@ void BlockEscapes<Key>::load(ByteView saved, size_t blocks, size_t block) {
     if (entry.row >= kKeyedEscapes) continue;
     keyed = entry.row;
     tile.ties[keyed][entry.lane] = 0;
-    if (keyed == kWatched) tile.under_witness[entry.lane] = 0;
+    if (keyed == kWatched) tile.under_observed[entry.lane] = 0;
     tile.key[keyed][entry.lane] = value_at<Key>(saved, std::exchange(next, next + sizeof(Key)));
   }
 }
@@ -78,7 +78,7 @@ void BlockEscapes<Key>::save(size_t blocks, size_t block, Bytes& saved) const {
         if (kind >= kKeyedEscapes) continue;
         put(tile.key[kind][lane]);
         const uint32_t ties = tile.ties[kind][lane];
-        const uint32_t under = kind == kWatched ? tile.under_witness[lane] : 0;
+        const uint32_t under = kind == kWatched ? tile.under_observed[lane] : 0;
         if (ties != 0) put(Entry{lane, kTies, index, ties});
         if (under != 0) put(Entry{lane, kUnder, index, under});
       }

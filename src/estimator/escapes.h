@@ -12,12 +12,12 @@ namespace quorra::estimator {
 enum Escape : uint8_t {
   kBelowMin,
   kAboveMax,
-  kWatched,  // in the gap where a marker waits for a witness
+  kWatched,  // in the gap where a marker waits for a value
   kAtMin,    // a tie with an extreme that no marker isolates yet
   kAtMax,
 };
 constexpr size_t kEscapeKinds = 5;
-// The first kinds keep one of their values: the lowest, the highest, and the first, or witness.
+// The first kinds keep one of their values: the lowest, the highest, and the first observed.
 constexpr size_t kKeyedEscapes = 3;
 
 // For kSeries series. It starts as zeros.
@@ -27,14 +27,14 @@ struct Escapes {
   // The rest holds only where that count is not 0.
   Key key[kKeyedEscapes][kSeries];
   Key ties[kKeyedEscapes][kSeries];  // later escapes that were equal to the key
-  Key under_witness[kSeries];        // and those that were below it
+  Key under_observed[kSeries];       // and those that were below it
 
   // In manifest order.
   void add(size_t series, Escape kind, Key x) {
     const bool first = count[kind][series]++ == 0;
     if (kind >= kKeyedEscapes) return;
     Key& kept = key[kind][series];
-    if (kind == kWatched) under_witness[series] = first ? 0 : under_witness[series] + (x < kept);
+    if (kind == kWatched) under_observed[series] = first ? 0 : under_observed[series] + (x < kept);
     if (first || (kind == kBelowMin && x < kept) || (kind == kAboveMax && x > kept)) {
       kept = x, ties[kind][series] = 0;
     } else {

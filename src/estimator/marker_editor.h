@@ -96,7 +96,7 @@ class MarkerEditor {
     if (count(kBelowMin) > 0) markers_[0].key = escapes.key[kBelowMin][0] - 1;
     if (count(kAboveMax) > 0) markers_[kTop].key = escapes.key[kAboveMax][0];
     if (count(kWatched) > 0) {
-      const Key under = escapes.under_witness[0], ties = escapes.ties[kWatched][0];
+      const Key under = escapes.under_observed[0], ties = escapes.ties[kWatched][0];
       move_watcher_onto(escapes.key[kWatched][0], under, ties, count(kWatched) - 1 - under - ties);
     }
 
@@ -195,8 +195,8 @@ class MarkerEditor {
     drop(least_useful(kNobody), i);
   }
 
-  // Onto the witness `x`, given on which side of it the later values in that gap fell. A tie shows
-  // an atom (a value that many runs share), which needs a marker just below it too.
+  // Onto the observed value `x`, given on which side of it the later values in that gap fell. A tie
+  // shows an atom (a value that many runs share), which needs a marker just below it too.
   void move_watcher_onto(Key x, Real under, Real ties, Real over) {
     int i = kMarkers;
     while (codec_.stage(words_[i]) != Stage::kWatching) QUORRA_CHECK(--i > 0);

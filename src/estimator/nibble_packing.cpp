@@ -16,42 +16,62 @@ namespace {
 constexpr size_t kBlockWords = 64;
 enum class Form : uint8_t { kPlain, kZeros, kFramed };
 
-// A framed word is a tag, with the smallest code in its low half and the width in its high half,
-// and then each code's excess over the smallest in 0, 1, 2 or 4 bits.
-constexpr std::array<size_t, 4> kBytesOfWidth = {0, 2, 4, 8};
+// A framed block is a tag for each word, and then the words' planes. A tag has the word's smallest
+// code in its low half, and in its high half how many planes follow. Each plane is one bit of the
+// sixteen codes' excess over the smallest. The tags come first so that no word waits for the last.
+constexpr size_t kPlaneBytes = 2;
 constexpr uint64_t kEachNibble = 0x1111'1111'1111'1111;
 
-struct Frame {
-  uint64_t smallest;
-  uint64_t excess;
-  size_t width;
+// Two words at a time, which every 64-bit processor can do.
+using Pair [[gnu::vector_size(16)]] = uint64_t;
+
+// Between nibbles and planes, either way.
+template <class Words>
+Words transposed(Words words) {
+  const auto swap = [&words](int distance, uint64_t bits) {
+    const Words change = (words ^ words >> distance) & bits;
+    words ^= change | change << distance;
+  };
+  swap(30, 0x0000'0000'cccc'cccc), swap(15, 0x0000'aaaa'0000'aaaa);
+  return words;
+}
+
+struct Frames {
+  Pair smallest;
+  Pair planes;
 };
 
-Frame frame_of(uint64_t word) {
-  using Octets [[gnu::vector_size(8)]] = uint8_t;
-  const auto smaller = [](uint64_t a, uint64_t b) {
+Frames frames_of(Pair words) {
+  using Octets [[gnu::vector_size(16)]] = uint8_t;
+  const auto smaller = [](Pair a, Pair b) {
     const auto first = std::bit_cast<Octets>(a), second = std::bit_cast<Octets>(b);
-    return std::bit_cast<uint64_t>(first < second ? first : second);
+    return std::bit_cast<Pair>(first < second ? first : second);
   };
-  constexpr uint64_t kLowNibbles = 0x0f0f'0f0f'0f0f'0f0f;
-  uint64_t smallest = smaller(word & kLowNibbles, word >> 4 & kLowNibbles);
+  Pair smallest = smaller(words & 0x0f0f'0f0f'0f0f'0f0f, words >> 4 & 0x0f0f'0f0f'0f0f'0f0f);
   smallest = smaller(smallest, smallest >> 32);
   smallest = smaller(smallest, smallest >> 16);
-  smallest = smaller(smallest, smallest >> 8) & 15;
-  const uint64_t excess = word - smallest * kEachNibble;
-  return {smallest, excess,
-          size_t{excess != 0} + ((excess & 14 * kEachNibble) != 0) +
-              ((excess & 12 * kEachNibble) != 0)};
+  smallest = smaller(smallest, smallest >> 8);
+  Pair each = smallest | smallest << 4;
+  each |= each << 8, each |= each << 16, each |= each << 32;
+  return {smallest, transposed(words - each)};
 }
 
 // May write 8 bytes beyond the end that it returns.
-std::byte* put_framed(uint64_t word, std::byte* out) {
-  const auto [smallest, excess, width] = frame_of(word);
-  const auto pairs = static_cast<uint32_t>(excess | excess >> 31);
-  const std::array<uint64_t, 4> packed = {0, pairs | pairs >> 14, excess | excess >> 30, excess};
-  *out = std::byte(smallest | width << 4);
-  std::memcpy(out + 1, &packed[width], sizeof word);
-  return out + 1 + kBytesOfWidth[width];
+std::byte* put_framed(std::span<const uint64_t> block, std::byte* out) {
+  std::byte* next = out + block.size();
+  const auto put = [&](size_t i, uint64_t smallest, uint64_t planes) {
+    const size_t count = (std::bit_width(planes | 1) + 15) / 16 - (planes == 0);
+    out[i] = std::byte(smallest | count << 4);
+    std::memcpy(next, &planes, sizeof planes);
+    next += count * kPlaneBytes;
+  };
+  for (size_t i = 0; i < block.size(); i += 2) {
+    const auto [smallest, planes] =
+        frames_of(Pair{block[i], block[std::min(i + 1, block.size() - 1)]});
+    put(i, smallest[0], planes[0]);
+    if (i + 1 < block.size()) put(i + 1, smallest[1], planes[1]);
+  }
+  return next;
 }
 
 ByteView take(ByteView& bytes, size_t size) {
@@ -59,29 +79,29 @@ ByteView take(ByteView& bytes, size_t size) {
   return std::exchange(bytes, bytes.subspan(size)).first(size);
 }
 
-uint64_t take_framed(ByteView& bytes) {
-  const auto tag = size_t(take(bytes, 1)[0]);
-  const size_t width = tag >> 4;
-  if (width >= kBytesOfWidth.size()) throw CorruptData("a frame of codes has an unknown width");
-  uint64_t packed = 0;
-  if (bytes.size() >= sizeof packed) {
-    std::memcpy(&packed, bytes.data(), sizeof packed);
-  } else {
-    std::ranges::copy(bytes, reinterpret_cast<std::byte*>(&packed));
+void take_framed(ByteView& bytes, std::span<uint64_t> block) {
+  static constexpr std::array<uint64_t, 16> kPresent = {0, 0xffff, 0xffff'ffff, 0xffff'ffff'ffff,
+                                                        UINT64_MAX};
+  const ByteView tags = take(bytes, block.size());
+  // With room to read a whole word anywhere, whatever the tags say.
+  std::array<std::byte, kBlockWords * 16 * kPlaneBytes> payload;
+  std::copy_n(bytes.data(), std::min(bytes.size(), block.size_bytes()), payload.data());
+  size_t next = 0, most = 0;
+  for (size_t i = 0; i < block.size(); ++i) {
+    const size_t count = size_t(tags[i]) >> 4;
+    uint64_t planes;
+    std::memcpy(&planes, &payload[next], sizeof planes);
+    block[i] = transposed(planes & kPresent[count]) + (size_t(tags[i]) & 15) * kEachNibble;
+    next += count * kPlaneBytes, most = std::max(most, count);
   }
-  take(bytes, kBytesOfWidth[width]);
-  const uint64_t low = packed & 0xffff'ffff;
-  const uint64_t pairs = (low & 0x3333) | (low & 0xcccc) << 14;
-  const std::array<uint64_t, 4> excess = {0, (pairs | pairs << 31) & kEachNibble,
-                                          (low | low << 30) & 3 * kEachNibble, packed};
-  return excess[width] + (tag & 15) * kEachNibble;
+  if (most > 4) throw CorruptData("a frame of codes has too many planes");
+  take(bytes, next);
 }
 
 Form form_of(std::span<const uint64_t> block) {
   if (std::ranges::all_of(block, [](uint64_t word) { return word == 0; })) return Form::kZeros;
-  const auto narrow = [](uint64_t word) { return frame_of(word).width < 3; };
-  return narrow(block[block.size() / 4]) || narrow(block[3 * block.size() / 4]) ? Form::kFramed
-                                                                                : Form::kPlain;
+  const Pair planes = frames_of(Pair{block[block.size() / 4], block[3 * block.size() / 4]}).planes;
+  return std::min(planes[0], planes[1]) >> 32 == 0 ? Form::kFramed : Form::kPlain;
 }
 
 }  // namespace
@@ -96,9 +116,7 @@ void pack_nibbles(std::span<const uint64_t> words, Bytes& out) {
       const ByteView plain = std::as_bytes(block);
       out.insert(out.end(), plain.begin(), plain.end());
     } else if (form == Form::kFramed) {
-      std::byte* end = framed.data();
-      for (const uint64_t word : block) end = put_framed(word, end);
-      out.insert(out.end(), framed.data(), end);
+      out.insert(out.end(), framed.data(), put_framed(block, framed.data()));
     }
   }
 }
@@ -112,7 +130,7 @@ ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words) {
     } else if (form == Form::kZeros) {
       std::ranges::fill(block, 0);
     } else if (form == Form::kFramed) {
-      for (uint64_t& word : block) word = take_framed(bytes);
+      take_framed(bytes, block);
     } else {
       throw CorruptData("a block of codes has an unknown form");
     }

@@ -23,7 +23,7 @@ struct TilePlace {
   static constexpr uint32_t kConstant = UINT32_MAX;
   uint32_t first_line = 0;
   uint32_t counts = kConstant;  // how many earlier tiles have counts
-  uint64_t watched = 0;  // the gap in which each cell awaits a witness, or 0, as a word of codes
+  uint64_t watched = 0;  // the gap in which each cell awaits a value, or 0, as a word of codes
 
   bool constant() const { return counts == kConstant; }
 };

@@ -45,10 +45,10 @@ class MarkerEditor {
     const Bools below = count(kBelowMin) > 0, above = count(kAboveMax) > 0;
     series_.min() = pick(below, key(kBelowMin), min);
     series_.max() = pick(above, key(kAboveMax), max);
-    if (const Bools witnessed = count(kWatched) > 0; witnessed.any()) {
-      const Keys under = Keys::load(&escapes.under_witness[lane]);
+    if (const Bools observed = count(kWatched) > 0; observed.any()) {
+      const Keys under = Keys::load(&escapes.under_observed[lane]);
       const Keys ties = Keys::load(&escapes.ties[kWatched][lane]);
-      move_onto(pick(witnessed, watcher(series_), 0), key(kWatched), convert<Real>(under),
+      move_onto(pick(observed, watcher(series_), 0), key(kWatched), convert<Real>(under),
                 convert<Real>(ties), convert<Real>(count(kWatched) - 1 - under - ties));
     }
 
