@@ -6,15 +6,15 @@ namespace quorra::estimator {
 namespace {
 
 // A count and its place. The entry of a keyed kind is followed by its key, and then by entries for
-// its ties and for the values under an observed one, unless there are none.
+// those of its other counts that are not 0. A waypoint's entry is followed by its key too.
 struct Entry {
   uint32_t lane : 4;
-  uint32_t row : 3;  // a kind, kTies or kUnder
+  uint32_t row : 3;  // a kind, or one of the three below
   uint32_t tile : 6;
   uint32_t count : 19;
 };
 static_assert(sizeof(Entry) == 4);
-constexpr uint32_t kTies = kEscapeKinds, kUnder = kTies + 1;
+constexpr uint32_t kTies = kEscapeKinds, kUnder = kTies + 1, kWaypoint = kTies + 2;
 
 using BlockEnd = uint32_t;
 
@@ -39,28 +39,36 @@ void BlockEscapes<Key>::load(ByteView saved, size_t blocks, size_t block) {
   const size_t end = value_at<BlockEnd>(saved, block * sizeof(BlockEnd));
   size_t next = block == 0 ? blocks * sizeof(BlockEnd)
                            : value_at<BlockEnd>(saved, (block - 1) * sizeof(BlockEnd));
+  const auto next_key = [&] {
+    return value_at<Key>(saved, std::exchange(next, next + sizeof(Key)));
+  };
   for (size_t keyed = 0; next < end;) {
-    const auto entry = value_at<Entry>(saved, std::exchange(next, next + sizeof(Entry)));
-    Tile& tile = tiles_[entry.tile];
-    if (entry.row >= kEscapeKinds) {
-      (entry.row == kTies ? tile.ties[keyed] : tile.under_observed)[entry.lane] = entry.count;
-      continue;
+    const auto [lane, row, index, count] =
+        value_at<Entry>(saved, std::exchange(next, next + sizeof(Entry)));
+    Tile& tile = tiles_[index];
+    if (row < kEscapeKinds) {
+      mark(index, lane, row);
+      tile.count[row][lane] = count;
+      if (row >= kKeyedEscapes) continue;
+      keyed = row;
+      tile.key[keyed][lane] = next_key();
+      tile.ties[keyed][lane] = 0;
+      (keyed == kWatched ? tile.under_observed : tile.from_waypoint[keyed])[lane] = 0;
+    } else if (row == kTies) {
+      tile.ties[keyed][lane] = count;
+    } else if (row == kUnder) {
+      tile.under_observed[lane] = count;
+    } else {
+      tile.from_waypoint[keyed % 2][lane] = count;
+      tile.waypoint[keyed % 2][lane] = next_key();
     }
-    mark(entry.tile, entry.lane, entry.row);
-    tile.count[entry.row][entry.lane] = entry.count;
-    if (entry.row >= kKeyedEscapes) continue;
-    keyed = entry.row;
-    tile.ties[keyed][entry.lane] = 0;
-    if (keyed == kWatched) tile.under_observed[entry.lane] = 0;
-    tile.key[keyed][entry.lane] = value_at<Key>(saved, std::exchange(next, next + sizeof(Key)));
   }
 }
 
 template <class Key>
 void BlockEscapes<Key>::save(size_t blocks, size_t block, Bytes& saved) const {
   if (block == 0) saved.resize(blocks * sizeof(BlockEnd));
-  constexpr size_t kMostOfASeries =
-      (kEscapeKinds + 1) * sizeof(Entry) + kKeyedEscapes * (sizeof(Entry) + sizeof(Key));
+  constexpr size_t kMostOfASeries = 11 * sizeof(Entry) + 5 * sizeof(Key);
   std::array<std::byte, kBlockTiles * kTileCells * kMostOfASeries> entries;
   std::byte* next = entries.data();
   const auto put = [&next](auto value) {
@@ -77,10 +85,16 @@ void BlockEscapes<Key>::save(size_t blocks, size_t block, Bytes& saved) const {
         put(Entry{lane, kind, index, uint32_t(tile.count[kind][lane])});
         if (kind >= kKeyedEscapes) continue;
         put(tile.key[kind][lane]);
-        const uint32_t ties = tile.ties[kind][lane];
-        const uint32_t under = kind == kWatched ? tile.under_observed[lane] : 0;
-        if (ties != 0) put(Entry{lane, kTies, index, ties});
-        if (under != 0) put(Entry{lane, kUnder, index, under});
+        const auto put_count = [&](uint32_t row, uint32_t count) {
+          if (count != 0) put(Entry{lane, row, index, count});
+          return count != 0;
+        };
+        put_count(kTies, tile.ties[kind][lane]);
+        if (kind == kWatched) {
+          put_count(kUnder, tile.under_observed[lane]);
+        } else if (put_count(kWaypoint, tile.from_waypoint[kind][lane])) {
+          put(tile.waypoint[kind][lane]);
+        }
       }
     }
   }

@@ -18,8 +18,8 @@ class BlockEscapes {
   // For each block in turn, starting with nothing in `saved`.
   void save(size_t blocks, size_t block, Bytes& saved) const;
 
-  void add(size_t tile, size_t lane, Escape kind, Key x) {
-    tiles_[tile].add(lane, kind, x);
+  void add(size_t tile, size_t lane, Escape kind, Key x, uint32_t half_way) {
+    tiles_[tile].add(lane, kind, x, half_way);
     mark(tile, lane, kind);
   }
 

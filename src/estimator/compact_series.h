@@ -65,7 +65,7 @@ class CompactSeries {
 
   void add(Key x) {
     if (++runs_ == 1) std::ranges::fill(iterates_, min_ = max_ = x);
-    if (x < min_ || x > max_) escapes_.add(0, x < min_ ? kBelowMin : kAboveMax, x);
+    if (x < min_ || x > max_) escapes_.add(0, x < min_ ? kBelowMin : kAboveMax, x, 0);
     ties_at_min_ += x == min_, ties_at_max_ += x == max_;
     for (size_t i = 0; i < iterates_.size(); ++i) {
       // The maximum has a code of its own, which says nothing of an iterate that lies on it.

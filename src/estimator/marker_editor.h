@@ -100,10 +100,17 @@ class MarkerEditor {
       move_watcher_onto(escapes.key[kWatched][0], under, ties, count(kWatched) - 1 - under - ties);
     }
 
-    // Every value beyond an old extreme escaped, so a marker that is put there has an exact count.
+    // Every value beyond an old extreme escaped, so markers that are put there have exact counts:
+    // beside that extreme, beside the waypoint, and beside the new extreme if that is an atom.
     if (const Marker<Real> lowest = markers_[1]; count(kBelowMin) > 0) {
       if (lowest.rank > now_.heavy_bottom || lowest.key == min) {
         insert_and_drop(1, min - 1, count(kBelowMin));
+      }
+      if (const Key passed = escapes.from_waypoint[kBelowMin][0]; passed > 1) {
+        insert_and_drop(1, escapes.waypoint[kBelowMin][0] - 1, passed - 1);
+      }
+      if (const Key ties = escapes.ties[kBelowMin][0]; ties > 0) {
+        insert_and_drop(1, escapes.key[kBelowMin][0], ties + 1);
       }
     } else if (const Real ties = count(kAtMin); ties > 0) {
       insert_and_drop(1, min,
@@ -112,6 +119,12 @@ class MarkerEditor {
     if (const Marker<Real> highest = markers_[kMarkers]; count(kAboveMax) > 0) {
       if (now_.runs - highest.rank > now_.heavy_top || highest.key >= max - 1) {
         insert_and_drop(kTop, max, now_.runs - count(kAboveMax));
+      }
+      if (const Key passed = escapes.from_waypoint[kAboveMax][0]; passed > 1) {
+        insert_and_drop(kTop, escapes.waypoint[kAboveMax][0], now_.runs - (passed - 1));
+      }
+      if (const Key ties = escapes.ties[kAboveMax][0]; ties > 0) {
+        insert_and_drop(kTop, escapes.key[kAboveMax][0] - 1, now_.runs - (ties + 1));
       }
     } else if (count(kAtMax) > 0 && highest.key < max - 1) {
       const Real rest = now_.runs - count(kAtMax);

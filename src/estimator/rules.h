@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "estimator/estimator.h"
+#include "estimator/tuning.h"
 
 namespace quorra::estimator {
 
@@ -66,6 +67,8 @@ class Rules {
 
   // As in Sketch. The first round ends the warm-up.
   uint32_t next_round(uint32_t step, uint32_t runs) const;
+  // About half of the runs since the last round, when the next is at `round`.
+  static uint32_t half_way(uint32_t round) { return round / (2 * tuning::kRoundsPerGrowth + 2); }
   Moment moment(uint32_t runs) const;
 
  private:

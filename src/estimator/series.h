@@ -39,12 +39,11 @@ class BracketedSeries {
  private:
   void note_escape(Key x, int code) {
     const auto& [min, max, keys, words] = state_;
-    if (x < min || x > max) return escapes_.add(0, x < min ? kBelowMin : kAboveMax, x);
-    if (x == min && keys.front() > min) return escapes_.add(0, kAtMin, x);
-    if (x == max && keys.back() < max - 1) return escapes_.add(0, kAtMax, x);
-    if (code > 0 && WordCodec<Real>::stage(words[code - 1]) == Stage::kWatching) {
-      escapes_.add(0, kWatched, x);
-    }
+    const auto note = [&](Escape kind) { escapes_.add(0, kind, x, Model::half_way(next_round_)); };
+    if (x < min || x > max) return note(x < min ? kBelowMin : kAboveMax);
+    if (x == min && keys.front() > min) return note(kAtMin);
+    if (x == max && keys.back() < max - 1) return note(kAtMax);
+    if (code > 0 && WordCodec<Real>::stage(words[code - 1]) == Stage::kWatching) note(kWatched);
   }
 
   MarkerEditor<Real> edited() const {

@@ -159,8 +159,9 @@ class Backlog {
 
   HWY_NOINLINE void add_up(size_t block) {
     escapes_->load(settled_.escapes.view(), blocks_of(shape_.tiles), block);
-    const auto note = [&escapes = *escapes_](size_t tile, size_t lane, Escape kind, Real value) {
-      escapes.add(tile, lane, kind, quorra::estimator::to_key(value));
+    const auto note = [&escapes = *escapes_, half_way = plan_.half_way](size_t tile, size_t lane,
+                                                                        Escape kind, Real value) {
+      escapes.add(tile, lane, kind, quorra::estimator::to_key(value), half_way);
     };
     bool has_counts = false;
     for (size_t tile = block * kBlockTiles;

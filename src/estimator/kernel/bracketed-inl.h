@@ -20,7 +20,7 @@ class BracketedKernel {
   using Keys = Pack<Key>;
 
   struct Plan {
-    uint32_t settled_runs, runs;
+    uint32_t settled_runs, runs, half_way;
     Rules<Real>::Moment now;
   };
 
@@ -34,7 +34,9 @@ class BracketedKernel {
   uint32_t next_round(uint32_t step, uint32_t runs) const { return rules_.next_round(step, runs); }
 
   Plan plan(const SketchState& state) const {
-    return {state.settled.runs, state.runs(), rules_.moment(std::max(state.runs(), kWarmUp))};
+    const uint32_t round = next_round(state.slab.step, state.settled.runs);
+    return {state.settled.runs, state.runs(), rules_.half_way(round),
+            rules_.moment(std::max(state.runs(), kWarmUp))};
   }
 
   struct Coder {

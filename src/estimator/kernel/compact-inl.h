@@ -157,6 +157,7 @@ class CompactKernel {
   using Model = CompactRules<Real>;
 
   struct Plan {
+    static constexpr uint32_t half_way = 0;
     uint32_t settled_runs, runs, last_round;
     // By iterate: its target, and how far that has risen in the backlog and since the last round.
     std::vector<Key> targets, due, due_since_round;

@@ -59,6 +59,7 @@ class MarkerEditor {
       const Keys atom = words_.child({min, ties, ties, ties}, lowest, ties + 1, Stage::kObserved);
       insert(where, 1, minus(min, keep_min), pick(keep_min, count(kBelowMin), atom));
     }
+    add_exact<kBelowMin>(escapes, lane, below);
     const Marker<Real> highest = marker(kMarkers);
     const Bools isolated = highest.key >= max - 1;
     const Bools keep_max = above & ((Reals(now_.runs) - highest.rank > now_.heavy_top) | isolated);
@@ -68,6 +69,7 @@ class MarkerEditor {
       insert(where, kTop, minus(max, ~keep_max),
              pick(keep_max, Keys(now_.runs) - count(kAboveMax), atom));
     }
+    add_exact<kAboveMax>(escapes, lane, above);
   }
 
   HWY_NOINLINE void move() {
@@ -100,6 +102,22 @@ class MarkerEditor {
   }
 
  private:
+  // Beside the waypoint, and beside a new extreme that is an atom.
+  template <Escape kSide>
+  HWY_INLINE void add_exact(const Escapes<Key, kTileCells>& escapes, size_t lane, Bools escaped) {
+    const auto add = [&](Bools where, Keys key, Keys beyond) HWY_ATTR {
+      if (!where.any()) return;
+      kSide == kBelowMin ? insert(where, 1, key, pick(where, beyond, 0))
+                         : insert(where, kTop, key, Keys(now_.runs) - pick(where, beyond, 0));
+    };
+    const Keys passed = Keys::load(&escapes.from_waypoint[kSide][lane]);
+    const Keys ties = Keys::load(&escapes.ties[kSide][lane]);
+    add(escaped & (passed > 1),
+        Keys::load(&escapes.waypoint[kSide][lane]) - Key{kSide == kBelowMin}, passed - 1);
+    add(escaped & (ties > 0), Keys::load(&escapes.key[kSide][lane]) - Key{kSide == kAboveMax},
+        ties + 1);
+  }
+
   HWY_INLINE Marker<Real> marker(int i) const {
     return words_.unpack(series_.key(i), series_.word(i), now_.runs);
   }

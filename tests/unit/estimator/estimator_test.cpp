@@ -247,7 +247,7 @@ TEST(Codes, WaitingEscapesStayWithinTheirBudgetWhenEveryValueEscapes) {
   FoldedSlab<float> slab({.planned_runs = 100'000}, {.cells = 64});
   while (slab.runs() < all.size()) {
     slab.fold(all, 50);
-    ASSERT_LT(slab.state().size(), 64 * (128 + 12));
+    ASSERT_LT(slab.state().size(), 64 * (128 + 20));
   }
 }
 
