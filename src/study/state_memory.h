@@ -9,11 +9,11 @@
 namespace quorra::study {
 
 // States of recent epochs are kept for readers, while what they alone hold is within this share.
-constexpr double kFormerStatesShare = 1.0 / 8;
+constexpr double kFormerStatesShare = 1.0 / 16;
 
 // If a slab's round falls between two runs of an epoch, the slab exists twice until that epoch is
 // published. So many bytes of a rank's state may.
-constexpr double most_doubled(double state) { return std::min(state, std::max(state / 5, 512e6)); }
+constexpr double most_doubled(double state) { return std::min(state, std::max(state / 10, 256e6)); }
 
 // The most that a rank needs for a state of this size. Staged runs and their codes come on top.
 constexpr double memory_for_state(double state) {

@@ -369,7 +369,7 @@ def test_plan_prices_the_lockgate_study_without_starting_it(make_cluster):
     plan = json.loads(subprocess.check_output([*command, "--json"]))
 
     assert 2.5e9 < plan["rank_state_bytes"] < 2.7e9
-    held = 1.7 * plan["rank_state_bytes"] + plan["rank_staging_bytes"]
+    held = 1.5 * plan["rank_state_bytes"] + plan["rank_staging_bytes"]
     assert held < plan["rank_most_memory_bytes"] < plan["rank_failover_memory_bytes"] < 1.5 * held
     assert plan["flows"] == 300 * 48
     assert plan["rank_bytes_per_s"] == 8_000_000 * 120 * 4 / 48

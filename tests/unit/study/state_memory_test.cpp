@@ -18,8 +18,8 @@ TEST(EpochCap, AnEpochOfLockgateEndsWithTheWarmUpAndLaterGrowsWithTheRunCount) {
   EXPECT_EQ(cap.most_runs_after(0), 33);
   EXPECT_EQ(cap.most_runs_after(32), 1);
   for (uint32_t runs = 100; runs < 4000; runs += 37) {
-    EXPECT_GE(cap.most_runs_after(runs), runs / 32) << runs;
-    EXPECT_LE(cap.most_runs_after(runs), runs / 16) << runs;
+    EXPECT_GE(cap.most_runs_after(runs), runs / 64) << runs;
+    EXPECT_LE(cap.most_runs_after(runs), runs / 32) << runs;
   }
 }
 
