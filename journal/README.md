@@ -15,6 +15,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 ## The estimator
 
 - [The step size](step-size.md): Robbins-Monro gains, and the bracketed estimator that came of tuning them.
+- [Frozen keys](frozen-keys.md): a commit that only appends codes, against an undo log and longer epochs.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
 
 ## Committing a run

@@ -65,7 +65,7 @@ class Design {
   std::vector<double> abort_s_;
 };
 
-// "beside", which is what ships, "in-place" or "on-arrival".
+// "beside", which is what 0.2.0 does, "in-place" or "on-arrival".
 std::unique_ptr<Design> make_design(std::string_view name, const Share& share);
 
 }  // namespace quorra::experiment
