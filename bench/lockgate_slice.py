@@ -19,7 +19,6 @@ LOCKGATE_SLICE = Slice(
     ranks=2,
     threads=4,
     pin=True,
-    staging_mb=6000,
     solver_ranks=3,
     partition="scattered",
 )
@@ -33,11 +32,17 @@ def measure(workload: Slice) -> Figures:
     with study:
         viewers = Viewers(study, workload.viewers)
         command = study.cluster.start_run()
+        study.wait_for_acknowledged(1)
+        study.meter.find_processes()  # the launcher too
+        study.meter.sample()
+        began = study.meter.total().cpu_s
         study.wait_for_acknowledged(workload.runs)
+        cpu_s = study.meter.total().cpu_s - began
         command.terminate()  # before it writes the maps
         attempts = study.attempts()
         first_acks = attempts.ack_times()[:64]
         return {
+            "values_per_server_cpu_s": workload.runs * workload.values_per_run / cpu_s,
             **attempts.figures(),
             "warm_up_ack_max_s": percentile(first_acks, 100),
             "most_attached": attempts.most_attached(),

@@ -17,6 +17,8 @@ using State = JobStatus::State;
 // Only one launcher runs at a time, so every attempt with this owner is ours or was left to us.
 constexpr std::string_view kOwner = "quorra launcher";
 
+constexpr auto kShortestPause = 20ms;
+constexpr auto kLongestPause = 250ms;
 constexpr auto kFollowInterval = 500ms;
 constexpr auto kOutageRetryInterval = 200ms;
 // The solver's library knows better why it failed, so its report goes first. And when everything
@@ -60,6 +62,15 @@ std::optional<Ending> Launcher::step(TimePoint now) {
     next_follow_ = resume_at_ = now_ + kOutageRetryInterval;
     return std::nullopt;
   }
+}
+
+// A step looks at every job, so it is taken no more often than the jobs' lengths call for. A core
+// then waits for its next run for about a thousandth of its time.
+LauncherClock::duration Launcher::pause() const {
+  LauncherClock::duration ages{};
+  for (const auto& [id, seen] : watched_) ages += now_ - seen.known;
+  const auto jobs = std::max<int64_t>(std::ssize(watched_), 1);
+  return std::clamp<LauncherClock::duration>(ages / jobs / 250, kShortestPause, kLongestPause);
 }
 
 void Launcher::stop() {

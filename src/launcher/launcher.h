@@ -35,6 +35,8 @@ class Launcher {
   // Call it many times a second until it returns the study's ending. It waits out the servers'
   // outages, and throws only if they refuse a request for good.
   std::optional<Ending> step(TimePoint now);
+  // How long to wait before the next step.
+  LauncherClock::duration pause() const;
   // Gives up the open attempts, at no cost to their runs, and ends every job.
   void stop();
   // Why runs are not starting, if that is not plain; or empty.

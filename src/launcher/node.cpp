@@ -15,8 +15,6 @@
 namespace quorra::launcher {
 namespace {
 
-constexpr auto kStepInterval = std::chrono::milliseconds(20);
-
 // Exists from a launcher's start until it has seen its last job end.
 std::filesystem::path jobs_flag_file(const study::StudyDirectory& directory) {
   return directory.path() / study::Entry::kLauncher / "may-have-jobs";
@@ -36,7 +34,7 @@ std::optional<Ending> step_until_done(Launcher& launcher, const study::StudyDire
     if (std::optional<Ending> ending = launcher.step(LauncherClock::now())) return ending;
     if (launcher.wait_reason() != wait_reason)
       write_wait_reason(directory.path(), wait_reason = launcher.wait_reason());
-    std::this_thread::sleep_for(kStepInterval);
+    std::this_thread::sleep_for(launcher.pause());
   }
   return std::nullopt;
 }
