@@ -204,10 +204,6 @@ bool RankSessions::current(const RankView& rank, ShardId shard) const {
   return rank.up() && holding && holding->stored == context_.appended().epoch();
 }
 
-bool RankSessions::loaded(const RankView& rank, ShardId shard) const {
-  return current(rank, shard) && rank.holding(shard)->loaded == context_.appended().epoch();
-}
-
 std::optional<uint32_t> RankSessions::staging_slots() const {
   uint64_t slots = UINT32_MAX;
   for (const auto& [name, shards] : context_.appended().primaries()) {

@@ -94,8 +94,6 @@ class RankSessions {
   bool informed(const RankView& rank) const;
   // It is up, and its files rebuild the shard at the newest appended epoch.
   bool current(const RankView& rank, ShardId shard) const;
-  // It is current, and also has that epoch in memory.
-  bool loaded(const RankView& rank, ShardId shard) const;
   // How many whole attempts fit in the staging of the fullest rank, once every primary has said.
   std::optional<uint32_t> staging_slots() const;
   // How large each shard's record may be, for every rank to have room for those of all its shards.

@@ -10,7 +10,6 @@ namespace quorra::coordinator {
 namespace {
 
 constexpr Epoch kNearlyCurrent = 2;
-constexpr Duration kTimeToCatchUp = 5s;
 // How long a step waits for the reports that follow an epoch or a move.
 constexpr Duration kReportsDue = 500ms;
 // A rank that is late for this share of the time is given no more shards, until it is less so.
@@ -137,32 +136,22 @@ const RankName& Placement::other_source(ShardId shard, const RankName& source) c
   return source;
 }
 
-Epoch Placement::lag(ShardId shard, const Holders& target) const {
+// A drain is over once its rank holds nothing, so a new holder must lack no epoch. Nor may a new
+// primary still be loading, since it does that in the background.
+bool Placement::is_ready(ShardId shard, const Holders& target) const {
   const protocol::LedgerState& ledger = context_.appended();
   const RankName& primary = ledger.holders(shard).front();
+  const wire::Holding* present = sessions_.at(primary).holding(shard);
   // There is no pause to save by loading first, if the present primary is not working either.
   const bool must_load =
-      target.front() != primary && sessions_.loaded(sessions_.at(primary), shard);
-  Epoch lag = 0;
-  for (const RankName& name : target) {
+      target.front() != primary && sessions_.at(primary).up() && present && present->loaded;
+  return std::ranges::all_of(target, [&](const RankName& name) {
     const RankView& rank = sessions_.at(name);
     if (!rank.up() && ledger.holds(name, shard) && name != target.front())
-      continue;  // irreplaceable
-    const std::optional<Epoch> stored = copies_.stored(rank, shard);
-    if (!stored || rank.holding(shard)->unchecked) return UINT32_MAX;
-    lag = std::max(lag, ledger.epoch() - *stored);
-    if (must_load && name == target.front()) {
-      const std::optional<Epoch> loaded = rank.holding(shard)->loaded;
-      lag = std::max(lag, loaded ? ledger.epoch() - *loaded : UINT32_MAX);
-    }
-  }
-  return lag;
-}
-
-// In a saturated study the new holders may never quite catch up, until commits wait for them too.
-bool Placement::is_ready(ShardId shard, const Holders& target) const {
-  const bool overdue = context_.now() - moving_since_.at(shard) > kTimeToCatchUp;
-  return lag(shard, target) <= (overdue ? kNearlyCurrent : 0);
+      return true;  // irreplaceable
+    if (!is_current(shard, name) || rank.holding(shard)->unchecked) return false;
+    return !must_load || name != target.front() || rank.holding(shard)->loaded == ledger.epoch();
+  });
 }
 
 void Placement::order_copies(ShardId shard, const Holders& target, const RankName& source) {
@@ -211,8 +200,6 @@ void Placement::replace_failed_primary(ShardId shard, const Holders& target) {
   std::ranges::stable_partition(backups, [&](const RankName& r) { return r == target.front(); });
   const RankName* heir = furthest_on(shard, backups);
   if (!heir || (sessions_.at(*heir).shed && !primary.down() && !damaged)) return;
-  // One that was placed while nearly current is about to fetch what it lacks.
-  if (!has_failed(primary) && lag(shard, holders) <= kNearlyCurrent) return;
   spdlog::info("{} takes over shard {} from {}, which is {}", *heir, shard, holders.front(),
                primary.down() ? "down"
                : damaged      ? "without a sound copy"

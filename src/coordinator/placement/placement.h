@@ -57,8 +57,6 @@ class Placement {
   std::set<RankName> voters_after_moves() const;
   void replace_failed_primary(ShardId shard, const Holders& target);
   void step_shard(ShardId shard, bool may_move);
-  // By how many epochs the target's slowest member trails.
-  Epoch lag(ShardId shard, const Holders& target) const;
 
   LeaderContext& context_;
   const RankSessions& sessions_;
