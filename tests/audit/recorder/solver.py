@@ -130,7 +130,8 @@ class Attempt:
             for field in fields:
                 values = self._values(field.decode(), step)
                 if self._plan == "sends-nan" and step == steps - 1:
-                    values[-1] = float("nan")
+                    # Another cell each time: the same bad input twice rightly ends a run.
+                    values[-self._who["attempt"]] = float("nan")
                 if status := self._send(field, step, values):
                     return status
             if step == fatal_step and self._misbehave():
