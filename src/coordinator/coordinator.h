@@ -24,6 +24,7 @@ struct CoordinatorConfig {
   uint32_t replicas = 2;
   protocol::Settings settings;  // at founding; later changes are submitted
   Duration rank_timeout = study::kDefaultRankTimeout;
+  Duration least_hedge = study::kLeastHedge;
   Duration silence_timeout = study::kDefaultSilenceTimeout;
   Duration step_timeout = 1h;  // an attempt that sends nothing for this long is fenced
   size_t descriptor_limit = SIZE_MAX;

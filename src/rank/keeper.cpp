@@ -128,7 +128,9 @@ void Keeper::drop_unwanted_arrivals() {
 }
 
 uint64_t Keeper::most_bytes(ShardId shard) const {
-  return context_.config.layout.run_bytes({shard, shard + 1});
+  const study::Layout& layout = context_.config.layout;
+  const uint64_t values = layout.run_bytes({shard, shard + 1});
+  return values + most_preface_bytes(layout.slabs(), values);
 }
 
 bool Keeper::has_disk_for(uint64_t bytes) const {

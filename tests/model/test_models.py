@@ -15,7 +15,10 @@ TWO_SPARES = f"{AMNESIA} RANKS=4 FOUNDERS=2 MOVES=1"
 WAVERING = "ETCD_FORGETS=1 APPENDS=4 DISK_LOSSES=2 MOVES=0 REVIVALS=3 ELECTIONS=1"
 
 TOLERATED = {
-    "epochs, with a lost disk": "epoch",
+    "a rank stops, and another comes back on an old disk": "epoch STOPS=1 DISK_LOSSES=1",
+    "a rank stops, and a solver dies": "epoch STOPS=1 DEATHS=1",
+    "the leader changes, and power is cut": "epoch TAKEOVERS=1 CRASHES=1",
+    "a shard moves twice while a rank is paused": "epoch RUNS=1 MOVES=2 PAUSES=1",
     "etcd forgets anything, and no clock is right": f"ledger {AMNESIA} REVIVALS=1",
     "etcd forgets, and two spares can replace both voters": f"ledger {TWO_SPARES}",
     "more disks are lost than replicas allows": f"ledger {TWO_DISKS}",
@@ -33,12 +36,23 @@ BEYOND_THE_LIMITS = {
 
 # Each rule, and tolerated faults under which the model breaks without it.
 RULES = {
-    "SYNCING": "epoch",
-    "WAITING_FOR_BACKUPS": "epoch",
-    "PROPOSAL_IDS": "epoch",
-    "CATCHING_UP": "epoch",
-    "CHECKPOINTING_ONLY_THE_PUBLISHED": "epoch",
-    "DELETING_ONLY_BEHIND_THE_PUBLISHED": "epoch",
+    "TWO_COPIES": "epoch",
+    "DISTINCT_RANKS": "epoch",
+    "SYNCING_HANDOFFS": "epoch",
+    "WAITING_FOR_REPLICATED": "epoch",
+    "WAITING_FOR_THE_BACKUP": "epoch",
+    "RELEASING_ONLY_THE_PUBLISHED": "epoch TAKEOVERS=1",
+    "COUNTING_ONLY_HOLDERS": "epoch RUNS=1 MOVES=1 PAUSES=1",
+    "INFORMED_REPORTS": "epoch RUNS=1 MOVES=2 PAUSES=1",
+    "FOLDING_IN_ORDER": "epoch",
+    "ASKING_THE_STATE": "epoch",
+    "CHECKPOINTING_THROUGH_UNDO": "epoch",
+    "UNDOING": "epoch TAKEOVERS=1",
+    "LOADING_ONLY_THE_PUBLISHED": "epoch TAKEOVERS=1 CRASHES=1",
+    "REFUSING_WHEN_LATE": "epoch",
+    "READING_THROUGH_UNDO": "epoch",
+    "HANDOFFS": "epoch STOPS=1",
+    "GIVING_UP": "epoch STOPS=1 DEATHS=1",
     "QUORUM_OF_VOTES": f"ledger {AMNESIA}",
     "VOTES_OF_EARLIER_VOTERS": f"ledger {TWO_SPARES}",
     "PROMISES": f"ledger {AMNESIA}",
@@ -51,6 +65,14 @@ RULES = {
     "CONFIRMATION_ROUND": f"ledger {AMNESIA_AND_A_DISK} REVIVALS=1",
     "OUTNUMBERING_LOST_DISKS": f"ledger {THREE_REPLICAS}",
     "QUORUM_OF_PROMISES": f"ledger {AMNESIA} DISK_LOSSES=1 MOVES=0 RANKS=4 ELECTIONS=3",
+}
+
+# Rules that look harmless, and tolerated faults under which the model breaks with each.
+TEMPTATIONS = {
+    "DELETING_THE_UNKNOWN": "epoch PAUSES=1",
+    "HEALING_BY_COUNTING_HANDOFFS": "epoch DISK_LOSSES=1",
+    "EVERY_HOLDER_VOTING": "epoch STOPS=1",
+    "COUNTING_AGAIN_TO_PUBLISH": "epoch STOPS=1",
 }
 
 
@@ -85,3 +107,8 @@ def test_stated_limit_is_real(faults: str, tmp_path: Path) -> None:
 @pytest.mark.parametrize("rule", RULES)
 def test_promises_break_without(rule: str, tmp_path: Path) -> None:
     assert not holds(f"{RULES[rule]} WITHOUT_{rule}", tmp_path)
+
+
+@pytest.mark.parametrize("rule", TEMPTATIONS)
+def test_promises_break_with(rule: str, tmp_path: Path) -> None:
+    assert not holds(f"{TEMPTATIONS[rule]} WITH_{rule}", tmp_path)

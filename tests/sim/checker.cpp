@@ -62,9 +62,6 @@ void Checker::check_report(const Node& from, const wire::Report& report) {
   const uint64_t one_run = cluster_.layout.run_bytes({0, cluster_.layout.shards()});
   require(report.stats.staged_bytes <= std::max(cluster_.shape.staging_bytes(), one_run),
           "bounded staging", "{} has staged {} bytes", from.address(), report.stats.staged_bytes);
-  require(report.handoffs.size() * cluster_.layout.run_bytes({0, 1}) / 2 <=
-              cluster_.shape.handoff_bytes,
-          "bounded handoffs", "{} keeps {} handoffs", from.address(), report.handoffs.size());
 }
 
 void Checker::check_durable(Epoch epoch) {
@@ -312,7 +309,10 @@ std::string Checker::untidiness() const {
     auto files = rank.disk().image();
     files.erase(rank::LedgerFile::kName);
     uint64_t bytes = 0;
-    for (const auto& [name, contents] : files) bytes += contents.size();
+    for (const auto& [name, contents] : files) {
+      if (name.starts_with("handoff-")) return fmt::format("{} still keeps {}", rank.name(), name);
+      bytes += contents.size();
+    }
     const uint32_t held = ledger.loads().contains(rank.name()) ? ledger.loads().at(rank.name()) : 0;
     if (double(bytes) > held * allowance) {
       return fmt::format("{} keeps {} bytes for {} shards of {}, in {}", rank.name(), bytes, held,

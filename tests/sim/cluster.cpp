@@ -94,6 +94,7 @@ void CoordinatorMachine::start() {
          .replicas = shape.replicas,
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
          .rank_timeout = shape.rank_timeout,
+         .least_hedge = shape.least_hedge,
          .silence_timeout = shape.silence_timeout,
          .step_timeout = shape.step_timeout,
          .descriptor_limit = shape.coordinator_descriptors});
@@ -128,6 +129,15 @@ Node& Cluster::add_node(const std::string& name) {
 RankMachine& Cluster::add_rank() {
   ranks.emplace_back(*this, ranks.size()).start();
   return ranks.back();
+}
+
+std::vector<RankMachine*> Cluster::keepers() {
+  const auto is_handoff = [](const std::string& name) { return name.starts_with("handoff-"); };
+  std::vector<RankMachine*> found;
+  for (RankMachine& rank : ranks) {
+    if (std::ranges::any_of(rank.disk().list(), is_handoff)) found.push_back(&rank);
+  }
+  return found;
 }
 
 CoordinatorMachine* Cluster::leader() {

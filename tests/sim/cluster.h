@@ -86,6 +86,8 @@ class Cluster {
 
   Node& add_node(const std::string& name);
   RankMachine& add_rank();
+  // The ranks whose disks have handoffs.
+  std::vector<RankMachine*> keepers();
   // The coordinator that believes it leads and is not paused, if any.
   CoordinatorMachine* leader();
 

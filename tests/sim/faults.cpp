@@ -14,6 +14,9 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"isolate", &Nemesis::isolate_a_node},
     {"cut one way", &Nemesis::cut_one_way},
     {"partition", &Nemesis::partition},
+    {"cut a rank from the servers", &Nemesis::cut_rank_from_servers},
+    {"cut a rank from the solvers", &Nemesis::cut_rank_from_solvers},
+    {"leave shards late", &Nemesis::leave_shards_late},
     {"reset links", &Nemesis::reset_links},
     {"blacken links", &Nemesis::blacken_links},
     {"slow a rank", &Nemesis::slow_rank},
@@ -112,6 +115,41 @@ void Nemesis::partition() {
   };
   across(true);
   for_a_while([across] { across(false); });
+}
+
+void Nemesis::cut_for_a_while(const Address& a, const Address& b) {
+  study_.fabric.cut(a, b);
+  study_.fabric.cut(b, a);
+  for_a_while(
+      [this, a, b] {
+        study_.fabric.heal(a, b);
+        study_.fabric.heal(b, a);
+      },
+      4s);
+}
+
+void Nemesis::cut_rank_from_servers() {
+  const Address address = any_rank().node().address();
+  for (const auto& rank : study_.ranks) cut_for_a_while(address, rank.node().address());
+  if (world_.chance(0.3)) return;
+  for (const auto& machine : study_.coordinators)
+    cut_for_a_while(address, machine.node().address());
+}
+
+void Nemesis::cut_rank_from_solvers() {
+  const Address address = any_rank().node().address();
+  for (Solver* solver : workload_.running_solvers())
+    cut_for_a_while(address, solver->node().address());
+}
+
+// Loads take seconds, as in a real study, so that other faults strike while handoffs are
+// outstanding.
+void Nemesis::leave_shards_late() {
+  for (RankMachine& rank : study_.ranks) {
+    rank.node().load_delay = world_.between(1, 8) * 1s;
+    for_a_while([&node = rank.node()] { node.load_delay = {}; }, 4s);
+  }
+  world_.chance(0.5) ? kill_rank() : cut_rank_power();
 }
 
 void Nemesis::reset_links() { study_.fabric.reset_links(any_node(), 0.6); }

@@ -82,7 +82,12 @@ void Nemesis::relent() {
 }
 
 RankMachine& Nemesis::any_rank() {
-  RankMachine& rank = speaker_ && world_.chance(0.5) ? *speaker_ : world_.pick(study_.ranks);
+  const std::vector<RankMachine*> keepers = study_.keepers();
+  const bool on_a_keeper = !keepers.empty() && world_.chance(0.5);
+  tally_["(faults on a keeper)"] += on_a_keeper;
+  RankMachine& rank = on_a_keeper                      ? *world_.pick(keepers)
+                      : speaker_ && world_.chance(0.5) ? *speaker_
+                                                       : world_.pick(study_.ranks);
   spdlog::info("  on {}", rank.name());
   return rank;
 }

@@ -32,6 +32,7 @@ class Nemesis {
   void strike_on_message(const Node& from);
   // Calls `undo` later, or on relent().
   void for_a_while(Task undo, Duration at_least = {});
+  // Often one that has just spoken, or that keeps handoffs.
   RankMachine& any_rank();
   CoordinatorMachine& any_coordinator();
   Node& any_server();
@@ -40,6 +41,7 @@ class Nemesis {
   RankMachine* victim();
   bool may_forget() const { return temper_ != Temper::kReckless; }
   void isolate(const Address& address, Duration at_least = {});
+  void cut_for_a_while(const Address& a, const Address& b);
   void restart_later(RankMachine& rank);
   void arm_crash(RankMachine& rank);
 
@@ -53,6 +55,9 @@ class Nemesis {
   void isolate_a_node();
   void cut_one_way();
   void partition();
+  void cut_rank_from_servers();
+  void cut_rank_from_solvers();
+  void leave_shards_late();
   void reset_links();
   void blacken_links();
   void slow_rank();

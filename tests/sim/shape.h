@@ -29,6 +29,7 @@ struct Shape {
   bool high_water_mark_rises =
       true;  // or else the high-water mark knows only that the study has begun
   Duration rank_timeout = 3s;
+  Duration least_hedge = 1s;
   Duration silence_timeout = 8s;
   Duration step_timeout = 1h;
   size_t rank_descriptors = SIZE_MAX;

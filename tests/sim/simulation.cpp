@@ -39,6 +39,8 @@ Shape random_shape(uint64_t seed) {
   }
   if (dice.chance(0.2))
     shape.handoff_bytes = dice.between(0, 12) * shape.layout().run_bytes({0, 1});
+  if (dice.chance(0.3)) shape.least_hedge = 10ms;  // so that handoffs race with healthy holders
+  if (dice.chance(0.25)) shape.ranks_per_host = dice.between(2, 3);
   return shape;
 }
 

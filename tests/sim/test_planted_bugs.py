@@ -61,6 +61,45 @@ BUGS = {
            }""",
         "bit for bit",
     ),
+    "acknowledging on an unsynced handoff": Bug(
+        "rank/store/handoff_files.cpp", "  file->sync();", "", "durable when shown"
+    ),
+    "deleting a handoff early": Bug(
+        "rank/keeper.cpp",
+        "attempt->epoch <= context_.directive.replicated",
+        "true",
+        "durable when shown",
+    ),
+    # A late primary takes the runs of the last epoch that it lacks for those of the first.
+    "folding a handoff out of order": Bug(
+        "rank/rank.cpp",
+        "prepare(shard, ledger.commit_of(shard.stored() + 1), UINT64_MAX);",
+        """protocol::Commit next = ledger.commit_of(shard.stored() + 1);
+           const protocol::Commit last = ledger.commit_of(ledger.epoch());
+           if (fetcher_.handoffs().fetched({last.tokens[0], id})) next.tokens[0] = last.tokens[0];
+           prepare(shard, next, UINT64_MAX);""",
+        "bit for bit",
+    ),
+    # What was fetched for one epoch is used again for the next.
+    "folding a handoff twice": Bug(
+        "rank/handoff_fetcher.cpp",
+        "const auto found = fetches_.find(id);",
+        """const auto found = std::ranges::find_if(
+               fetches_, [id](const auto& fetch) { return fetch.first.shard == id.shard; });""",
+        "bit for bit",
+    ),
+    # A primary that lacks the epoch answers from the newest that it has.
+    "answering from a late shard": Bug(
+        "rank/reads.cpp",
+        "const Shard& shard = found->second;",
+        """const Shard& shard = found->second;
+           const auto loaded = shard.holding().loaded;
+           if (loaded && *loaded < read.epoch && context.is_primary(read.shard)) {
+             read.epoch = *loaded;
+             read.proposal = ledger.at(read.epoch).proposal;
+           }""",
+        "bit for bit",
+    ),
     "counting a run on another mesh": Bug(
         "protocol/ledger/state.cpp",
         "if (admit.mesh) hold_to_one_mesh(attempt, *admit.mesh);",

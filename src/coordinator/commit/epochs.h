@@ -65,7 +65,7 @@ class Epochs {
   Attempts& attempts_;
   std::optional<CommitRule> rule_;  // for the present step only
   bool sound_ = false;              // what it said of the shards
-  Lateness lateness_;
+  Lateness lateness_{context_.config.least_hedge};
   HandoffPlan plan_;
   const study::EpochCap cap_{context_.config.layout};
   std::optional<wire::Proposal> proposal_;

@@ -93,7 +93,7 @@ void Lateness::close_accounts(std::span<const Run> runs) {
   last_closed_ = now_;
   std::vector<Duration> sorted(recently_crowded_.begin(), recently_crowded_.end());
   std::ranges::sort(sorted);
-  hedge_ = std::max(study::kLeastHedge, kHedgePerCrowding * sorted[(sorted.size() - 1) / 2]);
+  hedge_ = std::max(least_hedge_, kHedgePerCrowding * sorted[(sorted.size() - 1) / 2]);
 }
 
 bool Lateness::keeps_being_late(const RankName& rank) const {

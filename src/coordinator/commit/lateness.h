@@ -24,6 +24,8 @@ class Lateness {
     CommitRule::Counted keepers;  // that have been asked for a handoff, and have not synced it
   };
 
+  explicit Lateness(Duration least_hedge) : least_hedge_(least_hedge) {}
+
   // Call it at least several times a hedge. `runs` must include the proposal's, if there is one.
   void step(Time now, const CommitRule& rule, const protocol::Commit* proposal,
             std::span<const Run> runs);
@@ -75,8 +77,9 @@ class Lateness {
   std::vector<Wait> waits_of(const CommitRule& rule, const Run& run) const;
   void blame(const CommitRule& rule, std::vector<Wait> waits, Account& account);
 
+  const Duration least_hedge_;
+  Duration hedge_ = least_hedge_;
   Time now_;
-  Duration hedge_ = study::kLeastHedge;
   std::deque<std::pair<Time, Epoch>> recent_epochs_;
   Epoch overdue_epoch_ = 0;
   std::map<std::pair<ShardId, RankName>, Progress> late_copies_;  // of ranks that are up

@@ -47,6 +47,12 @@ Buffer segment_preface(uint64_t study_id, const SegmentLabel& label,
   return Buffer::copy_of(preface);
 }
 
+uint64_t most_preface_bytes(uint32_t sections, uint64_t payload_bytes) {
+  constexpr uint64_t kMostBytesPerSection = 16;  // enough for the table's own length too
+  return SegmentHeader::kBytes + sections * kMostBytesPerSection +
+         (payload_bytes < kPaddedFrom ? 0 : kDiskBlock);
+}
+
 SegmentHeader parse_header(uint64_t study_id, ByteView bytes) {
   Decoder decoder(bytes);
   const auto header = decoder.next<SegmentHeader>();

@@ -61,6 +61,9 @@ struct SegmentHeader {
 Buffer segment_preface(uint64_t study_id, const SegmentLabel& label,
                        const std::vector<Section>& table);
 
+// An upper bound on the size of that.
+uint64_t most_preface_bytes(uint32_t sections, uint64_t payload_bytes);
+
 // These throw CorruptData.
 SegmentHeader parse_header(uint64_t study_id, ByteView bytes);
 std::vector<Section> parse_table(const SegmentHeader& header, ByteView bytes);

@@ -41,14 +41,6 @@ class LateStudy : public SimulatedStudy {
     return longest_;
   }
 
-  std::vector<RankMachine*> keepers() {
-    std::vector<RankMachine*> found;
-    for (RankMachine& rank : ranks) {
-      const auto is_handoff = [](const std::string& name) { return name.starts_with("handoff"); };
-      if (std::ranges::any_of(rank.disk().list(), is_handoff)) found.push_back(&rank);
-    }
-    return found;
-  }
   // Rank 1 dies, and five runs are acknowledged without its shards.
   void make_shards_late() {
     ranks[1].cut_power();
@@ -62,9 +54,6 @@ class LateStudy : public SimulatedStudy {
         "every run", [this] { return std::ranges::all_of(solvers, &Solver::counted); }, 120s);
     EXPECT_THAT(query().manifest, SizeIs(solvers.size()));
     await_rest();
-    await("the handoffs to be deleted", [this] {
-      return std::ranges::none_of(keepers(), [](auto* rank) { return rank->node().running(); });
-    });
   }
 
   std::function<void(Solver&)> on_launch;
@@ -295,6 +284,12 @@ TEST(LateShards, FullBudgetMakesCommitsWaitUntilTheShardsHaveCaughtUp) {
   study.keep_pace(20);
   EXPECT_TRUE(study.solvers[3].counted());
   EXPECT_FALSE(study.solvers.back().outcome());
+  for (RankMachine* keeper : study.keepers()) {
+    uint64_t bytes = 0;
+    for (const auto& [name, contents] : keeper->disk().image())
+      bytes += name.starts_with("handoff-") ? contents.size() : 0;
+    EXPECT_LE(bytes, kBudget);
+  }
   EXPECT_THAT(study.complaint(), HasSubstr("server.handoff_disk"));
   study.expect_recovery();
   EXPECT_THAT(study.complaint(), IsEmpty());
