@@ -245,9 +245,8 @@ std::string Leader::waiting_for() const {
         describe_ranks(ledger, missing), missing.front());
   }
   if (epochs_.handoffs_full()) {
-    return "late shards to catch up, before more runs are acknowledged. The other ranks have no "
-           "more "
-           "room to keep their values meanwhile; server.handoff_disk says how much they may keep";
+    return "late shards to catch up, since no rank has room for more handoffs. server.handoff_disk "
+           "says how much each may keep";
   }
   if (const auto& shards = placement_.short_of_copies(); !shards.empty() && epochs_.blocked()) {
     return fmt::format(

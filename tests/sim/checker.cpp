@@ -257,6 +257,9 @@ void Checker::note_repaired_disks() {
 }
 
 std::string Checker::crowding(const protocol::LedgerState& ledger) const {
+  // Keeping a shard's backups on different hosts comes first, and a small host may then get them
+  // all.
+  if (cluster_.shape.ranks_per_host > 1 && cluster_.shape.replicas > 2) return {};
   const auto host = [&](const RankName& rank) { return ledger.members().at(rank).card.host; };
   for (const auto& [rank, shards] : ledger.loads()) {
     if (ledger.members().at(rank).draining) return {};  // too few ranks are left to choose from

@@ -1,0 +1,251 @@
+// The three decisions of a commit, on reports that are made by hand.
+#include <gmock/gmock.h>
+
+#include "coordinator/commit/handoff_plan.h"
+
+namespace quorra::coordinator {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAreArray;
+
+constexpr ProposalId kProposal = 77;
+constexpr Token kFirst = 1, kSecond = 2;
+
+RankName name_of(size_t rank) { return "r" + std::to_string(rank); }
+
+// Shard n is on rank n, and is backed up by the next rank of the next host. Every rank is up, and
+// has both attempts whole.
+struct Study {
+  explicit Study(uint32_t size, uint32_t per_host = 1) : ledger(size) {
+    protocol::Entry entry{.operations = {protocol::Settings{.run_count = 9, .max_attempts = 1}}};
+    for (uint32_t index = 0; index < size; ++index) {
+      RankView& view = ranks[name_of(index)];
+      view.hello.card = {name_of(index), name_of(index), std::to_string(index / per_host)};
+      view.state = RankView::State::kUp;
+      view.report = {.head = {.index = 9}, .whole = {kFirst, kSecond}};
+      entry.operations.emplace_back(view.hello);
+    }
+    for (ShardId shard = 0; shard < size; ++shard) {
+      const size_t backup = (shard + per_host) % size;
+      entry.operations.emplace_back(protocol::Place{shard, {name_of(shard), name_of(backup)}});
+      rank(shard).report.holdings.push_back({.shard = shard, .loaded = 0});
+      rank(backup).report.holdings.push_back({.shard = shard});
+    }
+    for (const Token token : {kFirst, kSecond})
+      entry.operations.emplace_back(protocol::Admit{RunId(token), token});
+    ledger.apply(entry);
+  }
+
+  RankView& rank(size_t index) { return ranks.at(name_of(index)); }
+  wire::Holding& holding(size_t index, ShardId shard) {
+    return *std::ranges::find(rank(index).report.holdings, shard, &wire::Holding::shard);
+  }
+  // Every holder prepares, except this rank and the backup that it supplies.
+  void prepare_without(std::optional<size_t> stalled) {
+    for (auto& [name, view] : ranks) {
+      for (wire::Holding& each : view.report.holdings) {
+        if (!stalled || (name != name_of(*stalled) && each.shard != *stalled))
+          each.prepared = kProposal;
+      }
+    }
+  }
+  void keep(size_t index, ShardId shard, Token token = kFirst) {
+    rank(index).report.handoffs.push_back({token, shard});
+    std::ranges::sort(rank(index).report.handoffs);
+  }
+
+  CommitRule rule() const { return {ledger, ranks, 2}; }
+  bool may_commit() const { return rule().may_commit(proposal); }
+  std::vector<Token> choose() const {
+    return rule().choose(std::vector{kFirst, kSecond}, [](Token) { return RankNames(); });
+  }
+
+  // Lets time pass, with the first attempt proposed. Returns the ranks that are then late for it.
+  RankNames wait(Duration span) {
+    for (const Time end = now + span; now <= end; now += 50ms) {
+      lateness.step(now, rule(), &proposal, std::vector<Lateness::Run>{{kFirst, true}});
+      plan.step(rule(), lateness,
+                std::vector<HandoffPlan::Run>{{kFirst, true, lateness.late_for(kFirst)}});
+    }
+    return lateness.late_for(kFirst);
+  }
+  // Has the keepers sync what they were asked to. Returns how many handoffs that is.
+  size_t obey() {
+    size_t handoffs = 0;
+    for (const wire::Keeper& keeper : plan.order(ledger, kFirst).keepers) {
+      for (const ShardId shard : keeper.shards) keep(std::stoul(keeper.address.substr(1)), shard);
+      handoffs += keeper.shards.size();
+    }
+    return handoffs;
+  }
+
+  protocol::LedgerState ledger;
+  RankViews ranks;
+  protocol::Commit proposal{1, kProposal, {kFirst}};
+  Time now = Time() + 1h;
+  Lateness lateness{1s};
+  HandoffPlan plan;
+};
+
+TEST(CommitRule, EveryHoldersRecordIsEnough) {
+  Study study(4);
+  EXPECT_FALSE(study.may_commit());
+  study.prepare_without({});
+  EXPECT_TRUE(study.may_commit());
+}
+
+TEST(CommitRule, LateBackupNeedsOneKeeperAndLatePrimaryTwo) {
+  Study study(4);
+  study.prepare_without(1);
+  study.keep(2, 1);
+  study.keep(3, 1);
+  EXPECT_FALSE(study.may_commit());
+  study.keep(3, 0);
+  EXPECT_TRUE(study.may_commit());
+  study.rank(2).report.handoffs.clear();
+  EXPECT_FALSE(study.may_commit());
+}
+
+TEST(CommitRule, RankCountsOnceThoughItHasBothARecordAndAHandoff) {
+  Study study(4);
+  study.prepare_without({});
+  study.holding(1, 0).prepared = 0;
+  study.keep(0, 0);
+  EXPECT_FALSE(study.may_commit());
+}
+
+TEST(CommitRule, EveryRunOfABatchNeedsItsHandoffs) {
+  Study study(4);
+  study.proposal.tokens = {kFirst, kSecond};
+  study.prepare_without({});
+  study.holding(1, 0).prepared = 0;
+  study.keep(2, 0, kFirst);
+  EXPECT_FALSE(study.may_commit());
+  study.keep(3, 0, kSecond);
+  EXPECT_TRUE(study.may_commit());
+}
+
+TEST(CommitRule, RecordCountsOnlyOnAHolderThatKnowsThePlacement) {
+  Study study(4);
+  study.prepare_without({});
+  study.rank(1).report.head.index = 0;
+  EXPECT_FALSE(study.may_commit());
+  study.rank(1).report.head.index = 9;
+  study.ledger.apply({.operations = {protocol::Place{0, {"r0", "r2"}}}});
+  EXPECT_FALSE(study.may_commit());
+}
+
+TEST(CommitRule, HandoffsAreNotEnoughForAShardThatNobodyCanRebuild) {
+  Study study(5);
+  study.prepare_without({});
+  for (const ShardId shard : {4, 0, 1}) {
+    study.keep(2, shard);
+    study.keep(3, shard);
+  }
+  study.rank(0).state = RankView::State::kDown;
+  EXPECT_TRUE(study.may_commit());
+  study.rank(1).state = RankView::State::kDown;
+  EXPECT_FALSE(study.may_commit());
+}
+
+TEST(CommitRule, CopiesAreOnTwoHostsForAsLongAsThereAreTwo) {
+  Study study(4, 2);
+  study.prepare_without({});
+  for (ShardId shard = 0; shard < 4; ++shard) {
+    study.keep(0, shard);
+    study.keep(1, shard);
+  }
+  study.rank(2).state = study.rank(3).state = RankView::State::kAbsent;
+  EXPECT_FALSE(study.may_commit());
+  study.rank(2).state = study.rank(3).state = RankView::State::kDown;
+  EXPECT_TRUE(study.may_commit());
+}
+
+// The primary could fold neither batch of two, and the first attempt has no handoffs.
+TEST(CommitRule, RunThatIsOnlyStagedIsNotBatchedWithOneThatIsOnlyHandedOff) {
+  Study study(4);
+  EXPECT_THAT(study.choose(), ElementsAre(kFirst, kSecond));
+  study.rank(1).report.whole = {kFirst};
+  study.keep(2, 1, kSecond);
+  study.keep(3, 1, kSecond);
+  EXPECT_THAT(study.choose(), ElementsAre(kFirst));
+  study.rank(1).report.whole = {};
+  EXPECT_THAT(study.choose(), ElementsAre(kSecond));
+}
+
+TEST(Copies, ReplicatedWaitsForEveryHolderToKnowThePlacement) {
+  Study study(4);
+  study.prepare_without({});
+  study.ledger.apply({.operations = {study.proposal}});
+  const Copies copies(study.ledger, study.ranks);
+  EXPECT_EQ(copies.replicated(0, 2), 0);
+  EXPECT_EQ(copies.replicated(1, 2), 1);
+  study.rank(1).report.head.index = 0;
+  EXPECT_EQ(copies.replicated(1, 2), 0);
+}
+
+TEST(Lateness, RankIsLateAfterAHedgeAndItsBackupIsNot) {
+  Study study(8);
+  study.prepare_without(1);
+  EXPECT_THAT(study.wait(900ms), IsEmpty());
+  EXPECT_EQ(study.obey(), 0);
+  EXPECT_THAT(study.wait(100ms), ElementsAre("r1"));
+  EXPECT_EQ(study.obey(), 3);
+  EXPECT_TRUE(study.may_commit());
+}
+
+TEST(Lateness, NobodyIsLateWhileMostAreBusyAndTheLastGetsAsLongAgain) {
+  Study study(8);
+  EXPECT_THAT(study.wait(5s), IsEmpty());
+  study.prepare_without(1);
+  EXPECT_THAT(study.wait(4s), IsEmpty());
+  EXPECT_THAT(study.wait(2s), ElementsAre("r1"));
+}
+
+TEST(Lateness, SeveralRanksAreLateOnlyAfterFourHedgesUnlessTheyShareAHost) {
+  const RankNames three{"r0", "r1", "r2"};
+  for (const uint32_t per_host : {1, 3}) {
+    Study study(9, per_host);
+    study.prepare_without({});
+    for (const RankName& name : three) study.ranks.at(name).report.whole = {};
+    EXPECT_EQ(study.wait(1100ms).empty(), per_host == 1);
+    EXPECT_THAT(study.wait(3s), UnorderedElementsAreArray(three));
+  }
+}
+
+TEST(HandoffPlan, RankThatIsNotUpIsNotWaitedFor) {
+  Study study(3);
+  study.rank(1).state = RankView::State::kAbsent;
+  study.wait(0s);
+  EXPECT_EQ(study.obey(), 3);
+  study.prepare_without(1);
+  EXPECT_TRUE(study.may_commit());
+}
+
+TEST(HandoffPlan, NothingIsHandedOffUnlessThatMakesUpEveryCopy) {
+  Study study(3);
+  study.rank(1).state = RankView::State::kAbsent;
+  study.rank(2).report.handoffs_shut = true;
+  study.wait(0s);
+  EXPECT_EQ(study.obey(), 0);
+  EXPECT_TRUE(study.plan.short_of_keepers());
+  EXPECT_TRUE(study.plan.budget_full());
+}
+
+TEST(HandoffPlan, KeepersAreOnOtherHostsAndNeitherShedNorDraining) {
+  Study study(6, 2);
+  study.rank(0).state = RankView::State::kAbsent;
+  study.rank(3).shed = true;
+  study.ledger.apply({.operations = {protocol::Drain{"r5"}}});
+  study.wait(0s);
+  EXPECT_EQ(study.obey(), 3);
+  EXPECT_THAT(study.rank(3).report.handoffs, IsEmpty());
+  EXPECT_THAT(study.rank(5).report.handoffs, IsEmpty());
+  study.prepare_without(0);
+  EXPECT_TRUE(study.may_commit());
+}
+
+}  // namespace
+}  // namespace quorra::coordinator
