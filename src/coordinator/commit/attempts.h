@@ -37,6 +37,7 @@ class Attempts {
 
   // The live attempts that have sent everything, in the order in which ranks should stage them.
   const std::vector<Token>& sealed() const { return sealed_; }
+  Time sealed_at(Token token) const { return watches_.at(token).sealed_at.value(); }
   // Moves the first `count` sealed attempts to the back, so that stalled ones hold up no others.
   void rotate_sealed(size_t count);
   // The fields in which any of these sealed attempts had a value rounded, ascending.

@@ -65,8 +65,8 @@ std::vector<Lateness::Run> Epochs::front_of_queue() const {
         (proposal_ && std::ranges::count(proposal_->commit.tokens, token) > 0);
     queued += !has_its_room;
     if (has_its_room || queued <= std::max(staged, kLeastFront))
-      runs.push_back(
-          {token, has_its_room || queued <= staged, plan_.awaited(sessions_.views(), token)});
+      runs.push_back({token, attempts_.sealed_at(token), has_its_room || queued <= staged,
+                      plan_.awaited(sessions_.views(), token)});
   }
   return runs;
 }
@@ -262,7 +262,10 @@ void Epochs::note_stall() {
 
 bool Epochs::ranks_are_waiting() const {
   if (!proposal_) return context_.published().epoch() != context_.appended().epoch();
-  return commit_ticket_ != 0;
+  return commit_ticket_ != 0 ||
+         std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
+           return sessions_.at(holder.first).report.prepared == proposal_->commit.proposal;
+         });
 }
 
 double Epochs::capacity() const {

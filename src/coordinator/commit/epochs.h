@@ -34,9 +34,9 @@ class Epochs {
   std::map<RankName, std::vector<wire::FetchHandoff>> handoffs_to_fetch() const;
   Duration hedge() const { return lateness_.hedge(); }
   bool keeps_being_late(const RankName& rank) const { return lateness_.keeps_being_late(rank); }
-  // Commits are waiting for late copies that handoffs cannot make up for.
-  bool blocked() const { return !sound_ || plan_.short_of_keepers(); }
-  // That is for want of room in the keepers' budgets.
+  // No run could be committed now, even with handoffs.
+  bool blocked() const { return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty(); }
+  // Some run waits for a late copy, for want of room in the keepers' budgets.
   bool handoffs_full() const { return sound_ && plan_.budget_full(); }
   // How many runs a second recent commits could sustain; 0 until known.
   double capacity() const;
@@ -66,7 +66,7 @@ class Epochs {
   std::optional<CommitRule> rule_;  // for the present step only
   bool sound_ = false;              // what it said of the shards
   Lateness lateness_{context_.config.least_hedge};
-  HandoffPlan plan_;
+  HandoffPlan plan_{context_.config.layout.run_bytes({0, 1})};
   const study::EpochCap cap_{context_.config.layout};
   std::optional<wire::Proposal> proposal_;
   Sequencer::Ticket commit_ticket_ = 0;  // once the proposal has been submitted

@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace quorra::coordinator {
+namespace {
+
+// The handoffs of so many runs may be on their way, or more if they come to less than this for each
+// rank.
+constexpr size_t kLeastRunsAtOnce = 2;
+constexpr uint64_t kBytesAtOnce = 64 << 20;
+
+size_t count_unsynced(const RankView& keeper, Token token, const std::set<ShardId>& shards) {
+  return std::ranges::count_if(
+      shards, [&](ShardId shard) { return keeper.up() && !keeper.keeps(token, shard); });
+}
+
+}  // namespace
 
 // The choice of keepers at one moment.
 class HandoffPlan::Chooser {
@@ -16,9 +29,12 @@ class HandoffPlan::Chooser {
   }
 
   // Adds to `named` the keepers that the attempt lacks, if the `late` ranks do nothing more for it.
-  // Returns false, and adds none, if there are too few.
+  // Returns false, and adds none, if there are too few. Removes them all if nothing is late now.
   bool complete(Token token, const RankNames& late, Named& named) {
-    if (!any_late_ && late.empty()) return true;
+    if (!any_late_ && late.empty()) {
+      if (lateness_.is_calm()) named.clear();
+      return true;
+    }
     if (candidates_.empty()) list_candidates();
     Named more = named;
     for (ShardId shard = 0; shard < rule_.ledger().shards(); ++shard) {
@@ -105,15 +121,25 @@ void HandoffPlan::step(const CommitRule& rule, const Lateness& lateness,
   Named for_a_new_run;
   short_of_keepers_ = !chooser.complete(0, {}, for_a_new_run);
   bool waits = short_of_keepers_;
+  size_t runs_under_way = 0, handoffs_under_way = 0;
   for (const Run& run : runs) {
     Plan& plan = plans_[run.token];
+    Named named = plan.keepers;
     // Handoffs that cannot add up to a commit would only use up the budget.
-    const bool avoids =
-        rule.every_shard_is_sound() && chooser.complete(run.token, run.late, plan.keepers);
-    if (!avoids && rule.every_shard_is_sound()) chooser.complete(run.token, {}, plan.keepers);
+    const bool avoids = rule.every_shard_is_sound() && chooser.complete(run.token, run.late, named);
+    if (!avoids && rule.every_shard_is_sound()) chooser.complete(run.token, {}, named);
     plan.avoided = avoids ? run.late : RankNames{};
-    if (!run.resendable) plan.keepers.clear();
     waits = waits || !avoids;
+
+    // Runs take turns. If all of a backlog shared the network, none would arrive before the last.
+    const bool its_turn = !plan.keepers.empty() || runs_under_way < kLeastRunsAtOnce ||
+                          handoffs_under_way * handoff_bytes_ < kBytesAtOnce * rule.ranks().size();
+    if (run.resendable && its_turn) plan.keepers = std::move(named);
+    size_t unsynced = 0;
+    for (const auto& [name, shards] : plan.keepers)
+      unsynced += count_unsynced(rule.ranks().at(name), run.token, shards);
+    runs_under_way += unsynced > 0;
+    handoffs_under_way += unsynced;
   }
   budget_full_ = waits && std::ranges::any_of(rule.ranks(), [](const auto& rank) {
                    return rank.second.up() && rank.second.report.handoffs_shut;
@@ -139,9 +165,7 @@ CommitRule::Counted HandoffPlan::awaited(const RankViews& ranks, Token token) co
   const auto plan = plans_.find(token);
   if (plan == plans_.end()) return keepers;
   for (const auto& [name, shards] : plan->second.keepers) {
-    const RankView& rank = ranks.at(name);
-    const auto keeps = [&](ShardId shard) { return rank.keeps(token, shard); };
-    if (rank.up() && !std::ranges::all_of(shards, keeps)) keepers.push_back(&rank);
+    if (count_unsynced(ranks.at(name), token, shards) > 0) keepers.push_back(&ranks.at(name));
   }
   return keepers;
 }

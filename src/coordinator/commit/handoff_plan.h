@@ -5,7 +5,7 @@
 namespace quorra::coordinator {
 
 // Names a keeper for each copy that a finished run should not wait for. A keeper that has been
-// named stays so, and another is added if it is late in its turn.
+// named stays so while anything is late, and another is added if it is late in its turn.
 class HandoffPlan {
  public:
   struct Run {
@@ -13,6 +13,9 @@ class HandoffPlan {
     bool resendable = false;  // its solver still has its values. If not, no keeper is named
     RankNames late;           // the ranks that it should not wait for
   };
+
+  // `handoff_bytes` is the size of one.
+  explicit HandoffPlan(uint64_t handoff_bytes) : handoff_bytes_(handoff_bytes) {}
 
   // Forgets the attempts that are not among `runs`.
   void step(const CommitRule& rule, const Lateness& lateness, std::span<const Run> runs);
@@ -38,6 +41,7 @@ class HandoffPlan {
   };
   class Chooser;
 
+  const uint64_t handoff_bytes_;
   std::vector<Token> attempts_;
   std::map<Token, Plan> plans_;
   bool short_of_keepers_ = false;

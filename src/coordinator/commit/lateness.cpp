@@ -6,9 +6,7 @@ namespace quorra::coordinator {
 namespace {
 
 constexpr int kHedgesRemembered = 5;
-constexpr size_t kRunsRemembered = 32;
-// The hedge, in multiples of the time for which the usual run waits for many ranks.
-constexpr int kHedgePerCrowding = 2;
+constexpr size_t kRunsRemembered = 8;
 // Ranks that are more than a few, but no more than half, are late after four hedges.
 constexpr double kRateForSeveral = 0.25;
 // Any more between two steps is a pause of the leader's own.
@@ -30,12 +28,16 @@ void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* pr
   std::erase_if(remembered_until_, [now](const auto& rank) { return rank.second < now; });
   if (runs.empty()) return;
   const std::vector<Wait> shared = waits_of_all(rule, proposal);
+  std::map<RankNames, Verdict> verdicts;  // on those, by the ranks that are late already
   for (const Run& run : runs) {
-    Account& account = accounts_.try_emplace(run.token, Account{now}).first->second;
+    Account& account =
+        accounts_.try_emplace(run.token, Account{now, now - run.sealed_at}).first->second;
     let_time_pass(account, elapsed);
-    // Apart, because the next runs are arriving at every rank while one rank holds up the proposal.
-    blame(rule, shared, account);
-    blame(rule, waits_of(rule, run), account);
+    const RankNames late = late_for(run.token);
+    if (!verdicts.contains(late)) verdicts[late] = judge(rule, shared, late);
+    charge(account, verdicts.at(late));
+    // Judged apart, since it is arriving at every rank while one rank holds up the proposal.
+    charge(account, judge(rule, waits_of(rule, run), late));
   }
 }
 
@@ -55,11 +57,13 @@ void Lateness::note_late_copies(const CommitRule& rule) {
       if (!copy.rank->up() || !is_late(copy)) continue;
       const std::pair key(shard, copy.rank->name());
       const auto known = before.find(key);
-      // One that has only just become late is taken to be at work, unless it has nothing at all.
-      const bool advanced = copy.epoch > (known == before.end() ? 0 : known->second.epoch);
-      late_copies_[key] = {copy.epoch, advanced                ? now_
-                                       : known == before.end() ? now_ - hedge_
-                                                               : known->second.advanced_at};
+      if (known == before.end()) {
+        // It is taken to be at work, unless it has nothing at all.
+        late_copies_[key] = {copy.epoch, copy.epoch > 0 ? now_ : now_ - hedge_};
+      } else {
+        const bool advanced = copy.epoch > known->second.epoch;
+        late_copies_[key] = {copy.epoch, advanced ? now_ : known->second.advanced_at};
+      }
       ++counts[key.second];
     }
   }
@@ -79,21 +83,22 @@ bool Lateness::passes_over(Token token, ShardId shard, const CommitRule::Copy& c
 
 void Lateness::close_accounts(std::span<const Run> runs) {
   std::map<RankName, uint32_t> in_a_row;
-  const size_t closed = std::erase_if(accounts_, [&](const auto& account) {
-    if (std::ranges::find(runs, account.first, &Run::token) != runs.end()) return false;
-    for (const auto& [name, debt] : account.second.debts) {
-      if (debt.late) in_a_row[name] = late_in_a_row_[name] + 1;
-    }
-    recently_crowded_.push_back(account.second.crowded);
-    if (recently_crowded_.size() > kRunsRemembered) recently_crowded_.pop_front();
+  const size_t closed = std::erase_if(accounts_, [&](const auto& entry) {
+    const auto& [token, account] = entry;
+    if (std::ranges::find(runs, token, &Run::token) != runs.end()) return false;
+    for (const RankName& name : late_for(token)) in_a_row[name] = late_in_a_row_[name] + 1;
+    // Waits that a fault has caused must not count, or each hedge would lengthen the next.
+    if (is_calm()) recent_hedges_.push_back(std::max(2 * account.crowded, account.queued / 2));
+    if (recent_hedges_.size() > kRunsRemembered) recent_hedges_.pop_front();
     return true;
   });
   if (closed == 0) return;
   late_in_a_row_ = std::move(in_a_row);
   last_closed_ = now_;
-  std::vector<Duration> sorted(recently_crowded_.begin(), recently_crowded_.end());
+  if (recent_hedges_.empty()) return;
+  std::vector<Duration> sorted(recent_hedges_.begin(), recent_hedges_.end());
   std::ranges::sort(sorted);
-  hedge_ = std::max(least_hedge_, kHedgePerCrowding * sorted[(sorted.size() - 1) / 2]);
+  hedge_ = std::max(least_hedge_, sorted[(sorted.size() - 1) / 2]);
 }
 
 bool Lateness::keeps_being_late(const RankName& rank) const {
@@ -117,13 +122,6 @@ void Lateness::let_time_pass(Account& account, Duration elapsed) {
 std::vector<Lateness::Wait> Lateness::waits_of_all(const CommitRule& rule,
                                                    const protocol::Commit* proposal) const {
   std::vector<Wait> waits;
-  const auto add = [&](Wait wait) {
-    const auto same = [&](Wait other) {
-      return other.rank == wait.rank && other.supplier == wait.supplier;
-    };
-    // Only to keep the list short. A rank's shards are mostly neighbours.
-    if (waits.empty() || !same(waits.back())) waits.push_back(wait);
-  };
   for (ShardId shard = 0; shard < rule.ledger().shards(); ++shard) {
     const auto done = [&](const CommitRule::Copy& copy) {
       return proposal ? rule.has_prepared(copy, shard, proposal->proposal) : copy.current;
@@ -131,11 +129,11 @@ std::vector<Lateness::Wait> Lateness::waits_of_all(const CommitRule& rule,
     const CommitRule::Copy& primary = rule.copies(shard).front();
     if (is_late(primary)) continue;
     if (!done(primary)) {
-      add({primary.rank, primary.rank});
+      waits.push_back({primary.rank, primary.rank});
       continue;
     }
     for (const CommitRule::Copy& backup : rule.copies(shard).subspan(1)) {
-      if (!is_late(backup) && !done(backup)) add({backup.rank, primary.rank});
+      if (!is_late(backup) && !done(backup)) waits.push_back({backup.rank, primary.rank});
     }
   }
   return waits;
@@ -154,19 +152,17 @@ std::vector<Lateness::Wait> Lateness::waits_of(const CommitRule& rule, const Run
 
 // Finds the fewest ranks that explain the waits. One rank explains its own, and those of the
 // backups that it has yet to supply.
-void Lateness::blame(const CommitRule& rule, std::vector<Wait> waits, Account& account) {
-  RankNames still_late;
+Lateness::Verdict Lateness::judge(const CommitRule& rule, std::vector<Wait> waits,
+                                  const RankNames& late) const {
+  Verdict verdict;
   std::erase_if(waits, [&](const Wait& wait) {
-    for (const RankView* rank : {wait.rank, wait.supplier}) {
-      const auto debt = account.debts.find(rank->name());
-      if (debt == account.debts.end() || !debt->second.late) continue;
-      still_late.insert(rank->name());
-      return true;
-    }
-    return false;
+    const RankView* cause = late.contains(wait.rank->name()) ? wait.rank : wait.supplier;
+    if (late.contains(cause->name())) verdict.still_late.insert(cause->name());
+    return late.contains(cause->name());
   });
+  if (waits.empty()) return verdict;
 
-  RankNames blamed;
+  RankNames& blamed = verdict.blamed;
   const auto explains = [&](const std::function<bool(const RankView&)>& suspect) {
     blamed.clear();
     return std::ranges::all_of(waits, [&](const Wait& wait) {
@@ -184,26 +180,29 @@ void Lateness::blame(const CommitRule& rule, std::vector<Wait> waits, Account& a
     const auto is_there = [one](const RankView& rank) { return rank.host() == one->host(); };
     return 2 * count_up(rule.ranks(), is_there) <= up && explains(is_there);
   };
-  const bool one_cause = waits.empty() || one_rank(waits[0].rank) || one_rank(waits[0].supplier) ||
+  const bool one_cause = one_rank(waits[0].rank) || one_rank(waits[0].supplier) ||
                          one_host(waits[0].rank) || one_host(waits[0].supplier);
   if (!one_cause) explains(anyone);
   // Those that are late already count too, or a busy study would give up its ranks one by one.
   RankNames troubled = mostly_late_;
   troubled.insert(blamed.begin(), blamed.end());
-  troubled.insert(still_late.begin(), still_late.end());
-  if (!blamed.empty() && 2 * troubled.size() > up) {
+  troubled.insert(verdict.still_late.begin(), verdict.still_late.end());
+  const bool few = 4 * troubled.size() <= up || (one_cause && troubled == blamed);
+  if (2 * troubled.size() <= up) verdict.rate = few ? 1 : kRateForSeveral;
+  return verdict;
+}
+
+void Lateness::charge(Account& account, const Verdict& verdict) {
+  if (!verdict.blamed.empty() && verdict.rate == 0) {
     account.in_a_crowd = true;
     return;
   }
-  const bool few = 4 * troubled.size() <= up || (one_cause && troubled == blamed);
-  const double rate = few ? 1 : kRateForSeveral;
-
-  for (const RankName& name : blamed) {
+  for (const RankName& name : verdict.blamed) {
     Debt& debt = account.debts[name];
-    debt.rate = std::max(debt.rate, was_late(name) ? 2 * rate : rate);
+    debt.rate = std::max(debt.rate, was_late(name) ? 2 * verdict.rate : verdict.rate);
     debt.last_awaited = now_;
   }
-  for (const RankName& name : still_late) {
+  for (const RankName& name : verdict.still_late) {
     account.debts.at(name).last_awaited = now_;
     remembered_until_[name] = now_ + kHedgesRemembered * hedge_;
   }

@@ -11,7 +11,7 @@ namespace quorra::coordinator {
 //
 // A copy is late if its rank is not up, or if it lacks an epoch that is a hedge old. A rank is late
 // for a run once the run has waited a hedge for it and few others. While a run waits for many
-// ranks, the study is merely busy; the longer runs do so, the longer the hedge.
+// ranks, the study is merely busy; the longer runs do so, or queue, the longer the hedge.
 //
 // A late copy that is working through its epochs still gets a hedge from each run. In a saturated
 // study it could otherwise never catch up, since it is no quicker than the copies that are on time.
@@ -20,6 +20,7 @@ class Lateness {
   // A sealed attempt near the front of the queue.
   struct Run {
     Token token = 0;
+    Time sealed_at;
     bool staged = false;  // every rank gives it room, so a primary that lacks it is to blame
     CommitRule::Counted keepers;  // that have been asked for a handoff, and have not synced it
   };
@@ -40,6 +41,8 @@ class Lateness {
   RankNames late_for(Token token) const;
   // The rank has lately been late for some run. Others then wait only half a hedge for it.
   bool was_late(const RankName& rank) const { return remembered_until_.contains(rank); }
+  // No rank that is up has a late copy, or has lately been late.
+  bool is_calm() const { return late_copies_.empty() && remembered_until_.empty(); }
   // It is up, and most of its copies are late. One that is loading a shard or two is not.
   bool is_behind(const RankName& rank) const { return mostly_late_.contains(rank); }
   // Epoch after epoch has gone without the rank, up to a moment ago. It may still catch up quickly
@@ -52,6 +55,12 @@ class Lateness {
     const RankView* rank = nullptr;
     const RankView* supplier = nullptr;
   };
+  // Whose fault some waits are.
+  struct Verdict {
+    RankNames still_late;  // those that were late already, and are still awaited
+    RankNames blamed;      // for the rest
+    double rate = 0;       // at which their debts grow; 0 if they are too many to be blamed
+  };
   struct Debt {
     Duration waited{};
     double rate = 0;  // at which that grows, until the next step
@@ -60,6 +69,7 @@ class Lateness {
   };
   struct Account {
     Time opened_at;
+    Duration queued{};  // before that
     std::map<RankName, Debt> debts;
     Duration crowded{};  // for which it has waited for many ranks
     bool in_a_crowd = false;
@@ -75,7 +85,8 @@ class Lateness {
   void let_time_pass(Account& account, Duration elapsed);
   std::vector<Wait> waits_of_all(const CommitRule& rule, const protocol::Commit* proposal) const;
   std::vector<Wait> waits_of(const CommitRule& rule, const Run& run) const;
-  void blame(const CommitRule& rule, std::vector<Wait> waits, Account& account);
+  Verdict judge(const CommitRule& rule, std::vector<Wait> waits, const RankNames& late) const;
+  void charge(Account& account, const Verdict& verdict);
 
   const Duration least_hedge_;
   Duration hedge_ = least_hedge_;
@@ -84,7 +95,7 @@ class Lateness {
   Epoch overdue_epoch_ = 0;
   std::map<std::pair<ShardId, RankName>, Progress> late_copies_;  // of ranks that are up
   RankNames mostly_late_;                                         // likewise
-  std::deque<Duration> recently_crowded_;
+  std::deque<Duration> recent_hedges_;  // what would have suited each of the last runs
   std::map<Token, Account> accounts_;
   std::map<RankName, Time> remembered_until_;
   std::map<RankName, uint32_t> late_in_a_row_;  // counting runs that end together as one

@@ -65,7 +65,7 @@ struct Study {
   // Lets time pass, with the first attempt proposed. Returns the ranks that are then late for it.
   RankNames wait(Duration span) {
     for (const Time end = now + span; now <= end; now += 50ms) {
-      lateness.step(now, rule(), &proposal, std::vector<Lateness::Run>{{kFirst, true}});
+      lateness.step(now, rule(), &proposal, std::vector<Lateness::Run>{{kFirst, sealed_at, true}});
       plan.step(rule(), lateness,
                 std::vector<HandoffPlan::Run>{{kFirst, true, lateness.late_for(kFirst)}});
     }
@@ -85,8 +85,9 @@ struct Study {
   RankViews ranks;
   protocol::Commit proposal{1, kProposal, {kFirst}};
   Time now = Time() + 1h;
+  Time sealed_at = now;
   Lateness lateness{1s};
-  HandoffPlan plan;
+  HandoffPlan plan{1 << 30};
 };
 
 TEST(CommitRule, EveryHoldersRecordIsEnough) {
@@ -204,6 +205,14 @@ TEST(Lateness, NobodyIsLateWhileMostAreBusyAndTheLastGetsAsLongAgain) {
   EXPECT_THAT(study.wait(2s), ElementsAre("r1"));
 }
 
+TEST(Lateness, HedgeGrowsWithTheQueue) {
+  Study study(8);
+  study.sealed_at -= 10s;
+  study.wait(0s);
+  study.lateness.step(study.now, study.rule(), nullptr, {});
+  EXPECT_EQ(study.lateness.hedge(), 5s);
+}
+
 TEST(Lateness, SeveralRanksAreLateOnlyAfterFourHedgesUnlessTheyShareAHost) {
   const RankNames three{"r0", "r1", "r2"};
   for (const uint32_t per_host : {1, 3}) {
@@ -232,6 +241,24 @@ TEST(HandoffPlan, NothingIsHandedOffUnlessThatMakesUpEveryCopy) {
   EXPECT_EQ(study.obey(), 0);
   EXPECT_TRUE(study.plan.short_of_keepers());
   EXPECT_TRUE(study.plan.budget_full());
+}
+
+TEST(HandoffPlan, BacklogTakesTurnsAndIsNotSentOnceNothingIsLate) {
+  Study study(3);
+  const auto ordered = [&] {
+    study.plan.step(study.rule(), study.lateness,
+                    std::vector<HandoffPlan::Run>{{1, true}, {2, true}, {3, true}});
+    std::vector<Token> tokens{1, 2, 3};
+    std::erase_if(
+        tokens, [&](Token token) { return study.plan.order(study.ledger, token).keepers.empty(); });
+    return tokens;
+  };
+  study.rank(1).state = RankView::State::kAbsent;
+  EXPECT_THAT(ordered(), ElementsAre(1, 2));
+  study.obey();
+  EXPECT_THAT(ordered(), ElementsAre(1, 2, 3));
+  study.rank(1).state = RankView::State::kUp;
+  EXPECT_THAT(ordered(), IsEmpty());
 }
 
 TEST(HandoffPlan, KeepersAreOnOtherHostsAndNeitherShedNorDraining) {

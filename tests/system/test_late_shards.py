@@ -1,0 +1,65 @@
+"""Runs that were acknowledged without one of the ranks are as safe as any others."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+import quorra
+import xarray
+
+from support.cluster import Cluster, merged, send_signal, wait_until
+from support.studies import ENSEMBLE, check_live, check_maps, play, synthetic_study
+from support.synthetic import Ensemble
+
+STUDY = synthetic_study(6, changes={"server": {"ranks": 4, "rank_timeout": "60s"}})
+
+
+def handoffs(cluster: Cluster) -> list[Path]:
+    return list(cluster.dir.glob("**/handoff-*"))
+
+
+def crash_with_handoffs(cluster: Cluster, ensemble: Ensemble = ENSEMBLE) -> Path:
+    """Runs 1 and 2 count while a rank is paused, and then all is killed. Returns its directory."""
+    play(cluster.up(), [0], ensemble)
+    rank = cluster.node("rank-1")
+    send_signal(rank["pid"], signal.SIGSTOP)
+    play(cluster, [1, 2], ensemble)
+    cluster.kill_everything()
+    assert handoffs(cluster)
+    return Path(rank["dir"])
+
+
+@pytest.mark.parametrize("late_disk", ["kept", "lost"])
+def test_a_study_resumes_from_its_handoffs_and_then_deletes_them(make_cluster, late_disk):
+    cluster = make_cluster(STUDY)
+    directory = crash_with_handoffs(cluster)
+    if late_disk == "lost":
+        for file in directory.iterdir():
+            file.unlink()
+    play(cluster.up(), [3])
+    assert check_live(cluster) == [0, 1, 2, 3]
+    wait_until(lambda: not handoffs(cluster), "the handoffs to be deleted")
+
+
+def test_a_backup_with_handoffs_can_be_restored_and_exported(make_cluster, tmp_path):
+    original, backup = make_cluster(STUDY), make_cluster(STUDY)
+    crash_with_handoffs(original)
+    shutil.copytree(original.dir, backup.dir)
+    backup.quorra("restore", "--force")
+    backup.quorra("export", tmp_path / "maps.nc")
+    with xarray.open_dataset(tmp_path / "maps.nc") as maps:
+        assert check_maps(maps, backup) == [0, 1, 2]
+
+
+def test_handoffs_of_dry_cells_are_sparse_and_give_the_same_maps(make_cluster):
+    dry = Ensemble("mostly-dry", cells=200_000, steps=2, seed=5)
+    study = merged(STUDY, {"cells": dry.cells, "steps": dry.steps})
+    late, calm = make_cluster(study), make_cluster(study)
+    crash_with_handoffs(late, dry)
+    dense_bytes = 2 * 3 * (dry.cells // 4) * dry.steps * 4  # two runs, and three quarters of each
+    assert sum(file.stat().st_size for file in handoffs(late)) < 0.9 * dense_bytes
+    play(calm.up(), [0, 1, 2], dry)
+    late.up()
+    served, expected = (quorra.open(cluster.dir).load() for cluster in (late, calm))
+    xarray.testing.assert_equal(served, expected)
