@@ -20,11 +20,11 @@ def handoffs(cluster: Cluster) -> list[Path]:
 
 
 def crash_with_handoffs(cluster: Cluster, ensemble: Ensemble = ENSEMBLE) -> Path:
-    """Runs 1 and 2 count while a rank is paused, and then all is killed. Returns its directory."""
-    play(cluster.up(), [0], ensemble)
+    """Run 2 counts while a rank is paused, and then all is killed. Returns its directory."""
+    play(cluster.up(), [0, 1], ensemble)
     rank = cluster.node("rank-1")
     send_signal(rank["pid"], signal.SIGSTOP)
-    play(cluster, [1, 2], ensemble)
+    play(cluster, [2], ensemble)
     cluster.kill_everything()
     assert handoffs(cluster)
     return Path(rank["dir"])
@@ -57,7 +57,9 @@ def test_handoffs_of_dry_cells_are_sparse_and_give_the_same_maps(make_cluster):
     study = merged(STUDY, {"cells": dry.cells, "steps": dry.steps})
     late, calm = make_cluster(study), make_cluster(study)
     crash_with_handoffs(late, dry)
-    dense_bytes = 2 * 3 * (dry.cells // 4) * dry.steps * 4  # two runs, and three quarters of each
+    dense_bytes = (
+        3 * (dry.cells // 4) * dry.steps * 4
+    )  # two copies of its primaries, and its backups
     assert sum(file.stat().st_size for file in handoffs(late)) < 0.9 * dense_bytes
     play(calm.up(), [0, 1, 2], dry)
     late.up()

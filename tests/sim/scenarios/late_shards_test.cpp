@@ -241,8 +241,12 @@ TEST(LateShards, SaturatedStudyHandsNothingOff) {
 TEST(LateShards, RankThatPausedInASaturatedStudyCatchesUp) {
   SimulatedStudy study({.ranks = 8, .runs = 100, .shards = 32, .staged_runs = 4});
   for (RankMachine& rank : study.ranks) rank.node().compute_delay = 400ms;
-  study.world.after(3s, [&] { study.ranks[1].node().pause(); });
-  study.world.after(5s, [&] { study.ranks[1].node().resume(); });
+  Node& paused = study.ranks[1].node();
+  study.world.after(3s, [&] { paused.pause(); });
+  const Ticker waker(study.add_node("waker"), 100ms, [&] {
+    if (paused.paused() && !study.keepers().empty())
+      study.world.after(1s, [&] { paused.resume(); });
+  });
   saturate(study);
   const uint64_t values_of_a_run = study.layout.cells * study.layout.slabs();
   EXPECT_GT(values_kept(study), 0);

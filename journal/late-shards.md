@@ -1,0 +1,63 @@
+# Late shards: no acknowledgment waits for one rank
+
+**The problem.** An epoch needed every copy of every shard. On 8 machines with Lockgate's share each, a calm
+acknowledgment took 0.3 s, and each kind of rank fault stalled all of them for 10 to 25 s. Little of that was spent in
+noticing the fault. The rest went to copying, replaying and moving shards back, so no better detector could have helped.
+
+## The designs
+
+A shard's state is a function of the manifest, so it can be computed after the acknowledgment if its values are safe.
+Three ways of keeping them safe were compared on paper.
+
+| | A reserve for each shard | **Any rank may keep them** | A third full copy |
+|---|---|---|---|
+| Roles in a placement; ways to commit; kinds of record | 3; 3; 2 | **2; 1; 1** | 2; 2; 2 |
+| New in the ledger | the reserve, and its release | **nothing** | the release |
+| If the stand-in is in trouble too | wait, or move it | **name another** | wait |
+| Extra MB a run while one of Lockgate's ranks is dead (calculated) | 171 | 240 | 160, and always half as much writing again |
+
+Any keeper won for being the simplest. A third copy would still need handoffs, because backups cannot fold. What we give up
+is that a backup cannot answer for a handed-off epoch, so a map of those cells waits for the promotion, where it used to
+be answered at once from an epoch that stood still. The nearest relative is Taurus, whose log goes to any healthy stores.
+
+Letting etcd alone decide, without the ranks' quorum, was modelled too. It either waited for an operator after a power cut
+or lost an entry, and mending that rebuilt the quorum.
+
+The rules were first modelled in Spin (`tests/model/epoch.pml`) and tried in a throwaway prototype in the simulation, where the
+longest wait over nine kinds of fault fell from 14.2 s to 1.6 s. The prototype found that a batch must be judged whole: with one
+run only staged and another only handed off, no primary could ever fold the epoch. It also found that a rotten handoff keeps
+its disk "lost", and that with a fixed hedge a saturated study without faults handed off 3.6% of its values.
+
+## What changed between the prototype and the code
+
+- **A move no longer undoes a proposal.** Any primary's record of an epoch serves, so the proposal lost its placement.
+- **`whole` stayed one list for each rank.** The prototype had one for each shard, but a rank stages a run for a shard that it is
+  still loading, so nothing needs it. Shards are reported as prepared one by one only after 200 ms, or when something is late.
+- **Loads got threads of their own.** They shared a queue with the folds. Every heir of a dead rank would have been late at
+  once, and then nobody is.
+- **A rank that is not up is not waited for at all,** where the prototype waited a hedge for everything.
+
+## Three things that went wrong
+
+**A busy study turned into a store of runs.** The first scenario of a saturated study gave each job in the simulation a typical
+0.3 s, and so, by the simulation's habit, up to 12 s now and then. Its keepers took 1.2 million values for 0.6 million sent.
+There were two causes. Once one rank was late it was left out of "few others", so the ranks were given up one by one. And a
+late shard never caught up, because it folds no faster than those on time, while commits no longer waited for it. Now the
+ranks that are already late count towards the few, and each run waits a hedge for a late copy that is making progress. That
+scenario was no fair model of a study without faults, so two others replaced it: one in which all ranks are equally slow, and
+one in which a rank pauses.
+
+**A dead run was never fenced.** Its half-made handoffs filled a small budget. Commits then counted as blocked, which paused the
+timer that would have fenced it and freed the budget (one seed in the first 4,800). Timers now pause only if a *new* run could not be
+committed.
+
+**A backlog's handoffs all arrived last.** On 8 machines that were saturated by page faults, a rank was shed with about 20 runs
+sealed. All were handed off at once, the keepers took 1.5 GB each, and no run was committed for 20 s, although the heirs had loaded
+their shards after about 5. Runs now take turns, two at a time or 64 MB for each rank, and orders are withdrawn once nothing is late.
+
+## The hedge
+
+It began as 1 s, or twice the time for which runs at the front of the queue waited for most ranks. `throughput` then handed off
+nothing with 4, 8 or 16 ranks, on a machine with a load of 60 to 120 on its 32 cores. `overload` on that machine handed off 1.7%. There
+a run spends seconds in the queue, which the hedge did not see. So the hedge is now also half of the time in the queue. It learns
+only while nothing is late: runs that wait a hedge lengthen the queue, which would lengthen the hedge.
