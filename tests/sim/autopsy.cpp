@@ -112,4 +112,14 @@ std::set<RankName> Autopsy::missing(uint64_t published) const {
   return names;
 }
 
+size_t copies_on_disk(const Cluster& cluster) {
+  std::set<std::string> copies;
+  for (const RankMachine& rank : cluster.ranks) {
+    for (const auto& [name, contents] : rank.disk().image()) {
+      if (name.starts_with("shard-")) copies.insert(rank.name() + name.substr(0, name.rfind('-')));
+    }
+  }
+  return copies.size();
+}
+
 }  // namespace quorra::simulated

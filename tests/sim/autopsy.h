@@ -43,4 +43,8 @@ class Autopsy {
   std::set<RankName> damaged_;
 };
 
+// How many copies of shards have files on the ranks' disks, whether or not they are whole or
+// wanted.
+size_t copies_on_disk(const Cluster& cluster);
+
 }  // namespace quorra::simulated

@@ -82,7 +82,8 @@ void Solver::go_on(std::optional<uint32_t> steps) {
 void Solver::schedule_step() {
   if (steps_sent_ >= std::min(options_.stop_after_steps, cluster_.layout.steps)) return;
   if (std::exchange(computing_, true)) return;
-  node_.after(cluster_.world.around(options_.step_time), [this] { send_step(); });
+  node_.after(options_.steady ? options_.step_time : cluster_.world.around(options_.step_time),
+              [this] { send_step(); });
 }
 
 void Solver::send_step() {

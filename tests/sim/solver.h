@@ -15,6 +15,7 @@ class Solver {
     std::optional<MeshId> mesh;  // if it gives a fingerprint
     uint32_t senders = 2;
     Duration step_time = 10ms;
+    bool steady = false;  // or else each step's time is drawn, and a few are very long
     uint32_t stop_after_steps = UINT32_MAX;  // then it waits for go_on()
   };
 

@@ -116,7 +116,8 @@ void Workload::launch(RunId run, uint32_t claim) {
                                       .unbuffered = world.chance(options_.unbuffered_share),
                                       .mesh = pick_mesh(),
                                       .senders = world.between(1, 3),
-                                      .step_time = options_.step_time});
+                                      .step_time = options_.step_time,
+                                      .steady = options_.steady});
 }
 
 void Workload::browse(const View& view) {

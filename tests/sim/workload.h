@@ -11,6 +11,7 @@ class Workload {
   struct Options {
     uint32_t concurrency = 4;
     Duration step_time = 300ms;
+    bool steady = false;
     bool claims = true;  // or else solvers just attach, as when they are started elsewhere
     double unbuffered_share = 0;
     double fingerprinted_share = 0;  // of which some are on the wrong mesh

@@ -229,16 +229,18 @@ void expect_overrun(Workload& workload) {
 class SolversThatQueue : public testing::TestWithParam<Queue> {
  protected:
   SimulatedStudy study{GetParam().shape};
-  Workload workload{study, GetParam().load};
 };
 
-// Seed 31519 of ace7833.
+// Seed 31519 of ace7833. The steps are steady: nobody waits for the last run, so its time counts.
 TEST_P(SolversThatQueue, AreNoHang) {
-  workload.await_end(240s);
+  Workload::Options load = GetParam().load;
+  load.steady = true;
+  Workload(study, load).await_end(240s);
   EXPECT_GT(study.world.elapsed(), 240s);
 }
 
 TEST_P(SolversThatQueue, HideNoHangOfTheServers) {
+  Workload workload(study, GetParam().load);
   study.world.run_for(5s);
   study.world.run_until([&] { return std::ranges::any_of(study.solvers, &Solver::computing); }, 5s);
   const auto at_work = std::ranges::find_if(study.solvers, &Solver::computing);
@@ -256,6 +258,7 @@ TEST_P(SolversThatQueue, HideNoHangOfTheServers) {
 
 // An attempt's time is counted only once it is lost, so the limit can be overrun by that much.
 TEST_P(SolversThatQueue, HideNoLivelock) {
+  Workload workload(study, GetParam().load);
   std::map<const Solver*, Duration> computed;
   Duration longest{};
   const Ticker saboteur(study.add_node("saboteur"), 100ms, [&] {

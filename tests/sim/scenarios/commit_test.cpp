@@ -1,6 +1,7 @@
 // Every run counts exactly once, whole or not at all.
 #include <gmock/gmock.h>
 
+#include "sim/autopsy.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -108,15 +109,12 @@ TEST(Commit, CheckpointsThatFallBehindHoldUpCommitsAndNeverFillTheDisk) {
     for (RunId run = 0; run < 400; ++run) {
       study.complete_runs(run, run + 1);
       uint64_t bytes = 0;
-      std::set<std::string> copies;
       for (const RankMachine& rank : study.ranks) {
         for (const auto& [name, contents] : rank.disk().image()) {
-          if (!name.starts_with("shard-")) continue;
-          bytes += contents.size();
-          copies.insert(rank.name() + name.substr(0, name.rfind('-')));
+          if (name.starts_with("shard-")) bytes += contents.size();
         }
       }
-      peak = std::max(peak, bytes / copies.size());
+      peak = std::max(peak, bytes / copies_on_disk(study));
     }
     return peak;
   };

@@ -183,6 +183,9 @@ TEST(Durability, FlippedBitInEveryFileIsRepairedUnasked) {
     const uint64_t most = shard_bytes(study) + shard_bytes(study.ranks[0]);
     for (const std::string& name : disk.list()) disk.flip_bit(name);
     study.await_rest();
+    // If the rank restarted, its shards may have moved away and be on their way back.
+    study.await("no spare copies",
+                [&] { return copies_on_disk(study) == study.shape.shards * study.shape.replicas; });
     EXPECT_LE(shard_bytes(study), most) << "seed " << seed;
   }
 }
