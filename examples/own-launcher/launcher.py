@@ -43,7 +43,7 @@ def is_original(directory: Path) -> bool:
 class Study:
     def __init__(self, directory: Path) -> None:
         if not is_original(directory):
-            sys.exit(f"error: {directory} is a copy, or no study. Start it with `quorra up` first.")
+            sys.exit(f"error: {directory} is a copy, or no study. See docs/guide/backups.md.")
         self.directory = directory.resolve()
         self.headers = {"Authorization": "Bearer " + (directory / "secret").read_text().strip()}
         # A stranger may have taken a dead coordinator's port, so trust only the study's authority.

@@ -13,7 +13,6 @@
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
 #include "study/directory/entries.h"
-#include "study/directory/trust.h"
 
 namespace quorra::launcher {
 namespace {
@@ -83,7 +82,7 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
 JobSpec WorkDirs::prepare(JobId id) try {
   const study::Placeholders values = placeholders_for(id);
   JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
-  if (!study::Trust(study_dir_).make_checked(spec.work_dir.parent_path())) {
+  if (!make_folder(spec.work_dir.parent_path())) {
     throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
   }
   fs::remove_all(spec.work_dir);  // of an earlier study in this directory

@@ -26,7 +26,10 @@ def test_every_promise_is_kept_whatever_people_do(tmp_path: Path, who: str) -> N
     assert not violations(rig.history()), f"the study and its record are in {tmp_path}"
 
 
-def test_every_promise_is_kept_whatever_is_done_to_a_hosts_directory(tmp_path: Path) -> None:
+@pytest.mark.parametrize("owner", ["root", pytest.param("ordinary", marks=pytest.mark.ordinary)])
+def test_every_promise_is_kept_whatever_is_done_to_a_hosts_directory(
+    tmp_path: Path, owner: str
+) -> None:
     rig = LAYOUTS["six"].rig(tmp_path, 1, {}, rate=4)
     with rig.playing():
         for fault in faults_in(directory_faults).values():

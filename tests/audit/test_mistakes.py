@@ -28,6 +28,8 @@ from support.slurm import Slurm, free_ports
 from support.studies import check_file, check_live, play, solver, synthetic_study
 from support.synthetic import Ensemble
 
+pytestmark = pytest.mark.ordinary
+
 OTHER_ENSEMBLE = Ensemble("lognormal", cells=1000, steps=4, seed=6)
 TABLE = {"design": {"table": "cases.csv"}}
 
@@ -403,6 +405,7 @@ def test_an_open_dataset_reads_nothing_from_after_a_restore(
         maps["depth"].load()
 
 
+@pytest.mark.as_root
 @pytest.mark.parametrize("data", ["in the directory", "elsewhere"])
 def test_a_power_cut_just_after_a_restore_costs_no_run(tmp_path: Path, data: str) -> None:
     """`cp` does not wait for the disk, and new runs build on what it has copied."""
@@ -467,6 +470,7 @@ def test_a_study_finishes_though_its_locks_are_cleaned_away(make_cluster: MakeCl
     assert not study.processes()
 
 
+@pytest.mark.as_root
 def test_a_study_whose_own_directory_is_full_can_be_stopped_and_resumed(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
@@ -721,6 +725,7 @@ def test_an_invited_host_takes_no_other_mesh_for_the_studys(
         assert maps["cell_x"].values[0] == 0.5
 
 
+@pytest.mark.as_root
 @pytest.mark.parametrize("command", ["down", "up", "export"])
 def test_a_command_from_another_login_node_works_or_says_why_not(
     make_cluster: MakeCluster, command: str
@@ -744,6 +749,7 @@ def test_a_command_from_another_login_node_works_or_says_why_not(
     assert_holds(study, [0, 1])
 
 
+@pytest.mark.as_root
 def test_a_start_that_fails_on_another_host_leaves_the_study_up(make_cluster: MakeCluster) -> None:
     """That host has a name of its own, so it is not refused, but it cannot reach the servers."""
     if why_no_namespaces():
@@ -769,6 +775,7 @@ def test_a_new_host_that_cannot_listen_is_not_left_in_the_study(make_cluster: Ma
     assert len(study.nodes("rank")) == 3
 
 
+@pytest.mark.as_root
 def test_after_a_reboot_no_process_is_taken_for_a_node_by_its_id(make_cluster: MakeCluster) -> None:
     if why_no_namespaces():
         pytest.skip(why_no_namespaces())
@@ -783,6 +790,7 @@ def test_after_a_reboot_no_process_is_taken_for_a_node_by_its_id(make_cluster: M
 # ---- Jobs ----
 
 
+@pytest.mark.as_root
 def test_a_job_that_is_requeued_counts_once(make_cluster: MakeCluster) -> None:
     with Slurm() as slurm:
         runs = {"count": 1, "scheduler": "slurm", "slurm": {"poll_interval": "0.2s"}}
@@ -812,6 +820,7 @@ def test_a_study_outlives_the_reader_of_its_output(make_cluster: MakeCluster) ->
 # ---- Exports ----
 
 
+@pytest.mark.as_root
 def test_an_export_onto_a_full_disk_leaves_the_old_file(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:

@@ -27,6 +27,8 @@ from support.slurm import Slurm
 from support.studies import check_live, play, synthetic_study
 from support.viewer import Viewer, page_link
 
+pytestmark = pytest.mark.ordinary
+
 RUNS = 20
 ENDLESS = 5000
 # Each makes $2 a copy of $1, and leaves in place what it can of an existing $2.
@@ -182,6 +184,7 @@ def test_a_stopped_study_may_be_renamed_and_keeps_its_secret_and_its_data_dir(ma
     assert check_live(new) == [0, 1] and new.secret == secret
 
 
+@pytest.mark.as_root
 def test_a_study_on_an_overlay_file_system_is_not_taken_for_a_copy(make_cluster, tmp_path):
     """Over two file systems, it numbers a folder afresh each time that it has forgotten it."""
     cluster = make_cluster()
@@ -201,6 +204,25 @@ def test_a_study_on_an_overlay_file_system_is_not_taken_for_a_copy(make_cluster,
         pytest.skip("cannot mount an overlay")
     first, again = result.stdout.split()
     assert first == again and not result.returncode and "may be a copy" in result.stderr
+
+
+@pytest.mark.as_root
+def test_a_running_study_is_not_harmed_through_a_mount_that_hides_its_locks(make_cluster):
+    live, laptop = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
+    play(live.up(), [0])
+    pids, secret = sorted(live.processes()), live.secret
+    laptop.dir.mkdir()
+    commands = [["export", "--if-stale"], ["view"], ["restore"], ["up", live.study_file]]
+    script = f"bindfs {live.dir} {laptop.dir} || exit 77; trap 'umount {laptop.dir}' EXIT; "
+    script += "; ".join(f"{shlex.join(laptop.command(*words))}; echo $?" for words in commands)
+    command = ["unshare", "--mount", "sh", "-c", script]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    if result.returncode == 77 or result.stderr.startswith("unshare"):
+        pytest.skip("cannot mount with FUSE")
+
+    assert result.stdout.split() == ["2"] * len(commands)
+    play(live, [1])
+    assert (check_live(live), sorted(live.processes()), live.secret) == ([0, 1], pids, secret)
 
 
 def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(make_cluster):
@@ -349,6 +371,8 @@ def test_hosts_with_their_own_directories_are_restored_while_the_others_still_ru
     first.wait_until_healthy()
     play(third, [5])
     assert [check_live(host) for host in hosts] == 3 * [[0, 1, 5]]
+    for in_the_boot_line in "invitation", "not mounted":  # neither is of any use now
+        third.quorra("boot", "--invitation", first.home / in_the_boot_line)
 
 
 def test_hosts_are_restored_on_machines_with_other_names_by_one_command_each(make_cluster):
@@ -399,6 +423,7 @@ def roll_back_unnoticed(cluster: Cluster, backup: Path, survivors: list[int]) ->
             os.kill(pid, signal.SIGCONT)
 
 
+@pytest.mark.as_root
 def test_no_viewer_or_standby_follows_a_study_that_has_been_rolled_back(make_cluster, tmp_path):
     import quorra
 
@@ -466,6 +491,31 @@ def test_a_rank_that_missed_the_restore_cannot_bring_the_old_timeline_back(make_
     cluster.wait_until_healthy()
 
 
+def test_a_cold_start_prefers_the_restored_ledger_to_one_of_the_old_timeline(make_cluster):
+    """With two ranks both are heard, and the old one has had more leaders."""
+    cluster = make_cluster(synthetic_study(RUNS))
+    copy(stopped_after(cluster, [0]).dir, cluster.home / "backup")
+    for run in (1, 2, 3):
+        stopped_after(cluster, [run])
+    put_back(cluster.home / "backup", cluster.dir)
+    cluster.quorra("restore")
+    stopped_after(cluster, [4])
+
+    nodes = cluster.dir / "nodes"
+    put_back(cluster.dir.with_suffix(".old") / "nodes" / "rank-1", nodes / "rank-1")
+    shutil.rmtree(nodes / "etcd-0")
+    cluster.up("--no-wait")
+
+    def left_out() -> list[str]:
+        return [rank["name"] for rank in cluster.nodes("rank") if "restored" in rank["problem"]]
+
+    assert wait_until(left_out, "a rank to say that it is of another timeline") == ["rank-1"]
+    with cluster.held_down("rank-1") as directory:
+        shutil.rmtree(directory)
+    cluster.wait_until_healthy()
+    assert check_live(cluster) == [0, 4]
+
+
 # Waits before it attaches, and then sends the number that it was given.
 LATE_SOLVER = """
 import os, pathlib, sys, time
@@ -490,6 +540,7 @@ def read_when_written(file: Path) -> str:
     return wait_until(lambda: file.read_text() if file.exists() else "", file.name)
 
 
+@pytest.mark.as_root
 @pytest.mark.parametrize(
     "launcher, fate",
     [("local", "deleted"), ("local", "restored"), ("slurm", "restored"), ("own", "deleted")],

@@ -8,6 +8,8 @@ from support.cluster import Cluster, send_signal, wait_until
 from support.studies import check_live, synthetic_study
 from system.test_operations import ENDLESS, expect_progress, private_network
 
+pytestmark = pytest.mark.ordinary
+
 
 def hosts_without_a_shared_disk(make_cluster, count: int) -> dict[str, Cluster]:
     """Each has two ranks, and a directory of its own."""

@@ -112,6 +112,13 @@ def test_curl_can_tell_a_coordinator_from_a_stranger(study: Cluster, tmp_path: P
     assert curl(other_authority(tmp_path)[0]).returncode == 60  # the certificate is not trusted
 
 
+def test_the_authority_is_valid_on_a_machine_whose_clock_was_never_set(study: Cluster) -> None:
+    authority = study.dir / "authority.pem"
+    subprocess.run(
+        ["openssl", "verify", "-attime", "1", "-CAfile", authority, authority], check=True
+    )
+
+
 def test_authority_left_by_another_study_is_replaced(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:

@@ -18,6 +18,8 @@ from support.launched import (
     wait_until_holding,
 )
 
+pytestmark = pytest.mark.ordinary
+
 
 INFLOW = {"inflow": {"distribution": "extreme-value", "location": 800, "scale": 150}}
 

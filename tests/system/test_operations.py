@@ -15,6 +15,8 @@ import pytest
 from support.cluster import TIMEOUT_S, QUORRA, Argument, Cluster, private_network, wait_until
 from support.studies import check_file, check_live, play, synthetic_study
 
+pytestmark = pytest.mark.ordinary
+
 ENDLESS = 5000
 
 

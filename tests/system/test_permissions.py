@@ -94,6 +94,11 @@ def test_every_command_and_library_refuses_a_directory_that_others_can_write(mak
 def test_whatever_decides_what_is_run_must_be_closed_to_others(make_cluster):
     cluster = make_cluster(synthetic_study(1))
     cluster.run()
+    for name in "study.toml", "nodes":  # as if made by hand, where nobody else can reach them
+        (cluster.dir / name).chmod(0o777)
+    cluster.run()
+    subprocess.run(["chmod", "go=rX", cluster.dir, *cluster.dir.glob("*/")], check=True)
+    (cluster.dir / "study.toml").chmod(0o644)
     inside = "study.toml identity roster roster/study runs runs/0 logs locks nodes/rank-0 ."
     for path in ((cluster.dir / name).resolve() for name in inside.split()):
         mode = path.stat().st_mode

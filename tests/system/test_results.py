@@ -22,6 +22,8 @@ from support.cluster import TIMEOUT_S, Cluster, MakeCluster, send_signal, wait_u
 from support.studies import check_file, check_maps, play
 from support.viewer import Viewer, page_link
 
+pytestmark = pytest.mark.ordinary
+
 DESCRIBED = {
     "fields": {"depth": {"units": "m"}, "speed": {"units": "m s-1", "precision": "float64"}},
     "mesh": {"shape": [25, 8, 5], "origin": [10, 20, 30], "spacing": [1, 2, 3]},
@@ -54,6 +56,7 @@ def answers_gathered(viewer: Viewer) -> int:
     return int(re.findall(r"\nquorra_answers_gathered_total (\d+)", metrics)[0])
 
 
+@pytest.mark.as_root
 def test_python_netcdf_and_paraview_show_the_same_study(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(DESCRIBED).up()
     cluster.quorra("export")
@@ -272,6 +275,7 @@ def test_export_that_fails_leaves_the_old_file_and_no_other(make_cluster: MakeCl
     }
 
 
+@pytest.mark.as_root
 def test_unstructured_mesh_in_any_encoding_reaches_every_tool(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:

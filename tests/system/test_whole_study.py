@@ -14,6 +14,8 @@ import pytest
 from support.cluster import QUORRA, TIMEOUT_S, ROOT, send_signal, wait_until
 from support.studies import attempts_started, check_file, check_live, solver, synthetic_study
 
+pytestmark = pytest.mark.ordinary
+
 
 def test_attempts_killed_at_the_start_halfway_and_after_the_last_send_leave_no_trace(make_cluster):
     each_in_turn = 'at=$(echo start halfway end | cut -d" " -f$((QUORRA_RUN % 3 + 1)))'

@@ -38,12 +38,11 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       data_dir_(roster_.data_dir(spec_)),
       last_status_(roster_.node_status(name)),
       stop_requested_(cluster::catch_stop_signals()) {
-  // If it cannot be created, a role that needs the directory says so.
-  if (const study::Trust trust(directory_.path()); spec_.role != cluster::Role::kLauncher) {
-    if (!spec_.host_config.data_dir.empty()) trust.make_data_folder(spec_.host_config.data_dir);
-    if (trust.make_checked(data_dir_)) trust.check_entries(data_dir_);
-  }
+  if (const std::string& folder = spec_.host_config.data_dir; !folder.empty())
+    study::Trust(directory_.path()).make_data_folder(folder);
   take_data_dir();
+  // If it cannot be created, a role that needs the directory says so.
+  if (spec_.role != cluster::Role::kLauncher) make_folder(data_dir_);
   exchange_with_roster();
   housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
 }
@@ -53,6 +52,7 @@ void Node::take_data_dir() {
   if (spec_.role != cluster::Role::kRank && spec_.role != cluster::Role::kEtcd) return;
   const std::optional<std::filesystem::path> linked = directory_.place_outside(data_dir_);
   if (spec_.host_config.data_dir.empty() && !linked) return;
+  study::Trust(directory_.path()).check_entry(data_dir_, 1);
   const std::string place = linked.value_or(data_dir_);
   std::optional<FileLock> lock = FileLock::try_take(place + ".lock");
   const std::string owner_file = place + ".timeline";
@@ -183,7 +183,7 @@ void Node::exchange_with_roster() {
   }
   const std::optional<cluster::NodeStatus> node_status = node_status_;
   lock.unlock();
-  if (node_status && *node_status != roster_.node_status(spec_.name) && !directory_.is_replaced()) {
+  if (node_status && *node_status != roster_.node_status(spec_.name)) {
     roster_.set(spec_.name, *node_status);
   }
 }

@@ -175,7 +175,6 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
     kRoles[static_cast<size_t>(node.spec().role)](node);
   } catch (const std::exception& error) {
     spdlog::error(error.what());
-    if (directory.is_replaced()) throw;
     roster.refresh();
     cluster::NodeStatus last_words = roster.node_status(name);
     last_words.problem = error.what();

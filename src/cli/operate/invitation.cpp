@@ -61,8 +61,7 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
   } const scratch{path / fmt::format(".invitation.{:x}", std::random_device()())};
   found_directory(invitation, scratch.path);
   const study::StudyDirectory directory(scratch.path);
-  cluster::Roster roster(directory);
-  roster.map().stop_storing();
+  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
   roster.map().merge(invitation.items);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
   while (cluster::gossip_once(directory, roster).answering.empty()) {
@@ -103,6 +102,9 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
                     "changed. Put this host's backup there, and use `quorra restore --invitation`.",
                     path.string()));
   }
+  // It is from before a restore, and still in a boot line.
+  if (std::ranges::count(directory.earlier_timelines(), study::timeline_of(invitation.secret)))
+    return {};
   if (directory.secret() != invitation.secret) {
     throw UserError(
         fmt::format("{} holds another study than the one that {} invites to.\n  "

@@ -23,7 +23,7 @@ std::vector<fs::path> locks_of(const cluster::Roster& roster) {
 bool is_shared(const fs::path& lock) { return fs::exists(lock) && fs::hard_link_count(lock) > 1; }
 
 void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& options) {
-  cluster::Roster roster(backup);
+  cluster::Roster roster(backup, cluster::Roster::Changes::kInMemory);
   const std::string path = backup.path();
   const auto is_held = [](const fs::path& lock) {
     return !is_shared(lock) && FileLock::holder(lock);
@@ -43,7 +43,6 @@ void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& op
         path));
   }
   if (options.gathered || !options.invitation.empty()) return;
-  roster.map().stop_storing();
   for (const std::string& host : cluster::gossip_once(backup, roster).answering) {
     if (cluster::uses_this_directory(roster, host)) continue;
     throw UserError(fmt::format(

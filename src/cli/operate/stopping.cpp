@@ -42,7 +42,6 @@ void stop_launching(const study::StudyDirectory& directory, const cluster::Roste
 }
 
 void stop_here(const study::StudyDirectory& directory, const std::string& host) {
-  if (directory.is_replaced()) return;  // its nodes stop by themselves, and these are another's
   cluster::Roster roster(directory);
   // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
   for (std::vector<cluster::NodeSpec> left; !(left = running_here(roster, host)).empty();
@@ -64,7 +63,8 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory) {
       has_others ? cluster::gossip_once(directory, roster) : cluster::Replies();
   try {
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
-    study::record_origin(directory.path());
+    if (study::examine_origin(directory.path()) == study::Origin::kInPlace)
+      study::record_origin(directory.path());
   } catch (const UserError& error) {
     fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
   }

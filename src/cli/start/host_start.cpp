@@ -77,8 +77,7 @@ std::vector<cluster::NodeSpec> nodes_of(const cluster::Roster& roster, const std
 
 HostStart prepare_start(const study::StudyDirectory& directory, const study::Study& study,
                         const Request& request, const std::vector<cluster::MapItem>& heard) {
-  cluster::Roster known(directory);
-  known.map().stop_storing();
+  cluster::Roster known(directory, cluster::Roster::Changes::kInMemory);
   known.map().merge(heard);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForOwnSupervisor;
   Observation seen = observe(directory, known, study, request);
@@ -91,7 +90,6 @@ HostStart prepare_start(const study::StudyDirectory& directory, const study::Stu
                         decide(request, seen)};
   if (!start.decision.why_idle.empty()) return start;
 
-  // If it cannot be created, each node that needs it says so.
   if (!start.host_config.data_dir.empty())
     study::Trust(directory.path()).make_data_folder(start.host_config.data_dir);
   for (const std::string& host : start.decision.to_stop) stop_here(directory, host);

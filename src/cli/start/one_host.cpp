@@ -39,7 +39,8 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
       fmt::print("Added {}\n", cluster::add_node(roster, role, host_config, true));
     }
   }
-  if (roster.mode().kind == cluster::ServerMode::Kind::kDown)
+  if (request.command == Request::Command::kServer &&
+      roster.mode().kind == cluster::ServerMode::Kind::kDown)
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
 }
 
@@ -66,7 +67,11 @@ void stay(const study::StudyDirectory& directory, cluster::Roster& roster,
 bool start_host(const std::string& path, const std::string& invitation, const Request& request,
                 Wait wait) {
   std::vector<cluster::MapItem> heard;
-  if (!invitation.empty()) heard = accept_invitation(invitation, path);
+  // A boot line names an invitation only in case the directory is lost.
+  const bool dispensable = request.command == Request::Command::kBoot &&
+                           study::StudyDirectory::holds_study(path) &&
+                           !std::filesystem::exists(invitation);
+  if (!invitation.empty() && !dispensable) heard = accept_invitation(invitation, path);
   const study::StudyDirectory directory(path);
   std::optional<FileLock> setup = lock_for_setup(directory.path());
   cluster::catch_stop_signals();  // a host that is half added, or half started, is of no use

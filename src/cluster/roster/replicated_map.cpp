@@ -21,7 +21,8 @@ uint64_t microseconds_now() { return std::chrono::system_clock::now().time_since
 
 }  // namespace
 
-ReplicatedMap::ReplicatedMap(std::filesystem::path folder) : folder_(std::move(folder)) {
+ReplicatedMap::ReplicatedMap(std::filesystem::path folder, std::function<bool()> may_store)
+    : folder_(std::move(folder)), may_store_(std::move(may_store)) {
   refresh();
 }
 
@@ -81,7 +82,8 @@ void ReplicatedMap::remember(const MapItem& item) {
 }
 
 void ReplicatedMap::store(const MapItem& item) {
-  if (storing_) replace_file(folder_ / item.key, fmt::format("{}\n{}", item.version, item.text));
+  if (may_store_())
+    replace_file(folder_ / item.key, fmt::format("{}\n{}", item.version, item.text));
   remember(item);
 }
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -23,7 +24,9 @@ struct MapItem {
 // where to find each other, so a stale item can never make an answer wrong. Not thread-safe.
 class ReplicatedMap {
  public:
-  explicit ReplicatedMap(std::filesystem::path folder);
+  // Changes are only remembered, and not written to the folder, while `may_store` says no.
+  explicit ReplicatedMap(
+      std::filesystem::path folder, std::function<bool()> may_store = [] { return true; });
 
   // Reads what other processes have written. Cheap if there is nothing.
   void refresh();
@@ -32,8 +35,6 @@ class ReplicatedMap {
   // Grows whenever items() changes.
   uint64_t changes() const { return changes_; }
 
-  // From now on, changes are only remembered, and the folder is not written to.
-  void stop_storing() { storing_ = false; }
   // Does nothing if that is the text already. Throws UserError.
   void post(const std::string& key, const std::string& text);
   // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
@@ -45,9 +46,9 @@ class ReplicatedMap {
   void store(const MapItem& item);
 
   std::filesystem::path folder_;
+  std::function<bool()> may_store_;
   std::map<std::string, MapItem> items_;
   uint64_t changes_ = 0;
-  bool storing_ = true;
   std::filesystem::file_time_type folder_written_;
   std::chrono::steady_clock::time_point last_read_;
   std::chrono::steady_clock::time_point last_disturbed_;

@@ -71,8 +71,10 @@ const char* name_of(Role role) {
 
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
-Roster::Roster(const study::StudyDirectory& directory)
-    : directory_(directory), map_(directory.path() / study::Entry::kRoster) {}
+Roster::Roster(const study::StudyDirectory& directory, Changes changes)
+    : directory_(directory), map_(directory.path() / study::Entry::kRoster, [=] {
+        return changes == Changes::kStored && !directory.is_replaced();
+      }) {}
 
 void Roster::forget_processes(const study::StudyDirectory& directory) {
   const std::filesystem::path folder = directory.path() / study::Entry::kRoster;

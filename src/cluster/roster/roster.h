@@ -67,7 +67,10 @@ struct StudyTexts {
 // Not thread-safe. Setters throw UserError.
 class Roster {
  public:
-  explicit Roster(const study::StudyDirectory& directory);
+  enum class Changes : uint8_t { kStored, kInMemory };
+
+  // Nothing is stored once the directory has been replaced.
+  explicit Roster(const study::StudyDirectory& directory, Changes changes = Changes::kStored);
 
   // Removes what a copy of the directory says of its original's processes. A roster that is
   // open still remembers it.

@@ -100,7 +100,7 @@ const std::atomic<bool>& catch_stop_signals() {
 
 std::optional<int> local_pid(const Roster& roster, const std::string& name) {
   const int pid = FileLock::holder(roster.lock_file(name)).value_or(0);
-  if (pid == 0) return std::nullopt;
+  if (pid == 0 || roster.directory().is_replaced()) return std::nullopt;
   // On a shared file system the pid may be another machine's.
   const bool named = command_line_of(pid).find('\0' + name + '\0') != std::string::npos;
   return named ? std::optional(pid) : std::nullopt;

@@ -19,6 +19,8 @@ const std::atomic<bool>& catch_stop_signals();
 int stop_event();
 
 // The pid of the node (or, for kRunLock, of `quorra run`), if it is running on this machine.
+// Nothing once the directory has been replaced: its own nodes stop by themselves, and the locks are
+// another study's.
 std::optional<int> local_pid(const Roster& roster, const std::string& name);
 
 // Whether the node runs on this machine, but was started at a path from which the directory has

@@ -159,7 +159,6 @@ void Supervisor::trim_logs() {
 
 void Supervisor::stop_host() {
   restarter_.await_newborns();
-  if (directory_.is_replaced()) return;  // its nodes stop by themselves, and these are another's
   std::vector<NodeSpec> specs = roster_.specs();
   std::erase_if(specs, [&](const NodeSpec& spec) {
     return spec.host_config.host != host_ || spec.role == Role::kSupervisor;

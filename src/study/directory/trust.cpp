@@ -121,23 +121,23 @@ bool Trust::check_secret(const fs::path& file) const {
                   file.string()));
 }
 
-void Trust::check_entries(const fs::path& folder) const {
+void Trust::check_entry(const fs::path& entry, int levels) const {
   std::error_code error;
-  for (fs::directory_iterator entry = open_folder(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    check(entry->path());
+  const fs::perms ways_in = fs::status(entry.parent_path(), error).permissions() &
+                            (fs::perms::group_exec | fs::perms::others_exec);
+  if (ways_in == fs::perms::none && !fs::is_symlink(entry, error)) return;
+  if (!check(entry) || levels == 0) return;
+  for (fs::directory_iterator inner = open_folder(entry, error), end; !error && inner != end;
+       inner.increment(error)) {
+    check_entry(inner->path(), levels - 1);
   }
 }
 
-bool Trust::make_checked(const fs::path& folder) const {
-  return check(folder) || (make_folder(folder) && check(folder));
-}
-
-bool Trust::make_data_folder(const fs::path& folder) const {
+void Trust::make_data_folder(const fs::path& folder) const {
   const fs::path named = folder.parent_path();
-  if (!make_folder(named)) return false;
+  if (!make_folder(named)) return;
   if (const std::string fact = who_else_can_change(named, true); !fact.empty()) refuse(named, fact);
-  return make_checked(folder);
+  if (make_folder(folder)) check(folder);
 }
 
 std::string Trust::warning_about_folders_above(const fs::path& path) const {
@@ -177,7 +177,7 @@ void open_to_group(const fs::path& study_path, gid_t group) {
 
 void take_directory(const fs::path& path) {
   const Trust trust(path);
-  if (!trust.make_checked(path)) {
+  if (!make_folder(path) || !trust.check(path)) {
     throw UserError(
         fmt::format("cannot create {}: {}.\n  Check that its disk has room, and that you may "
                     "write there.",
@@ -193,8 +193,7 @@ void take_directory(const fs::path& path) {
       fs::permissions(path, kOthers, fs::perm_options::remove);
   }
   for (const EntryFacts& facts : kEntries) {
-    if (facts.kind != EntryKind::kResult && trust.check(path / facts.entry))
-      trust.check_entries(path / facts.entry);
+    if (facts.kind != EntryKind::kResult) trust.check_entry(path / facts.entry, 1);
   }
 }
 
@@ -202,7 +201,7 @@ bool check_study_directory(const fs::path& path) {
   const Trust trust(path);
   if (!trust.check(path)) return false;
   for (const EntryFacts& facts : kEntries) {
-    if (facts.kind != EntryKind::kResult) trust.check(path / facts.entry);
+    if (facts.kind != EntryKind::kResult) trust.check_entry(path / facts.entry, 0);
   }
   trust.check_secret(path / Entry::kSecret);
   return true;

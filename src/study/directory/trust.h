@@ -25,13 +25,12 @@ class Trust {
   bool check(const std::filesystem::path& path) const;
   // The same for a file that holds the study's secret, which nobody else may read either.
   bool check_secret(const std::filesystem::path& file) const;
-  // The same for all the entries of a folder, but not for what is inside them.
-  void check_entries(const std::filesystem::path& folder) const;
-
-  // Checks the folder, having created it with make_folder() if need be. False if that failed.
-  bool make_checked(const std::filesystem::path& folder) const;
-  // The same for a study's folder in a --data-dir. That is checked too, but may be like /tmp.
-  bool make_data_folder(const std::filesystem::path& folder) const;
+  // The same for an entry of a folder that has been checked, and for `levels` of entries within it.
+  // What others cannot reach, because the folder is closed to them, may have any mode.
+  void check_entry(const std::filesystem::path& entry, int levels) const;
+  // Creates and checks a study's folder in a --data-dir. That is checked too, but may be like /tmp.
+  // If it cannot be created, each node that needs it says so.
+  void make_data_folder(const std::filesystem::path& folder) const;
 
   // A warning, if anyone else could put another folder in the place of `path`; or else empty.
   std::string warning_about_folders_above(const std::filesystem::path& path) const;

@@ -1,11 +1,12 @@
 """What is done to a running host's own directory, under load."""
 
 import shutil
+import subprocess
 from typing import Iterator
 
 from audit.rig.fault import fault
 from audit.rig.rig import Rig
-from support.cluster import wait_until
+from support.cluster import Cluster, wait_until
 
 
 @fault("host")
@@ -30,3 +31,39 @@ def directory_moved_and_host_booted(rig: Rig) -> Iterator[None]:
     wait_until(lambda: all(host.processes(rank.name) for rank in rig.nodes("rank", host)), "ranks")
     host.dir = moved.rename(usual)
     host.boot()
+
+
+@fault("host")
+def host_returns_on_an_old_directory(rig: Rig) -> Iterator[None]:
+    host = rig.any("leader").host
+    earlier = host.home / "earlier"
+    subprocess.run(["cp", "-a", host.dir, earlier])  # files may vanish
+    rig.await_acknowledgment()
+    host.crash()
+    shutil.rmtree(host.dir)
+    earlier.rename(host.dir)
+    yield
+    host.quorra("boot")
+
+
+@fault("host")
+def founder_returns_with_nothing(rig: Rig) -> Iterator[None]:
+    host, invitation = rig.hosts[0], rig.home / "invitation"
+    host.quorra("invite", invitation)
+    host.crash()
+    for folder in host.dir, *host.data.glob("quorra-*"):
+        shutil.rmtree(folder)
+    yield
+    host.quorra("boot", "--host", host.address, "--invitation", invitation)
+
+
+@fault("host")
+def every_command_given_in_a_copy(rig: Rig) -> Iterator[None]:
+    """That is also how the directory looks through a second mount."""
+    host = rig.any("leader").host
+    with Cluster(host.home / "copy") as copy:
+        subprocess.run(["cp", "-a", host.dir, copy.dir])
+        for command in "export", "view", "restore", "boot", "server", "pause", "down":
+            assert copy.quorra(command, check=False).returncode == 2
+    shutil.rmtree(copy.home)
+    yield

@@ -7,10 +7,13 @@ import subprocess
 from typing import Iterator, Sequence
 
 
-@functools.cache
 def why_no_namespaces() -> str:
-    if os.geteuid():
-        return "network namespaces need root"
+    """The answer changes while root plays an ordinary user."""
+    return "network namespaces need root" if os.geteuid() else _why_root_has_none()
+
+
+@functools.cache
+def _why_root_has_none() -> str:
     trial = "ip link add hub type bridge && nft add table inet cut && nsenter --version"
     result = subprocess.run(["unshare", "--net", "sh", "-c", trial], capture_output=True, text=True)
     return f"cannot make network namespaces: {result.stderr}" if result.returncode else ""

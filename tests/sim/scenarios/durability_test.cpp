@@ -264,6 +264,26 @@ TEST(Amnesia, OneOfTwoRanksCannotGoOnWithAStranger) {
   EXPECT_THAT(study.query().manifest, SizeIs(3));
 }
 
+// Its attempt is still open in the ledger that the study has gone back to.
+TEST(Amnesia, RunDoesNotCountInAStudyThatIsBehindWhatItsSolverHasSeen) {
+  SimulatedStudy study({.ranks = 2, .high_water_mark_rises = false});
+  Solver& solver = study.start_run(0, 1);
+  study.world.run_for(1s);
+  const SimulatedDisk::Image old[] = {study.ranks[0].disk().image(), study.ranks[1].disk().image()};
+  const size_t changes_before = study.etcd.changes();
+  study.submit({protocol::Claim{1, 1, "later"}});
+  study.world.run_for(3s);
+
+  study.cut_all_power();
+  study.etcd.forget_since(changes_before);
+  for (size_t rank : {0, 1}) lose_disk(study, rank, old[rank]);
+  study.start_all();
+  solver.go_on();
+  study.world.run_for(20s);
+  EXPECT_FALSE(solver.outcome());
+  EXPECT_THAT(study.query().manifest, SizeIs(0));
+}
+
 // The leader and rank 2 sleep through a takeover. etcd and rank 1 then forget it, and rank 0, which
 // remembers, is cut off. No clock tells the leader that it was deposed.
 TEST(Amnesia, RankOnAnOldDiskCannotVoteADeposedLeaderBackIn) {
