@@ -56,6 +56,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Whose directory it is](directories.md): refusing what others can change, groups, and hosts that come back.
 - [File descriptors](descriptors.md): admitting only the runs whose links all fit.
 - [Copies of a study](copies.md): how a directory knows that it is one, and why nobody follows a leader that is behind.
+- [A guess may refuse, but never act](guesses.md): how a reader wrecked a running study, and the simpler rules for copies, hosts and folders.
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.

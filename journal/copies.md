@@ -1,5 +1,7 @@
 # Copies of a study
 
+This tells of 0.2.0. Part of it [proved harmful, and was replaced](guesses.md).
+
 ## The problem
 
 The documented backup was to stop the study and copy its directory. The copy then had the secret, and the

@@ -10,6 +10,7 @@
 #include "launcher/node.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
+#include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
 
 namespace quorra::cli {
@@ -28,6 +29,17 @@ std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
            !cluster::local_pid(roster, spec.name);
   });
   return specs;
+}
+
+// A backup then has a file for every coordinator. If it is later written over the study, no newer
+// mark is left beside it, for which the restored study would wait for ever.
+void level_high_water_marks(const study::StudyDirectory& directory, const cluster::Roster& roster) {
+  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kCoordinator)) {
+    study::FileHighWaterMark mark(directory, spec.name);
+    if (!FileLock::holder(roster.lock_file(spec.name)) &&
+        cluster::uses_this_directory(roster, spec.host_config.host))
+      mark.raise(mark.read().value_or(0));
+  }
 }
 
 }  // namespace
@@ -69,6 +81,7 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory) {
     fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
   }
   stop_here(directory);
+  level_high_water_marks(directory, roster);
   for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
        std::this_thread::sleep_for(kPoll)) {
     const cluster::Replies now = cluster::gossip_once(directory, roster, cluster::Tell::kMode);
