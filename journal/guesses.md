@@ -71,7 +71,7 @@ study waits and names what it lacks.
 |---|---|---|
 | A restored study's terms begin higher. | At a cold start with one rank of the old timeline, no rank said what was wrong in 120 s. | Kept, and tested. |
 | The leader ignores a solver that has seen more than it has. | The run counted in a study that had been rolled back, and its solver was never told. | Kept, and tested. |
-| `CopyTimer` remembers how far a download had come. | A download that begins again under a new leader counts as progress once more. | Deleted. |
+| `CopyTimer` remembers how far a download had come. | We deleted it. `CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging`, which had passed without it in 0.2.0, then failed: a hung rank was not called slow in time. | Kept, and now tested. |
 
 ## What is left
 

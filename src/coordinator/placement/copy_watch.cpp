@@ -32,8 +32,10 @@ CopyWatch::Worker CopyWatch::resume(const RankName& name,
   const protocol::CopyTimer& recorded = context_.appended().members().at(name).copying;
   Worker worker{.idle = recorded.idle_ms * 1ms};
   for (const wire::Copy& copy : copies) {
-    worker.copies[copy.shard] = measure(sessions_.at(name), copy);
-    worker.copies[copy.shard].doubts_source = recorded.doubts_source;
+    Furthest& best = worker.copies[copy.shard] = measure(sessions_.at(name), copy);
+    best.doubts_source = recorded.doubts_source;
+    // A download may begin again under a new leader, and to repeat it is no progress.
+    best.downloaded = std::max(best.downloaded, recorded.downloaded);
   }
   return worker;
 }
@@ -51,6 +53,9 @@ void CopyWatch::record_timers() {
       timer.idle_ms = std::min(idle, kDeadline) / kRecordingStep * (kRecordingStep / 1ms);
       timer.doubts_source =
           std::ranges::any_of(std::views::values(copies), &Furthest::doubts_source);
+      for (const auto& [shard, best] : copies) {
+        if (timer.idle_ms > 0) timer.downloaded = std::max(timer.downloaded, best.downloaded);
+      }
     }
     if (timer != member.copying) timers_ticket_ = sequencer_.submit(std::move(timer));
   }

@@ -142,8 +142,9 @@ struct CopyTimer {
   RankName rank;
   uint32_t idle_ms = 0;
   bool doubts_source = false;  // it has already been told to copy from another rank
+  uint64_t downloaded = 0;     // the furthest that any of its downloads had come
   bool operator==(const CopyTimer&) const = default;
-  QUORRA_FIELDS(rank, idle_ms, doubts_source)
+  QUORRA_FIELDS(rank, idle_ms, doubts_source, downloaded)
 };
 
 // Likewise, how long a rank has been silent.
