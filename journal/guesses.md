@@ -69,7 +69,7 @@ study waits and names what it lacks.
 
 | Rule | Without it | Outcome |
 |---|---|---|
-| A restored study's terms begin higher. | At a cold start with one rank of the old timeline, no rank said what was wrong in 120 s. | Kept, and tested. |
+| A restored study's terms begin higher. | At a cold start with one rank of the old timeline, no rank said what was wrong in 120 s. | Kept, and tested. The test then failed now and again with the rule too: a leader that had read the old rank's ledger first could not exchange it for the restored one. Now it can, and the test forces that order. |
 | The leader ignores a solver that has seen more than it has. | The run counted in a study that had been rolled back, and its solver was never told. | Kept, and tested. |
 | `CopyTimer` remembers how far a download had come. | We deleted it. `CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging`, which had passed without it in 0.2.0, then failed: a hung rank was not called slow in time. | Kept, and now tested. |
 

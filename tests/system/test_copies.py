@@ -493,7 +493,7 @@ def test_a_rank_that_missed_the_restore_cannot_bring_the_old_timeline_back(make_
 
 
 def test_a_cold_start_prefers_the_restored_ledger_to_one_of_the_old_timeline(make_cluster):
-    """With two ranks both are heard, and the old one has had more leaders."""
+    """The rank of the old timeline has had more leaders, and is heard first."""
     cluster = make_cluster(synthetic_study(RUNS))
     copy(stopped_after(cluster, [0]).dir, cluster.home / "backup")
     for run in (1, 2, 3):
@@ -505,7 +505,9 @@ def test_a_cold_start_prefers_the_restored_ledger_to_one_of_the_old_timeline(mak
     nodes = cluster.dir / "nodes"
     put_back(cluster.dir.with_suffix(".old") / "nodes" / "rank-1", nodes / "rank-1")
     shutil.rmtree(nodes / "etcd-0")
-    cluster.up("--no-wait")
+    with cluster.held_down("rank-0"):
+        cluster.up("--no-wait")
+        wait_until(lambda: "rank-0" in cluster.status()["waiting_for"], "the old ledger to be read")
 
     def left_out() -> list[str]:
         return [rank["name"] for rank in cluster.nodes("rank") if "restored" in rank["problem"]]

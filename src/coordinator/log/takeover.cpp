@@ -106,9 +106,12 @@ void Takeover::receive(protocol::ChannelId channel_id, const wire::Entries& entr
   protocol::Head head = entries.excerpt.after;
   for (const protocol::Entry& entry : entries.excerpt.entries)
     head = protocol::Ledger::next_head(head, entry);
-  if (is_newer(head, context_.ledger.head()) && !context_.ledger.merge(entries.excerpt)) {
+  if (!is_newer(head, context_.ledger.head()) || context_.ledger.merge(entries.excerpt)) return;
+  if (head.term / kTermsPerTimeline <= context_.ledger.head().term / kTermsPerTimeline) {
     throw CorruptData("a rank's ledger contradicts what was published");
   }
+  // A rank that missed the restore answered first. The next step fetches this ledger in its place.
+  context_.ledger = protocol::Ledger(context_.config.layout.shards());
 }
 
 std::string Takeover::what_is_missing(Promises promises) const {
