@@ -102,25 +102,32 @@ class WideSearch {
                                        _mm512_permutex2var_epi32(table[2], index, table[3]));
       }
     };
+    __mmask16 copies = 0;  // few series have any
+    for (int i = 0; i < kVectors; ++i) {
+      const __m512i next =
+          _mm512_alignr_epi32(i + 1 < kVectors ? table[(i + 1) % kVectors] : beyond, table[i], 1);
+      copies |= _mm512_mask_cmpeq_epi32_mask(all >> 16 * i, table[i], next);
+    }
     for (Square<int32_t>& square : squares) {
       const __m512i values = _mm512_load_si512(square.at[series]);
-      __m512i gap = _mm512_setzero_si512();
+      // The last key that is known to be below the value, or -1.
+      __m512i lower = _mm512_set1_epi32(-1);
 #pragma GCC unroll 6
       for (int step = 8 * kVectors; step > 0; step /= 2) {
-        const __m512i middle = look_up(_mm512_add_epi32(gap, _mm512_set1_epi32(step - 1)));
-        gap = _mm512_mask_add_epi32(gap, _mm512_cmplt_epi32_mask(middle, values), gap,
-                                    _mm512_set1_epi32(step));
+        const __m512i middle = _mm512_add_epi32(lower, _mm512_set1_epi32(step));
+        lower =
+            _mm512_mask_mov_epi32(lower, _mm512_cmplt_epi32_mask(look_up(middle), values), middle);
       }
+      const __m512i gap = _mm512_add_epi32(lower, one), twice = _mm512_add_epi32(gap, gap);
+      __mmask16 counted = _mm512_cmple_epi32_mask(values, _mm512_set1_epi32(keys.back()));
+      if (copies)
+        counted = _mm512_mask_cmpneq_epi32_mask(counted, look_up(lower),
+                                                look_up(_mm512_sub_epi32(lower, one))) |
+                  (counted & _mm512_cmple_epi32_mask(gap, one));
       const __mmask16 tie = _mm512_cmpeq_epi32_mask(look_up(gap), values);
-      const __m512i lower = _mm512_sub_epi32(gap, one);
-      const __mmask16 inside = _mm512_cmple_epi32_mask(values, _mm512_set1_epi32(keys.back()));
-      const __mmask16 watched = _mm512_mask_cmpeq_epi32_mask(
-          _mm512_cmpgt_epi32_mask(gap, one), look_up(lower), look_up(_mm512_sub_epi32(lower, one)));
-      const __m512i twice = _mm512_add_epi32(gap, gap);
       _mm512_store_si512(
           square.at[series],
-          _mm512_mask_add_epi32(_mm512_maskz_mov_epi32(_kandn_mask16(watched, inside), twice), tie,
-                                twice, one));
+          _mm512_mask_add_epi32(_mm512_maskz_mov_epi32(counted, twice), tie, twice, one));
     }
   }
 };
