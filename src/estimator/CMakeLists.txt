@@ -10,7 +10,8 @@ set_source_files_properties(vector_sketch.cpp PROPERTIES COMPILE_OPTIONS "${kern
 
 # Its loops are written to be vectorised, which fails if GCC unrolls them first. No option here
 # changes a bit of any result.
-set(stated_options -O3 -fno-trapping-math $<$<CXX_COMPILER_ID:GNU>:--param=max-completely-peel-times=4>)
+set(stated_options -O3 -fno-trapping-math --param=max-completely-peel-times=4
+                   -Wno-unused-command-line-argument)
 if(kernel_options MATCHES "-O0")
   set(stated_options -O0)
 endif()

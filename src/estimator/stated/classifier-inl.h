@@ -145,7 +145,7 @@ class Classifier {
                       least_below = counted - int32_t(corridor.over);
         for (size_t i = 0; i < count; ++i) {
           const uint32_t spare = limit - (below[i] - up_to[i]);  // huge, if the gap has been let go
-          const bool inside = (up_to[i] < under) & (below[i] > least_below);
+          const bool inside = int{up_to[i] < under} & int{below[i] > least_below};
           left[i] = std::min<uint32_t>(left[i], inside ? spare : UINT32_MAX);
         }
       }
@@ -163,7 +163,7 @@ class Classifier {
     };
     for (size_t run = 0; run < values.size(); ++run) {
       const std::byte* from = values[run] + first * sizeof(Real);
-      hwy::Prefetch(from + 4 * kTileCells * sizeof(Real));
+      hwy::Prefetch(from + sizeof(Real) * kTileCells * 4);
       std::array<Real, kTileCells> padded;
       if (count < kTileCells) {
         padded.fill(0);
@@ -196,7 +196,7 @@ class Classifier {
       for (size_t i = 0; i < kGroupCells; ++i) {
         const uint8_t before = left[i], hits = load<uint16_t>(counts, i);  // without the ties
         spent[i] = hits > before;
-        left[i] = (hits > before) | (before == kIgnored) ? kIgnored : before - hits;
+        left[i] = (hits > before || before == kIgnored) ? kIgnored : before - hits;
       }
       for (uint64_t bits = ~zeros_of(spent.data()); bits != 0; bits &= bits - 1) {
         const size_t i = std::countr_zero(bits);

@@ -42,7 +42,7 @@ class Markers {
   int size = 0;
 
   void reserve(size_t markers) {
-    if (key.size() < markers + 2 * kBlock) grow(2 * markers + 2 * kBlock);
+    if (key.size() < markers + kBlock + kBlock) grow(2 * (markers + kBlock));
   }
 
   void push(Key new_key, float new_up_to, float new_below, float new_rank) {

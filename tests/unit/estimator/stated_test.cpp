@@ -214,7 +214,7 @@ class Queue final : public RunSource {
 // them.
 TEST(StatedError, RecordsDoNotDependOnWhatWasClassifiedAheadOrUndone) {
   constexpr uint32_t kRuns = 900;
-  const auto all = awkward_runs<float>(2 * kRuns, 5 * kCells, 7);
+  const auto all = awkward_runs<float>(size_t{2} * kRuns, size_t{5} * kCells, 7);
   const Slab slab{.cells = 5 * kCells, .step = 2};
   for (const uint32_t slots : {0, 9}) {
     const auto estimator = make_estimator(stating(3, kRuns, 0, slots), Precision::kFloat32);
