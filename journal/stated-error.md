@@ -1,0 +1,85 @@
+# A stated error
+
+**The problem.** The brief promises that every cell lies within a stated error. With `bracketed` the statement comes afterwards,
+cell by cell. Its worst bound at full size was 25 points, and six in ten intervals of p1 and p99 reached the sample's extreme. After
+200 runs its worst cell was really 17 points off. A lab cannot sign that in advance.
+
+No fixed size can promise an error in every order: half way through a study, later runs can still make any value seen so far the
+median. So either the error or the memory must give way. We chose the memory. [accuracy.md](../docs/reference/accuracy.md#why-it-holds) has the
+argument, and the comparison with Greenwald-Khanna, t-digest and KLL, which a first prototype made.
+
+Unless said otherwise, figures are for `error = 2` and 4,000 runs in biased order, on 256 series of each of 17 kinds of data.
+
+## Overflow: a marker at a time, and early
+
+The prototype gave a series another block of 32 slots, and only when no marker at all could be dropped. On frozen keys, with a round at
+each growth of a fifth, that went badly. A gap that is full stays full: a split gives both halves the whole width, so every later value
+in it must become a marker for good. It is cheaper to refuse a drop well before it would break the promise.
+
+| A drop is refused | Bytes at the end, worst data | Series that end with overflow | Values that found their gap full, for each series |
+|---|---|---|---|
+| Only if it breaks the promise | 372 | 18% | 35 |
+| Above a pressure of 30 | 348 | 16% | 31 |
+| Above 5 | 269 | 7% | 16 |
+| Above 2 | 265 | 21% | 5 |
+| **Above a pressure that rises from 0.6 to 6 over the study** | 257 | 0.6% | 3.4 |
+
+The last row also has the other constants fitted, by a random search. So series lie end to end, each with the markers that it has, and
+one that overflows is folded, logged and read by the same code as the rest. A constant cell has one marker, and takes 10 bytes.
+
+**The first fit cheated.** It was scored on the bytes at the end, as the benchmark's bar is. It reached 256 by taking 308 in the middle of the
+study and giving them back. A rank must be sized for the peak, so the search was run again with the peak in its score, and the benchmark now prints
+both. With the escapes that wait for a round, the peak is still 290 on the worst data.
+
+## Holding both sides
+
+The prototype let a gap go once it was near enough to the target, except on the outer side of a tail. Then 23% of the intervals of p95
+reached below p90. We tried holding both sides of the tails only, against holding both sides of every percentile, each with its own fit.
+
+| Held | Peak bytes of markers | Full gaps met | Median intervals wider than 10 points |
+|---|---|---|---|
+| The tails | 260 | 2.3 | 0.5% |
+| **All** | 268 | 3.7 | none |
+
+Holding all costs 3% more at the peak, and gives one rule: every interval ends within twice the error.
+
+## What gained little
+
+- **A longer warm-up.** Keeping 32, 64 or 128 values before the first round gave 311, 304 and 301 bytes, in the untuned version. We keep what fits in
+  the markers' own room, and the steps end their warm-ups at 16 different run counts, from 40 to 64, so that no epoch pays for all of them.
+- **Narrower keys** were not built. A marker on an atom needs its whole key, and more than 32 markers add a bit to every code, for which the log has no room.
+- **Choosing the slots by simulation.** A sum does as well, and is the same on every machine: over the runs, each corridor's share of the values over its
+  limit. We searched for the fewest slots that kept the peak within 6% in 19 settings, and fitted two factors to it.
+
+## A round at the last run broke the promise
+
+While the constants were being fitted, 3 of 21,760 readings came out with a bound of 17 or 18 ranks where 16 were promised. All were in slabs whose round
+fell on run 4,000 exactly. That round took the promise to be over, and dropped markers freely. No other setting had shown it. A round now keeps to the
+corridors of the run that it ends. Every study now ends with a round, which leaves no escapes waiting, so every test meets that case.
+
+## Full gaps, on frozen keys
+
+Runs are classified before their turn, but whether a value finds its gap full depends on the runs before it in the manifest. Each gap has a byte of
+room, which every classified value uses up, even those of runs that later die. Only a gap that runs out is counted exactly, so the room decides no bit. At first each
+value in such a gap went through the whole backlog, which was a seventh of all the time. Now the gap is counted once, and then followed.
+
+## The log
+
+Five bits for the gap and one for a tie came to 0.93 bytes a value on the dam break's water fraction, against a bar of 0.88. Few values tie, but enough to need
+the plane in every group. Storing that plane by the byte gave 0.875.
+
+## Speed
+
+`bracketed` works on 16 series at once, one in each lane. Here series differ in length, and a round makes a different number of changes to each, so
+we kept the series apart and put markers, or runs, in the lanes. Rounds and readings are then written once, for the scalar definition and the kernel alike.
+These are CPU times of `quorra-estimator-speed` on a busy Xeon with AVX-512, in ns a value over a whole study. `bracketed` took 2.1.
+
+| Version | Time |
+|---|---|
+| Each value compared with all of its series' keys, and counted by itself | 20 |
+| Sixteen runs searched at once, whole blocks counted at once, and tight gaps followed | 18 |
+| The same, once GCC was kept from unrolling loops of 16 before it could vectorise them | 14 |
+| **The same, with two more loops written so that it could** | 12 |
+
+A third of what remains is in the rounds, and that goes by the change, not by the round: with a third fewer rounds, it fell by a twentieth. An approximate
+division gained nothing, and pricing a round's drops and moves together lost.
