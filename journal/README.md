@@ -29,6 +29,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Voting a leader out](voting-out.md): noticing its silence in 2 s, while asking etcd less.
 - [Timers that outlast outages](timers-across-outages.md): finding dead runs while leaders keep failing.
 - [Failover](failover.md): where its seconds went, and why one rank received every lost copy.
+- [Shedding and spreading](shedding.md): one rule for a slow rank in place of five, and backups that stay spread.
 - [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
 - [Links](links.md): what receiving a byte costs, and whom to let in.
 - [The disk path](disk-path.md): why logs and checkpoints go round the page cache.

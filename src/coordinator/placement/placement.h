@@ -13,8 +13,7 @@ namespace quorra::coordinator {
 
 // Keeps every shard on `replicas` healthy ranks. A shard that should move gets a target, which is
 // its future list of holders; the new holders copy it while commits go on; and it is placed on them
-// once they are current. Only a failed primary is replaced at once, by one of
-// its backups.
+// once they are current. Only a failed primary is replaced at once, by one of its backups.
 class Placement {
  public:
   Placement(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,

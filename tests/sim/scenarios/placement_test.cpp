@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/shed_watch.h"
+#include "sim/workload.h"
 
 namespace quorra::simulated {
 namespace {
@@ -26,6 +27,19 @@ TEST(Placement, BackupsAreSpreadAndShardsAreHomeAfterFaultUponFault) {
       EXPECT_EQ(ledger.holders(shard).front(), ledger.home(shard));
     }
   });
+}
+
+TEST(Placement, NewcomerTakesItsShareOfASaturatedStudyAndNobodyIsShed) {
+  SimulatedStudy study(
+      {.runs = 2000, .shards = 8, .estimator = estimator::EstimatorKind::kCompact});
+  for (RankMachine& rank : study.ranks) rank.node().work_time = 50ms;
+  const ShedWatch watch(study);
+  const Workload workload(study, {.concurrency = 16, .step_time = 1ms, .claims = false});
+  study.world.run_for(5s);
+  study.add_rank().node().work_time = 50ms;
+  study.await("its share", [&] { return study.leader()->health().ranks.back().primaries == 2; });
+  EXPECT_LT(study.leader()->health().committed, 2000);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
 }
 
 TEST(Placement, NoRankIsShedWhenAllTakeTurnsToWaitForTheirCheckpoints) {

@@ -1,0 +1,66 @@
+# One rule for shedding a rank, and backups that stay spread
+
+## Five rules
+
+**The problem.** Five rules took a rank's shards away although it answered: a share of the time waited for, a standstill, a
+hang, a dispute between ranks, and a stuck copy. They gave a rank seven conditions. They watched commits wait, which with
+handoffs they no longer do. Their patience grew with what the rank stored, so a slow disk was noticed after 24 s on eight
+machines. And they did harm: one slow link [got five ranks shed](lockgate.md#again-at-the-true-rate), and in seed 910285740 the
+last report of a rank that had just been cut off took out the peer that it named.
+
+**The rule.** [The protocol](../docs/internals/protocol.md#shedding-a-rank) states it. Three ideas replaced the special cases.
+
+- **A delay has two ends.** A late backup says as much about its primary as about itself. Putting each delay down to the rank that
+  has delays with more others covers the slow primary, the slow backup, the cut between two ranks and the cut between two hosts.
+- **Compare ages, not who is waiting.** A rank that falls behind a saturated study owes something older than its peers do, although
+  all of them always owe something.
+- **Sample on the leader's tick.** Ten looks a second need no bookkeeping between events, and make the rule a function of a list.
+
+Patience no longer depends on what a rank stores. That had priced a move as a stall of every run, which it no longer is.
+Copying a silent rank's shards before its timeout went for the same reason. The price is that those copies begin 1.5 s later.
+
+**What went wrong on the way.**
+
+| We had assumed | What happened | Now |
+|---|---|---|
+| One word for "prepared" in a report is enough | A backup that waited for one primary seemed to wait for all. Two healthy ranks of twelve were shed, and the choked one was not. | A backup's delays count only once the reports itemize its shards. |
+| Equally slow ranks are equally late | With every checkpoint delayed by 3 s, the ranks took turns, and one scenario shed them 14 times. | Waiting for a checkpoint is an excuse. |
+| That excuse can simply expire | Once commits went on without them, ranks waited for longer than any fixed time. One was shed with 7 seeds of 10. | It expires only if most others have not needed it. None was shed with 30 seeds. |
+| A primary that lacks an epoch is at fault | It was shed for a shard that no disk had. | It owes only what it could have. |
+| A solver's complaint, and a rank that receives little, show which rank is cut off | On real processes a healthy rank was shed 12 s after a failover, while a run stayed sealed. We infer that this was the cause: the log did not yet say why a rank was shed. | Both measures are gone. A rank must be late for one run after another, and the log gives the reason. |
+| A shard may move to holders that trail by two epochs, so that commits need never pause for it | A rank seemed to hold nothing while it had the only whole copy, and a drain would have returned. | New holders must be current. |
+| Then at least what is loaded may trail | The new primary's commits waited behind a load in the background, and it was shed. | It must have loaded the newest epoch. |
+
+**The result.** `scripts/bench tail` was run once, with a hundredth of Lockgate's share on each of 8 ranks, on a busy machine. The
+slow disk and the slow link each lost their shards about 5 s after the fault began, and no healthy rank was shed in 13 faults.
+A processor at a tenth kept up with so small a share, and rightly kept its shards.
+
+**Left as it is.** A new leader does not know who was shed, and takes 5 s to find out again. The hedge has
+[its own measure of lateness](../src/coordinator/commit/lateness.h), which must judge each run within a second and may be wrong cheaply.
+The two both look for the rank that explains the others' waits, and could perhaps share that search.
+
+## Backups that stay spread
+
+**The problem.** On eight machines, 15 of a failed rank's 16 primaries once fell to one other rank. Balancing evened out how
+many backups each rank had, and never looked at whose they were.
+
+A unit test now takes 8 ranks of 16 shards through 30 failures and returns, often before the last moves have ended, with 20 seeds. It
+measures the most primaries that one rank would inherit from another. An even spread gives 3.
+
+| | At rest | Worst on the way |
+|---|---|---|
+| Before | 8 to 14 | 19 |
+| Balancing spreads each primary's backups, and a returning primary keeps the backup that it has least of | 3 | 11 |
+| The same, with backups moved in the same rounds as primaries | 3 | 11 |
+| **The first, and a repair weighs the spread against the rebuilding that each rank has to do** | **3** | **8** |
+| That, with gross crowding mended before any primary moves | 3 | 9 |
+
+We had expected the last to be the best. We did not find out why it is not, and kept the simpler one. The worst cases come
+when faults follow each other with no time for balancing between them.
+
+A shard that is away from its first rank costs every run a flow, and even loads used to leave some away for good: 8 of the 20
+histories ended with 11 to 21 flows for 8 ranks. They now go home
+if they can change places with another, and the same test ends with one flow for each rank. A rank that joins still takes shards
+from many others, so it costs up to one flow more for each shard that it takes.
+
+A rank takes at most four shards in a round, and none while it has been late for a quarter of the last few seconds.
