@@ -20,6 +20,10 @@ constexpr Duration kNoticeable = 50ms;
 constexpr Duration kLeastAbsence = 10s;
 constexpr uint32_t kMostDoublings = 6;
 constexpr Duration kOffencesForgotten = 10min;
+// Ranks that need this long for an epoch have no capacity to spare. The heirs of a shed rank are
+// then late because of what they inherited, and to shed them too would overload the rest in turn.
+constexpr Duration kBusyEpoch = 1s;
+constexpr Duration kBetweenSheddingsIfBusy = 1min;
 
 Duration window(const Observation& seen) {
   return std::max(study::kLatenessWindow, kEpochsOfEvidence * seen.epoch_time);
@@ -121,6 +125,9 @@ void Shedder::shed_the_latest(Time now, const Observation& seen) {
   if (!latest || latest->lateness < kMostLateness) return;
   // Enough must remain to hold every copy, and only a minority can be slower than the rest.
   if (healthy <= replicas_ || healthy <= shed + 1) return;
+  if (seen.epoch_time >= kBusyEpoch && shed_at_ && now - *shed_at_ < kBetweenSheddingsIfBusy)
+    return;
+  shed_at_ = now;
   if (now - latest->forgiven_at > kOffencesForgotten) latest->offences = 0;
   latest->shed = true;
   latest->earliest_return = now + std::max(kLeastAbsence, 2 * window(seen)) *

@@ -71,6 +71,7 @@ class Shedder {
 
   uint32_t replicas_;
   std::optional<Time> observed_at_;
+  std::optional<Time> shed_at_;  // the last rank
   std::map<RankName, Record> records_;
 };
 

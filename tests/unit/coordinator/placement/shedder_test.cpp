@@ -68,6 +68,15 @@ TEST_F(ShedderTest, ARankThatStaysLateIsShedWithinSecondsButNotForAHiccup) {
   EXPECT_THAT(shed(), ElementsAre("c"));
 }
 
+TEST_F(ShedderTest, ABusyStudyIsGivenTimeToAbsorbOneSheddingBeforeTheNext) {
+  seen.epoch_time = 2s;
+  watch(10s, {{"c", "", 3s}});
+  watch(50s, {{"d", "", 3s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+  watch(10s, {{"d", "", 3s}});
+  EXPECT_THAT(shed(), ElementsAre("c", "d"));
+}
+
 TEST_F(ShedderTest, CatchingUpForAMomentDoesNotClearARank) {
   watch(8s, [](Duration elapsed) {
     return elapsed % 1s < 800ms ? Delays{{"c", "", 1s}} : Delays{};
