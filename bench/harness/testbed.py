@@ -187,6 +187,9 @@ def _end_group(process: "subprocess.Popen[bytes]") -> None:
 def _own_file_system(host: Machine) -> Iterator[None]:
     disk = Disk(host.data, "64G")
     try:
+        # Otherwise each sync would wait for all that anyone had written, and the host be slow.
+        device = subprocess.check_output(["findmnt", "-no", "SOURCE", host.data], text=True)
+        subprocess.run(["losetup", "--direct-io=on", device.strip()], check=True)
         yield
     finally:
         host.kill_everything()
