@@ -227,11 +227,21 @@ class SlabEstimator final : public Estimator {
     return found == foresight.runs.end() ? nullptr : &found->coded;
   }
 
-  static Buffer sealed(Bytes& coded) {
-    const auto size = static_cast<RunSize>(coded.size());
-    QUORRA_CHECK(size == coded.size());
-    std::memcpy(coded.data(), &size, sizeof size);
-    return Buffer::unaligned_copy_of(coded);
+  // The runs share one buffer, since they are freed at about the same time.
+  static std::vector<Buffer> sealed(std::span<const Bytes> runs) {
+    size_t bytes = 0;
+    for (const Bytes& coded : runs) bytes += coded.size();
+    const Buffer all = Buffer::allocate(bytes);
+    std::vector<Buffer> parts;
+    parts.reserve(runs.size());
+    for (size_t offset = 0; const Bytes& coded : runs) {
+      const auto size = static_cast<RunSize>(coded.size());
+      QUORRA_CHECK(size == coded.size());
+      std::memcpy(all.data() + offset, coded.data(), size);
+      std::memcpy(all.data() + offset, &size, sizeof size);
+      parts.push_back(all.slice(std::exchange(offset, offset + size), size));
+    }
+    return parts;
   }
 
   // Classifies the run `first`, and with it those that are likely to follow before the round, since
@@ -240,11 +250,13 @@ class SlabEstimator final : public Estimator {
   void classify(const SketchState& state, std::span<const uint32_t> kept, const RunSource& runs,
                 size_t first, Foresight& foresight) const {
     thread_local std::array<Bytes, kMostClassified> scratch, codes;
-    const size_t end = std::min(state.runs() < sketch_->warm_up() ? first + 1 : runs.size(),
-                                first + foresight.round - state.runs());
+    // Runs seldom finish in just the order foreseen, so it takes more than the round has room for.
+    const size_t room = foresight.round - state.runs();
+    const size_t end = first + (state.runs() < sketch_->warm_up() ? 1 : 2 * room + 2);
     std::vector<Foresight::Classified> known;
     std::vector<uint64_t> ids;
     std::vector<const std::byte*> values;
+    known.reserve(kMostClassified), ids.reserve(kMostClassified), values.reserve(kMostClassified);
     for (size_t run = first; run < runs.size(); ++run) {
       const size_t place = values.size();
       if (const Buffer* coded = find(foresight, runs.id(run))) {
@@ -261,7 +273,9 @@ class SlabEstimator final : public Estimator {
       }
     }
     sketch_->classify(state, values, std::span(codes).first(values.size()), foresight.notes);
-    for (size_t i = 0; i < ids.size(); ++i) known.push_back({ids[i], sealed(codes[i])});
+    for (size_t i = 0; Buffer & coded : sealed(std::span(codes).first(ids.size()))) {
+      known.push_back({ids[i++], std::move(coded)});
+    }
     foresight.runs = std::move(known);
   }
 
@@ -272,8 +286,9 @@ class SlabEstimator final : public Estimator {
     amended.assign(coded.data(), coded.data() + prefix_bytes(kept));
     const auto values = [&runs, run] { return runs.values(run, scratch); };
     const ByteView codes = coded.view().subspan(prefix_bytes(kept));
-    return sketch_->confirm(state, codes, values, foresight.notes, amended) ? sealed(amended)
-                                                                            : coded;
+    return sketch_->confirm(state, codes, values, foresight.notes, amended)
+               ? sealed({&amended, 1})[0]
+               : coded;
   }
 
   // Of all runs, as [run][kept cell].

@@ -1,6 +1,12 @@
 #include "study/state_memory.h"
 
 namespace quorra::study {
+namespace {
+
+// Of a rank's values. A longer epoch would save nothing, and its records are held three times over.
+constexpr double kMostEpochBytes = 650e6;
+
+}  // namespace
 
 EpochCap::EpochCap(const Layout& layout) : layout_(layout) {
   for (const Field& field : layout.fields) {
@@ -9,8 +15,16 @@ EpochCap::EpochCap(const Layout& layout) : layout_(layout) {
 }
 
 size_t EpochCap::most_runs_after(uint32_t runs) const {
-  if (runs == last_answer_.first) return last_answer_.second;
-  const double shards = double(layout_.shards()) / std::max(layout_.home_ranks, 1u);
+  if (runs != last_answer_.first) {
+    const double run = double(layout_.run_bytes({0, layout_.shards()})) / layout_.home_ranks;
+    const auto most = static_cast<size_t>(std::max(1.0, kMostEpochBytes / run));
+    last_answer_ = {runs, std::min(most, runs_until_too_much_doubles(runs))};
+  }
+  return last_answer_.second;
+}
+
+size_t EpochCap::runs_until_too_much_doubles(uint32_t runs) const {
+  const double shards = double(layout_.shards()) / layout_.home_ranks;
   std::vector<std::pair<uint32_t, double>> rounds;  // of a rank's slabs: when, and of what size
   double state = 0;
   for (const auto& estimator : estimators_) {
@@ -21,10 +35,9 @@ size_t EpochCap::most_runs_after(uint32_t runs) const {
   }
   std::ranges::sort(rounds);
   // A round after an epoch's last run doubles nothing, since it waits for the publication.
-  last_answer_ = {runs, SIZE_MAX};
   if (most_doubled(state) == state) return SIZE_MAX;
   for (double doubled = 0; const auto& [round, bytes] : rounds) {
-    if ((doubled += bytes) > most_doubled(state)) return last_answer_.second = round - runs;
+    if ((doubled += bytes) > most_doubled(state)) return round - runs;
   }
   return SIZE_MAX;
 }

@@ -20,7 +20,8 @@ constexpr double memory_for_state(double state) {
   return state * (1 + estimator::kBacklogShare + kFormerStatesShare) + most_doubled(state);
 }
 
-// Keeps an epoch within most_doubled(). It is the leader's: a shard folds whatever was committed.
+// Keeps an epoch small, and within most_doubled(). It is the leader's: a shard folds whatever was
+// committed.
 class EpochCap {
  public:
   explicit EpochCap(const Layout& layout);
@@ -29,6 +30,8 @@ class EpochCap {
   size_t most_runs_after(uint32_t runs) const;
 
  private:
+  size_t runs_until_too_much_doubles(uint32_t runs) const;
+
   const Layout& layout_;
   std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;  // by field
   mutable std::pair<uint32_t, size_t> last_answer_{UINT32_MAX, 0};

@@ -27,12 +27,11 @@ BUGS = {
     "acknowledging before the sync": Bug(
         "rank/store/shard_store.cpp", "log->sync();", "", "durable when shown"
     ),
-    # The state built for a proposal that failed is kept, and the next proposal is folded into it.
+    # The codes that were made for an earlier proposal's run are taken for those of the next one's.
     "folding a run twice": Bug(
-        "rank/live_shard.cpp",
-        "last_ = std::exchange(before_fold_, nullptr);",
-        """const Label kept = std::exchange(before_fold_, nullptr)->label;
-           last_ = std::make_shared<ShardState>(ShardState{kept, last_->slabs});""",
+        "rank/shard_arithmetic.cpp",
+        "return at(run).token();",
+        "return run < runs_.size() ? run : at(run).token();",
         "bit for bit",
     ),
     # A half-filled slot is put aside, and given uncleared to the next attempt that needs one.

@@ -60,17 +60,6 @@ Buffer Buffer::copy_of(ByteView bytes) {
   return buffer;
 }
 
-Buffer Buffer::unaligned_copy_of(ByteView bytes) {
-  if (bytes.size() >= kPooledFrom) return copy_of(bytes);
-  auto memory = std::make_shared_for_overwrite<std::byte[]>(bytes.size());
-  std::byte* const start = memory.get();
-  Buffer buffer;
-  buffer.data_ = {std::move(memory), start};
-  buffer.size_ = bytes.size();
-  std::copy_n(bytes.data(), bytes.size(), buffer.data());
-  return buffer;
-}
-
 Buffer Buffer::slice(size_t offset, size_t size) const {
   QUORRA_CHECK(offset <= size_ && size <= size_ - offset);
   Buffer part;

@@ -33,8 +33,6 @@ class Buffer {
   // Uninitialised, and aligned to kCacheLine (to kDiskBlock, if a multiple of it or from 64 KiB).
   static Buffer allocate(size_t size);
   static Buffer copy_of(ByteView bytes);
-  // Several times cheaper to make and to free, for small buffers that come and go by the million.
-  static Buffer unaligned_copy_of(ByteView bytes);
 
   std::byte* data() const { return data_.get(); }
   size_t size() const { return size_; }
@@ -51,7 +49,7 @@ class Buffer {
 // Freed buffers are kept for reuse, because fresh pages fill several times more slowly. Sizes are
 // rounded up by at most this share of themselves.
 constexpr double kBufferRounding = 1.0 / 32;
-// To the most that was ever in use at once, the pool adds slack: an eighth, up to 256 MiB. But it
+// To the most that was ever in use at once, the pool adds slack: an eighth, up to 128 MiB. But it
 // adds no more than this least slack if that would take it over its ceiling.
 constexpr size_t kLeastBufferSlack = 16 << 20;
 // Also frees the idle buffers, and forgets how much has been in use.
