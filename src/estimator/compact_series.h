@@ -89,7 +89,9 @@ class CompactSeries {
 
   // Takes the place of add(), from the words of a series whose escapes have been admitted.
   void load(std::span<const Key> words, uint32_t runs) {
-    runs_ = runs, min_ = words[0], max_ = words[1];
+    // Only a forged checkpoint can have extremes that are not finite, or not in order.
+    runs_ = runs, min_ = std::clamp(words[0], -kLargestKey<Real>, kLargestKey<Real>);
+    max_ = std::clamp(words[1], min_, kLargestKey<Real>);
     std::ranges::copy(words.subspan(2, iterates_.size()), iterates_.begin());
     const auto field = [bytes = std::as_bytes(words.subspan(2 + iterates_.size()))](int first_bit,
                                                                                     int bits) {

@@ -231,7 +231,7 @@ class SlabEstimator final : public Estimator {
   static std::vector<Buffer> sealed(std::span<const Bytes> runs) {
     size_t bytes = 0;
     for (const Bytes& coded : runs) bytes += coded.size();
-    const Buffer all = Buffer::allocate(bytes);
+    const Buffer all = Buffer::allocate_pooled(bytes);
     std::vector<Buffer> parts;
     parts.reserve(runs.size());
     for (size_t offset = 0; const Bytes& coded : runs) {

@@ -83,37 +83,20 @@ class VectorSketch final : public Sketch<Real> {
   class Reader final : public SketchReader<Real> {
    public:
     Reader(const Kernel& kernel, const TileShape& shape, const SketchState& state)
-        : kernel_(kernel),
-          runs_(state.runs()),
-          backlog_(kernel, shape, state),
-          gathered_(shape.key_bytes() + shape.count_bytes()) {}
+        : kernel_(kernel), runs_(state.runs()), backlog_(kernel, shape, state) {}
 
-    // Scattered cells are made into one tile, since reading one costs the same however few are
-    // wanted.
     void read(size_t first, size_t stride, size_t count, std::span<const StatisticPlan<Real>> plans,
               TileReading<Real>* readings) override {
-      if (stride == 1 && first % kTileCells == 0) {
-        return kernel_.read(backlog_.tile(first / kTileCells, 1), runs_, plans, readings);
-      }
-      const std::byte* tile = nullptr;
-      for (size_t lane = 0, index = SIZE_MAX; lane < kTileCells; ++lane) {
-        const size_t cell = first + std::min(lane, count - 1) * stride;
-        if (std::exchange(index, cell / kTileCells) != cell / kTileCells) {
-          tile = backlog_.tile(index, std::max((cell + stride) / kTileCells - index, size_t{1}));
-        }
-        for (size_t line = 0; line < gathered_.size(); line += kLineBytes) {
-          std::memcpy(&gathered_[line + lane * sizeof(Real)],
-                      tile + line + cell % kTileCells * sizeof(Real), sizeof(Real));
-        }
-      }
-      kernel_.read(gathered_.data(), runs_, plans, readings);
+      const bool whole = stride == 1 && first % kTileCells == 0;
+      kernel_.read(
+          whole ? backlog_.tile(first / kTileCells) : backlog_.scattered(first, stride, count),
+          runs_, plans, readings);
     }
 
    private:
     const Kernel& kernel_;
     const uint32_t runs_;
     Backlog<Real, Kernel> backlog_;
-    Bytes gathered_;
   };
 
   TileShape shape(const Slab& slab) const {

@@ -107,7 +107,8 @@ class Trial {
             {"of_which_settling", 1e9 * settle / values},
             {"replay_ns_per_value", 1e9 * replay / values * options_.copies},
             {"code_bytes_per_value", code_bytes / values},
-            {"map_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(); }) / series},
+            {"map_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(1); }) / series},
+            {"overview_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(8); }) / series},
             {"state_bytes_per_series", check_replays() / series * options_.copies}};
   }
 
@@ -174,9 +175,9 @@ class Trial {
     return bytes;
   }
 
-  void read_maps() const {
-    estimator::MapQuestion question{.planes = {estimator::Plane::kEstimate},
-                                    .end_cell = options_.mesh_cells};
+  void read_maps(uint32_t stride) const {
+    estimator::MapQuestion question{
+        .planes = {estimator::Plane::kEstimate}, .end_cell = options_.mesh_cells, .stride = stride};
     for (const double percentile : estimator::EstimatorSpec().percentiles) {
       question.statistics.push_back({estimator::Statistic::Kind::kPercentile, percentile});
     }

@@ -61,11 +61,11 @@ class Backlog {
     TileStoreBuilder builder(shape_);
     for (size_t index = 0; index < shape_.tiles; ++index) {
       open(index / kBlockTiles);
-      if (!warm_ && store_.place(index).constant() && !escapes_->of(index % kBlockTiles)) {
+      if (!warm_ && store_.place(index).constant() && !escapes_of(index)) {
         builder.add_constant(store_.keys(index));
         continue;
       }
-      std::byte* const now = tile(index, 1);
+      std::byte* const now = tile(index);
       if (std::memcmp(now, now + kernel_.line_of_maximum(plan_) * kLineBytes, kLineBytes) == 0) {
         builder.add_constant(now);
         continue;
@@ -78,16 +78,60 @@ class Backlog {
     return builder.finish();
   }
 
-  // All lines of a tile as of the last run, with its escapes admitted, until the next call. That is
-  // expected to be for the tile that is `ahead` further on.
-  HWY_NOINLINE std::byte* tile(size_t index, size_t ahead) {
+  // All lines of a tile as of the last run, until the next call.
+  HWY_INLINE std::byte* tile(size_t index) {
+    std::byte* const now = counted_tile(index, 1);
+    if (const TileEscapes* escapes = escapes_of(index)) kernel_.admit(plan_, *escapes, now);
+    return now;
+  }
+
+  // The same for a tile that is made of the cells first, first + stride and so on, since admitting
+  // escapes and reading cost the same however few of a tile's cells are wanted.
+  HWY_NOINLINE std::byte* scattered(size_t first, size_t stride, size_t count) {
+    if (gathered_.empty()) gathered_ = Buffer::allocate(tile_.size());
+    std::byte* const now = gathered_.data();
+    TileEscapes escapes = {};
+    const std::byte* own = nullptr;
+    for (size_t lane = 0, index = SIZE_MAX; lane < kTileCells; ++lane) {
+      const size_t cell = first + std::min(lane, count - 1) * stride;
+      if (std::exchange(index, cell / kTileCells) != cell / kTileCells) {
+        own = counted_tile(index, std::max((cell + stride) / kTileCells - index, size_t{1}));
+      }
+      copy_lane(own, cell % kTileCells, now, lane, tile_.size());
+      if (const TileEscapes* more = escapes_of(index)) {
+        copy_lane(more, cell % kTileCells, &escapes, lane, sizeof escapes);
+      }
+    }
+    if (!warm_) kernel_.admit(plan_, escapes, now);
+    return now;
+  }
+
+ private:
+  using TileEscapes = Escapes<Key, kTileCells>;
+  static constexpr size_t kLineBytes = kTileCells * sizeof(Key);
+  static constexpr size_t kBlockCells = kBlockTiles * kTileCells;
+
+  // Of the open block.
+  const TileEscapes* escapes_of(size_t index) const { return escapes_->of(index % kBlockTiles); }
+
+  static HWY_INLINE void copy_lane(const void* from, size_t from_lane, void* to, size_t to_lane,
+                                   size_t bytes) {
+#pragma GCC unroll 4
+    for (size_t line = 0; line < bytes; line += kLineBytes) {
+      std::memcpy(static_cast<std::byte*>(to) + line + to_lane * sizeof(Key),
+                  static_cast<const std::byte*>(from) + line + from_lane * sizeof(Key),
+                  sizeof(Key));
+    }
+  }
+
+  // Before its escapes are admitted. The next call is expected for the tile `ahead` further on.
+  HWY_NOINLINE std::byte* counted_tile(size_t index, size_t ahead) {
     open(index / kBlockTiles);
-    const auto* const escapes = escapes_->of(index % kBlockTiles);
     std::byte* const now = tile_.data();
     if (settled_.runs == 0) {
       std::fill_n(now, tile_.size(), std::byte{0});
     } else if (store_.place(index).constant()) {
-      kernel_.spread(plan_, store_.keys(index), escapes, now);
+      kernel_.spread(plan_, store_.keys(index), escapes_of(index), now);
     } else {
       if (const size_t next = index + ahead;
           next < shape_.tiles && !store_.place(next).constant()) {
@@ -104,15 +148,9 @@ class Backlog {
     }
     if (warm_) {
       kernel_.warm(plan_, values_.data() + index % kBlockTiles * kTileCells, kBlockCells, now);
-    } else if (escapes) {
-      kernel_.admit(plan_, *escapes, now);
     }
     return now;
   }
-
- private:
-  static constexpr size_t kLineBytes = kTileCells * sizeof(Key);
-  static constexpr size_t kBlockCells = kBlockTiles * kTileCells;
 
   size_t key_bytes() const { return kernel_.key_lines() * kLineBytes; }
   size_t count_bytes() const { return kernel_.count_lines() * kLineBytes; }
@@ -192,6 +230,7 @@ class Backlog {
   std::vector<Key> values_;  // in the warm-up, as [run][cell]
   std::array<BlockWords, Tally::kGroup> group_ = {};
   const Buffer tile_;
+  Buffer gathered_;
 };
 
 }  // namespace quorra::estimator::HWY_NAMESPACE

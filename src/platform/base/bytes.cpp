@@ -38,10 +38,13 @@ uint64_t checksum(ByteView bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-Buffer Buffer::allocate(size_t size) {
+Buffer Buffer::allocate(size_t size) { return allocate(size, kPooledFrom); }
+Buffer Buffer::allocate_pooled(size_t size) { return allocate(size, kPooledFrom / 4); }
+
+Buffer Buffer::allocate(size_t size, size_t pooled_from) {
   Buffer buffer;
   buffer.size_ = size;
-  if (size >= kPooledFrom) {
+  if (size >= pooled_from) {
     const size_t taken = size_class(size);
     buffer.data_.reset(pool().take(taken), [taken](std::byte* memory) {
       pool().give_back({memory, taken});

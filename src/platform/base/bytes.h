@@ -32,6 +32,9 @@ class Buffer {
   Buffer() = default;
   // Uninitialised, and aligned to kCacheLine (to kDiskBlock, if a multiple of it or from 64 KiB).
   static Buffer allocate(size_t size);
+  // The same, but pooled from a smaller size on, at the price of rounding up to whole pages. It is
+  // for buffers that add up to much, whose memory others should get once they are freed.
+  static Buffer allocate_pooled(size_t size);
   static Buffer copy_of(ByteView bytes);
 
   std::byte* data() const { return data_.get(); }
@@ -42,6 +45,8 @@ class Buffer {
   Buffer slice(size_t offset, size_t size) const;
 
  private:
+  static Buffer allocate(size_t size, size_t pooled_from);
+
   std::shared_ptr<std::byte> data_;
   size_t size_ = 0;
 };

@@ -125,17 +125,20 @@ TEST(Estimator, SlabsGiveTheReferencesBitsHoweverTheMeshIsCut) {
 }
 
 TEST(Estimator, AStridedWindowPicksTheSameValuesAsTheWholeMap) {
-  FoldedSlab<float> slab({}, {.first_cell = 32, .cells = 100});
-  slab.fold_all(normal_runs(60, 100), 60);
-  const auto whole = slab.read(kDefaults);
-  for (const uint32_t stride : {1, 3, 16, 37}) {
-    std::vector<float> expected;
-    for (size_t cell = 5; cell < 120; cell += stride) {
-      if (cell >= 32) expected.push_back(whole[cell - 32][2][size_t(Plane::kUpper)]);
+  const auto all = awkward_runs<float>(300, 2100, 3);
+  FoldedSlab<float> slab({}, {.first_cell = 32, .cells = 2100});
+  for (const size_t runs : {20, 130, 150}) {
+    slab.fold(all, runs);
+    const auto whole = slab.read(kDefaults);
+    for (const uint32_t stride : {1, 3, 16, 37, 1500}) {
+      std::vector<float> expected;
+      for (size_t cell = 5; cell < 2120; cell += stride) {
+        if (cell >= 32) expected.push_back(whole[cell - 32][2][size_t(Plane::kUpper)]);
+      }
+      EXPECT_TRUE(std::ranges::equal(
+          slab.answer(MapQuestion{{kDefaults[2]}, {Plane::kUpper}, 5, 2120, stride}),
+          std::as_bytes(std::span(expected))));
     }
-    EXPECT_TRUE(std::ranges::equal(
-        slab.answer(MapQuestion{{kDefaults[2]}, {Plane::kUpper}, 5, 120, stride}),
-        std::as_bytes(std::span(expected))));
   }
 }
 

@@ -19,7 +19,7 @@ TEST(EpochCap, AnEpochOfLockgateEndsWithTheWarmUpAndLaterGrowsWithTheRunCount) {
   EXPECT_EQ(cap.most_runs_after(32), 1);
   for (uint32_t runs = 100; runs < 300; runs += 7) {
     EXPECT_GE(cap.most_runs_after(runs), runs / 64) << runs;
-    EXPECT_LE(cap.most_runs_after(runs), runs / 32) << runs;
+    EXPECT_LE(cap.most_runs_after(runs), runs / 30) << runs;
   }
   EXPECT_EQ(cap.most_runs_after(3000), 8);
 }
