@@ -54,7 +54,12 @@ def strike(bed: Testbed, name: str, workload: Tail) -> None:
     with fault.strike(bed, rank):
         time.sleep(workload.hold_s * fault.lasts)
     time.sleep(workload.rest_s)
-    wait_until(lambda: time.sleep(1) or bed.healthy(), f"recovery: {name}", _LONGEST_RECOVERY_S)
+
+    def recovered() -> bool:
+        time.sleep(1)
+        return bed.healthy()
+
+    wait_until(recovered, f"recovery: {name}", _LONGEST_RECOVERY_S)
 
 
 def announce(bed: Testbed, fault: str) -> None:

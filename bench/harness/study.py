@@ -37,11 +37,14 @@ def _study_file(workload: Workload) -> dict[str, Any]:
     if workload.error:
         # Values are drawn at random, so this is as under Quorra's own launcher.
         runs |= {"order": "shuffled", "window": -(-11 * workload.concurrency // 10)}
+    accuracy: dict[str, Any] = (
+        {"error": workload.error} if workload.error else {"estimator": workload.estimator}
+    )
     return {
         "name": "bench",
         "cells": workload.cells,
         "steps": workload.steps,
-        **({"error": workload.error} if workload.error else {"estimator": workload.estimator}),
+        **accuracy,
         "fields": {"depth": {"units": "m", "precision": workload.precision}},
         "runs": runs,
         "server": server,

@@ -96,7 +96,7 @@ class Testbed:
         """Starts a part of a program in bench/machines, on the clients' host."""
         where = ["--dir", self.clients.dir, "--records", self.records]
         given = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-        command = [sys.executable, ROOT / "bench/machines" / program, *where, part, *given]
+        command: list = [sys.executable, ROOT / "bench/machines" / program, *where, part, *given]
         process = subprocess.Popen(
             [*self.clients.prefix, *command], env=self.clients.environment, process_group=0
         )
@@ -112,7 +112,8 @@ class Testbed:
             for rank in ranks:
                 if rank["host"] == host.address and rank.get("primaries", 0) > 0.75 * even:
                     return Target(host, rank["name"], Path(rank["dir"]))
-            return time.sleep(1)
+            time.sleep(1)
+            return None
 
         if host in self.hosts[_HEADS:]:
             self.hosts = [*self.servers_but(host), host]

@@ -377,7 +377,8 @@ def test_hosts_with_their_own_directories_are_restored_while_the_others_still_ru
 
 
 def test_hosts_are_restored_on_machines_with_other_names_by_one_command_each(make_cluster):
-    net, joining = private_network(), []
+    net = private_network()
+    joining: list = []
     hosts = [(old, make_cluster(old.study)) for old in three_hosts(make_cluster)]
     for number, (old, new) in enumerate(hosts, 1):
         copy(old.home / "backup", new.home)

@@ -105,7 +105,7 @@ def test_cells_outside_the_error_are_owned_up_to_first_and_in_the_exit_code(make
 
 def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_cluster):
     runs = {"count": 300, "concurrency": 1}
-    changes = {"cells": CELLS, "steps": 1, "error": 4, "runs": runs}
+    changes: dict = {"cells": CELLS, "steps": 1, "error": 4, "runs": runs}
     cluster = make_cluster({**changes, "server": {"overflow_memory": "2 kB"}}).up()
     ordered = np.sort(np.random.default_rng(2).normal(size=(300, CELLS)), axis=0)
     values = np.stack([ordered[:150], ordered[:149:-1]], axis=1).reshape(300, CELLS)  # closing in

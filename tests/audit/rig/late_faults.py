@@ -58,7 +58,9 @@ def keeper_drained(rig: Rig) -> Iterator[None]:
     with ThreadPoolExecutor(1) as pool, late(rig, rig.any("rank")) as keeping:
         keeper = rig.random.choice(keeping)
         drained = pool.submit(rig.clients.quorra, "drain", keeper.name)
-        drained.add_done_callback(lambda done: done.exception() or damage.wipe(keeper.dir))
+        drained.add_done_callback(
+            lambda done: None if done.exception() else damage.wipe(keeper.dir)
+        )
         yield
     drained.result()
     keeper.host.quorra("server", *keeper.host.host_options, "--ranks", 1)
