@@ -35,7 +35,10 @@ class Classifier {
       const size_t first = block * kBlockCells, cells = cells_in_block(block, stored_.cells);
       hits_.reset(stored_.sizes_in(block), cells);
       for (size_t tile = 0; tile < cells; tile += kTileCells) {
-        classify_tile(values, first + tile, marker + hits_.first_marker(tile), codes);
+        const size_t own = marker + hits_.first_marker(tile);
+        prefetch(stored_.keys, own + 2 * kTileCells * promise_.slots(),
+                 kTileCells * promise_.slots());
+        classify_tile(values, first + tile, own, codes);
       }
       for (size_t run = 0; run < codes.size(); ++run) {
         writers[run].add(codes[run], cells, values[run] + first * sizeof(Real));

@@ -25,7 +25,7 @@ void state_error(EstimatorSpec& spec, double points, uint32_t window);
 uint32_t allowed_ranks(double points, uint32_t runs);
 
 // Whether a reading's bound, as a share of the runs, is beyond an error in percentile points. The
-// margin covers the rounding of the bound, and is less than a rank in the largest study.
+// margin covers the rounding of the bound.
 constexpr bool is_outside(double bound, double points) {
   return bound > points / 100 * (1 + 2e-6) + 1e-7;
 }

@@ -25,6 +25,14 @@ std::span<const T> items_of(const Buffer& buffer) {
   return {reinterpret_cast<const T*>(buffer.data()), buffer.size() / sizeof(T)};
 }
 
+// Asks for those of items [first, first + count) that exist.
+template <class T>
+HWY_INLINE void prefetch(std::span<const T> items, size_t first, size_t count) {
+  for (size_t i = first; i < std::min(first + count, items.size()); i += kCacheLine / sizeof(T)) {
+    __builtin_prefetch(&items[i], 0, 2);
+  }
+}
+
 template <class Real, class Word>
 struct StoredSlab {
   using Key = KeyOf<Real>;
@@ -116,6 +124,8 @@ class BlockTally {
         const CodedBlock<Real, Code> coded(backlog_[run], block, stored.cells);
         for (size_t line = 0; line < 6; ++line)
           hwy::Prefetch(coded.bytes().data() + coded.bytes().size() + line * kCacheLine);
+        const size_t share = hits_.markers() / backlog_.size();
+        prefetch(stored.words, first_marker_ + run * share, share);
         add(coded);
       } catch (const CorruptData& error) {
         throw CorruptRun(run, error.what());
