@@ -22,8 +22,11 @@ constexpr uint32_t kWarmUpRuns = 33;  // whose values are kept, and so logged, w
 constexpr double kCodeBytes = 0.5;
 constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
 constexpr double kSpareMemoryForOverflow = 0.25;
-// Of the state. It is twice what runs that finish in biased order take (scripts/bench accuracy).
-constexpr double kUsualOverflow = 0.5;
+// Shares of the state. Runs that finish in starved order overflow by less than the first. The
+// second is for ordinary overflow, and for the byte of room that each gap has (scripts/bench
+// accuracy).
+constexpr double kLeastOverflowBudget = 0.5;
+constexpr double kUsualBeyondStated = 0.25;
 
 // Enough, for each replica, for the usual records of a batch that fills the staging.
 constexpr double kRecordsPerStagedByte = 1.0 / 6;
@@ -150,7 +153,7 @@ uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine&
   if (study.server.overflow_memory) return study.server.overflow_memory;
   const double spare = machine.memory - needs.memory * share.fraction();
   return static_cast<uint64_t>(std::max(kSpareMemoryForOverflow * spare / std::max(share.here, 1u),
-                                        kUsualOverflow * needs.state / share.all));
+                                        kLeastOverflowBudget * needs.state / share.all));
 }
 
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
@@ -162,7 +165,9 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
       std::max({staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
                 study.server.replicas * kWorstRecordGrowth * run});
   const double shard = needs.state / needs.shards;
-  const double states = memory_for_state(primaries * shard) + kLingeringShards * shard;
+  const bool stated = study.estimator.kind == estimator::EstimatorKind::kStated;
+  const double states = memory_for_state(primaries * shard) + kLingeringShards * shard +
+                        (stated ? kUsualBeyondStated * primaries * shard : 0);
   const double classified = records / study.server.replicas;
   const double buffers = (states + staged + classified + records) * (1 + kBufferRounding) +
                          kTransferBytes + kLeastBufferSlack;
