@@ -83,7 +83,7 @@ class HandoffPlan::Chooser {
     for (const auto& [name, member] : rule_.ledger().members()) {
       const RankView& rank = rule_.ranks().at(name);
       if (!is_willing(rank) || rank.report.handoffs_shut) continue;
-      candidates_.push_back({&rank, lateness_.is_behind(name) || lateness_.was_late(name)});
+      candidates_.push_back({&rank, lateness_.was_late(name)});
     }
   }
 

@@ -69,7 +69,10 @@ void Lateness::note_late_copies(const CommitRule& rule) {
   }
   mostly_late_.clear();
   for (const auto& [name, count] : counts) {
-    if (2 * count > rule.ledger().loads().at(name)) mostly_late_.insert(name);
+    if (2 * count <= rule.ledger().loads().at(name)) continue;
+    mostly_late_.insert(name);
+    // Or a run might wait one hedge for it to catch up, and another for it to fold.
+    remembered_until_[name] = now_ + kHedgesRemembered * hedge_;
   }
 }
 

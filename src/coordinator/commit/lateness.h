@@ -39,12 +39,11 @@ class Lateness {
   // should.
   bool passes_over(Token token, ShardId shard, const CommitRule::Copy& copy) const;
   RankNames late_for(Token token) const;
-  // The rank has lately been late for some run. Others then wait only half a hedge for it.
+  // The rank has lately been late for some run, or with most of its copies. Runs then wait only
+  // half a hedge for it.
   bool was_late(const RankName& rank) const { return remembered_until_.contains(rank); }
   // No rank that is up has a late copy, or has lately been late.
   bool is_calm() const { return late_copies_.empty() && remembered_until_.empty(); }
-  // It is up, and most of its copies are late. One that is loading a shard or two is not.
-  bool is_behind(const RankName& rank) const { return mostly_late_.contains(rank); }
   // Epoch after epoch has gone without the rank, up to a moment ago. It may still catch up quickly
   // from each one's handoffs, as it does if only the solvers cannot reach it.
   bool keeps_being_late(const RankName& rank) const;
