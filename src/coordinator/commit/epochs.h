@@ -33,7 +33,7 @@ class Epochs {
   // For each late primary, the handoffs that it should fetch now.
   std::map<RankName, std::vector<wire::FetchHandoff>> handoffs_to_fetch() const;
   Duration hedge() const { return lateness_.hedge(); }
-  bool keeps_being_late(const RankName& rank) const { return lateness_.keeps_being_late(rank); }
+  bool was_passed_over(const RankName& rank) const { return lateness_.was_passed_over(rank); }
   // No run could be committed now, even with handoffs.
   bool blocked() const { return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty(); }
   // Some run waits for a late copy, for want of room in the keepers' budgets.

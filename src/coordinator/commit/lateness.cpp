@@ -77,26 +77,28 @@ void Lateness::note_late_copies(const CommitRule& rule) {
 }
 
 bool Lateness::passes_over(Token token, ShardId shard, const CommitRule::Copy& copy) const {
-  if (!is_late(copy)) return false;
   if (!copy.rank->up()) return true;
   const auto account = accounts_.find(token);
-  return now_ - late_copies_.at({shard, copy.rank->name()}).advanced_at >= hedge_ ||
-         (account != accounts_.end() && now_ - account->second.opened_at >= hedge_);
+  const bool has_waited = account != accounts_.end() && now_ - account->second.opened_at >= hedge_;
+  // Its other copies would only cost the run a second hedge.
+  if (has_waited && mostly_late_.contains(copy.rank->name())) return true;
+  return is_late(copy) &&
+         (has_waited || now_ - late_copies_.at({shard, copy.rank->name()}).advanced_at >= hedge_);
 }
 
 void Lateness::close_accounts(std::span<const Run> runs) {
-  std::map<RankName, uint32_t> in_a_row;
+  RankNames passed_over;
   const size_t closed = std::erase_if(accounts_, [&](const auto& entry) {
     const auto& [token, account] = entry;
     if (std::ranges::find(runs, token, &Run::token) != runs.end()) return false;
-    for (const RankName& name : late_for(token)) in_a_row[name] = late_in_a_row_[name] + 1;
+    passed_over.merge(late_for(token));
     // Waits that a fault has caused must not count, or each hedge would lengthen the next.
     if (is_calm()) recent_hedges_.push_back(std::max(2 * account.crowded, account.queued / 2));
     if (recent_hedges_.size() > kRunsRemembered) recent_hedges_.pop_front();
     return true;
   });
   if (closed == 0) return;
-  late_in_a_row_ = std::move(in_a_row);
+  last_passed_over_ = std::move(passed_over);
   last_closed_ = now_;
   if (recent_hedges_.empty()) return;
   std::vector<Duration> sorted(recent_hedges_.begin(), recent_hedges_.end());
@@ -104,9 +106,8 @@ void Lateness::close_accounts(std::span<const Run> runs) {
   hedge_ = std::max(least_hedge_, sorted[(sorted.size() - 1) / 2]);
 }
 
-bool Lateness::keeps_being_late(const RankName& rank) const {
-  const auto found = late_in_a_row_.find(rank);
-  return found != late_in_a_row_.end() && found->second > 1 && now_ - last_closed_ < 2 * hedge_;
+bool Lateness::was_passed_over(const RankName& rank) const {
+  return last_passed_over_.contains(rank) && now_ - last_closed_ < 2 * hedge_;
 }
 
 void Lateness::let_time_pass(Account& account, Duration elapsed) {

@@ -44,9 +44,9 @@ class Lateness {
   bool was_late(const RankName& rank) const { return remembered_until_.contains(rank); }
   // No rank that is up has a late copy, or has lately been late.
   bool is_calm() const { return late_copies_.empty() && remembered_until_.empty(); }
-  // Epoch after epoch has gone without the rank, up to a moment ago. It may still catch up quickly
-  // from each one's handoffs, as it does if only the solvers cannot reach it.
-  bool keeps_being_late(const RankName& rank) const;
+  // The last runs went without the rank, a moment ago. It may still catch up quickly from their
+  // handoffs, as it does if only the solvers cannot reach it.
+  bool was_passed_over(const RankName& rank) const;
 
  private:
   // For a rank, which may itself be waiting for a record from `supplier`.
@@ -97,7 +97,7 @@ class Lateness {
   std::deque<Duration> recent_hedges_;  // what would have suited each of the last runs
   std::map<Token, Account> accounts_;
   std::map<RankName, Time> remembered_until_;
-  std::map<RankName, uint32_t> late_in_a_row_;  // counting runs that end together as one
+  RankNames last_passed_over_;  // by the runs that ended last
   Time last_closed_;
 };
 

@@ -82,7 +82,7 @@ void Observer::observe_rank(const RankName& name, Observation& seen) const {
                       .down = rank.down(),
                       .heard = sessions_.heard_lately(rank),
                       .draining = ledger.members().at(name).draining};
-  if (epochs_.keeps_being_late(name))
+  if (epochs_.was_passed_over(name))
     seen.delays.push_back(
         {.rank = name, .age = epochs_.hedge(), .what = "its part in one run after another"});
   if (!rank.up()) return;

@@ -30,15 +30,15 @@ class LateStudy : public SimulatedStudy {
     for (; runs > 0; --runs) {
       Solver& solver = launch(next_run_++);
       if (on_launch) on_launch(solver);
-      waiting_.emplace_back(&solver, world.now());
+      waits_.push_back({&solver});
       watch(1s);
     }
   }
-  // Of any of those runs so far.
+  // Of any of those runs so far: its time from launch to acknowledgment, less what it spent
+  // computing.
   Duration longest_wait() {
     watch(3s);
-    for (const auto& [solver, since] : waiting_) longest_ = std::max(longest_, world.now() - since);
-    return longest_;
+    return std::ranges::max(waits_, {}, &Wait::span).span;
   }
 
   // Rank 1 dies, and five runs are acknowledged without its shards.
@@ -61,22 +61,27 @@ class LateStudy : public SimulatedStudy {
 
  private:
   static Shape with_room(Shape shape) {
-    shape.runs = 200;
+    shape.runs = 250;
     shape.shards = 4 * shape.ranks;
     return shape;
   }
 
+  struct Wait {
+    const Solver* solver = nullptr;
+    Duration span{};
+  };
+
   void watch(Duration span) {
-    for (const Time end = world.now() + span; world.now() < end; world.run_for(20ms)) {
-      std::erase_if(waiting_, [this](const auto& run) {
-        if (run.first->counted()) longest_ = std::max(longest_, world.now() - run.second);
-        return run.first->counted();
-      });
+    constexpr Duration kStep = 20ms;
+    for (const Time end = world.now() + span; world.now() < end;) {
+      world.run_for(kStep);
+      for (Wait& wait : waits_) {
+        if (!wait.solver->counted() && !wait.solver->computing()) wait.span += kStep;
+      }
     }
   }
 
-  std::vector<std::pair<const Solver*, Time>> waiting_;
-  Duration longest_{};
+  std::vector<Wait> waits_;
 };
 
 void cut_from_servers(LateStudy& study, const Node& node, bool out, bool in) {
@@ -168,6 +173,7 @@ TEST_P(OneRank, LosesItsShardsWithinSecondsAndNoOtherRankIsShed) {
     }
     study.keep_pace(15);
     repair(study, rank);
+    while (rank.node().still_slowed()) study.keep_pace(1);
     study.keep_pace(60);
     watch.first_shed_at.erase(rank.name());
     EXPECT_THAT(watch.first_shed_at, IsEmpty());
