@@ -41,12 +41,14 @@ def measure(workload: Slice) -> Figures:
         command.terminate()  # before it writes the maps
         attempts = study.attempts()
         first_acks = attempts.ack_times()[:64]
+        ideal_s = -(-workload.runs // workload.concurrency) * workload.seconds
         return {
             "values_per_server_cpu_s": workload.runs * workload.values_per_run / cpu_s,
             **attempts.figures(),
             "warm_up_ack_max_s": percentile(first_acks, 100),
             "most_attached": attempts.most_attached(),
             "wall_s": attempts.ended - attempts.began,
+            "stretch": (attempts.ended - attempts.began) / ideal_s,
             **viewers.stop(),
             "rank_peak_bytes": max(use.peak_bytes for use in study.meter.usages("rank")),
             "rank_planned_bytes": study.planned_rank_bytes(),

@@ -63,6 +63,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.
 - [Pacing](pacing.md): spacing out starts, so that runs do not all finish together.
+- [Overlap](overlap.md): starting the next run before the last is acknowledged.
 - [Stopping early](stopping-early.md): telling a broken solver from a hard study.
 
 ## Reading the maps

@@ -35,3 +35,11 @@ are a wave all the same.
 several times as much as later ones ([load-benchmarks.md](load-benchmarks.md)). At the guessed 2 runs a second,
 on a busy machine, their acknowledgments took 2 to 6 s, while the next 80 runs' took under 1 s at the
 same pace. Halving the pace for the first hundred starts costs Lockgate 50 s, once.
+
+## A higher guess, since keys are frozen
+
+At 40 million values a second, and half of that at first, `lockgate-slice` took 200 s to reach its concurrency, which
+stretched 600 s of work to 798. Two things have changed. A value costs the servers about 9 ns, where it cost 34, so 100
+million a second is now about one core of each rank. And a late acknowledgment [no longer holds cores](overlap.md), so a
+guess that is too high costs less. The guess is now 100 million, and half of that for the first 64 runs, which by
+arithmetic is 73 s. A study that states its error folds more slowly, and keeps the old guess.

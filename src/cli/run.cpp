@@ -75,7 +75,8 @@ std::string failures(json failed, size_t most) {
 }
 
 // Returns whether the maps keep the stated error, if there is one.
-bool write_results(const study::StudyDirectory& directory, const study::Study& study) {
+bool write_results(const study::StudyDirectory& directory, const study::Study& study,
+                   const launcher::Ending& ending) {
   api::ApiClient api(api::api_access(directory), kTimeoutAtEnd);
   const std::filesystem::path maps = api::maps_file(directory);
   const api::Exported exported = export_with_progress(directory, study, {.file = maps});
@@ -86,12 +87,12 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
   const json failed = api.get("/v1/runs?state=failed")["runs"];
   const json counts = api.get("/v1/attempts")["runs"];
   const auto report = [&](size_t most_failures) {
-    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}",
+    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}",
                        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
                        shown(counts["committed"]), shown(counts["total"]),
                        shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
-                       paragraph(statement), paragraph(kept ? verdict.text : ""),
-                       readable_accuracy(accuracy));
+                       paragraph(ending.core_time), paragraph(statement),
+                       paragraph(kept ? verdict.text : ""), readable_accuracy(accuracy));
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());
@@ -122,7 +123,7 @@ int run(const StartOptions& options, bool retry_failed) {
     std::fflush(stdout);
     return Command::kInterrupted;
   }
-  const bool kept = write_results(started.directory(), started.study());
+  const bool kept = write_results(started.directory(), started.study(), *ending);
   if (ending->outcome == launcher::Ending::Outcome::kBroken) {
     std::fflush(stdout);
     fmt::print(stderr, "\nerror: {}\n", ending->message);

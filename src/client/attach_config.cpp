@@ -9,6 +9,7 @@
 #include "platform/os/credentials.h"
 #include "study/directory/claim.h"
 #include "study/directory/directory.h"
+#include "study/finish_notice.h"
 
 namespace quorra::client {
 namespace {
@@ -129,6 +130,9 @@ AttachConfig make_attach_config(const quorra_options& options, RunId run, int ra
                     .token = random_token(),
                     .claim = choose_claim(options, run, directory),
                     .unbuffered = largest_block_bytes(config.layout, ranks) > config.memory_bytes};
+  // Any other run that the job sends says nothing about the job's end.
+  const char* notify = std::getenv(study::kNotifyVariable);
+  if (notify && config.attempt.claim != 0) config.notify = notify;
   return config;
 }
 

@@ -16,7 +16,8 @@ struct AttachConfig {
   protocol::Admit attempt;
   double patience_s = 0;
   uint64_t memory_bytes = 0;
-  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes)
+  std::string notify;  // where the FinishNotice goes, or empty
+  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify)
 };
 
 // Accepts null, and the options of any version of the header.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/centres.h"
+#include "client/notify.h"
 
 namespace quorra::client {
 namespace {
@@ -22,7 +23,9 @@ RunWriter::Result RunWriter::guarded(Call call) {
   if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};
   if (ended_) return ended_;
   try {
+    const Time called = Clock::now();
     call();
+    in_calls_ += Clock::now() - called;
     return std::nullopt;
   } catch (const SharedFailure& failure) {
     if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
@@ -212,10 +215,25 @@ RunWriter::Result RunWriter::finish() {
     wait_for_room();  // to keep in step with any rank that has strayed into send()
     agree_on_call(failure_of([this] { step_order_->check_complete(); }), kFinishCall);
     if (first()) transport_->seal(rounded_fields_);
+    give_notice();
     epoch_ = wait_for_outcome();
     store_->allow_reuse();
     end({QUORRA_BAD_INPUT, "it sent a step after finish. Attach anew for another run"});
   });
+}
+
+void RunWriter::give_notice() {
+  if (config_.notify.empty()) return;
+  const auto least = [this](uint32_t own) {
+    return static_cast<uint32_t>(group_.agree({}, own).lowest_call);
+  };
+  const study::FinishNotice notice = {.run = config_.attempt.run,
+                                      .attempt = attempt_,
+                                      .ranks = static_cast<uint32_t>(group_.size()),
+                                      .spare_ranks = least(spare_ranks()),
+                                      .attached_ms = whole_milliseconds(Clock::now() - began_),
+                                      .in_calls_ms = least(whole_milliseconds(in_calls_))};
+  if (first()) notify_launcher(config_.notify, notice);
 }
 
 // The other ranks sleep in the reduction, which the first joins whenever it has something to say.

@@ -35,6 +35,8 @@ class RunWriter {
   const study::Layout& layout() const { return config_.layout; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   bool first() const { return group_.rank() == 0; }
   bool sends() const { return blocks_->of(group_.rank()) != study::ShardRange{}; }
 
@@ -46,6 +48,7 @@ class RunWriter {
   // SolverGroup::agree, for an admitted attempt. It also passes the leader's directions on.
   SolverGroup::Agreement agree(const Result& failure, int64_t call, bool ready = true);
   void wait_for_room();
+  void give_notice();
   Epoch wait_for_outcome();
   // Returns whether `claim` holds on every rank.
   bool agree_on_call(const Result& failure, int64_t call, bool claim = true);
@@ -56,6 +59,8 @@ class RunWriter {
   void end(const Failure& failure);
 
   const pid_t process_ = getpid();
+  const Time began_ = Clock::now();
+  Duration in_calls_{};           // those that have returned
   const quorra_options options_;  // its strings and centres last only as long as attach()
   SolverGroup group_;
   int64_t run_ = -1;

@@ -19,7 +19,8 @@ constexpr std::string_view kWaitReasonFile = "notice.txt";
 }  // namespace
 
 void write_ending(const std::filesystem::path& study_dir, const Ending& ending) {
-  const nlohmann::json json = {{"outcome", ending.outcome}, {"message", ending.message}};
+  const nlohmann::json json = {
+      {"outcome", ending.outcome}, {"message", ending.message}, {"core_time", ending.core_time}};
   replace_file(study_dir / study::Entry::kLauncher / kEndingFile,
                json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
@@ -30,7 +31,7 @@ std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
   if (!text) return std::nullopt;
   try {
     const auto json = nlohmann::json::parse(*text);
-    return Ending{json.at("outcome"), json.at("message")};
+    return Ending{json.at("outcome"), json.at("message"), json.at("core_time")};
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;  // the next launcher writes it again
   }

@@ -43,6 +43,7 @@ Launcher::Launcher(LauncherConfig config, Servers& servers, Scheduler& scheduler
       pacer_(config_.expected_capacity) {}
 
 std::optional<Ending> Launcher::step(TimePoint now) {
+  if (now_ != TimePoint{}) core_time_.pass(now - now_, book_.settings().concurrency);
   now_ = now;
   const Jobs* jobs = scheduler_.poll();
   if (!jobs) return std::nullopt;
@@ -54,8 +55,11 @@ std::optional<Ending> Launcher::step(TimePoint now) {
     fence_attempts_without_jobs(*jobs);
     reset_blameless_failures(*jobs);
     end_jobs_without_attempts(*jobs);
+    let_finishing_jobs_give_way();
     start_runs();
-    return ending();
+    std::optional<Ending> end = ending();
+    if (end) end->core_time = core_time_.describe();
+    return end;
   } catch (const api::ApiError& error) {
     if (!error.temporary()) throw;
     if (!std::exchange(in_outage_, true)) spdlog::warn("waiting for the servers: {}", error.what());
@@ -64,8 +68,12 @@ std::optional<Ending> Launcher::step(TimePoint now) {
   }
 }
 
-// A step looks at every job, so it is taken no more often than the jobs' lengths call for. A core
-// then waits for its next run for about a thousandth of its time.
+void Launcher::hear(const study::FinishNotice& notice, TimePoint now) {
+  const auto seen = watched_.find({notice.run, notice.attempt});
+  if (seen != watched_.end()) seen->second.finish = {notice, now - seen->second.known};
+}
+
+// A step looks at every job, so it is taken no more often than the jobs' lengths call for.
 LauncherClock::duration Launcher::pause() const {
   LauncherClock::duration ages{};
   for (const auto& [id, seen] : watched_) ages += now_ - seen.known;
@@ -209,9 +217,12 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
     if (book_.open_attempt(id)) {
       ++entry;
     } else if (seen.ended) {
+      const auto held = seen.gave_way.value_or(now_) - seen.known;
       if (book_.committed(id)) {
+        core_time_.add_counted(held, seen.finish);
         workspace_.release(id);
       } else {
+        core_time_.add_lost(held);
         spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
       }
       scheduler_.forget(id);
@@ -223,6 +234,29 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
       ++entry;
     }
   }
+}
+
+void Launcher::let_finishing_jobs_give_way() {
+  if (!config_.runs.overlap) return;
+  size_t waiting = std::ranges::count_if(
+      watched_, [](const auto& entry) { return entry.second.gave_way.has_value(); });
+  for (auto& [id, seen] : watched_) {
+    if (seen.gave_way) continue;
+    if (scheduler_.queues() ? book_.committed(id)
+                            : seen.finish && waiting < book_.settings().concurrency &&
+                                  scheduler_.give_way(id, seen.finish->notice)) {
+      seen.gave_way = now_;
+      ++waiting;
+    }
+  }
+}
+
+// A job holds its place until it gives way, or its last process has gone. Others' attempts hold
+// places too.
+size_t Launcher::places_taken() const {
+  return std::ranges::count_if(watched_, [](const auto& job) { return !job.second.gave_way; }) +
+         std::ranges::count_if(book_.open(),
+                               [](const auto& open) { return open.second.owner != kOwner; });
 }
 
 void Launcher::start_runs() {
@@ -237,10 +271,7 @@ void Launcher::start_runs() {
 }
 
 std::vector<protocol::Claim> Launcher::choose_runs() {
-  // A job holds its place until its last process has gone. Others' attempts hold places too.
-  const size_t taken = watched_.size() + std::ranges::count_if(book_.open(), [](const auto& open) {
-                         return open.second.owner != kOwner;
-                       });
+  const size_t taken = places_taken();
   const size_t places = book_.settings().concurrency;
   const size_t wanted =
       std::min({places - std::min(places, taken), scheduler_.room(),
@@ -264,7 +295,9 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
   for (auto attempt = granted.begin(); attempt != granted.end(); ++attempt) {
     const JobId id = {attempt->run, attempt->number};
     try {
-      scheduler_.start(id, workspace_.prepare(id));
+      JobSpec spec = workspace_.prepare(id);
+      spec.environment[study::kNotifyVariable] = config_.notify;
+      scheduler_.start(id, spec);
     } catch (const StartRefused& refusal) {
       refusal_ = refusal;
       backoff_ = std::clamp(2 * backoff_, kShortestBackoff, kLongestBackoff);

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "launcher/core_time.h"
 #include "launcher/ending.h"
 #include "launcher/failure_streak.h"
 #include "launcher/pacer.h"
@@ -24,6 +25,7 @@ struct LauncherConfig {
   uint64_t seed = 0;
   double expected_capacity = 0;  // see Pacer
   uint32_t window = 0;  // the most outstanding runs that a stated error allows; 0: any number
+  std::string notify;   // the solvers' study::kNotifyVariable
 };
 
 class Launcher {
@@ -35,7 +37,9 @@ class Launcher {
   // Call it many times a second until it returns the study's ending. It waits out the servers'
   // outages, and throws only if they refuse a request for good.
   std::optional<Ending> step(TimePoint now);
-  // How long to wait before the next step.
+  // For the next step to act on.
+  void hear(const study::FinishNotice& notice, TimePoint now);
+  // How long to wait before the next step, unless a notice comes or a job ends.
   LauncherClock::duration pause() const;
   // Gives up the open attempts, at no cost to their runs, and ends every job.
   void stop();
@@ -49,6 +53,8 @@ class Launcher {
     std::optional<TimePoint> running;
     std::optional<TimePoint> ended;
     std::optional<TimePoint> attempt_ended;
+    std::optional<TimePoint> gave_way;  // it has held no place since
+    std::optional<CoreTime::Finish> finish;
     LauncherClock::duration outages{};  // how long the servers have been out while it was running
   };
   using Jobs = std::map<JobId, JobStatus>;
@@ -63,6 +69,8 @@ class Launcher {
   bool to_blame(JobId id, const JobStatus& status) const;
   void reset_blameless_failures(const Jobs& jobs);
   void end_jobs_without_attempts(const Jobs& jobs);
+  void let_finishing_jobs_give_way();
+  size_t places_taken() const;
   void start_runs();
   std::vector<protocol::Claim> choose_runs();
   void start(const std::vector<protocol::Attempt>& granted);
@@ -76,6 +84,7 @@ class Launcher {
   RunBook book_;
   FailureStreak streak_;
   Pacer pacer_;
+  CoreTime core_time_;
   std::map<JobId, Watch> watched_;
   TimePoint now_;
   TimePoint next_follow_;

@@ -79,6 +79,15 @@ LocalScheduler::LocalScheduler(const std::string& timeline) : tag_prefix_(timeli
 
 size_t LocalScheduler::room() const { return kMostStartsAtOnce; }
 
+// The runs that took the others' places may not have grown yet, so their memory still seems spare.
+bool LocalScheduler::give_way(JobId id, const study::FinishNotice& notice) {
+  uint64_t ranks = notice.ranks;
+  for (const auto& [other, its_ranks] : waiting_ranks_) ranks += its_ranks;
+  if (ranks > notice.spare_ranks) return false;
+  waiting_ranks_[id] = notice.ranks;
+  return true;
+}
+
 void LocalScheduler::start(JobId id, const JobSpec& spec) {
   // In a session of its own, no signal that is meant for the launcher reaches it.
   ProcessSpec process{.command = spec.command,
@@ -117,7 +126,10 @@ void LocalScheduler::cancel(JobId id) {
   if (trees_.contains(id)) trees_[id].cancelled = true;
 }
 
-void LocalScheduler::forget(JobId id) { jobs_.erase(id); }
+void LocalScheduler::forget(JobId id) {
+  jobs_.erase(id);
+  waiting_ranks_.erase(id);
+}
 
 void LocalScheduler::cancel_all() {
   const auto deadline = LauncherClock::now() + kTimeToEndAll;

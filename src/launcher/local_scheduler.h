@@ -19,6 +19,7 @@ class LocalScheduler : public Scheduler {
   explicit LocalScheduler(const std::string& timeline);
 
   size_t room() const override;
+  bool give_way(JobId id, const study::FinishNotice& notice) override;
   void start(JobId id, const JobSpec& spec) override;
   const std::map<JobId, JobStatus>* poll() override;
   void cancel(JobId id) override;
@@ -45,8 +46,9 @@ class LocalScheduler : public Scheduler {
 
   std::string tag_prefix_;
   std::map<JobId, JobStatus> jobs_;
-  std::map<JobId, Tree> trees_;  // of the jobs that have not ended
-  std::set<Process> strangers_;  // known to have no tag
+  std::map<JobId, Tree> trees_;              // of the jobs that have not ended
+  std::map<JobId, uint32_t> waiting_ranks_;  // of the jobs that have given way
+  std::set<Process> strangers_;              // known to have no tag
   LauncherClock::time_point swept_;
 };
 

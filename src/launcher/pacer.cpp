@@ -8,9 +8,11 @@ namespace quorra::launcher {
 namespace {
 
 constexpr double kBurstSeconds = 2;
-constexpr double kValuesPerRankSecond = 40e6;
+// About what one core of a rank takes in, with its share of the backups.
+constexpr double kValuesPerRankSecond = 100e6;
+constexpr double kStatedValuesPerRankSecond = 40e6;
 // A study's first runs bring the most new extremes, and cost far more to fold than later ones.
-constexpr size_t kCostlyRuns = 100;
+constexpr size_t kCostlyRuns = 64;
 
 }  // namespace
 
@@ -26,7 +28,9 @@ size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity)
 
 double expected_commit_capacity(const study::Layout& layout) {
   const double values_per_run = static_cast<double>(layout.cells) * layout.slabs();
-  return kValuesPerRankSecond * std::min(layout.home_ranks, layout.shards()) / values_per_run;
+  const bool stated = layout.estimator.kind == estimator::EstimatorKind::kStated;
+  return (stated ? kStatedValuesPerRankSecond : kValuesPerRankSecond) *
+         std::min(layout.home_ranks, layout.shards()) / values_per_run;
 }
 
 }  // namespace quorra::launcher

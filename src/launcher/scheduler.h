@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "platform/os/process.h"
-#include "study/ids.h"
+#include "study/finish_notice.h"
 
 namespace quorra::launcher {
 
@@ -54,6 +54,10 @@ class Scheduler {
 
   // The most jobs that should be started just now.
   virtual size_t room() const = 0;
+  // Whether each job waits in a queue for cores of its own, so that none can start too early.
+  virtual bool queues() const { return false; }
+  // Gives the cores of a job that is finishing to the next, unless memory is too short for both.
+  virtual bool give_way(JobId /*id*/, const study::FinishNotice& /*notice*/) { return false; }
   // Throws StartRefused.
   virtual void start(JobId id, const JobSpec& spec) = 0;
   // Every job that has not been forgotten, or null until that is known. Cheap to call often.

@@ -17,6 +17,7 @@ class SlurmScheduler : public Scheduler {
   SlurmScheduler(const std::string& timeline, study::SlurmSpec spec);
 
   size_t room() const override;
+  bool queues() const override { return true; }
   void start(JobId id, const JobSpec& spec) override;
   const std::map<JobId, JobStatus>* poll() override;
   void cancel(JobId id) override;

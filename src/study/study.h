@@ -43,6 +43,7 @@ struct RunsSpec {
   std::vector<std::string> links;      // linked into each work directory
   SchedulerKind scheduler = SchedulerKind::kLocal;
   SlurmSpec slurm;
+  bool overlap = true;            // whether a run may start while the one before it is finishing
   bool remove_work_dirs = false;  // of attempts that have been counted
   bool stop_early = true;         // when the solver fails on every run
   std::chrono::nanoseconds exit_timeout = std::chrono::minutes(1);  // after the acknowledgment

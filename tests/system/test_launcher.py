@@ -191,3 +191,17 @@ def test_a_labs_own_launcher_carries_a_study_through_the_documented_api(
     outcomes = [(run["state"], len(run["attempts"])) for run in runs_of(cluster)]
     done = ("committed", 1)
     assert outcomes == [done, ("committed", 2), done, ("failed", 2), done]
+
+
+def test_the_next_run_starts_while_the_last_is_finishing_and_the_report_has_the_cores_time(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster({"runs": {"count": 2, "concurrency": 1, "exit_timeout": "1h"}})
+    script_solver(cluster, "import atexit; atexit.register(hold)")
+    running = cluster.start_run()
+    wait_until_holding(cluster, 2)
+    release(cluster)
+
+    assert running.wait(TIMEOUT_S) == 0
+    assert manifest_of(cluster) == [0, 1]
+    assert "of their time computing" in " ".join((cluster.dir / "report.txt").read_text().split())

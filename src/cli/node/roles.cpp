@@ -151,8 +151,9 @@ void be_supervisor(Node& node) {
 void be_launcher(Node& node) {
   node.announce(
       {.dir = node.directory().path() / study::Entry::kLauncher, .pid = uint32_t(::getpid())});
+  const cluster::HostConfig here = node.spec().host_config;
   launcher::run_launcher(node.directory(), node.study(), api::api_access(node.directory()),
-                         cluster::catch_stop_signals());
+                         here.host, here.listen, cluster::catch_stop_signals());
 }
 
 }  // namespace

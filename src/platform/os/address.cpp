@@ -82,6 +82,10 @@ Descriptor open_socket(const Endpoint& endpoint) {
   return opened;
 }
 
+Descriptor open_datagram_socket(const Endpoint& endpoint) {
+  return Descriptor(socket(endpoint.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
 Descriptor bind_socket(HostPort& address) {
   std::string problem = "the host name is unknown";
   for (const Endpoint& endpoint : resolve(address)) {

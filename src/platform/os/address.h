@@ -43,6 +43,9 @@ std::vector<Endpoint> resolve(const HostPort& address);
 // A TCP socket that never blocks and closes on exec, or nothing (see errno).
 Descriptor open_socket(const Endpoint& endpoint);
 
+// The same, for UDP.
+Descriptor open_datagram_socket(const Endpoint& endpoint);
+
 // Binds a socket to `address`, and sets its port if that was 0. Until it listens, it only reserves
 // the port: another socket with SO_REUSEADDR may listen there. Throws UserError.
 Descriptor bind_socket(HostPort& address);

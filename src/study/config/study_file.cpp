@@ -93,6 +93,7 @@ RunsSpec read_runs(TomlTable table) {
   for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
   table.get("templates", runs.templates);
   table.get("links", runs.links);
+  table.get("overlap", runs.overlap);
   table.get("remove_work_dirs", runs.remove_work_dirs);
   table.get("stop_early", runs.stop_early);
   table.get("exit_timeout", runs.exit_timeout);

@@ -5,10 +5,10 @@
 #include <unistd.h>
 
 #include <cmath>
-#include <fstream>
 
 #include "estimator/stated/promise.h"
 #include "platform/base/readable.h"
+#include "platform/os/memory.h"
 #include "study/descriptors.h"
 #include "study/staged_runs.h"
 #include "study/state_memory.h"
@@ -67,23 +67,6 @@ double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
   return static_cast<double>(bytes) / sample.cells * layout.cells * layout.steps;
 }
 
-// The lowest limit of this process's control group and those above it, as Slurm and containers set.
-double cgroup_memory_limit() {
-  double limit = HUGE_VAL;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const bool unified = line.starts_with("0::");
-    if (!unified && line.find(":memory:") == std::string::npos) continue;
-    fs::path group = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-    for (const fs::path& part : fs::path(line.substr(line.rfind(':') + 1))) {
-      group /= part.relative_path();
-      std::ifstream file(group / (unified ? "memory.max" : "memory.limit_in_bytes"));
-      if (double bytes; file >> bytes) limit = std::min(limit, bytes);
-    }
-  }
-  return limit;
-}
-
 }  // namespace
 
 Needs needs_of(const Study& study, const Layout& layout) {
@@ -108,8 +91,7 @@ Machine this_machine(const fs::path& data) {
   if (cpu_set_t cores; sched_getaffinity(0, sizeof cores, &cores) == 0) {
     machine.cores = CPU_COUNT(&cores);
   }
-  machine.memory = std::min(cgroup_memory_limit(),
-                            static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE));
+  machine.memory = static_cast<double>(total_memory());
   std::error_code error;
   fs::path existing = fs::absolute(data);
   while (!fs::exists(existing, error) && existing.has_relative_path()) {

@@ -187,6 +187,48 @@ TEST(Launcher, BacksOffWhileStartsAreRefusedAndStopsIfThatWillLast) {
   EXPECT_EQ(outcome_of(study), Outcome::kComplete);
 }
 
+// Of a study of 4 at once, whose servers acknowledge nothing.
+size_t jobs_without_acknowledgments(uint32_t memory, uint32_t window = 0, bool overlap = true) {
+  ModelStudy study({100, 4, 5});
+  study.memory_for_waiting = memory;
+  study.config.window = window;
+  study.config.runs.overlap = overlap;
+  study.capacity = 0;
+  study.run_for(100s);
+  study.capacity = 1e6;
+  const size_t jobs = study.jobs();
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  return jobs;
+}
+
+TEST(Overlap, RunsWaitBesideTheNextWithinMemoryTheWindowAndTheConcurrency) {
+  EXPECT_EQ(jobs_without_acknowledgments(3), 4 + 3);
+  EXPECT_EQ(jobs_without_acknowledgments(100), 4 + 4);
+  EXPECT_EQ(jobs_without_acknowledgments(100, 5), 5);
+  EXPECT_EQ(jobs_without_acknowledgments(100, 0, false), 4);
+}
+
+TEST(Overlap, AQueuedJobIsReplacedAtItsAcknowledgmentThoughItHasNotEnded) {
+  ModelStudy study({100, 4, 5});
+  study.queued_jobs = true;
+  study.fate = [](JobId) { return Fate{Fate::kHangsAfterFinishing}; };
+  study.run_for(11s);
+  EXPECT_EQ(study.started.size(), 8);
+}
+
+TEST(CoreTime, IsSharedOutAmongComputingCallsLostAttemptsAndIdleness) {
+  ModelStudy study({2, 2, 5});
+  study.memory_for_waiting = 2;
+  study.fate = [](JobId id) {
+    return Fate{id == JobId{0, 1} ? Fate::kCrashes : Fate::kFinishes, 1000s};
+  };
+  const std::string text = study.run_for().value().core_time;
+  for (const char* part : {"45.0% of their time computing", "attach and send (5.0%)",
+                           "lost attempts (25.0%)", "idle (25.0%)"}) {
+    EXPECT_THAT(text, HasSubstr(part));
+  }
+}
+
 TEST(StoppingEarly, ASolverThatAlwaysFailsCostsFewJobsAndNoRun) {
   ModelStudy study({4000, 300, 5});
   study.fate = [](JobId) { return Fate{Fate::kCrashes}; };

@@ -55,6 +55,8 @@ class ModelStudy : Servers, Scheduler, Workspace {
   std::function<Fate(JobId)> fate = [](JobId) { return Fate{}; };
   double capacity = 1e6;  // runs a second that the servers commit
   bool down = false;
+  bool queued_jobs = false;
+  std::optional<uint32_t> memory_for_waiting;  // in jobs; if unset, solvers send no notice
   bool loses_next_claim_answer = false;
   std::optional<StartRefused> refusal;
 
@@ -91,6 +93,11 @@ class ModelStudy : Servers, Scheduler, Workspace {
       } else if (solver.fate.kind != Fate::kHangsBeforeAttaching) {
         solver.sealed = true;
         sealed_.push_back(id);
+        const auto attached = static_cast<uint32_t>(solver.fate.after / 1ms);
+        if (memory_for_waiting) {
+          launcher_->hear({"", id.run, id.attempt, 1, *memory_for_waiting, attached, attached / 10},
+                          now_);
+        }
       }
     }
   }
@@ -142,6 +149,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
   }
 
   size_t room() const override { return SIZE_MAX; }
+  bool queues() const override { return queued_jobs; }
+  bool give_way(JobId id, const study::FinishNotice& notice) override {
+    return waiting_.size() < notice.spare_ranks && waiting_.insert(id).second;
+  }
   void start(JobId id, const JobSpec&) override {
     refused += refusal.has_value();
     if (refusal) throw *refusal;
@@ -157,7 +168,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
   void cancel(JobId id) override {
     if (jobs_.contains(id)) jobs_[id] = {JobStatus::State::kEnded, "exited with code 0"};
   }
-  void forget(JobId id) override { jobs_.erase(id); }
+  void forget(JobId id) override {
+    jobs_.erase(id);
+    waiting_.erase(id);
+  }
   void cancel_all() override { jobs_.clear(); }
 
   JobSpec prepare(JobId) override { return {}; }
@@ -171,6 +185,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   std::map<JobId, JobStatus> jobs_;
   std::map<JobId, Solver> solvers_;
   std::deque<JobId> sealed_;
+  std::set<JobId> waiting_;
   double credit_ = 0;
 };
 

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "launcher/scheduler.h"
+
+namespace quorra::launcher {
+
+// Adds up what the solvers' cores were used for, in the seconds of one run's cores.
+class CoreTime {
+ public:
+  using Duration = LauncherClock::duration;
+
+  // A counted run's notice, and how long after its job's start that came.
+  struct Finish {
+    study::FinishNotice notice;
+    Duration after;
+  };
+
+  // There were cores for this many runs, whether or not they were used.
+  void pass(Duration span, size_t slots);
+  // `held` is how long the job kept its cores from any other.
+  void add_counted(Duration held, const std::optional<Finish>& finish);
+  void add_lost(Duration held);
+
+  // A sentence for the report; or empty, if no solver has sent a notice.
+  std::string describe() const;
+
+ private:
+  double total_ = 0;
+  double computing_ = 0;
+  double starting_ = 0;
+  double in_calls_ = 0;
+  double finishing_ = 0;
+  double lost_ = 0;
+  double unreported_ = 0;
+};
+
+}  // namespace quorra::launcher

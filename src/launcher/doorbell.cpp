@@ -1,0 +1,81 @@
+#include "launcher/doorbell.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+
+#include "platform/env/loop.h"
+#include "platform/os/credentials.h"
+
+namespace quorra::launcher {
+namespace {
+
+// So that a stranger's flood cannot keep the launcher from its steps.
+constexpr int kMostDatagramsAtOnce = 1024;
+
+std::atomic<int> child_ended_descriptor = -1;
+
+void ring(int /*signal*/) {
+  const int interrupted_errno = errno;
+  ::eventfd_write(child_ended_descriptor, 1);
+  errno = interrupted_errno;
+}
+
+std::string random_key() {
+  uint64_t key = 0;
+  fill_random(std::as_writable_bytes(std::span(&key, 1)));
+  return fmt::format("{:016x}", key);
+}
+
+}  // namespace
+
+Doorbell::Doorbell(const std::string& host, const std::string& listen)
+    : child_ended_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), key_(random_key()) {
+  child_ended_descriptor = child_ended_.get();
+  std::signal(SIGCHLD, ring);
+  if (host.empty()) return;
+  for (const Endpoint& endpoint : resolve({listen})) {
+    Descriptor socket = open_datagram_socket(endpoint);
+    if (!socket || ::bind(socket.get(), &endpoint.any, endpoint.size()) != 0) continue;
+    target_ = key_ + "@" + HostPort{host, Endpoint::local_end_of(socket.get()).port()}.text();
+    socket_ = std::move(socket);
+    return;
+  }
+  spdlog::warn("cannot listen at {}, so each run keeps its cores until its solver exits", listen);
+}
+
+Doorbell::~Doorbell() { std::signal(SIGCHLD, SIG_DFL); }
+
+std::vector<study::FinishNotice> Doorbell::wait(LauncherClock::duration longest) {
+  std::array<pollfd, 2> bells = {{{child_ended_.get(), POLLIN}, {socket_.get(), POLLIN}}};
+  if (::poll(bells.data(), bells.size(), static_cast<int>(whole_milliseconds(longest))) == 0) {
+    return {};
+  }
+  eventfd_t rings = 0;
+  ::eventfd_read(child_ended_.get(), &rings);
+  return receive();
+}
+
+std::vector<study::FinishNotice> Doorbell::receive() {
+  std::vector<study::FinishNotice> notices;
+  std::array<std::byte, 256> datagram{};
+  for (int count = 0; count < kMostDatagramsAtOnce; ++count) {
+    const ssize_t size = ::recv(socket_.get(), datagram.data(), datagram.size(), 0);
+    if (size < 0) break;
+    try {
+      auto notice = decode<study::FinishNotice>(std::span(datagram).first(size));
+      if (notice.key == key_) notices.push_back(std::move(notice));
+    } catch (const CorruptData&) {
+      continue;  // anyone can send to a port
+    }
+  }
+  return notices;
+}
+
+}  // namespace quorra::launcher

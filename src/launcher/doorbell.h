@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "launcher/scheduler.h"
+#include "platform/os/address.h"
+
+namespace quorra::launcher {
+
+// What wakes the launcher between its steps: a solver's notice, or the end of a child process.
+// It handles SIGCHLD, so a process may have only one at a time.
+class Doorbell {
+ public:
+  // Listens at a free port of `listen`, which solvers reach as `host`. If it cannot, or if `host`
+  // is empty, only children ring.
+  Doorbell(const std::string& host, const std::string& listen);
+  Doorbell(const Doorbell&) = delete;
+  ~Doorbell();
+
+  // For study::kNotifyVariable; or empty.
+  const std::string& target() const { return target_; }
+  std::vector<study::FinishNotice> wait(LauncherClock::duration longest);
+
+ private:
+  std::vector<study::FinishNotice> receive();
+
+  Descriptor child_ended_;
+  Descriptor socket_;
+  std::string key_;
+  std::string target_;
+};
+
+}  // namespace quorra::launcher
