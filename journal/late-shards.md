@@ -37,7 +37,7 @@ its disk "lost", and that with a fixed hedge a saturated study without faults ha
   once, and then nobody is.
 - **A rank that is not up is not waited for at all,** where the prototype waited a hedge for everything.
 
-## Three things that went wrong
+## Four things that went wrong
 
 **A busy study turned into a store of runs.** The first scenario of a saturated study gave each job in the simulation a typical
 0.3 s, and so, by the simulation's habit, up to 12 s now and then. Its keepers took 1.2 million values for 0.6 million sent.
@@ -54,6 +54,12 @@ committed.
 **A backlog's handoffs all arrived last.** On 8 machines that were saturated by page faults, a rank was shed with about 20 runs
 sealed. All were handed off at once, the keepers took 1.5 GB each, and no run was committed for 20 s, although the heirs had loaded
 their shards after about 5. Runs now take turns, two at a time or 64 MB for each rank, and orders are withdrawn once nothing is late.
+
+**Runs waited longest after the heirs had loaded.** On 8 machines at the full share, a run that was handed off took 0.8 s, but
+2.4 to 2.9 s in the seconds when the heirs were loading and catching up. We did not isolate the cause, and removed three
+suspects. Each run waited a hedge for copies that were gaining anyway; now only those that have gone a hedge without gaining are
+waited for. The longer order that followed made the solver open new links, and a keeper could drop what had half arrived; it now
+waits a second. And loads competed with the handoffs for the processor; they now have a lower priority.
 
 ## The hedge
 

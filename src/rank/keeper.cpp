@@ -9,6 +9,8 @@ namespace {
 
 // Every report lists them all.
 constexpr size_t kMostHandoffs = 4096;
+// A sender opens a new link whenever its order changes, and should not have to begin again.
+constexpr Duration kAwaitSenderFor = 1s;
 constexpr Duration kBetweenScrubs = 1s;
 
 }  // namespace
@@ -116,14 +118,11 @@ bool Keeper::wanted(wire::HandoffId id) const {
 }
 
 void Keeper::drop_unwanted_arrivals() {
-  std::erase_if(arrivals_, [this](const auto& arrival) {
-    const wire::HandoffId id = arrival.first;
-    const auto offers_it = [id](const auto& sender) {
-      const wire::OpenStream& opening = sender.second.opening;
-      return opening.token == id.token && std::ranges::count(opening.handoffs, id.shard) > 0;
-    };
-    const bool being_written = arrival.second.run->whole();
-    return !being_written && !(wanted(id) && std::ranges::any_of(senders_, offers_it));
+  std::erase_if(arrivals_, [this](const auto& entry) {
+    const auto& [id, arrival] = entry;
+    const bool being_written = arrival.run->whole();
+    return !being_written &&
+           (!wanted(id) || context_.loop.now() - arrival.offered_at > kAwaitSenderFor);
   });
 }
 
@@ -153,6 +152,7 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
       arriving_bytes_ += bytes;
     }
     if (const auto arrival = arrivals_.find(id); arrival != arrivals_.end()) {
+      arrival->second.offered_at = context_.loop.now();
       grant.shards.push_back({shard, arrival->second.run->held(0)});
       newest = std::max(newest, arrival->second.serial);
     }

@@ -42,6 +42,7 @@ class Keeper {
   struct Arrival {
     uint64_t serial = 0;
     std::shared_ptr<StagedRun> run;
+    Time offered_at;  // when a sender last had it on its list
   };
 
   uint64_t most_bytes(ShardId shard) const;

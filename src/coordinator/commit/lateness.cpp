@@ -57,13 +57,9 @@ void Lateness::note_late_copies(const CommitRule& rule) {
       if (!copy.rank->up() || !is_late(copy)) continue;
       const std::pair key(shard, copy.rank->name());
       const auto known = before.find(key);
-      if (known == before.end()) {
-        // It is taken to be at work, unless it has nothing at all.
-        late_copies_[key] = {copy.epoch, copy.epoch > 0 ? now_ : now_ - hedge_};
-      } else {
-        const bool advanced = copy.epoch > known->second.epoch;
-        late_copies_[key] = {copy.epoch, advanced ? now_ : known->second.advanced_at};
-      }
+      Progress& progress = late_copies_[key] =
+          known == before.end() ? Progress{copy.epoch, now_ - hedge_} : known->second;
+      note_progress(progress, copy.epoch, rule.ledger().epoch() - copy.epoch);
       ++counts[key.second];
     }
   }
@@ -76,14 +72,22 @@ void Lateness::note_late_copies(const CommitRule& rule) {
   }
 }
 
+void Lateness::note_progress(Progress& progress, Epoch epoch, Epoch lag) const {
+  if (epoch > std::exchange(progress.epoch, epoch)) progress.advanced_at = now_;
+  const bool at_work = now_ - progress.advanced_at < hedge_;
+  if (at_work && now_ - progress.compared_at < hedge_) return;
+  progress.needs_time = at_work && (progress.needs_time || lag >= progress.lag);
+  progress.lag = lag;
+  progress.compared_at = now_;
+}
+
 bool Lateness::passes_over(Token token, ShardId shard, const CommitRule::Copy& copy) const {
   if (!copy.rank->up()) return true;
   const auto account = accounts_.find(token);
   const bool has_waited = account != accounts_.end() && now_ - account->second.opened_at >= hedge_;
   // Its other copies would only cost the run a second hedge.
   if (has_waited && mostly_late_.contains(copy.rank->name())) return true;
-  return is_late(copy) &&
-         (has_waited || now_ - late_copies_.at({shard, copy.rank->name()}).advanced_at >= hedge_);
+  return is_late(copy) && (has_waited || !late_copies_.at({shard, copy.rank->name()}).needs_time);
 }
 
 void Lateness::close_accounts(std::span<const Run> runs) {

@@ -13,8 +13,8 @@ namespace quorra::coordinator {
 // for a run once the run has waited a hedge for it and few others. While a run waits for many
 // ranks, the study is merely busy; the longer runs do so, or queue, the longer the hedge.
 //
-// A late copy that is working through its epochs still gets a hedge from each run. In a saturated
-// study it could otherwise never catch up, since it is no quicker than the copies that are on time.
+// A late copy that is working through its epochs, but not gaining, gets a hedge from each run. In a
+// saturated study it could otherwise never catch up, being no quicker than those that are on time.
 class Lateness {
  public:
   // A sealed attempt near the front of the queue.
@@ -76,10 +76,14 @@ class Lateness {
   struct Progress {
     Epoch epoch = 0;
     Time advanced_at;
+    Time compared_at;
+    Epoch lag = 0;            // behind the ledger, at that time
+    bool needs_time = false;  // it is at work, and has gone a hedge without gaining
   };
 
   void note_epoch(Epoch epoch);
   void note_late_copies(const CommitRule& rule);
+  void note_progress(Progress& progress, Epoch epoch, Epoch lag) const;
   void close_accounts(std::span<const Run> runs);
   void let_time_pass(Account& account, Duration elapsed);
   std::vector<Wait> waits_of_all(const CommitRule& rule, const protocol::Commit* proposal) const;

@@ -29,7 +29,7 @@ unsigned usable_cores() {
 struct OsLoop::Parts {
   explicit Parts(LaneSizes sizes)
       : lanes{{"compute", sizes.compute ? sizes.compute : usable_cores()},
-              {"load", sizes.compute ? sizes.compute : usable_cores()},
+              {"load", sizes.compute ? sizes.compute : usable_cores(), kLowPriority},
               {"commit-disk", sizes.commit_disk},
               {"background", sizes.background, kLowPriority},
               {"query", sizes.query, kLowPriority}} {}

@@ -19,7 +19,7 @@ RankName name_of(size_t rank) { return "r" + std::to_string(rank); }
 // has both attempts whole.
 struct Study {
   explicit Study(uint32_t size, uint32_t per_host = 1) : ledger(size) {
-    protocol::Entry entry{.operations = {protocol::Settings{.run_count = 9, .max_attempts = 1}}};
+    protocol::Entry entry{.operations = {protocol::Settings{.run_count = 99, .max_attempts = 1}}};
     for (uint32_t index = 0; index < size; ++index) {
       RankView& view = ranks[name_of(index)];
       view.hello.card = {name_of(index), name_of(index), std::to_string(index / per_host)};
@@ -203,6 +203,26 @@ TEST(Lateness, NobodyIsLateWhileMostAreBusyAndTheLastGetsAsLongAgain) {
   study.prepare_without(1);
   EXPECT_THAT(study.wait(4s), IsEmpty());
   EXPECT_THAT(study.wait(2s), ElementsAre("r1"));
+}
+
+TEST(Lateness, CopyThatWorksWithoutGainingIsWaitedForAndOneThatGainsIsNot) {
+  for (const Epoch pace : {1, 2}) {
+    Study study(4);
+    const auto commit = [&] {
+      const Epoch epoch = study.ledger.epoch() + 1;
+      study.ledger.apply({.operations = {protocol::Admit{10 + epoch, 10 + epoch},
+                                         protocol::Commit{epoch, epoch, {10 + epoch}}}});
+    };
+    while (study.ledger.epoch() < 20) commit();
+    for (int step = 0; step < 10; ++step, study.now += 250ms) {
+      commit();
+      study.holding(1, 0).stored += pace;
+      study.lateness.step(study.now, study.rule(), nullptr, {});
+    }
+    const CommitRule rule = study.rule();
+    EXPECT_EQ(study.lateness.passes_over(0, 0, rule.copies(0)[1]), pace == 2);
+    EXPECT_TRUE(study.lateness.passes_over(0, 1, rule.copies(1)[0])) << "it has stalled";
+  }
 }
 
 TEST(Lateness, HedgeGrowsWithTheQueue) {
