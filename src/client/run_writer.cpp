@@ -100,7 +100,8 @@ void RunWriter::get_admitted() {
   transport_->start_sending(admitted.routes, {.token = config_.attempt.token,
                                               .block = block,
                                               .keep_bytes = store_->keep_bytes(),
-                                              .concurrency = admitted.concurrency});
+                                              .concurrency = admitted.concurrency,
+                                              .on_detour = [this] { detoured_ = true; }});
 }
 
 template <class Value>
@@ -217,7 +218,8 @@ RunWriter::Result RunWriter::finish() {
     if (first()) transport_->seal(rounded_fields_);
     give_notice();
     epoch_ = wait_for_outcome();
-    store_->allow_reuse();
+    transport_.reset();  // first, since its thread may yet begin a detour
+    if (!detoured_) store_->allow_reuse();
     end({QUORRA_BAD_INPUT, "it sent a step after finish. Attach anew for another run"});
   });
 }

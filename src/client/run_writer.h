@@ -74,6 +74,7 @@ class RunWriter {
   std::optional<StepOrder> step_order_;
   std::optional<Shuffle> shuffle_;
   std::optional<SlabStore> store_;
+  bool detoured_ = false;  // see Sender::Options; the transport's thread has it while that lasts
   std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one
 };
 

@@ -24,7 +24,8 @@ class SlabStore {
   bool has_room(uint64_t dropped_bytes) const { return taken_ - dropped_bytes <= *keep_bytes_; }
 
   Buffer take(size_t value_bytes);
-  // The attempt has been counted, so no server has any more use for its values.
+  // The attempt has been counted, and every rank has read all that it was sent. A late one would
+  // otherwise take the next run's values for this one's.
   void allow_reuse() { shared_.clear(); }
 
  private:

@@ -1,9 +1,14 @@
 """Runs that were acknowledged without one of the ranks are as safe as any others."""
 
+import contextlib
+import ctypes
+import os
 import shutil
 import signal
+import socket
 from pathlib import Path
 
+import numpy as np
 import pytest
 import quorra
 import xarray
@@ -13,6 +18,7 @@ from support.studies import ENSEMBLE, check_live, check_maps, play, synthetic_st
 from support.synthetic import Ensemble
 
 STUDY = synthetic_study(6, changes={"server": {"ranks": 4, "rank_timeout": "60s"}})
+PIDFD_GETFD = 438
 
 
 def handoffs(cluster: Cluster) -> list[Path]:
@@ -65,3 +71,38 @@ def test_handoffs_of_dry_cells_are_sparse_and_give_the_same_maps(make_cluster):
     late.up()
     served, expected = (quorra.open(cluster.dir).load() for cluster in (late, calm))
     xarray.testing.assert_equal(served, expected)
+
+
+def unread_by(pid: int) -> bytes:
+    """What waits in the sockets of a paused process."""
+    process, found = os.pidfd_open(pid), b""
+    for entry in Path(f"/proc/{pid}/fd").iterdir():
+        if not os.readlink(entry).startswith("socket:"):
+            continue
+        copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(entry.name), 0)
+        if copy < 0:
+            pytest.skip("cannot look into another process's sockets")
+        with socket.socket(fileno=copy) as peeker, contextlib.suppress(OSError):
+            found += peeker.recv(1 << 24, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    os.close(process)
+    return found
+
+
+def test_a_solvers_next_run_does_not_overwrite_what_a_late_rank_has_yet_to_read(make_cluster):
+    """The kernel sends from the solver's own pages, and the rank may still fold or keep them."""
+    cells = 400_000
+    cluster = make_cluster(merged(STUDY, {"cells": cells, "steps": 1})).up()
+    first, second = (np.arange(cells, dtype="f4") * sign for sign in (1, -1))
+
+    def holds(unread: bytes, values: np.ndarray) -> bool:
+        return any(values[at : at + 8].tobytes() in unread for at in range(0, cells, 4000))
+
+    with quorra.attach(np.arange(cells), dir=cluster.dir, run=0) as attempt:
+        cluster.wait_for(lambda _: cluster.node("rank-1")["stats"]["staged_bytes"], "a grant")
+        pid = cluster.node("rank-1")["pid"]
+        send_signal(pid, signal.SIGSTOP)
+        attempt.send("depth", 0, first)
+    assert holds(unread_by(pid), first)
+    with quorra.attach(np.arange(cells), dir=cluster.dir, run=1) as attempt:
+        attempt.send("depth", 0, second)
+    assert not holds(unread_by(pid), second)

@@ -25,6 +25,7 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       forecast_(loop.now(), layout.steps, options_.keep_bytes ? 0 : options_.concurrency),
       due_(forecast_.due(loop.now(), false)),
       flushed_(options_.block.end - options_.block.first),
+      routes_version_(routes.version),
       dropper_(loop, [this] { drop_surplus(); }),
       watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
   route(routes);
@@ -55,6 +56,7 @@ void Sender::follow(const Directions& directions) {
 
 void Sender::route(const wire::Routes& routes) {
   if (routes.version < routes_version_) streams_.clear();  // to reopen them with the lower version
+  if (routes.version != routes_version_) options_.on_detour();
   routes_version_ = routes.version;
   routed_shards_ = 0;
   primaries_.clear();
@@ -86,6 +88,7 @@ void Sender::hand_off(const wire::HandOff& order) {
     if (!keeper.shards.empty()) wanted.emplace(keeper.address, keeper.shards);
   }
   std::erase_if(handoffs_, [&](const auto& stream) { return !wanted.contains(stream.first); });
+  if (!wanted.empty()) options_.on_detour();
   for (const auto& [keeper, shards] : wanted) {
     const wire::OpenStream opening{options_.token, options_.block, 0, shards};
     handoffs_.try_emplace({keeper, shards}, loop_, network_, keeper, retention_, false,

@@ -25,6 +25,9 @@ class Sender {
     // Optional. Told the size of each dropped slab. Must not destroy the sender.
     std::function<void(size_t bytes)> on_dropped;
     uint32_t concurrency = 0;  // see Forecast
+    // Optional. Told when values may go to a keeper, or the routes change. From then on, the
+    // attempt can be counted while some rank has yet to read what it was sent.
+    Task on_detour = [] {};
   };
 
   // `layout` must outlive the sender. `routes` are those of the admission.
@@ -59,7 +62,7 @@ class Sender {
   Time announced_finish_;
   std::set<Address> primaries_;
   std::vector<uint32_t> flushed_;  // for each shard of the block
-  uint64_t routes_version_ = 0;
+  uint64_t routes_version_;
   size_t routed_shards_ = 0;
   std::map<Address, RankStream> streams_;  // to primaries, while due
   std::map<std::pair<Address, std::vector<ShardId>>, RankStream> handoffs_;  // by keeper and shards
