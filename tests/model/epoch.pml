@@ -277,6 +277,17 @@ end:
                      ONLY(checkpoint[2] * HAS(WORKING, 2)) | ONLY(checkpoint[3] * HAS(WORKING, 3)))
 #define NEWEST_CHECKPOINT HIGHEST(CHECKPOINTS & line[MY_TIP])
 
+#ifdef WITHOUT_CHECKPOINTING_ONLY_THE_PUBLISHED
+#define CHECKPOINTABLE HIGHEST(line[LABEL] & line[MY_TIP])
+#else
+#define CHECKPOINTABLE HIGHEST(line[LABEL] & line[MY_PUBLISHED])
+#endif
+#ifdef WITHOUT_DROPPING_ONLY_WHEN_SETTLED
+#define MAY_DROP true
+#else
+#define MAY_DROP (r == paused -> old_settled : SETTLED)
+#endif
+
 #define RELEASED (runs_in[replicated] | entry[0].fenced)
 #if defined(WITHOUT_WAITING_FOR_REPLICATED)
 #define SPENT (RELEASED | runs_in[MY_PUBLISHED])
@@ -305,6 +316,9 @@ end:
        UP && IS_PRIMARY && LOADED && MAY_GO_ON && NEXT != NONE && !HAS(holds[r], NEXT) && AT_HAND(NEXT) ->
        label[r] = NEXT; undo[r] = state[r]; fresh[r] = label[r];
        found = BATCH(label[r]); fold_runs(state[r], found);
+#ifdef WITHOUT_SYNCING_RECORDS
+       told_holds[r] = told_holds[r] | ONLY(fresh[r]);
+#endif
        assert(state[r] == truth[label[r]]) /* EXACTLY ONCE */
      }
   :: d_step { /* syncs its record, which a backup may have fetched already */
@@ -329,8 +343,8 @@ end:
        found = NEWEST_CHECKPOINT; take_checkpoint(found)
      }
   :: d_step { /* checkpoints the last published epoch in memory, which may be the state before the last */
-       !calm && UP && LOADED && HIGHEST(line[LABEL] & line[MY_PUBLISHED]) > checkpoint[r] ->
-       found = HIGHEST(line[label[r]] & line[MY_PUBLISHED]);
+       !calm && UP && LOADED && CHECKPOINTABLE > checkpoint[r] ->
+       found = CHECKPOINTABLE;
 #ifdef WITHOUT_CHECKPOINTING_THROUGH_UNDO
        assert(state[r] == truth[found]);
 #else
@@ -343,7 +357,7 @@ end:
   :: d_step { HEDGED(2) -> take_handoff(2) }
   :: d_step { UP && (handoffs[r] & SPENT) != 0 -> handoffs[r] = handoffs[r] & ~SPENT; report(r) }
   :: d_step { /* drops a copy that it no longer holds */
-       UP && !IS_HOLDER && (r == paused -> old_settled : SETTLED) && checkpoint[r] + records[r] > 0 ->
+       UP && !IS_HOLDER && MAY_DROP && checkpoint[r] + records[r] > 0 ->
        checkpoint[r] = 0; records[r] = 0; report(r)
      }
   :: d_step { /* wakes */
