@@ -91,18 +91,20 @@ void Keeper::remove(std::vector<std::string> names) {
 }
 
 // Only the published ledger can say so. An attempt that it does not know may well have been
-// committed, since this rank's ledger may be behind.
-bool Keeper::spent(Token token) const {
+// committed, unless this rank has caught up: only published attempts are handed off, so this one
+// was left by a history that a restore has undone.
+bool Keeper::spent(Token token, bool caught_up) const {
+  if (!context_.appended().find(token)) return caught_up;
   const protocol::Attempt* attempt = context_.ledger.published().find(token);
   if (!attempt || attempt->open()) return false;
   return attempt->state == protocol::Attempt::State::kFenced ||
          attempt->epoch <= context_.directive.replicated;
 }
 
-void Keeper::delete_spent() {
+void Keeper::delete_spent(bool caught_up) {
   std::vector<std::string> names;
   std::erase_if(files_, [&](const auto& file) {
-    if (!spent(file.first.token)) return false;
+    if (!spent(file.first.token, caught_up)) return false;
     names.push_back(file.second.name);
     return true;
   });
@@ -163,8 +165,8 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
   inbound_.send(channel_id, grant);
 }
 
-void Keeper::reconcile() {
-  delete_spent();
+void Keeper::reconcile(bool caught_up) {
+  delete_spent(caught_up);
   drop_unwanted_arrivals();
   file_bytes_ = arriving_bytes_ = 0;
   for (const auto& [id, file] : files_) file_bytes_ += file.bytes;

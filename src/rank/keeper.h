@@ -25,7 +25,8 @@ class Keeper {
   void receive(protocol::ChannelId channel_id, const wire::Values& values, const Buffer& payload);
   void receive(protocol::ChannelId channel_id, const wire::GetHandoff& request);
   void forget(protocol::ChannelId channel_id);
-  void reconcile();
+  // `caught_up`: the published ledger has this process's Register.
+  void reconcile(bool caught_up);
   void heartbeat();
 
   std::vector<wire::HandoffId> kept() const;
@@ -46,10 +47,10 @@ class Keeper {
   };
 
   uint64_t most_bytes(ShardId shard) const;
-  bool spent(Token token) const;
+  bool spent(Token token, bool caught_up) const;
   bool wanted(wire::HandoffId id) const;
   bool has_disk_for(uint64_t bytes) const;
-  void delete_spent();
+  void delete_spent(bool caught_up);
   void drop_unwanted_arrivals();
   void grant(protocol::ChannelId channel_id, Sender& sender);
   void write(wire::HandoffId id, const std::shared_ptr<StagedRun>& run);

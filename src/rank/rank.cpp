@@ -176,7 +176,7 @@ class RankNode : public Rank {
       intake_.reconcile(has_folded(), most_senders());
       for (auto& [id, shard] : shards_) shard.foresee(intake_.staging());
       prepare();
-      keeper_.reconcile();
+      keeper_.reconcile(is_caught_up());
       supplier_.reconcile();
       fetcher_.reconcile();
       upkeep_.reconcile();

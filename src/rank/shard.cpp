@@ -95,12 +95,13 @@ void Shard::foresee(const Staging& staging) {
 void Shard::log(ProposalId proposal, std::vector<Buffer> record) {
   fresh_record_ = {proposal, record};
   const SegmentHeader header = parse_header(context_.config.study_id, record[0].view());
+  ++logging_;
   context_.run(
       Lane::kCommitDisk,
       [store = store_, header, record = std::move(record), limit = log_file_limit()] {
         store->append({&header, 1}, record, limit);
       },
-      nullptr);
+      lifetime_.guard([this](bool) { --logging_; }));
 }
 
 void Shard::append(Buffer records, RankContext::Done done) {
@@ -142,7 +143,8 @@ bool Shard::checkpoint_due() const {
   const std::optional<Label> state = loaded(context_.ledger.published());
   const Epoch last = checkpoint_epoch();
   if (!state || state->epoch <= last) return false;
-  if (stored_ < state->epoch) return true;  // the files are damaged, but memory is not
+  // The files are damaged, but memory is not; unless a late fold's record is still being synced.
+  if (logging_ == 0 && store_->stored(context_.appended()) < state->epoch) return true;
   return log_excess() >= 0 ||
          state->runs - context_.appended().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
 }

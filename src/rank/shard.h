@@ -87,6 +87,7 @@ class Shard {
   bool arriving_ = false;  // this rank is a target of the shard, and not yet a holder
   size_t rereadings_ = 0;  // jobs that reread_if_wanted_again() has begun
   FreshRecord fresh_record_;
+  size_t logging_ = 0;  // jobs that log() has begun
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;
   size_t deletions_ = 0;  // jobs that truncate() has begun

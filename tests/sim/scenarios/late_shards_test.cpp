@@ -370,6 +370,30 @@ TEST(Keeper, ThatIsDrainedStaysUntilItsHandoffsAreSpent) {
   study.expect_recovery();
 }
 
+// As after a backup was written over the study, or its files were copied while it ran.
+TEST(Keeper, DeletesHandoffsOfAFutureThatNeverHappened) {
+  LateStudy study({.ranks = 4}), future({.ranks = 4});
+  future.make_shards_late();
+  SimulatedDisk::Image mixed = study.ranks[0].disk().image();
+  for (const auto& [name, contents] : future.keepers().front()->disk().image()) {
+    if (name.starts_with("handoff-")) mixed[name] = contents;
+  }
+  study.ranks[0].swap_disk(mixed);
+  study.start_all();
+  study.submit({protocol::Drain{study.ranks[0].name()}});
+  study.await("it to retire", [&] { return study.ranks[0].retired(); });
+}
+
+TEST(LateShards, PrimaryWhoseLogLagsItsMemoryWritesNoCheckpointForThat) {
+  LateStudy study({.ranks = 4, .checkpoint_log_ratio = 1000});
+  for (RankMachine& rank : study.ranks) rank.node().work_time = 20ms;
+  study.ranks[1].cut_power();
+  study.keep_pace(25);
+  study.expect_recovery();
+  for (const coordinator::RankHealth& rank : study.leader()->health().ranks)
+    EXPECT_EQ(rank.stats.checkpoints, 0) << rank.card.name;
+}
+
 TEST(LateShards, NewLeaderGoesOnHandingOff) {
   LateStudy study({.ranks = 4});
   study.slow_loads(30s);
