@@ -14,7 +14,8 @@
 namespace quorra::inline platform {
 namespace {
 
-// A third of the usual share of a busy core: enough that checkpoints and viewers never starve.
+// A third of the usual share of a busy core: enough that loads, checkpoints and viewers never
+// starve.
 constexpr int kLowPriority = 5;
 constexpr unsigned kLookupThreads = 4;
 
