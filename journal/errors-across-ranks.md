@@ -37,6 +37,20 @@ We considered two cheaper ways, and built neither.
   would never hear that the attempt had been fenced, because only the first rank is told, and it would
   be in the reduction. So the ranks wait in rounds of 50 ms, and agree after each.
 
+## The same reduction carries the leader's directions
+
+A run of four or more ranks once waited 136 s for a server that was cut off from the other servers. Senders learnt of new routes
+only from the server ranks, and one whose whole block lay on that server heard nothing but its heartbeats. The first rank could
+have been told, but the others slept in the last reduction until the outcome. Handoffs needed the same path.
+
+A link from every sender to the leader would have cost it 48 times the descriptors. So the reduction gained a sixth number, which
+says that a broadcast follows, and `finish` repeats it until the outcome. A run without faults makes no more collectives than
+before. The leader sends new routes only to sealed and unbuffered attempts, because it would otherwise repeat them to every run at
+each move. With one host of four cut off for 40 s, a run of 12 ranks then waited 2.8 s, before there were handoffs.
+
+The audit had missed this twice over: its solvers had one rank, and any one acknowledgment ended a fault. With 12 ranks it still
+caught the old code only once in two tries, so that fault now waits for such a run to attach.
+
 ## What is not covered
 
 A rank that runs out of memory between two collectives of `attach` fails alone, with `QUORRA_FAILED`.
