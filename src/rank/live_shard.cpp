@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kLoadWorthLogging = 500ms;
 constexpr size_t kMostFormerStates = 4;
-constexpr double kLeastFormerBytes = 1 << 20;  // however small the state is
 // Loading or settling a slab is about as much work as folding this many runs into it.
 constexpr size_t kRunsOfWork = 32;
 
@@ -26,12 +25,13 @@ struct Codes {
 
 }  // namespace
 
-LiveShard::LiveShard(RankContext& context, ShardId id)
-    : context_(context),
-      id_(id),
-      former_room_(
-          std::max(study::kFormerStatesShare * double(context.arithmetic.state_bytes(id, 1)),
-                   kLeastFormerBytes)) {}
+LiveShard::LiveShard(RankContext& context, ShardId id) : context_(context), id_(id) {
+  const study::Layout& layout = context.arithmetic.layout();
+  const double shards = double(layout.shards()) / std::max(layout.home_ranks, 1u);
+  const auto state = double(context.arithmetic.state_bytes(id, 1));
+  former_room_ = study::kFormerStatesShare * state;
+  doubling_room_ = study::most_doubled(shards * state) / shards;
+}
 
 std::optional<Label> LiveShard::label() const {
   return last_ ? std::optional(last_->label) : std::nullopt;
@@ -110,7 +110,7 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
   QUORRA_CHECK(!busy_ && last_ && next.epoch == last_->label.epoch + 1);
   QUORRA_CHECK(next.runs == last_->label.runs + runs.size());
   undoable_ = false;
-  forget_costly_states();
+  forget_states_beyond(former_room_);
   busy_ = true;
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const study::Layout& layout = arithmetic.layout();
@@ -165,7 +165,9 @@ void LiveShard::published(Label label) {
     const estimator::Slab slab = arithmetic.layout().slab(id_, index);
     if (arithmetic.estimator(index).should_settle(slab, last_->slabs[index])) due.push_back(index);
   }
-  if (due.empty()) return forget_costly_states();
+  // Until the next fold, the room that it may need can serve readers who are an epoch behind.
+  const double room = former_room_ + doubling_room_;
+  if (due.empty()) return forget_states_beyond(room);
 
   // Readers keep the state that they have, so none of them sees a slab change.
   const auto after = std::make_shared<ShardState>(*last_);
@@ -177,19 +179,19 @@ void LiveShard::published(Label label) {
       slab = arithmetic.estimator(index).settle(arithmetic.layout().slab(id, index), slab);
     }
   };
-  const auto finish = [this, after](bool sound) {
+  const auto finish = [this, after, room](bool sound) {
     QUORRA_CHECK(sound);
     busy_ = false;
     if (!last_) return;
     last_ = after;
-    forget_costly_states();
+    forget_states_beyond(room);
   };
   busy_ = true;
   context_.run_parts(Lane::kCompute, (due.size() + share - 1) / share, settle,
                      lifetime_.guard(finish));
 }
 
-void LiveShard::forget_costly_states() {
+void LiveShard::forget_states_beyond(double room) {
   QUORRA_CHECK(!undoable_);
   size_t kept = 0, bytes = 0;
   for (const ShardState* later = last_.get(); kept < std::min(former_.size(), kMostFormerStates);
@@ -197,7 +199,7 @@ void LiveShard::forget_costly_states() {
     for (size_t slab = 0; slab < later->slabs.size(); ++slab) {
       bytes += former_[kept]->slabs[slab].bytes_apart_from(later->slabs[slab]);
     }
-    if (double(bytes) > former_room_) break;
+    if (double(bytes) > room) break;
   }
   former_.resize(kept);
 }

@@ -66,11 +66,11 @@ class LiveShard {
   };
 
   std::vector<RunValues> ahead_of(std::span<const RunValues> runs) const;
-  void forget_costly_states();
+  void forget_states_beyond(double room);
 
   RankContext& context_;
   const ShardId id_;
-  const double former_room_;
+  double former_room_, doubling_room_;  // this shard's part of each; see study/state_memory.h
   StatePtr last_;
   // Newest first. They are kept for readers, who may be an epoch or two behind, and the first for
   // undo().
