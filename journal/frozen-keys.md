@@ -38,12 +38,13 @@ These were prototypes, timed in CPU nanoseconds a value on a shared Zen 5. The f
   Its 33rd value is never stored, but makes the first markers symmetric, and keeps the first 32 runs exact.
 - **An epoch is capped by bytes.** A round inside an epoch doubles its slab until publication. The leader knows when each step has its round, and
   ends the epoch before a tenth of a rank's state, or 256 MB, is doubled. That one rule also ends an epoch with the warm-up, and leaves small
-  studies alone.
+  studies alone. An epoch's values are capped too, for the reason under [Memory](#memory).
 
 ## Accuracy
 
 Half as many moves left smooth data as accurate as before, as the prototype had found. Two other things got worse, and both are now better than
-in 0.2.0. These are rank errors in points at 4,000 runs, as the mean and the worst cell, with 4,096 cells of each family.
+in 0.2.0. Over three seeds of the whole benchmark, in random and biased order, the worst family's mean error is 0.195 to 0.198 points, as it
+was, and the worst cell 2.85 to 2.88, for 2.85 to 3.0. No interval broke in any order. The table has rank errors in points at 4,000 runs, as the mean and the worst cell, with 4,096 cells of each family.
 
 | | 0.2.0 | As in the prototype | Now |
 |---|---|---|---|
@@ -57,9 +58,56 @@ in 0.2.0. These are rank errors in points at 4,000 runs, as the mean and the wor
 - **In sorted order** a round's values all lie beyond the old extreme, and made one gap of a fifth of the runs. The summary now notes the extreme
   half way through them, and counts those beyond it, which gives a second exact marker. The worst cells had another cause: a new extreme that was
   an atom, as when a cell falls dry, got its marker a round late and with a loose count. Its ties are now counted too.
-- **Values that close in on the median** from both ends remain as bad in the mean (20.7), and their worst cell rose from 53 to 65. Only
+- **Values that close in on the median** from both ends remain as bad in the mean (20.7), and their worst cell rose from 55-61 to 67-70. Only
   [a stated error](../docs/reference/accuracy.md) helps there.
 - **Rounds at growths of a third** would save a fifth of the rounds. The mean hardly moved (0.201), but the worst bound at 1,000 runs rose from
   12.8 to 15.6, where 0.2.0 had 11.7, and sorted order went back to 1.06. We kept the quarter.
 
 ## Speed
+
+`quorra-estimator-speed` plays 4,000 runs on one thread, with 23 runs staged ahead. These are CPU nanoseconds on an otherwise idle EPYC with AVX2
+and no AVX-512, as the range of three trials, with five to seven cases running at once. They are from before the last two changes in the list below.
+
+| | 0.2.0, in epochs of 120 | Now, in epochs of 120 | Now, in epochs of 1 |
+|---|---|---|---|
+| Normal values, a value | 2.65-2.67 | 2.22-2.24 | 2.45-2.55 |
+| The same in float64 | 5.2-5.3 | | 4.4-4.6 |
+| The same with `compact` | 4.1-4.3 | | 4.4-4.5 |
+| The spillway | 1.63-1.68 | 2.19-2.22 | 2.39-2.52 |
+| Replay of normal values, a value | 1.78-1.94 | 1.12-1.14 | 1.26-1.36 |
+| A map of five percentiles, a cell | 134-151 | 158 | 157-160 |
+| The log of normal values, bytes a value | 0.553 | 0.563 | 0.563 |
+| The spillway's log | 0.138 | 0.167 | 0.167 |
+
+So one run at a time is now cheaper than 120 used to be. **We had aimed for well under 2 ns, and missed that.** About a third goes to classifying,
+which on a Xeon with AVX-512 read memory at 8.6 GB/s. Another third goes to the 22 rounds, whose moves are 0.2.0's code.
+
+The changes, on that Xeon while it was busy, so that only large differences mean anything:
+
+- **Keys in registers.** We first took each run through a strip of tiles whose keys stayed in the first cache, expecting memory to be the limit.
+  But a row then took about 75 instructions. With a tile's keys in registers while all runs pass, and a cheaper allocation for codes, epochs
+  of 120 went from 2.56 ns to 1.97, beside 1.9 for 0.2.0.
+- **Bit planes for similar codes.** On the spillway, packing and unpacking took a quarter of the fold, since each word waited for the length of the
+  one before. Tags now come first, and two words are packed at once. SPILLWAY
+- **Overviews** take every few cells, and admitted the escapes of each tile that they touched. Gathering the cells first took every eighth cell's
+  map from 42 to 36 ns for each cell of the mesh.
+
+A single cell's time series has become slower, since each step must go through its backlog: 16 ms for 120 steps under ingest, for 9.
+
+## Memory
+
+`scripts/bench paced` gives each rank 2.6 GB of state, and stages 1.9 GB. Its peak comes while it hurries from one window to the next, when
+staging is full and epochs are long. These trials had fewer windows than the benchmark has by default.
+
+| | A rank's peak, GB |
+|---|---|
+| 0.2.0 | 20.7 |
+| Frozen keys, with 24 runs staged. Former states may take an eighth, and a fifth may be doubled. | 6.37 |
+| A sixteenth, and a tenth | 6.24 |
+| At most 650 MB of values in an epoch, half the buffer pool's slack, and one buffer for each batch's codes | 6.31 |
+| Those buffers from the pool | 5.96 |
+
+Two steps did little because the heap kept its own peak of 0.75 GB, whatever the pool did, and the two peaks came at different times.
+
+Dropping the last epoch's state as soon as it cost a sixteenth was a mistake for studies of few steps. In `scripts/bench query`, 8% of reads then
+came an epoch late and were replayed from the disk. Until the next fold, that state may now use the room for doubling too, and 0.3% are.
