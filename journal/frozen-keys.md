@@ -88,7 +88,7 @@ The changes, on that Xeon while it was busy, so that only large differences mean
   But a row then took about 75 instructions. With a tile's keys in registers while all runs pass, and a cheaper allocation for codes, epochs
   of 120 went from 2.56 ns to 1.97, beside 1.9 for 0.2.0.
 - **Bit planes for similar codes.** On the spillway, packing and unpacking took a quarter of the fold, since each word waited for the length of the
-  one before. Tags now come first, and two words are packed at once. SPILLWAY
+  one before. Tags now come first, and two words are packed at once.
 - **Overviews** take every few cells, and admitted the escapes of each tile that they touched. Gathering the cells first took every eighth cell's
   map from 42 to 36 ns for each cell of the mesh.
 
