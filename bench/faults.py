@@ -14,25 +14,30 @@ from typing import Any, Iterator
 
 from audit.check import report
 from audit.checker.history import History
+from audit.recorder.events import read_folder
 from audit.rig.fault import Fault
 from audit.rig.faults import FAULTS
 from audit.rig.layouts import LAYOUTS
 from audit.rig.rig import why_not_isolated
 from harness import note, percentile
 from support.cluster import BUILD
+from support.users import can_become_ordinary, ordinary_user
 
 LEAST_FAULTS = 30
 
 
-def mixed_faults(seed: int, seconds: float, names: list[str]) -> Iterator[Fault]:
-    """Every kind in a random order, again and again, until the time is up."""
+def mixed_faults(options: argparse.Namespace, names: list[str]) -> Iterator[Fault]:
+    """Every kind in a random order: `once`, or again and again until the time is up."""
     obstacle = why_not_isolated()
     if obstacle:
         note(f"Leaving out partitions, full disks and power cuts: {obstacle}")
     kinds = [
         fault for fault in map(FAULTS.__getitem__, names) if not (obstacle and fault.needs_root)
     ]
-    chance, deadline = random.Random(seed), time.monotonic() + seconds
+    chance, deadline = random.Random(options.seed), time.monotonic() + options.seconds
+    if options.once or options.layout == "people":
+        yield from chance.sample(kinds, len(kinds))
+        return
     order = [fault for _ in range(100) for fault in chance.sample(kinds, len(kinds))]
     for count, fault in enumerate(order):
         if count >= LEAST_FAULTS and time.monotonic() > deadline:
@@ -60,24 +65,22 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="default: fresh")
     parser.add_argument("--seconds", type=float, default=540, help="when to stop striking")
+    parser.add_argument("--once", action="store_true", help="each kind, however long it takes")
     parser.add_argument(
         "--only", nargs="+", choices=FAULTS, metavar="FAULT", help="these, in order"
     )
     parser.add_argument("--without", nargs="+", choices=FAULTS, metavar="FAULT", default=[])
     parser.add_argument("--layout", choices=LAYOUTS, default="six", help="of ranks on hosts")
     parser.add_argument("--rate", type=float, default=8, help="runs started each second")
-    parser.add_argument("--cells", type=int, default=8009)
+    parser.add_argument("--cells", type=int, default=16001, help="enough for sparse parts")
     parser.add_argument("--replicas", type=int, default=2)
     parser.add_argument("--staging-mb", type=int, help="a little, to overload the ranks")
     parser.add_argument("--scratch", type=Path, default=BUILD, help="where the study goes")
+    parser.add_argument("--keep", action="store_true", help="its files, even if all is well")
     return parser.parse_args()
 
 
-def main() -> None:
-    options = parse_options()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that disks are unmounted
-    home = Path(tempfile.mkdtemp(prefix="faults-", dir=options.scratch)).resolve()
-    note(f"Seed {options.seed}, in {home}")
+def play(options: argparse.Namespace, home: Path) -> None:
     staging = {"staging_memory": f"{options.staging_mb} MB"} if options.staging_mb else {}
     study = {"cells": options.cells, "server": {"replicas": options.replicas, **staging}}
     chosen = [FAULTS[name] for name in options.only or ()]
@@ -86,12 +89,25 @@ def main() -> None:
     began = time.monotonic()
     rig = layout.rig(home, options.seed, study, options.rate)
     with rig.playing():
-        for fault in chosen or mixed_faults(options.seed, options.seconds, names):
+        for fault in chosen or mixed_faults(options, names):
             note(f"{time.monotonic() - began:4.0f} s: {fault.name}")
             fault.play(rig)
-    history = rig.history()
+
+
+def main() -> None:
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that disks are unmounted
+    home = Path(tempfile.mkdtemp(prefix="faults-", dir=options.scratch)).resolve()
+    note(f"Seed {options.seed}, in {home}")
+    began = time.monotonic()
+    if LAYOUTS[options.layout].ordinary and can_become_ordinary():
+        with ordinary_user(home):
+            play(options, home)
+    else:
+        play(options, home)
+    history = History(read_folder(home / "records"))
     figures = {"seed": options.seed, **report(history), **failover_figures(history)}
-    if figures["violations"]:
+    if figures["violations"] or options.keep:
         note(f"The study, its logs and the record are kept in {home}")
     else:
         shutil.rmtree(home)

@@ -12,6 +12,19 @@ from audit.checker.promises import violations
 from audit.recorder.events import read_folder
 
 
+def reached(history: History) -> dict[str, int]:
+    """How far the study got into the states that only some loads bring about."""
+    statuses = history["status"]
+    fields = history.final["accuracy"].values() if history["final"] else ()
+    return {
+        "most_runs_at_once": max((s["runs"]["running"] for s in statuses if s["runs"]), default=0),
+        "most_handoff_bytes": max(
+            (r["handoff_bytes"] for s in statuses for r in s["ranks"]), default=0
+        ),
+        "overflowed_series": sum(field.get("overflowed_series", 0) for field in fields),
+    }
+
+
 def report(history: History) -> dict[str, Any]:
     """Also prints the first violations of each promise."""
     found = violations(history)
@@ -29,6 +42,7 @@ def report(history: History) -> dict[str, Any]:
         "answers": len(history["answer"]),
         "pinned_answers": sum(answer["pinned"] is not None for answer in history["answer"]),
         "pins_expired": len(history["expired"]),
+        **reached(history),
     }
 
 

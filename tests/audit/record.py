@@ -31,7 +31,8 @@ def load(api: Api, log: Log, options: argparse.Namespace) -> None:
     enough, done = threading.Event(), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: enough.set())
     launcher, viewer = Launcher(api, log, options.run_seconds), Viewer(api, log)
-    watchers = [spawn(launcher.follow, done), spawn(viewer.watch_snapshots, done)]
+    duties = launcher.follow, viewer.watch_snapshots, viewer.watch_gauges, viewer.watch_status
+    watchers = [spawn(duty, done) for duty in duties]
     watchers += [spawn(viewer.watch_newest, index, done) for index in range(options.viewers)]
 
     plans = random.Random(options.seed)
@@ -58,7 +59,9 @@ def pin(api: Api, log: Log, options: argparse.Namespace) -> None:
 
 def finish(api: Api, log: Log, options: argparse.Namespace) -> None:
     Launcher(api, log, run_seconds=0).settle()
-    Viewer(api, log).read_everything()
+    viewer = Viewer(api, log)
+    viewer.read_every_gauge()
+    viewer.read_everything()
     runs = api.json("runs", timeout=60)["runs"]
     log.write(
         "final",
@@ -67,6 +70,8 @@ def finish(api: Api, log: Log, options: argparse.Namespace) -> None:
         seed=api.study.get("seed", 0),
         manifest=api.json("snapshot")["manifest"],
         epochs=api.json("epochs")["runs"],
+        run_count=api.json("status")["settings"]["run_count"],
+        accuracy=api.json("accuracy", timeout=60)["fields"],
         runs=[run for run in runs if run["attempts"]],
         ended=api.json("attempts?cursor=0", timeout=60)["ended"],
     )

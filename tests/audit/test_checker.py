@@ -13,10 +13,11 @@ import pytest
 from audit.checker.history import Conditions, History
 from audit.checker.promises import PROMISES, violations
 from audit.recorder.events import Event, parse, read_folder
-from audit.recorder.values import POISON, digest, noise
+from audit.recorder.values import POISON, digest, values_of
+from audit.recorder.viewer import EXTRAS
 from audit.rig.rig import STUDY
 from support.cluster import Cluster, merged, wait_until
-from support.reference import PERCENTILES, Array, reference_readings
+from support.reference import PERCENTILES, Array, estimator_of, reference_readings
 
 Record = list[Event]
 
@@ -24,6 +25,7 @@ Record = list[Event]
 @pytest.fixture
 def true_record(tmp_path: Path) -> Record:
     study = merged(STUDY, {"cells": 100, "steps": 2, "server": {"ranks": 2}})
+    study = merged(study, {"error": 10, "thresholds": [0], "gauges": [99], "runs": {"count": 100}})
     with Cluster(tmp_path, study).up() as cluster:
         command = [sys.executable, "-S", "-m", "audit.record", "--dir", str(cluster.dir)]
         command += ["--records", str(tmp_path / "records"), "--seed=1", "--run-seconds=0.2"]
@@ -32,7 +34,8 @@ def true_record(tmp_path: Path) -> Record:
             history = History(read_folder(tmp_path / "records"))
             fenced = any(not verdict.epoch for verdict in history.verdicts)
             pinned = any(answer["pinned"] for answer in history["answer"])
-            return fenced and pinned and len(history.acknowledgments) >= 20
+            cancelled = bool(history["cancelled"])
+            return fenced and pinned and cancelled and len(history.acknowledgments) >= 20
 
         with subprocess.Popen([*command, "load", "--rate=10"], env=cluster.environment) as load:
             wait_until(enough, "a record with something of each kind")
@@ -43,21 +46,23 @@ def true_record(tmp_path: Path) -> Record:
 
 def sent(history: History, answer: Event) -> Array:
     salts = map(history.salt, history.final["manifest"])
-    rows = [noise(salt, answer["field"], answer["step"], 100) for salt in salts]
-    return np.array([np.frombuffer(row, "i4") for row in rows], float)
+    rows = [values_of(salt, answer["field"], answer["step"], 100) for salt in salts]
+    return np.array(rows, float)
 
 
 def refold(history: History, change: Callable[[Array], Array], cells: Sequence[int]) -> bool:
     """The last map, had `cells` been fed other values. Returns whether that changes any bit."""
     answer = next(a for a in reversed(history["answer"]) if a.get("field") == "depth")
-    maps = np.frombuffer(base64.b64decode(answer["values"]), "f4").reshape(5, 4, 100).copy()
+    maps = np.frombuffer(base64.b64decode(answer["values"]), "f4").reshape(-1, 4, 100).copy()
     maps[:, :, cells] = reference_readings(
         change(sent(history, answer))[:, cells],
         cells,
         answer["step"],
-        [("percentile", percentile) for percentile in PERCENTILES],
-        planned_runs=STUDY["runs"]["count"],
+        [("percentile", percentile) for percentile in PERCENTILES] + list(EXTRAS.values()),
+        planned_runs=history.final["planned_runs"],
         seed=STUDY["seed"],
+        rounded=True,
+        **estimator_of(history.final["study"]),
     ).transpose(1, 0, 2)
     before, answer["values"] = answer["values"], base64.b64encode(maps.tobytes()).decode()
     return answer["values"] != before
@@ -68,9 +73,10 @@ def refold_one_cell(history: History, change: Callable[[Array], Array]) -> None:
     assert any(refold(history, change, [cell]) for cell in range(37, 100))
 
 
-def edit_map(history: History, edit: Callable[[Array], None]) -> None:
-    answer = next(a for a in reversed(history["answer"]) if a.get("field") == "speed")
-    maps = np.frombuffer(base64.b64decode(answer["values"]), "f8").reshape(5, 4, 100).copy()
+def edit_map(history: History, edit: Callable[[Array], None], step: int = 1) -> None:
+    answers = reversed(history["answer"])
+    answer = next(a for a in answers if (a.get("field"), a.get("step")) == ("speed", step))
+    maps = np.frombuffer(base64.b64decode(answer["values"]), "f8").reshape(-1, 4, 100).copy()
     edit(maps)
     answer["values"] = base64.b64encode(maps.tobytes()).decode()
 
@@ -163,6 +169,89 @@ def rank_error_is_understated(h: History) -> None:
     edit_map(h, lambda maps: maps[2, 0].fill(2.0**31))
 
 
+def dry_cell_is_not_exact(h: History) -> None:
+    edit_map(h, lambda maps: maps[2, 2, :1].fill(1e-300), step=0)
+
+
+def maximum_is_too_high(h: History) -> None:
+    edit_map(h, lambda maps: maps[6, 0].fill(2.0**31))
+
+
+def percentiles_cross(h: History) -> None:
+    edit_map(h, lambda maps: np.copyto(maps[1, 0], maps[3, 0]))
+
+
+def exceedance_is_outside_its_bounds(h: History) -> None:
+    edit_map(h, lambda maps: maps[7, 1:3].fill(1))
+
+
+def cancelled_run_counts(h: History) -> Event:
+    return {"kind": "cancelled", "at": 0, "run": STUDY["runs"]["count"], "state": "failed"}
+
+
+def run_fails_uncancelled(h: History) -> None:
+    h["retrying"][0]["runs"].append(STUDY["runs"]["count"])
+
+
+def study_ends_early(h: History) -> None:
+    h.final["run_count"] += 1
+
+
+def median_is_a_place_too_far(h: History) -> None:
+    answer = h["answer"][-1]
+    ordered = np.sort(sent(h, answer), axis=0)
+    places = h.final["study"]["stated_error"]["points"][2] * len(ordered) // 100
+    edit_map(h, lambda maps: np.copyto(maps[2, 0], ordered[len(ordered) // 2 + int(places)]))
+
+
+def interval_is_too_wide(h: History) -> None:
+    edit_map(h, lambda maps: np.copyto(maps[2, 2], maps[6, 0]))
+
+
+def bound_exceeds_the_statement(h: History) -> None:
+    edit_map(h, lambda maps: maps[2, 3].fill(0.11))
+
+
+def threshold_is_not_exact(h: History) -> None:
+    edit_map(h, lambda maps: maps[7, 0].fill(0.5))
+
+
+def last_gauge(h: History) -> Event:
+    return next(answer["gauge"] for answer in reversed(h["answer"]) if "gauge" in answer)
+
+
+def gauge_has_other_values(h: History) -> None:
+    last_gauge(h)["digests"].reverse()
+
+
+def gauge_has_other_percentiles(h: History) -> None:
+    last_gauge(h)["shown"].reverse()
+
+
+def report_admits_a_miss(h: History) -> None:
+    h.final["accuracy"]["depth"]["percentiles"][0]["outside"] = 1
+
+
+def late_rank_is_not_named(h: History) -> Event:
+    return {"kind": "explained", "at": 0, "what": "rank-1", "said": False}
+
+
+def rank_stages_too_much(h: History) -> None:
+    rank = h["status"][-1]["ranks"][0]
+    rank["staged_bytes"] = rank["staging_budget"] + 1
+
+
+def rank_keeps_too_many_handoffs(h: History) -> None:
+    rank = h["status"][-1]["ranks"][0]
+    rank["handoff_bytes"] = rank["handoff_budget"] + 1
+
+
+def launcher_outruns_its_window(h: History) -> None:
+    h.final["study"]["stated_error"]["window"] = 1
+    for event in h["claimed"]:
+        event["kind"] = "nothing"
+
+
 def honest_solver_is_refused(h: History) -> Event:
     return {
         **h["started"][0],
@@ -234,10 +323,30 @@ DOCTORS: dict[str, list[Callable[[History], object]]] = {
         last_map_is_not_read,
     ],
     "stated_error": [interval_misses_the_quantile, rank_error_is_understated],
+    "chosen_error": [
+        study_ends_early,
+        report_admits_a_miss,
+        median_is_a_place_too_far,
+        interval_is_too_wide,
+        bound_exceeds_the_statement,
+    ],
+    "exact_where_promised": [
+        dry_cell_is_not_exact,
+        maximum_is_too_high,
+        percentiles_cross,
+        exceedance_is_outside_its_bounds,
+        threshold_is_not_exact,
+        gauge_has_other_values,
+        gauge_has_other_percentiles,
+    ],
+    "cancelled_runs_stay_out": [cancelled_run_counts, run_fails_uncancelled],
     "no_run_lost_to_servers": [honest_solver_is_refused],
     "study_goes_on": [run_is_left_waiting, solver_hangs, study_never_answers_again],
     "refuses_without_copies": [study_goes_on_without_copies, refusal_names_nothing],
     "waits_without_voters": [study_goes_on_without_voters, stall_names_no_remedy],
+    "late_shards_are_explained": [late_rank_is_not_named],
+    "budgets_are_kept": [rank_stages_too_much, rank_keeps_too_many_handoffs],
+    "window_is_kept": [launcher_outruns_its_window],
     "pins_outlast_moves": [pin_is_let_go],
 }
 

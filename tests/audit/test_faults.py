@@ -13,7 +13,7 @@ from audit.checker.history import History
 from audit.checker.promises import violations
 from audit.recorder.events import read_folder
 from audit.recorder.launcher import solver_command
-from audit.rig.faults import FAULTS
+from audit.rig.faults import FAULTS, PEOPLES_FAULTS
 from audit.rig.layouts import LAYOUTS
 from audit.rig.rig import STUDY, why_not_isolated
 from support.cluster import Cluster, merged, wait_until
@@ -51,6 +51,8 @@ SCENARIOS = {
     "membership": """rank_joins_and_one_is_drained as_many_disks_lost_as_allowed
         oldest_host_replaced oldest_host_replaced oldest_host_replaced
         host_destroyed_and_replaced""",
+    "boots": """host_boots_on_an_empty_disk leaders_host_boots_on_an_old_disk drained_host_boots
+        study_restored_from_its_backup""",
 }
 SMALL_CLUSTERS = {
     "two": """one_of_two_gone_for_good new_rank_cannot_stand_in
@@ -65,13 +67,19 @@ WHILE_LATE = {
         everything_loses_power_while_shards_are_late
         study_stopped_and_exported_while_shards_are_late""",
 }
-# It takes too long for the suite.
-ONLY_IN_THE_BENCHMARK = "shards_move_under_a_pin"
+# They take too long for the suite.
+ONLY_IN_THE_BENCHMARK = """shards_move_under_a_pin leaders_host_cut_off_for_long leaders_host_flaps
+    successor_killed_while_leaders_host_is_cut_off power_fails_on_one_host_after_another
+    launcher_killed_with_the_leader rank_stutters storm_while_shards_are_late
+    study_restored_while_shards_are_late"""
+WHEN_CRAMPED = "late_rank_is_named handoffs_fill_their_room"
 
 
 def test_no_fault_is_left_out() -> None:
-    lists = [*(SCENARIOS | SMALL_CLUSTERS | WHILE_LATE).values(), ONLY_IN_THE_BENCHMARK]
+    lists = [*(SCENARIOS | SMALL_CLUSTERS | WHILE_LATE).values(), WHEN_CRAMPED]
+    lists += [ONLY_IN_THE_BENCHMARK, *PEOPLES_FAULTS]
     assert set(" ".join(lists).split()) == set(FAULTS)
+    assert {name for layout in LAYOUTS.values() for name in layout.faults} == set(FAULTS)
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
@@ -89,10 +97,18 @@ def test_every_promise_is_kept_while_shards_are_late(tmp_path: Path, scenario: s
     audit(tmp_path, WHILE_LATE[scenario].split(), layout="late")
 
 
+def test_the_status_explains_late_shards_and_a_lack_of_room_for_handoffs(tmp_path: Path) -> None:
+    audit(tmp_path, WHEN_CRAMPED.split(), {"cells": 16001}, layout="cramped")
+
+
 def test_a_study_that_states_its_error_keeps_every_promise(tmp_path: Path) -> None:
     faults = """rank_killed rank_wiped leader_killed rank_torn rank_joins_and_one_is_drained
         everything_killed rank_stopped"""
-    audit(tmp_path, faults.split(), {"error": 10, "thresholds": [0]})
+    audit(tmp_path, faults.split(), layout="stated")
+
+
+def test_runs_that_call_no_rank_until_they_are_due_keep_every_promise(tmp_path: Path) -> None:
+    audit(tmp_path, ["rank_down"], layout="crowd")
 
 
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:

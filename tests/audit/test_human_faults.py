@@ -8,6 +8,7 @@ from audit.checker.promises import violations
 from audit.rig import directory_faults, human_faults
 from audit.rig.faults import faults_in
 from audit.rig.layouts import LAYOUTS
+from audit.rig.rig import why_not_isolated
 from audit.rig.stranger import why_no_stranger
 
 FAULTS = faults_in(human_faults)
@@ -33,5 +34,6 @@ def test_every_promise_is_kept_whatever_is_done_to_a_hosts_directory(
     rig = LAYOUTS["six"].rig(tmp_path, 1, {}, rate=4)
     with rig.playing():
         for fault in faults_in(directory_faults).values():
-            fault.play(rig)
+            if not (fault.needs_root and why_not_isolated()):
+                fault.play(rig)
     assert not violations(rig.history()), f"the study and its record are in {tmp_path}"

@@ -6,7 +6,7 @@ import os
 import subprocess
 import tempfile
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Optional
 from unittest import mock
 
 from support.cluster import QUORRA, ROOT
@@ -27,10 +27,14 @@ def can_become_ordinary() -> bool:
 
 
 @contextlib.contextmanager
-def ordinary_user() -> Iterator[Path]:
-    """This process and its children are USER meanwhile. Yields a folder that LAB can write."""
+def ordinary_user(folder: Optional[Path] = None) -> Iterator[Path]:
+    """This process and its children are USER meanwhile. Yields a folder that LAB can write.
+
+    That is a temporary one, unless `folder` is given.
+    """
     before = os.getresgid(), os.getgroups(), os.umask(0o002)
-    with tempfile.TemporaryDirectory(prefix="lab-") as lab:
+    with tempfile.TemporaryDirectory(prefix="lab-") as temporary:
+        lab = str(folder or temporary)
         os.chown(lab, 0, LAB)
         os.chmod(lab, 0o2775)
         os.setgroups([LAB])

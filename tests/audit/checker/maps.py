@@ -11,8 +11,8 @@ import numpy as np
 
 from audit.checker.history import History
 from audit.recorder.events import Event
-from audit.recorder.values import noise
-from audit.recorder.viewer import finest_stride
+from audit.recorder.values import digest, sends_floats, values_of
+from audit.recorder.viewer import EXTRAS, finest_stride
 from support.reference import Array, estimator_of, exact_quantiles, reference_readings
 
 
@@ -21,42 +21,47 @@ class Slab:
 
     def __init__(self, history: History, field: str, step: int) -> None:
         self._final, self._study, self._step = history.final, history.final["study"], step
+        self._field = field
         self._precision = next(f["precision"] for f in self._study["fields"] if f["name"] == field)
         cells = self._study["cells"]
         self._stride = finest_stride(cells)
-        self._sent = np.empty((len(self._final["manifest"]), -(-cells // self._stride)), np.int32)
-        for row, run in zip(self._sent, self._final["manifest"]):
-            row[:] = np.frombuffer(noise(history.salt(run), field, step, cells), "i4")[
-                :: self._stride
-            ]
+        salts = [history.salt(run) for run in self._final["manifest"]]
+        self._floats = [sends_floats(salt) for salt in salts]
+        self._sent = np.empty((len(salts), -(-cells // self._stride)))
+        for row, salt in zip(self._sent, salts):
+            row[:] = np.asarray(values_of(salt, field, step, cells))[:: self._stride]
 
     def sent(self, answer: Event) -> Array:
         """[run, cell]"""
-        return self._sent[: answer["runs"], np.arange(*answer["cells"]) // self._stride].astype(
-            "f8"
-        )
+        return self._sent[: answer["runs"], np.arange(*answer["cells"]) // self._stride]
 
     def expected(self, answer: Event) -> Array:
-        """[percentile, plane, cell], as an answer has them."""
+        """[statistic, plane, cell], as an answer has them."""
         percentiles = self._study["percentiles"]
         return reference_readings(
             self.sent(answer),
             np.arange(*answer["cells"]),
             self._step,
-            [("percentile", percentile) for percentile in percentiles],
+            [("percentile", percentile) for percentile in percentiles]
+            + [EXTRAS[name] for name in answer.get("extras", ())],
             percentiles=percentiles,
             precision=self._precision,
             planned_runs=self._final["planned_runs"],
             seed=self._final["seed"],
+            rounded=self._precision == "float32" and not all(self._floats[: answer["runs"]]),
             **estimator_of(self._study),
         ).transpose(1, 0, 2)
 
     def flaws(self, answer: Event) -> list[tuple[str, str]]:
         """The promises that `answer` breaks, and how."""
-        where = f"{answer['field']} at step {self._step}, epoch {answer['epoch']}"
+        where = f"{self._field} at step {self._step}, epoch {answer['epoch']}"
+        if "gauge" in answer:
+            how = f"{where} is wrong at the gauge {answer['gauge']['cell']}"
+            return [] if self._gauge_is_exact(answer) else [("exact_where_promised", how)]
         shown = np.frombuffer(base64.b64decode(answer["values"]), self._precision)
         cells = np.arange(*answer["cells"])
-        shape = (len(self._study["percentiles"]), 4, len(cells))
+        count = len(self._study["percentiles"])
+        shape = (count + len(answer.get("extras", ())), 4, len(cells))
         if shown.size != np.prod(shape):
             return [("exact_maps", f"{where} has {shown.size} values, not {shape}")]
         shown = shown.reshape(shape)
@@ -64,9 +69,13 @@ class Slab:
             return [] if np.isnan(shown).all() else [("exact_maps", f"{where} is not all NaN")]
         bits = f"u{shown.itemsize}"
         differs = (shown.view(bits) != self.expected(answer).view(bits)).any(axis=(0, 1))
+        # The others owe nothing to the reference estimator.
+        sent, percentiles, extras = self.sent(answer), shown[:count], shown[count:]
         tests = {
             "exact_maps": (differs, "is not the fold of its manifest"),
-            "stated_error": (self._beyond_error(shown, answer), "is beyond its stated error"),
+            "stated_error": (self._beyond_bound(percentiles, sent), "is beyond its own bound"),
+            "chosen_error": (self._beyond_statement(percentiles, sent), "misses the study's error"),
+            "exact_where_promised": (self._inexact(percentiles, extras, sent), "is not exact"),
         }
         return [
             (promise, f"{where} {how} in {wrong.sum()} of {len(cells)} cells: {cells[wrong][:8]}")
@@ -74,9 +83,17 @@ class Slab:
             if wrong.any()
         ]
 
-    def _beyond_error(self, shown: Array, answer: Event) -> Array:
-        """Owes nothing to the reference estimator."""
-        sent, percentiles = self.sent(answer), self._study["percentiles"]
+    def _gauge_is_exact(self, answer: Event) -> bool:
+        """Every run's value, and their percentiles. Gauges must be among the cells looked at."""
+        gauge = answer["gauge"]
+        sent = self._sent[: answer["runs"], gauge["cell"] // self._stride].astype(self._precision)
+        shown = np.array(gauge["shown"], self._precision)[:, self._step]
+        return gauge["digests"][self._step] == digest(sent.tolist()) and (
+            not len(sent) or (shown == exact_quantiles(sent, self._study["percentiles"])).all()
+        )
+
+    def _beyond_bound(self, shown: Array, sent: Array) -> Array:
+        percentiles = self._study["percentiles"]
         if not self._study["guaranteed"]:
             return np.zeros(sent.shape[1], bool)
         estimate, lower, upper, bound = shown.transpose(1, 0, 2)
@@ -87,13 +104,51 @@ class Slab:
         error = np.maximum(below - wanted, wanted - up_to)
         return ~((lower <= exact) & (exact <= upper) & (error <= bound + 1e-6)).all(axis=0)
 
+    def _beyond_statement(self, shown: Array, sent: Array) -> Array:
+        """The estimate is within so many places of the exact one, and the interval twice that."""
+        runs, stated = len(sent), self._study["stated_error"]
+        wrong = np.zeros(sent.shape[1], bool)
+        if not stated or runs != self._final["run_count"] or runs not in stated["run_counts"]:
+            return wrong
+        ordered = np.sort(sent.astype(shown.dtype), axis=0)
+        targets = exact_quantiles(np.arange(runs), self._study["percentiles"])
+        for (estimate, lower, upper, bound), k, points in zip(shown, targets, stated["points"]):
+            places = int(points * runs / 100 + 1e-9)
+            far_below, below, above, far_above = (
+                ordered[np.clip(k + times * places, 0, runs - 1)] for times in (-2, -1, 1, 2)
+            )
+            wrong |= ~((below <= estimate) & (estimate <= above) & (bound <= points / 100 + 1e-6))
+            wrong |= (lower < np.nextafter(far_below, -np.inf)) | (
+                upper > np.nextafter(far_above, np.inf)
+            )
+        return wrong
+
+    def _inexact(self, percentiles: Array, extras: Array, sent: Array) -> Array:
+        """Dry cells, the extremes and a listed threshold; and percentiles stay in their order."""
+        held = sent.astype(percentiles.dtype)
+        least, most = held.min(axis=0), held.max(axis=0)
+        wrong = (np.diff(np.vstack([least, percentiles[:, 0], most]), axis=0) < 0).any(axis=0)
+        wrong |= ~sent.any(axis=0) & percentiles[:, :3].any(axis=(0, 1))
+        if len(extras):
+            minimum, maximum, (estimate, lower, upper, _) = extras
+            share = (sent > 0).mean(axis=0)
+            wrong |= (minimum[0] != least) | (maximum[0] != most)
+            wrong |= self._study["guaranteed"] & ((share < lower - 1e-6) | (share > upper + 1e-6))
+            wrong |= (0 in self._study["thresholds"]) & ~(abs(estimate - share) < 1e-6)
+        return wrong
+
 
 @functools.lru_cache(maxsize=1)
 def _flaws(history: History) -> list[tuple[str, str]]:
     by_slab = defaultdict(list)
     for answer in history["answer"]:
-        if "values" in answer and answer["runs"] <= len(history.final["manifest"]):
+        if answer["runs"] > len(history.final["manifest"]):
+            continue  # which breaks another promise
+        if "values" in answer:
             by_slab[answer["field"], answer["step"]].append(answer)
+        elif gauge := answer.get("gauge"):
+            for step in range(len(gauge["digests"])):
+                by_slab[gauge["field"], step].append(answer)
     found = []
     with ThreadPoolExecutor(min(8, os.cpu_count() or 1)) as pool:
         for (field, step), answers in by_slab.items():
@@ -115,3 +170,19 @@ def exact_maps(history: History) -> Iterator[str]:
 def stated_error(history: History) -> Iterator[str]:
     """The exact quantile lies in [lower, upper], and the rank error within its bound."""
     yield from (how for promise, how in _flaws(history) if promise == "stated_error")
+
+
+def chosen_error(history: History) -> Iterator[str]:
+    """Once a study that states its error has finished, every cell keeps that error."""
+    yield from (how for promise, how in _flaws(history) if promise == "chosen_error")
+    runs, stated = len(history.final["manifest"]), history.final["study"]["stated_error"]
+    if stated and not (runs == history.final["run_count"] and runs in stated["run_counts"]):
+        yield f"the study ended with {runs} runs, for which it states no error"
+    for name, field in history.final["accuracy"].items():
+        if field["broken_intervals"] or any(p.get("outside") for p in field["percentiles"]):
+            yield f"Quorra itself reports that {name} misses its error: {field}"
+
+
+def exact_where_promised(history: History) -> Iterator[str]:
+    """Gauges, extremes, dry cells and listed thresholds are exact, and percentiles never cross."""
+    yield from (how for promise, how in _flaws(history) if promise == "exact_where_promised")

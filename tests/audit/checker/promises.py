@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from typing import Callable, Iterator
 
 from audit.checker.history import History
-from audit.checker.maps import exact_maps, stated_error
+from audit.checker.maps import chosen_error, exact_maps, exact_where_promised, stated_error
 from audit.recorder.events import Event
 from audit.recorder.solver import POISONED
 from audit.recorder.values import digest
@@ -104,6 +104,17 @@ def answers_are_fresh(history: History) -> Iterator[str]:
             yield f"{what}, not the pinned epoch {answer['pinned']}"
 
 
+def cancelled_runs_stay_out(history: History) -> Iterator[str]:
+    """A cancelled run is failed until it is retried, unless it had counted. No other run fails."""
+    failed = {run for event in history["retrying"] for run in event["runs"]}
+    for answer in history["cancelled"]:
+        if answer["state"] != ("failed" if answer["run"] in failed else "committed"):
+            yield f"run {answer['run']} was {answer['state']} when cancelled, and not in the end"
+    if not history.conditions.records_lost:
+        for run in failed - {event["run"] for event in history["cancelling"]}:
+            yield f"run {run} failed, though nobody cancelled it"
+
+
 def no_run_lost_to_servers(history: History) -> Iterator[str]:
     """A solver that does nothing wrong is acknowledged, whatever happens to the servers."""
     if not history.conditions.solvers_cut_off:
@@ -148,6 +159,36 @@ def waits_without_voters(history: History) -> Iterator[str]:
             yield f"the status does not have all of {stall['words']}: {stall['explanation']!r}"
 
 
+def late_shards_are_explained(history: History) -> Iterator[str]:
+    """The status names the rank that keeps shards late, and says when handoffs have no room."""
+    for event in history["explained"]:
+        if not event["said"]:
+            yield f"before {event['at']:.3f}, the status never named {event['what']}"
+
+
+def budgets_are_kept(history: History) -> Iterator[str]:
+    """No rank stages more values, or keeps more handoffs, than it has room for."""
+    for status in history["status"]:
+        for rank in status["ranks"]:
+            for used, room in (("staged", "staging"), ("handoff", "handoff")):
+                if rank[f"{used}_bytes"] > rank[f"{room}_budget"]:
+                    yield f"at {status['at']:.3f} a rank was over its {room} budget: {rank}"
+
+
+def window_is_kept(history: History) -> Iterator[str]:
+    """Quorra's launcher never has more runs started and not counted than a stated error assumes."""
+    window = (history.final["study"]["stated_error"] or {}).get("window")
+    if not window or history["claimed"]:  # those come from the recorder's own launcher
+        return
+    starts = sorted({e["run"]: e["at"] for e in reversed(history["started"])}.values())
+    for event in history["finishing"]:
+        if event["attempt"] == history.committed.get(event["run"], {}).get("attempt"):
+            started = bisect.bisect(starts, event["at"] - history.conditions.clock_skew_s)
+            counted = history.final["epochs"][history.epoch_of.get(event["run"], 0) - 1]
+            if started - counted > window:
+                yield f"at {event['at']:.3f}, {started} runs had started and {counted} counted"
+
+
 def pins_outlast_moves(history: History) -> Iterator[str]:
     """While its leader and the ranks that held it stay, a snapshot can be read."""
     for pin in history["pin-lost"]:
@@ -165,10 +206,16 @@ PROMISES: tuple[Callable[[History], Iterator[str]], ...] = (
     answers_are_fresh,
     exact_maps,
     stated_error,
+    chosen_error,
+    exact_where_promised,
+    cancelled_runs_stay_out,
     no_run_lost_to_servers,
     study_goes_on,
     refuses_without_copies,
     waits_without_voters,
+    late_shards_are_explained,
+    budgets_are_kept,
+    window_is_kept,
     pins_outlast_moves,
 )
 

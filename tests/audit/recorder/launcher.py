@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, Optional
 
 from audit.recorder.api import TIMEOUT_S, Api, NoAnswer
 from audit.recorder.events import Log
@@ -30,6 +30,8 @@ class Launcher:
         """Claims `wanted`, or else any run, and plays `plan` to its end."""
         owner = f"audit:{self._name}:{os.urandom(4).hex()}"
         with contextlib.suppress(NoAnswer):
+            if not wanted and self._api.study["runs"].get("order") == "any":
+                wanted = self._first_waiting()
             if wanted:
                 answer = self._api.json("claims", {"claims": [wanted | {"owner": owner}]})
             else:
@@ -53,21 +55,32 @@ class Launcher:
                         self._fence(attempt)
 
     def settle(self) -> None:
-        """Once no other solver is left, takes each run that was begun to its end."""
+        """Once no other solver is left, takes each run that was begun to its end.
+
+        If the study states its error, it takes all the others too, since that is when it holds.
+        """
         for attempt in self._api.json("attempts?cursor=0", timeout=30)["open"]:
             self._fence(attempt)
+        failed = [run["run"] for run in self._api.json("runs?state=failed", timeout=30)["runs"]]
+        self._log.write("retrying", runs=failed)
+        if failed:
+            self._api.json("retries", {"runs": failed})
         waiting = self._api.json("runs?state=waiting", timeout=30)["runs"]
-        claims = [{"run": run["run"], "attempt": len(run["attempts"]) + 1} for run in waiting]
         jobs = [
             threading.Thread(target=self.launch, args=("honest", claim))
-            for claim in claims
-            if claim["attempt"] > 1
+            for claim in map(next_attempt, waiting)
+            if claim["attempt"] > 1 or "error" in self._api.study
         ]
         for first in range(0, len(jobs), 16):
             for job in jobs[first : first + 16]:
                 job.start()
             for job in jobs[first : first + 16]:
                 job.join()
+
+    def _first_waiting(self) -> Optional[Claim]:
+        """So that the runs sweep their values in order, which makes a stated error overflow."""
+        waiting = json.loads(self._api.ask("runs?state=waiting"))["runs"]
+        return next_attempt(min(waiting, key=lambda run: run["run"])) if waiting else None
 
     def _play(self, plan: str, claim: Claim) -> None:
         seconds = self._run_seconds * random.uniform(0.3, 1.7)
@@ -79,6 +92,11 @@ class Launcher:
         if plan == "raced":
             time.sleep(seconds + random.uniform(0, 0.3))
             self._fence(claim)
+        elif plan == "cancelled":
+            time.sleep(
+                random.choice((random.uniform(0, seconds), seconds + random.uniform(0, 0.3)))
+            )
+            self._cancel(claim["run"])
         elif plan == "zombie":
             self._wake_once_fenced(jobs[0], claim, seconds)
         acknowledged = all([self._wait(job, claim) for job in jobs])
@@ -115,10 +133,18 @@ class Launcher:
             job.kill()
             return job.wait() == 0
 
+    def _cancel(self, run: int) -> None:
+        self._log.write("cancelling", run=run)
+        self._log.write("cancelled", **self._api.json("cancellations", {"runs": [run]})["runs"][0])
+
     def _fence(self, claim: Claim) -> None:
         fence = {"run": claim["run"], "attempt": claim["attempt"], "reason": "by the audit"}
         answer = self._api.json("fences", {"fences": [fence | {"counts": False}]})
         self._log.write("fenced", attempts=answer["attempts"])
+
+
+def next_attempt(run: dict[str, Any]) -> Claim:
+    return {"run": run["run"], "attempt": len(run["attempts"]) + 1}
 
 
 def solver_command(record: Path, plans: str, seconds: float, cells: int) -> list[str]:

@@ -15,7 +15,7 @@ from typing import Any
 
 from audit.recorder.events import Log
 from audit.recorder.ranks import Ranks
-from audit.recorder.values import POISON, noise, salt_of
+from audit.recorder.values import POISON, salt_of, values_of
 
 STATUSES = ("counted", "bad-input", "refused", "abandoned", "unknown", "failed")
 # With twelve, most of them send to a single server rank, and hear nothing from any other.
@@ -36,6 +36,7 @@ SOUND = {
     "dies-finishing": "is killed while it waits for the acknowledgment",
     "raced": "is fenced at about the time that it finishes",
     "forgetful": "has too little memory to keep its run, which a server fault may cost it",
+    "cancelled": "has its run cancelled, at any time",
     "twin": "is one of two processes with the same claim",
 }
 
@@ -65,6 +66,14 @@ def load_library() -> ctypes.CDLL:
 
 def span(items: "array[Any]") -> tuple[c_void_p, c_size_t]:
     return c_void_p(items.buffer_info()[0]), c_size_t(len(items))
+
+
+def pauses(seconds: float, steps: int) -> list[float]:
+    """Before each step. Most runs mislead whoever predicts their end: three steps take it all."""
+    if steps <= 3 or random.random() < 0.25:
+        return [seconds / steps] * steps
+    first = random.randrange(steps // 4)
+    return [seconds / 3 * (first <= step < first + 3) for step in range(steps)]
 
 
 def die() -> None:
@@ -125,8 +134,8 @@ class Attempt:
         )
         fields = list(itertools.takewhile(bool, names))
         fatal_step = random.randrange(steps)
-        for step in range(steps):
-            time.sleep(seconds / steps)
+        for step, pause in enumerate(pauses(seconds, steps)):
+            time.sleep(pause)
             for field in fields:
                 values = self._values(field.decode(), step)
                 if self._plan == "sends-nan" and step == steps - 1:
@@ -139,18 +148,18 @@ class Attempt:
         return 0
 
     def _send(self, field: bytes, step: int, values: "array[float]") -> int:
+        call = getattr(self._library, f"quorra_send_f{8 * values.itemsize}")
+
         def send(rank: int) -> int:
             own = values[rank :: self._ranks.size]
-            return self._library.quorra_send_f64(
-                self._handles[rank], field, c_int64(step), *span(own)
-            )
+            return call(self._handles[rank], field, c_int64(step), *span(own))
 
         return self._ranks.each(send)
 
     def _values(self, field: str, step: int) -> "array[float]":
         if self._plan in POISONED:
             return array("d", [random.choice((POISON, -POISON))]) * self._cells
-        return array("d", array("i", noise(self._who["salt"], field, step, self._cells)))
+        return values_of(self._who["salt"], field, step, self._cells)
 
     def _misbehave(self) -> bool:
         """Returns whether the attempt was abandoned."""

@@ -1,19 +1,54 @@
 """What the audit's solvers send. Each attempt has its own values, so none can pass for another."""
 
 import hashlib
-from typing import Sequence
+import random
+from array import array
+from typing import Callable, Iterable, Sequence
 
 POISON = 1e30
+Stretch = Callable[[Sequence[int], int], list[float]]
+
+# Each makes one stretch of cells from their noise, and from the run's id.
+STRETCHES: dict[str, Stretch] = {
+    "dry": lambda cells, _: [0] * len(cells),
+    "constant, and not a float": lambda cells, _: [0.1] * len(cells),
+    "wet up to a front": lambda cells, _: wet_up_to(cells, cells[0] % (len(cells) + 1)),
+    "flooded by a rare run": lambda cells, _: wet_up_to(cells, 999 * (cells[0] % 100 == 0)),
+    "spreading out in a sweep": lambda cells, run: [(-1) ** run * run + v / 2**31 for v in cells],
+    "level": lambda cells, _: [cells[0]] * len(cells),
+    "wet in spots": lambda cells, _: [0 if value % 16 else value for value in cells],
+    "whole numbers": lambda cells, _: [value % 7 - 3 for value in cells],
+    "finer than float32": lambda cells, _: [101325 + value * 1e-11 for value in cells],
+    "noise": lambda cells, _: list(cells),
+}
+
+
+def wet_up_to(cells: Sequence[int], front: int) -> list[float]:
+    return [abs(value) if cell < front else 0 for cell, value in enumerate(cells)]
 
 
 def salt_of(run: int, attempt: int) -> str:
     return f"{run}/{attempt}"
 
 
-def noise(salt: str, field: str, step: int, cells: int) -> bytes:
-    """A 32-bit signed integer for each cell, which is sent as a double."""
-    return hashlib.shake_128(f"{salt}/{field}/{step}".encode()).digest(4 * cells)
+def sends_floats(salt: str) -> bool:
+    return random.Random(salt).random() < 0.5
 
 
-def digest(manifest: Sequence[int]) -> str:
-    return hashlib.sha256(repr(list(manifest)).encode()).hexdigest()[:16]
+def values_of(salt: str, field: str, step: int, cells: int) -> "array[float]":
+    """One step in three is all noise. The others have stretches longer than a shard, or shorter."""
+    name = f"{salt}/{field}/{step}"
+    noise = array("i", hashlib.shake_128(name.encode()).digest(4 * cells))
+    values = array("f" if sends_floats(salt) else "d")
+    if step % 3 == 1:
+        values.fromlist([*noise])
+        return values
+    length = -(-cells // len(STRETCHES)) if step % 3 == 0 else min(cells // 8, 53)
+    kinds, run = list(STRETCHES.values()), int(salt.partition("/")[0])
+    for index, first in enumerate(range(0, cells, length)):
+        values.fromlist(kinds[index % len(kinds)](noise[first : first + length], run))
+    return values
+
+
+def digest(numbers: Iterable[float]) -> str:
+    return hashlib.sha256(repr(list(numbers)).encode()).hexdigest()[:16]

@@ -6,13 +6,17 @@ import json
 import random
 import threading
 import time
-from typing import Any, Optional
+from array import array
+from typing import Any, Callable, Optional
 
 from audit.recorder.api import Api, Expired, NoAnswer, unframe
 from audit.recorder.events import Log
 from audit.recorder.values import digest
 
 PLANES = "estimate,lower,upper,rank_error"
+# Every answer has these after the study's percentiles, as the reference estimator names them.
+EXTRAS = {"min": ("minimum", 0), "max": ("maximum", 0), "exceed:0": ("exceedance", 0)}
+BUDGETS = ("staged_bytes", "staging_budget", "handoff_bytes", "handoff_budget")
 GLANCED_CELLS = 48  # evenly spread, so that an answer spans the shards
 MOST_CELLS = 8192  # that are ever looked at
 
@@ -31,6 +35,8 @@ class Viewer:
     def __init__(self, api: Api, log: Log) -> None:
         self._api, self._log = api, log
         self._cells = api.study["cells"]
+        percentiles = api.study.get("percentiles", (1, 5, 50, 95, 99))
+        self._statistics = ",".join([*(f"p{percentile}" for percentile in percentiles), *EXTRAS])
 
     def watch_newest(self, index: int, stop: threading.Event) -> None:
         """Stays with one coordinator, so that a deposed leader is always being asked."""
@@ -47,6 +53,20 @@ class Viewer:
                 snapshot = json.loads(self._api.ask("snapshot"))
                 self._record(snapshot, asked=asked, pinned=None)
                 self._reread(snapshot["epoch"], stop)
+
+    def watch_gauges(self, stop: threading.Event) -> None:
+        while (gauges := self._api.study.get("gauges")) and not stop.wait(1):
+            with contextlib.suppress(NoAnswer):
+                field = random.choice(list(self._api.study["fields"]))
+                self._read_gauge(self._api.ask, field, random.choice(gauges))
+
+    def watch_status(self, stop: threading.Event) -> None:
+        while not stop.wait(0.5):
+            with contextlib.suppress(NoAnswer):
+                status = json.loads(self._api.ask("status"))
+                stats = [node["stats"] for node in status["nodes"] if "stats" in node]
+                ranks = [{key: rank[key] for key in BUDGETS} for rank in stats]
+                self._log.write("status", runs=status["runs"], ranks=ranks)
 
     def hold_snapshot(self, stop: threading.Event) -> None:
         """Pins an epoch that is promised to last, and reads it until `stop`; then all of it."""
@@ -67,6 +87,21 @@ class Viewer:
                 asked = time.time()
                 answer = self._api.insist(self._route(field, step, cells, epoch), timeout=60)
                 self._record_maps(answer, field, step, cells, asked=asked, pinned=epoch)
+
+    def read_every_gauge(self) -> None:
+        for field in self._api.study["fields"]:
+            for cell in self._api.study.get("gauges", ()):
+                self._read_gauge(self._api.insist, field, cell)
+
+    def _read_gauge(self, ask: Callable[[str], bytes], field: str, cell: int) -> None:
+        """Its values are too many to record, so each step has their digest."""
+        asked = time.time()
+        answer = json.loads(ask(f"gauges/{field}?cell={cell}&values=true"))
+        kind = "d" if self._api.study["fields"][field].get("precision") == "float64" else "f"
+        (gauge,) = answer["gauges"]
+        digests = [digest(array(kind, values)) for values in gauge["values"]]
+        reading = {"field": field, "cell": cell, "digests": digests, "shown": gauge["quantiles"]}
+        self._record(answer, asked=asked, pinned=None, gauge=reading)
 
     def _term(self) -> int:
         while not (status := self._api.json("status"))["serving"]:
@@ -99,9 +134,9 @@ class Viewer:
         answer = self._api.ask(self._route(field, step, cells, epoch), url=url)
         self._record_maps(answer, field, step, cells, asked=asked, pinned=epoch, url=url)
 
-    @staticmethod
-    def _route(field: str, step: int, cells: tuple[int, ...], epoch: Optional[int]) -> str:
+    def _route(self, field: str, step: int, cells: tuple[int, ...], epoch: Optional[int]) -> str:
         route = f"maps/{field}?planes={PLANES}&steps={step}&cells={':'.join(map(str, cells))}"
+        route += f"&statistics={self._statistics}"
         return route if epoch is None else f"{route}&epoch={epoch}"
 
     def _record_maps(
@@ -109,7 +144,8 @@ class Viewer:
     ) -> None:
         header, values = unframe(answer)
         text = base64.b64encode(values).decode()
-        self._record(header, field=field, step=step, cells=cells, values=text, **members)
+        members |= {"field": field, "step": step, "cells": cells, "extras": list(EXTRAS)}
+        self._record(header, values=text, **members)
 
     def _record(self, header: dict[str, Any], **members: Any) -> None:
         manifest = digest(header["manifest"])

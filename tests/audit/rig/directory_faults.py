@@ -2,11 +2,13 @@
 
 import shutil
 import subprocess
+import sys
+import tempfile
 from typing import Iterator
 
 from audit.rig.fault import fault
 from audit.rig.rig import Rig
-from support.cluster import Cluster, wait_until
+from support.cluster import QUORRA, TIMEOUT_S, Cluster, wait_until
 
 
 @fault("host")
@@ -67,3 +69,21 @@ def every_command_given_in_a_copy(rig: Rig) -> Iterator[None]:
             assert copy.quorra(command, check=False).returncode == 2
     shutil.rmtree(copy.home)
     yield
+
+
+@fault("host", needs_root=True)
+def read_through_a_second_mount(rig: Rig) -> Iterator[None]:
+    """One that hides the locks, as sshfs does. Reading may be refused, but must do no harm."""
+    host = rig.any("leader").host
+    before = host.secret, sorted(host.processes())
+    with tempfile.TemporaryDirectory() as mount:
+        quorra = f"{QUORRA} export --if-stale --dir {mount}; {QUORRA} view --dir {mount}"
+        python = f"{sys.executable} -c 'import quorra; quorra.open(\"{mount}\").depth.load()'"
+        script = f"bindfs {host.dir} {mount} || exit; {quorra}; {python}; umount {mount}"
+        command = [*host.prefix, "unshare", "--mount", "sh", "-c", script]
+        result = subprocess.run(
+            command, env=host.environment, capture_output=True, timeout=TIMEOUT_S
+        )
+        assert not result.returncode, result.stderr
+    yield
+    assert (host.secret, sorted(host.processes())) == before

@@ -59,6 +59,14 @@ class Host(Cluster):
             send_signal(pid, number)
         return pids
 
+    @contextlib.contextmanager
+    def frozen(self) -> Iterator[None]:
+        self.signal_all(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal_all(signal.SIGCONT)
+
     def crash(self) -> None:
         self.signal_all(signal.SIGSTOP)
         wait_until(lambda: not self.signal_all(signal.SIGKILL), "every node to die")

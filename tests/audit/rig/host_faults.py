@@ -1,6 +1,5 @@
 """Faults of disks, power and the network; changes of membership; and storms of many at once."""
 
-import contextlib
 import itertools
 import shutil
 import time
@@ -15,8 +14,8 @@ from audit.rig.host import Host, Target
 from audit.rig.rig import Rig
 from audit.rig.strikes import (
     cut,
+    forgetting,
     harmless_strikes,
-    old_copy,
     one_way,
     others,
     storm,
@@ -237,18 +236,8 @@ def storm_of_crashes_and_cuts(rig: Rig) -> Iterator[None]:
 @fault("several")
 def storm_with_one_forgetful_rank(rig: Rig) -> Iterator[None]:
     """Its directory goes back, again and again, to what it was before the storm."""
-    rank = rig.any("rank")
-    copy = old_copy(rig, rank)
-
-    @contextlib.contextmanager
-    def forget() -> Iterator[None]:
-        with rank.down():
-            damage.wipe(rank.dir)
-            shutil.copytree(copy, rank.dir)
-        yield
-
-    storm(rig, harmless_strikes(rig) + [forget] * 8)
-    shutil.rmtree(copy)
+    with forgetting(rig, rig.any("rank")) as forget:
+        storm(rig, harmless_strikes(rig) + [forget] * 8)
     yield
 
 

@@ -4,14 +4,15 @@ import contextlib
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 from audit.rig import damage
+from audit.rig.boot_faults import restore_everywhere
 from audit.rig.exports import exporting
 from audit.rig.fault import fault
 from audit.rig.host import Target
 from audit.rig.rig import Rig
-from audit.rig.strikes import back_up, without_power
+from audit.rig.strikes import back_up, forgetting, harmless_strikes, storm, without_power
 from support.cluster import wait_until
 
 
@@ -19,6 +20,14 @@ def keepers(rig: Rig) -> list[Target]:
     nodes = rig.clients.status()["nodes"]
     names = [node["name"] for node in nodes if node.get("stats", {}).get("handoff_bytes")]
     return [rank for rank in rig.nodes("rank") if rank.name in names]
+
+
+def await_explanation(rig: Rig, what: str, says: Callable[[dict[str, Any]], Any]) -> None:
+    said = False
+    with contextlib.suppress(TimeoutError):
+        rig.await_status(says, what, 30)
+        said = True
+    rig.log.write("explained", what=what, said=said)
 
 
 @contextlib.contextmanager
@@ -115,3 +124,55 @@ def study_stopped_and_exported_while_shards_are_late(rig: Rig) -> Iterator[None]
             host.boot()
         yield
         time.sleep(2)
+
+
+@fault("node")
+def late_rank_is_named(rig: Rig) -> Iterator[None]:
+    rank = rig.any("rank")
+    with rank.stopped():
+        await_explanation(
+            rig, rank.name, lambda status: rank.name in [s["rank"] for s in status["late_shards"]]
+        )
+        yield
+
+
+@fault("node")
+def rank_stutters(rig: Rig) -> Iterator[None]:
+    """It is never silent for long enough to be called down."""
+    rank = rig.any("rank")
+    for _ in range(6):
+        with rank.stopped():
+            time.sleep(rig.random.uniform(0.5, 2.5))
+        time.sleep(rig.random.expovariate(20))
+    yield
+
+
+@fault("several")
+def storm_while_shards_are_late(rig: Rig) -> Iterator[None]:
+    """Ranks freeze most often, and one keeps going back to an old disk."""
+    ranks = rig.nodes("rank")
+    with exporting(rig), forgetting(rig, rig.random.choice(ranks)) as forget:
+        storm(rig, harmless_strikes(rig) + [rank.stopped for rank in ranks] * 6 + [forget] * 8)
+        yield
+
+
+@fault("several")
+def study_restored_while_shards_are_late(rig: Rig) -> Iterator[None]:
+    rank = rig.any("rank")
+    with late(rig, rank), rank.down():
+        rig.kill_load()
+        rig.hosts[0].down()
+    restore_everywhere(rig)
+    rig.start_load()
+    yield
+
+
+@fault("several")
+def handoffs_fill_their_room(rig: Rig) -> Iterator[None]:
+    """It needs a small `handoff_disk`. The leader changes while commits wait."""
+    leader = rig.any("leader")
+    with rig.any("rank").stopped():
+        await_explanation(rig, "the budget", lambda s: "handoff_disk" in (s["waiting_for"] or ""))
+        if rig.random.random() < 0.5:
+            leader.kill()
+        yield

@@ -4,8 +4,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterable, Mapping
 
-from audit.rig.faults import FAULTS, LATE_FAULTS, QUORUM_FAULTS
-from audit.rig.rig import Rig
+from audit.recorder.launcher import solver_command
+from audit.recorder.viewer import finest_stride
+from audit.rig.faults import FAULTS, LATE_FAULTS, PEOPLES_FAULTS, QUORUM_FAULTS
+from audit.rig.rig import STUDY, Rig
 from support.cluster import merged
 
 
@@ -14,9 +16,20 @@ class Layout:
     changes: Mapping[str, Any]  # to STUDY
     ranks_per_host: int
     faults: list[str]
+    load: tuple[object, ...] = ()  # options for the recorder
+    solvers: str = ""  # the plans of the solvers, if Quorra's own launcher is to start them
+    ordinary: bool = False  # whether root should play an ordinary user
 
     def rig(self, home: Path, seed: int, changes: Mapping[str, Any], rate: float) -> Rig:
-        return Rig(home, seed, merged(changes, self.changes), rate, self.ranks_per_host)
+        load = ("--rate", rate, *self.load)
+        study = merged(merged(STUDY, changes), self.changes)
+        cells = study["cells"]
+        study["gauges"] = list(range(0, cells, finest_stride(cells) * (cells // 23 + 1)))
+        if self.solvers:
+            record = home / "records" / "solvers.jsonl"
+            command = solver_command(record, self.solvers, 1.5, cells)
+            study = merged(study, {"runs": {"command": command}})
+        return Rig(home, seed, study, load, self.ranks_per_host)
 
 
 def without(names: Iterable[str], *unwanted: str) -> list[str]:
@@ -24,11 +37,21 @@ def without(names: Iterable[str], *unwanted: str) -> list[str]:
 
 
 # One etcd member of several is wiped when it restarts, and so cannot serve a garbled ledger.
-GENERAL = without(FAULTS, *QUORUM_FAULTS, *LATE_FAULTS, "etcd_garbles_the_ledger")
+SPECIAL = "etcd_garbles_the_ledger", "launcher_killed_with_the_leader"
+GENERAL = without(FAULTS, *QUORUM_FAULTS, *LATE_FAULTS, *PEOPLES_FAULTS, *SPECIAL)
+WHILE_LATE = without(LATE_FAULTS, "handoffs_fill_their_room")
 OF_ODD = [*GENERAL, "all_but_a_quorum_down", "majority_goes_back_in_time"]
-OF_THREE = [*OF_ODD, "one_of_three_gone_as_another_restarts"]
+# Three ranks rightly wait if one restarts while another is away, which has a fault of its own.
+OF_THREE = [
+    *without(OF_ODD, "successor_killed_while_leaders_host_is_cut_off"),
+    "one_of_three_gone_as_another_restarts",
+]
+# These end the solvers, or the launcher's study.
+STOPPING = [name for name in FAULTS if name.startswith(("study_", "everything_loses_power"))]
 # These need more than the one shard that 16 cells make.
 OF_SHARES = ("rank_joins_and_one_is_drained", "shards_move_under_a_pin", "too_many_disks_lost")
+OF_DISKS = """rank_killed rank_wiped rank_restored rank_torn everything_loses_power
+    rank_joins_and_one_is_drained""".split()
 # Two ranks go on without nobody, so these are over before an acknowledgment is awaited.
 OF_TWO = """rank_killed rank_killed_while_recovering rank_wiped rank_restored rank_torn
     rank_bits_flipped leader_killed leader_down leader_deposed_and_woken supervisor_killed
@@ -39,10 +62,47 @@ OF_TWO = """rank_killed rank_killed_while_recovering rank_wiped rank_restored ra
     rank_joins_and_one_is_drained shards_move_under_a_pin
     one_of_two_gone_for_good one_of_two_gone_with_etcd new_rank_cannot_stand_in""".split()
 
+# A silent rank keeps its shards for longer, so that other faults find them late.
+PATIENT = {"rank_timeout": "8 s"}
+# The rig extends the study as it goes, and finishes it at one of these counts.
+STATED = {
+    "error": 2,
+    "thresholds": [0],
+    "runs": {
+        "count": 120,
+        "extensions": [160, 200, 250, *range(300, 1000, 100), *range(1000, 3001, 250)],
+    },
+}
+SHUFFLED = {"runs": {"order": "shuffled", "window": 64}}
+SWEPT = {"runs": {"order": "any"}}  # the recorder then starts the runs in the order of their ids
+
 LAYOUTS = {
     "six": Layout({}, 2, GENERAL),
-    # A silent rank keeps its shards for longer, so that other faults find them late.
-    "late": Layout({"server": {"rank_timeout": "8 s"}}, 2, list(LATE_FAULTS)),
+    "late": Layout({"server": PATIENT}, 2, WHILE_LATE),
+    "late-five": Layout({"server": {"ranks": 5, "replicas": 3, **PATIENT}}, 1, WHILE_LATE),
+    "stated": Layout(merged(STATED, SHUFFLED) | {"server": PATIENT}, 2, [*GENERAL, *WHILE_LATE]),
+    "sweep": Layout(merged(STATED, SWEPT) | {"server": PATIENT}, 2, [*WHILE_LATE, *OF_DISKS]),
+    "launched": Layout(
+        merged(STATED, {"runs": {"concurrency": 8, "window": 12}}),
+        2,
+        [*without(GENERAL, *STOPPING), "launcher_killed_with_the_leader"],
+        ("--concurrency", 0),
+        solvers="honest," * 7 + "dies,abandons,dies-finishing",
+    ),
+    "cramped": Layout(
+        {"server": {"handoff_disk": "400 kB", "staging_memory": "2 MB", **PATIENT}},
+        2,
+        [*LATE_FAULTS, *OF_DISKS],
+    ),
+    "people": Layout({}, 2, list(PEOPLES_FAULTS)),
+    "ordinary": Layout({"server": PATIENT}, 2, [*GENERAL, *WHILE_LATE], ordinary=True),
+    # Over 32 runs at once, whose ends often seem so far off that they call no rank.
+    "crowd": Layout(
+        {"cells": 8009, "steps": 18, "server": {"ranks": 3}},
+        1,
+        OF_THREE,
+        ("--concurrency", 64, "--run-seconds", 12),
+    ),
     "two": Layout({"server": {"ranks": 2, "coordinators": 2}}, 1, OF_TWO),
     "three": Layout({"server": {"ranks": 3}}, 1, OF_THREE),
     "spare": Layout({"cells": 16, "server": {"ranks": 3}}, 1, without(OF_THREE, *OF_SHARES)),

@@ -1,14 +1,16 @@
 """A study on several hosts, under the recorder's load, for faults to strike."""
 
 import contextlib
+import json
 import os
 import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
-from typing import Any, Callable, Iterator, Mapping, Optional
+from typing import Any, Callable, Iterator, Mapping, Optional, Sequence
 
 from audit.checker.history import History
 from audit.recorder.events import Event, Log, parse, read_folder
@@ -42,9 +44,15 @@ class Rig:
     """
 
     def __init__(
-        self, home: Path, seed: int, changes: Mapping[str, Any], rate: float, ranks_per_host: int
+        self,
+        home: Path,
+        seed: int,
+        changes: Mapping[str, Any],
+        load: Sequence[object],
+        ranks_per_host: int,
     ) -> None:
-        self.home, self.random, self._rate = home, random.Random(seed), rate
+        """`load` has options for `audit.record load`."""
+        self.home, self.random, self._load = home, random.Random(seed), load
         self.ranks_per_host = ranks_per_host
         self.records = home / "records"
         self.log = Log(self.records / "faults.jsonl")
@@ -52,6 +60,7 @@ class Rig:
         self._cleanup = contextlib.ExitStack()
         self._network = None if why_not_isolated() else Network()
         self._recorder: Optional[subprocess.Popen[bytes]] = None
+        self._launcher: Optional[subprocess.Popen[str]] = None  # `quorra run`, if it is used
         self._read_to: dict[Path, int] = {}
         self._under_way: set[str] = set()  # the processes of honest attempts
         self._host_count = 0
@@ -62,7 +71,7 @@ class Rig:
         """Starts the study and the load; afterwards takes the final reading, and stops all."""
         with self._cleanup:
             self._start()
-            with self._noting_hangs():
+            with self._noting_hangs(), self._extending():
                 yield self
             with self._noting_hangs():
                 self._finish()
@@ -103,8 +112,9 @@ class Rig:
 
     def start_load(self) -> None:
         seed = self.random.getrandbits(32)
-        options = ("--seconds", 3600, "--rate", self._rate, "--seed", seed)
-        self._recorder = self._record("load", *options)
+        self._recorder = self._record("load", "--seconds", 3600, "--seed", seed, *self._load)
+        if "command" in self._study["runs"]:
+            self._launcher = self.clients.start_run()
 
     def kill_load(self) -> None:
         if self._recorder and self._recorder.poll() is None:
@@ -162,6 +172,29 @@ class Rig:
         self, condition: Callable[[dict[str, Any]], Any], what: str, timeout: float = TIMEOUT_S
     ) -> None:
         wait_until(lambda: condition(self.clients.status()), what, timeout)
+
+    @contextlib.contextmanager
+    def _extending(self) -> Iterator[None]:
+        """To the next declared count whenever runs get short, so that the study can soon finish."""
+        stop = threading.Event()
+
+        def extend() -> None:
+            counts = list(self._study["runs"].get("extensions", ()))
+            while counts and not stop.wait(1):
+                status = self.clients.quorra("status", "--json", check=False).stdout
+                runs = json.loads(status or "{}").get("runs")
+                if runs and runs["total"] == counts[0]:
+                    del counts[0]
+                elif runs and runs["waiting"] < 30:
+                    self.clients.quorra("extend", counts[0], check=False)
+
+        thread = threading.Thread(target=extend)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
 
     def _healthy(self, status: dict[str, Any]) -> bool:
         nodes = [node for node in status["nodes"] if node["state"] != "retired"]
@@ -240,6 +273,8 @@ class Rig:
 
     def _finish(self) -> None:
         assert self._recorder and self._recorder.poll() is None
+        if self._launcher:
+            assert not self._launcher.wait(2 * TIMEOUT_S), "quorra run failed"
         self._recorder.terminate()
         if not self._recorder.wait(TIMEOUT_S):
             self._recorder = self._record("finish")

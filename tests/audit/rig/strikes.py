@@ -2,12 +2,14 @@
 
 import contextlib
 import functools
+import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
 from typing import Any, Callable, ContextManager, Iterable, Iterator, Sequence
 
+from audit.rig import damage
 from audit.rig.host import Host, Target
 from audit.rig.rig import Rig, why_not_isolated
 
@@ -42,6 +44,22 @@ def old_copy(rig: Rig, target: Target) -> Path:
     for _ in range(rig.random.randint(1, 4)):
         rig.await_health()
     return copy
+
+
+@contextlib.contextmanager
+def forgetting(rig: Rig, rank: Target) -> Iterator[Strike]:
+    """Gives a strike that takes its directory back to what it is now."""
+    copy = old_copy(rig, rank)
+
+    @contextlib.contextmanager
+    def forget() -> Iterator[None]:
+        with rank.down():
+            damage.wipe(rank.dir)
+            shutil.copytree(copy, rank.dir)
+        yield
+
+    yield forget
+    shutil.rmtree(copy)
 
 
 def others(rig: Rig, host: Host) -> list[Host]:
