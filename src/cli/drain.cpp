@@ -99,6 +99,7 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
   for (const cluster::NodeSpec& rank : ranks)
     set_state(roster, rank, cluster::NodeSpec::State::kLeaving);
   if (remaining.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", remaining.shards);
+  if (remaining.handoffs) fmt::print("Waiting for late shards to catch up\n");
   std::fflush(stdout);
   for (; remaining.votes || remaining.handoffs; remaining = ask_to_leave(api, ranks)) {
     std::this_thread::sleep_for(kPoll);

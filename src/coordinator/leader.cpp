@@ -276,8 +276,10 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
     current = current && holding.stored + 1 >= ledger.epoch();
   }
   const bool draining = ledger.members().contains(name) && ledger.members().at(name).draining;
-  if (!rank.down()) health.handoffs = static_cast<uint32_t>(rank.report.handoffs.size());
-  const bool retired = context_.published().retired(name) && health.handoffs == 0;
+  health.handoffs = rank.up() ? static_cast<uint32_t>(rank.report.handoffs.size())
+                              : !placement_.fully_replicated();
+  const bool retired =
+      context_.published().retired(name) && (rank.down() || rank.report.handoffs.empty());
   health.state = retired      ? State::kRetired
                  : !rank.up() ? State::kDown
                  : draining   ? State::kDraining

@@ -32,7 +32,7 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
   if (stated.window == 0) return text + "This holds for any values, finishing in any order.";
   text += fmt::format(
       "This assumes that runs are launched in a shuffled order, with at most {} launched and not "
-      "yet counted, as Quorra's launcher ensures",
+      "yet counted, as Quorra's launcher ensures unless failed runs are retried later",
       stated.window);
   if (stated.run_counts.size() > 1) text += ", and that added runs are drawn like the first";
   return text + fmt::format(

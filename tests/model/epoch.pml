@@ -115,8 +115,11 @@ byte takeovers, moves, pauses, crashes, disk_losses, deaths;
 #else
 #define TRUSTED (HOLDERS & ~uninformed)
 #endif
-#ifdef WITHOUT_COUNTING_ONLY_HOLDERS
+#if defined(WITHOUT_COUNTING_ONLY_HOLDERS)
 #define CODED(p) (HAVING(told_holds, p) & ~uninformed)
+#elif defined(WITHOUT_PROPOSAL_IDS) /* a record of the failed proposal for the same epoch counts */
+#define RIVAL(p) (p > 1 && PARENT((p - 1)) == PARENT(p) -> p - 1 : p)
+#define CODED(p) ((HAVING(told_holds, p) | HAVING(told_holds, RIVAL(p))) & TRUSTED)
 #else
 #define CODED(p) (HAVING(told_holds, p) & TRUSTED)
 #endif

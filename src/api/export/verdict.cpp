@@ -58,7 +58,8 @@ Verdict judge_stated_error(const estimator::EstimatorSpec& spec, const json& acc
         "{} percentiles of cells and steps are outside the stated error, {}. Each cell's own bound "
         "still holds: see the _rank_error variables.",
         verdict.outside,
-        declared ? "probably because the runs were not launched as it assumed"
+        declared ? "probably because the runs were not launched as it assumed, or failed runs were "
+                   "retried late"
                  : "which " + other_count);
   } else {
     verdict.text = "Every cell is within the stated error";

@@ -85,8 +85,9 @@ TEST(Arbiters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
   SimulatedStudy study({.ranks = 3});
   study.complete_runs(0, 2);
   study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());
+  const Time deadline = study.world.now() + 20s;
   study.complete_runs(2, 4);
-  for (const Time deadline = study.world.now() + 60s; ledger_of(study).loads().size() != 2;) {
+  while (ledger_of(study).loads().size() != 2) {
     ASSERT_LT(study.world.now(), deadline);
     study.world.run_for(100ms);
   }

@@ -370,6 +370,24 @@ TEST(Keeper, ThatIsDrainedStaysUntilItsHandoffsAreSpent) {
   study.expect_recovery();
 }
 
+// Its disk may have the last copy of a run, and a drain's end tells the operator to delete it.
+TEST(Keeper, ThatIsDrainedWhileItIsDownIsNotSaidToKeepNothingUntilTheShardsHaveCaughtUp) {
+  LateStudy study({.ranks = 4});
+  study.slow_loads(40s);
+  study.ranks[1].cut_power();
+  study.keep_pace(4);
+  RankMachine& spare = study.add_rank();
+  study.keep_pace(4);
+  ASSERT_THAT(study.keepers(), Contains(&spare));
+  spare.cut_power();
+  study.submit({protocol::Drain{spare.name()}});
+  study.await(
+      "the leader to say that it keeps nothing",
+      [&] { return study.leader()->health().ranks.back().handoffs == 0; }, 200s);
+  EXPECT_TRUE(Autopsy(study).fully_replicated());
+  study.expect_recovery();
+}
+
 // As after a backup was written over the study, or its files were copied while it ran.
 TEST(Keeper, DeletesHandoffsOfAFutureThatNeverHappened) {
   LateStudy study({.ranks = 4}), future({.ranks = 4});

@@ -172,6 +172,25 @@ TEST(ChokedRank, IsShedThoughItKeepsDroppingOutAndComingBack) {
   for (const Solver& solver : study.solvers) EXPECT_TRUE(solver.counted());
 }
 
+// With nothing else to do it is late only once, which is no reason to shed it.
+TEST(ChokedRank, HoldsUpNoLoneRunThatWasUnderWay) {
+  SimulatedStudy study({.ranks = 4, .shards = 12});
+  study.complete_runs(0, 2);
+  Node& choked = study.ranks[1].node();
+  const Address leader = study.leader()->node().address();
+  Solver& waiting = study.start_run(2, 1);
+  study.fabric.cut(waiting.node().address(), choked.address());
+  waiting.go_on();
+  for (int second = 0; second < 15 && !waiting.outcome(); ++second) {
+    study.fabric.cut(leader, choked.address());
+    study.fabric.reset_links(choked);
+    study.world.run_for(700ms);
+    study.fabric.heal(leader, choked.address());
+    study.world.run_for(300ms);
+  }
+  EXPECT_TRUE(waiting.counted());
+}
+
 TEST(ChokedRank, TakesTheBlameForAllTheBackupsThatWaitForItsRecords) {
   SimulatedStudy study({.ranks = 12, .runs = 20, .shards = 48});
   study.complete_runs(0, 2);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "estimator/reference.h"
+#include "estimator/stated/promise.h"
 #include "simulated/disk.h"
 #include "simulated/node.h"
 #include "unit/estimator/folded_slab.h"
@@ -22,10 +23,12 @@ const std::vector<estimator::Statistic> kStatistics = estimator::percentile_stat
 class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
  protected:
   static study::Layout make_layout() {
+    estimator::EstimatorSpec spec{.kind = GetParam(), .planned_runs = kRuns, .gauges = {7}};
+    if (spec.kind == estimator::EstimatorKind::kStated) estimator::state_error(spec, 4, 20);
     return {.cells = kCells,
             .steps = 3,
             .fields = {{"depth", Precision::kFloat32}, {"pressure", Precision::kFloat64}},
-            .estimator = {.kind = GetParam(), .planned_runs = kRuns, .gauges = {7}},
+            .estimator = spec,
             .shard_cells = 160};
   }
 
@@ -84,8 +87,10 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
     const Label last = *shard.label();
     const std::vector<RunValues> staging = hints(last.runs);
     if (world.chance(0.7)) shard.foresee(staging);
-    if (world.chance(0.2)) {
-      fold(shard, {next.epoch, next.proposal + 1, last.runs + world.between(1, 40)}, kRuns);
+    if (world.chance(0.3)) {
+      // Its runs may be ones that will count later, in other places and under other keys.
+      fold(shard, {next.epoch, next.proposal + 1, last.runs + world.between(1, 40)},
+           world.chance(0.5) ? kRuns : last.runs + world.between(0, 3));
       shard.undo();
     }
     if (world.chance(0.1)) {
@@ -119,9 +124,20 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
     EXPECT_TRUE(map == expected) << "slab " << slab << " after " << state.label.runs << " runs";
   }
 
+  // The last tiles are dry until some run, and so are wet only in proposals that fail until then.
+  estimator::Runs<float> make_values() const {
+    estimator::Runs<float> all = estimator::awkward_runs<float>(kRuns + 100, kCells, 8 + seed);
+    for (uint32_t cell = 96; cell < kCells; ++cell) {
+      const uint64_t dry_runs = (cell / estimator::kTileCells + seed) * 173 % kRuns;
+      for (uint32_t run = 0; run < dry_runs; ++run) all[run][cell] = 0;
+    }
+    return all;
+  }
+
+  const uint64_t seed = 1 + GTEST_FLAG_GET(random_seed);
   const study::Layout layout = make_layout();
-  const estimator::Runs<float> values = estimator::awkward_runs<float>(kRuns + 100, kCells, 9);
-  simulated::World world{1};
+  const estimator::Runs<float> values = make_values();
+  simulated::World world{seed};
   simulated::Fabric fabric{world};
   simulated::Node node{fabric, "rank:1"};
   simulated::SimulatedDisk disk{world};
@@ -196,7 +212,8 @@ TEST_P(TwoPrimaries, ACommitBetweenRoundsCopiesNothingOfTheState) {
 
 INSTANTIATE_TEST_SUITE_P(Kinds, TwoPrimaries,
                          testing::Values(estimator::EstimatorKind::kBracketed,
-                                         estimator::EstimatorKind::kCompact),
+                                         estimator::EstimatorKind::kCompact,
+                                         estimator::EstimatorKind::kStated),
                          [](const auto& kind) { return estimator::name_of(kind.param); });
 
 }  // namespace
