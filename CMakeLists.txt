@@ -16,7 +16,10 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
-option(QUORRA_TESTS "Build the tests, benchmarks and experiments" ON)
+include(CMakeDependentOption)
+option(QUORRA_LIBRARY_ONLY "Build only the solver's library, which has few dependencies" OFF)
+cmake_dependent_option(QUORRA_TESTS "Build the tests, benchmarks and experiments" ON
+                       "NOT QUORRA_LIBRARY_ONLY" OFF)
 set(QUORRA_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(GNUInstallDirs)
@@ -30,7 +33,15 @@ if(QUORRA_SANITIZE)
   add_link_options(-fsanitize=${QUORRA_SANITIZE})
 endif()
 
-quorra_add_subdirectories(src)
+if(QUORRA_LIBRARY_ONLY)
+  add_library(quorra_estimator INTERFACE)  # the library uses only its headers
+  foreach(module platform/base platform/env platform/os study study/directory study/sampling
+          protocol/ledger protocol/wire client client/standalone client/transport)
+    add_subdirectory(src/${module})
+  endforeach()
+else()
+  quorra_add_subdirectories(src)
+endif()
 quorra_add_subdirectories(bindings)
 include(cmake/Package.cmake)
 if(QUORRA_TESTS)

@@ -59,6 +59,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [File descriptors](descriptors.md): admitting only the runs whose links all fit.
 - [Copies of a study](copies.md): how a directory knows that it is one, and why nobody follows a leader that is behind.
 - [A guess may refuse, but never act](guesses.md): how a reader wrecked a running study, and the simpler rules for copies, hosts and folders.
+- [Installing without root](installing.md): a library with no dependencies, and programs that carry their own.
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.

@@ -1,4 +1,4 @@
-"""Builds libquorra from the surrounding clone, and puts it inside the package."""
+"""Builds Quorra from the surrounding clone, and puts the library and the program in the package."""
 
 import os
 import re
@@ -9,30 +9,53 @@ from pathlib import Path
 
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
+from wheel.bdist_wheel import bdist_wheel
 
 CLONE = Path(__file__).resolve().parents[2]
 HEADER = (CLONE / "include" / "quorra" / "quorra.h").read_text()
 
 
-class BuildLibrary(build_ext):
+def built() -> Path:
+    """The folder that QUORRA_BUILD names, as it is, or else the clone's, brought up to date."""
+    if "QUORRA_BUILD" in os.environ:
+        return Path(os.environ["QUORRA_BUILD"])
+    if not (CLONE / "build" / "build.ninja").exists():
+        subprocess.run(["cmake", "--preset", "release"], cwd=CLONE, check=True)
+    jobs = str(min(8, os.cpu_count() or 1))  # the largest files take 1 GB each to compile
+    targets = "quorra_program", "quorra_python", "quorra-synthetic-host"
+    subprocess.run(["ninja", "-C", CLONE / "build", "-j", jobs, *targets], check=True)
+    return CLONE / "build"
+
+
+class BuildBundle(build_ext):
     def get_ext_filename(self, name: str) -> str:
-        return name.replace(".", os.sep) + ".so"  # ctypes loads it, so it suits any Python
+        return name.replace(".", os.sep) + ".so"
 
     def build_extension(self, extension: Extension) -> None:
-        with tempfile.TemporaryDirectory() as build:
-            options = ["-DCMAKE_BUILD_TYPE=Release", "-DQUORRA_TESTS=OFF"]
-            subprocess.run(["cmake", "-S", CLONE, "-B", build, *options], check=True)
-            jobs = str(min(8, os.cpu_count() or 1))
-            subprocess.run(
-                ["cmake", "--build", build, "-t", "quorra_shared", "-j", jobs], check=True
-            )
-            destination = Path(self.get_ext_fullpath(extension.name))
-            destination.parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(Path(build, "lib", "libquorra.so"), destination)
+        library = Path(self.get_ext_fullpath(extension.name))
+        bundle = library.with_name("bundle")
+        shutil.rmtree(bundle, ignore_errors=True)
+        with tempfile.TemporaryDirectory() as whole:
+            subprocess.run([CLONE / "scripts" / "bundle", whole, built()], check=True)
+            # A wheel cannot hold links, and what a compiler needs is in the archive.
+            for folder in "bin", "libexec", "share":
+                shutil.copytree(Path(whole, folder), bundle / folder)
+            (bundle / "lib").mkdir()
+            for copy in library, bundle / "lib" / "libquorra.so.0":
+                shutil.copy(Path(whole, "lib", "libquorra.so"), copy)
+
+
+class WheelForAnyPython(bdist_wheel):
+    def get_tag(self) -> tuple[str, str, str]:
+        return (
+            "py3",
+            "none",
+            super().get_tag()[2],
+        )  # the library is loaded through ctypes
 
 
 setup(
     version=".".join(re.findall(r"#define QUORRA_VERSION_\w+ (\d+)", HEADER)),
     ext_modules=[Extension("quorra.libquorra", sources=[])],
-    cmdclass={"build_ext": BuildLibrary},
+    cmdclass={"build_ext": BuildBundle, "bdist_wheel": WheelForAnyPython},
 )

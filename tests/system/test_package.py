@@ -1,6 +1,7 @@
 """The installed package, used as a solver's developer would use it."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -18,6 +19,9 @@ LIBRARY = BUILD / "lib" / "libquorra.so"
 
 def output_of(*command: Argument, **options: Any) -> str:
     return subprocess.check_output(list(map(str, command)), text=True, **options)
+
+
+LINKED = output_of("objdump", "--private-headers", LIBRARY)
 
 
 def flood(run: int, _field: str, step: int) -> Any:
@@ -56,6 +60,13 @@ def test_examples_build_against_the_package_and_run_under_mpi(
 def test_library_exports_only_its_own_symbols():
     exported = output_of("nm", "--dynamic", "--defined-only", "--just-symbols", LIBRARY).split()
     assert exported and all(name.lower().startswith("quorra_") for name in exported)
+
+
+@pytest.mark.skipif("libasan" in LINKED or "libtsan" in LINKED, reason="a sanitized build")
+def test_library_needs_only_the_c_library_of_rhel_9():
+    needed = set(re.findall(r"NEEDED +(\S+)", LINKED))
+    assert {name for name in needed if not name.startswith("ld-")} <= {"libc.so.6", "libm.so.6"}
+    assert max(int(minor) for minor in re.findall(r"GLIBC_2\.(\d+)", LINKED)) <= 34
 
 
 @pytest.mark.parametrize("unwanted", ["exit", "_exit", "signal", "sigaction", "MPI_Comm_rank"])

@@ -5,8 +5,6 @@ from __future__ import annotations
 import contextlib
 import json
 import mmap
-import os
-import shutil
 import subprocess
 import warnings
 from pathlib import Path
@@ -15,12 +13,12 @@ from typing import Any
 import xarray as xr
 from numpy.typing import NDArray
 
+from quorra._command import find_program
 from quorra.errors import Expired, QuorraError, Unavailable
 
 
 def _quorra(directory: Path, *arguments: str) -> str:
-    beside_us = (str(folder / "bin") for folder in list(Path(__file__).resolve().parents)[2:5])
-    program = shutil.which("quorra", path=os.pathsep.join([*beside_us, *os.get_exec_path()]))
+    program = find_program()
     if program is None:
         raise QuorraError(
             f"the study in {directory} is stopped, and only the `quorra` program can tell whether "

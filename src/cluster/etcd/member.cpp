@@ -21,6 +21,8 @@ constexpr char kLog[] = "etcd.log";
 constexpr uintmax_t kMaxLogBytes = 4 << 20;
 
 std::filesystem::path find_etcd(const std::string& program) {
+  // A bundle has its own, and a node that ssh or a batch job started may not have our PATH.
+  if (auto ours = own_program().parent_path() / program; is_executable(ours)) return ours;
   if (auto found = find_program(program); !found.empty()) return found;
   throw UserError(
       fmt::format("cannot find the program {}.\n  Quorra keeps its decisions in etcd, and cannot "

@@ -41,12 +41,6 @@ void request_stop(int number) {
   if (number == SIGINT) std::signal(SIGINT, SIG_DFL);
 }
 
-// Read once, because an upgrade replaces the file.
-const std::string& own_program() {
-  static const std::string path = std::filesystem::read_symlink("/proc/self/exe");
-  return path;
-}
-
 std::string shell_quoted(const std::vector<std::string>& words) {
   std::string line = "exec";
   for (const std::string& word : words) {

@@ -1,11 +1,5 @@
 #include "platform/base/bytes.h"
 
-#if __x86_64__ && __has_include(<xxh_x86dispatch.h>)
-#include <xxh_x86dispatch.h>  // the same functions, on the widest vectors that the processor has
-#else
-#include <xxhash.h>
-#endif
-
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -33,10 +27,6 @@ Pool& pool() {
 }
 
 }  // namespace
-
-uint64_t checksum(ByteView bytes, uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
 
 Buffer Buffer::allocate(size_t size) { return allocate(size, kPooledFrom); }
 Buffer Buffer::allocate_pooled(size_t size) { return allocate(size, kPooledFrom / 4); }

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -166,6 +167,15 @@ Environment own_environment() {
 bool is_executable(const std::filesystem::path& file) {
   std::error_code ignored;
   return std::filesystem::is_regular_file(file, ignored) && ::access(file.c_str(), X_OK) == 0;
+}
+
+const std::filesystem::path& own_program() {
+  // A bundle's script runs the dynamic loader as a program, which is then all that the kernel knows
+  // of. The script passes its own path as our name.
+  static const std::filesystem::path path = ::getauxval(AT_BASE) == 0
+                                                ? std::filesystem::path(program_invocation_name)
+                                                : std::filesystem::read_symlink("/proc/self/exe");
+  return path;
 }
 
 std::filesystem::path find_program(const std::string& program) {

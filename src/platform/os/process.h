@@ -15,6 +15,10 @@ using Environment = std::map<std::string, std::string>;
 
 Environment own_environment();
 
+// The file to run for another process of this program. It is read once, since an upgrade replaces
+// the file. In a bundle it is the script that started us.
+const std::filesystem::path& own_program();
+
 bool is_executable(const std::filesystem::path& file);
 // Looks `program` up as a shell would. Empty if there is none.
 std::filesystem::path find_program(const std::string& program);

@@ -1,0 +1,26 @@
+"""The `quorra` program, and the command of that name that pip installs."""
+
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+_PACKAGE = Path(__file__).resolve().parent
+_FROM_PIP = _PACKAGE / "bundle" / "bin" / "quorra"
+
+
+def find_program() -> str | None:
+    """The one that was installed with this package, or else any on the PATH."""
+    beside_us = [
+        _FROM_PIP.parent,
+        *(folder / "bin" for folder in _PACKAGE.parents[1:4]),
+    ]
+    return shutil.which("quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()]))
+
+
+def main() -> None:
+    signal.signal(
+        signal.SIGXFSZ, signal.SIG_DFL
+    )  # Python ignores it, and solvers would inherit that
+    os.execv(_FROM_PIP, [str(_FROM_PIP), *sys.argv[1:]])

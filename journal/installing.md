@@ -1,0 +1,38 @@
+# Installing without root
+
+**The problem.** A user without root on a RHEL cluster could not install 0.2.0. The program needs 50 shared libraries at Debian's
+versions. The old bundle copied them, but only for other Debian machines, left out Python and the headers, and put them all on
+`LD_LIBRARY_PATH`, where every solver inherited them. The solver's library brought seven of them into the solver's own process.
+
+## The solver's library
+
+It now needs only `libc` and `libm`. Each dependency took a different remedy, because Debian has no archive of some.
+
+| Dependency | What we did | What we rejected |
+|---|---|---|
+| OpenSSL, the C++ runtime | Linked their archives, hidden by the version script. | Doing so in the program too: it must share OpenSSL with libcurl. |
+| fmt | One file compiles its out-of-line parts from its headers. | Its header-only mode, which would compile them in every file. |
+| Highway | Twenty lines choose the instruction set, which is all that we took from its library. | A second, hand-written conversion. |
+| xxHash | Compiled from its header, once for each width of vector, for the servers too. | Its archive, which has no choice of width, and so uses SSE2. |
+
+Linking archives brought two surprises, and the package's tests watch for both. **The static C++ runtime needs a newer glibc than the shared one
+had asked of us:** `_dl_find_object` (2.35) and `arc4random` (2.36), where RHEL 9 has 2.34. The library now defines both for itself, from older
+calls. And OpenSSL's prompt for pass phrases came along, with its calls of `signal` and `sigaction`. One definition keeps it out.
+
+The price is size, 7 MB stripped, and that a fix in OpenSSL reaches the library only when it is built again.
+
+## The programs
+
+A program names its dynamic loader by an absolute path, so carrying glibc is the hard part. We considered four ways, and built the last.
+
+- *A static program.* Debian has no archive of NetCDF, and a static glibc cannot look up a site's accounts.
+- *Patching the loader's path when the bundle is unpacked,* as conda does. The folder could then not be moved, or be read-only.
+- *Building on an old distribution.* That is the usual way, but it needs a second toolchain and every library built again.
+- *A script runs the loader as a program,* and gives it the libraries' folder as an argument. No variable changes, so solvers inherit
+  nothing, and a user's modules cannot put another HDF5 in front of ours.
+
+The script prefers the machine's own loader if that can start the program, since a newer system's module for LDAP accounts may not load into our
+older glibc. One thing had to change in Quorra: it started its nodes through `/proc/self/exe`, which is now the loader. It takes the script's path instead.
+`ps` still shows etcd under the loader's name.
+
+The wheel holds the same programs, so there is one way of gathering them.

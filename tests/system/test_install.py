@@ -1,0 +1,88 @@
+"""Each way to install Quorra without root, as docs/guide/install.md describes it."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from support.cluster import BUILD, ROOT, Argument, MakeCluster
+from support.solvers import assert_maps_hold_exactly, mpirun
+from support.users import USER
+
+TRIAL = "share/quorra/trial.toml"
+
+
+def run(*command: Argument, **options: Any) -> None:
+    subprocess.run(list(map(str, command)), check=True, **options)
+
+
+def assert_trial_is_whole(directory: Path) -> None:
+    with xr.open_dataset(directory / "maps.nc") as maps:
+        assert sorted(maps.run.values) == list(range(50))
+        assert np.isfinite(maps.depth).all() and maps.depth.max() > 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the root")
+def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_shell(tmp_path: Path):
+    archive = tmp_path / "quorra.tar.gz"
+    run(ROOT / "scripts" / "bundle", archive, BUILD)
+    with tempfile.TemporaryDirectory() as folder:  # tmp_path is closed to other users
+        root, home = Path(folder), Path(folder, "my home")
+        root.chmod(0o755)
+        for each in "bin", "dev", "proc", home:
+            (root / each).mkdir()
+        shutil.copy("/bin/bash-static", root / "bin" / "sh")
+        os.chown(home, USER, USER)
+        with archive.open("rb") as packed:
+            run("tar", "xz", stdin=packed, cwd=home, user=USER, group=USER, extra_groups=[])
+
+        study = f'. ./quorra-*/activate && quorra run "$QUORRA_BUNDLE/{TRIAL}" --dir trial'
+        enter = (
+            "mount -t proc proc proc && mount --rbind /dev dev && "
+            f'env -i "$(command -v chroot)" --userspec {USER}:{USER} . /bin/sh -c "$0"'
+        )
+        namespaces = "unshare", "--mount", "--pid", "--kill-child"
+        run(*namespaces, "sh", "-c", enter, f"cd '/my home' && {study}", cwd=root)
+        assert_trial_is_whole(home / "trial")
+
+
+def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(tmp_path: Path):
+    venv = tmp_path / "venv"
+    run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", venv)
+    python = venv / "bin" / "python"
+    offline = "--no-index", "--no-build-isolation", "--no-cache-dir"
+    package = ROOT / "bindings" / "python"
+    built = os.environ | {"QUORRA_BUILD": str(BUILD), "PYTHONPATH": ""}
+    run(python, "-m", "pip", "install", *offline, package, env=built)
+
+    bundle = next(venv.glob("lib/*/site-packages/quorra/bundle"))
+    only_ours = {"PATH": str(bundle / "bin"), "HOME": str(tmp_path)}  # for the synthetic solver
+    run(venv / "bin" / "quorra", "run", bundle / TRIAL, "--dir=trial", cwd=tmp_path, env=only_ours)
+    assert_trial_is_whole(tmp_path / "trial")
+    read = "import quorra; assert quorra.open('trial').run.size == 50"
+    run(python, "-c", read, cwd=tmp_path, env={"PATH": "/nowhere"})
+
+
+@pytest.mark.timeout(900)  # it compiles 70 files
+def test_the_library_builds_without_the_servers_packages(make_cluster: MakeCluster, tmp_path: Path):
+    absent = "CLI11", "CURL", "GTest", "MPI", "nlohmann_json", "pugixml", "spdlog", "tomlplusplus"
+    options = [f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in absent]
+    build, prefix, solver = tmp_path / "build", tmp_path / "prefix", tmp_path / "solver"
+    run("cmake", "-S", ROOT, "-B", build, "-DQUORRA_LIBRARY_ONLY=ON", *options)
+    run("cmake", "--build", build, "--parallel", min(4, os.cpu_count() or 1))
+    run("cmake", "--install", build, "--prefix", prefix)
+
+    linked = f"-I{prefix}/include", f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lquorra"
+    run("mpicc", ROOT / "examples" / "solvers" / "solver.c", *linked, "-o", solver)
+    cluster = make_cluster({"mesh": {"shape": [1000]}}).up()
+    mpirun(cluster, 2, str(solver), "100", QUORRA_RUN="0")
+    assert_maps_hold_exactly(
+        cluster, [0], lambda _run, _field, step: 100 * (step + 1) / (np.arange(1000) + 100)
+    )
