@@ -152,7 +152,12 @@ BUGS_FOR_TESTS = {
     "dropping every idle page when none fits": (
         "platform_base_test",
         "BufferPool.KeepsTheBuffersInSteadyUseWhileOddSizesComeAndGo",
-        Bug("platform/base/pool.cpp", "trim(peak_ + slack() - used_)", "trim(0)", "fresh pages"),
+        Bug(
+            "platform/base/pool.cpp",
+            "trim(peak_ + slack() - used_ - spare)",
+            "trim(0)",
+            "fresh pages",
+        ),
     ),
 }
 

@@ -36,7 +36,7 @@ def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_she
     with tempfile.TemporaryDirectory() as folder:  # tmp_path is closed to other users
         root, home = Path(folder), Path(folder, "my home")
         root.chmod(0o755)
-        for each in "bin", "dev", "proc", home:
+        for each in "bin", "dev", "proc", home.name:
             (root / each).mkdir()
         shutil.copy("/bin/bash-static", root / "bin" / "sh")
         os.chown(home, USER, USER)

@@ -36,7 +36,7 @@ class Classifier {
       hits_.reset(stored_.sizes_in(block), cells);
       for (size_t tile = 0; tile < cells; tile += kTileCells) {
         const size_t own = marker + hits_.first_marker(tile);
-        prefetch(stored_.keys, own + 2 * kTileCells * promise_.slots(),
+        prefetch(stored_.keys, own + size_t{2} * kTileCells * promise_.slots(),
                  kTileCells * promise_.slots());
         classify_tile(values, first + tile, own, codes);
       }
