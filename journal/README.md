@@ -50,6 +50,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Python's arrays](python-arrays.md): masks, and the other things that NumPy converts without a word.
 - [A run on another mesh](mesh-fingerprint.md): a fingerprint that tells renumbering from round-off.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
+- [Solvers that only write files](feed.md): how `quorra feed` knows that a step is whole.
 
 ## Running a study
 

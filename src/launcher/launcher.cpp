@@ -175,7 +175,7 @@ std::optional<protocol::Fence> Launcher::fence_for(const protocol::Attempt& atte
   if (seen.ended && now_ - *seen.ended >= kTimeToReportItself) {
     reason = fmt::format("the solver {} without {}.", job->second.how,
                          attached ? "finishing its run" : "attaching to Quorra");
-  } else if (!attached && late_to_attach(seen)) {
+  } else if (!attached && late_to_attach(seen) && !workspace_.attaches_late(id)) {
     reason = "the solver did not attach within runs.step_timeout.";
   } else {
     return std::nullopt;

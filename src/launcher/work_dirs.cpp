@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kLogName = "solver.log";
+constexpr std::string_view kLateMark = ".attaches-late";
 constexpr size_t kMostRemovals = 8;
 constexpr size_t kBytesPerQuotedLine = 160;
 
@@ -77,7 +78,9 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
     : study_(std::move(study)),
       study_dir_(std::move(study_dir)),
       credentials_(std::move(credentials)),
-      planned_runs_(planned_runs) {}
+      planned_runs_(planned_runs) {
+  own_program();  // before an upgrade can replace it
+}
 
 JobSpec WorkDirs::prepare(JobId id) try {
   const study::Placeholders values = placeholders_for(id);
@@ -93,8 +96,9 @@ JobSpec WorkDirs::prepare(JobId id) try {
     const bool program_on_path = spec.command.empty() && on_search_path(filled);
     spec.command.push_back(program_on_path ? filled : anchored(filled, spec.work_dir));
   }
-  if (std::string& program = spec.command.front();
-      program.find('/') == program.npos && is_executable(spec.work_dir / program)) {
+  if (std::string& program = spec.command.front(); program == "quorra") {
+    program = own_program();  // for `quorra feed`, which must be of the study's version
+  } else if (program.find('/') == program.npos && is_executable(spec.work_dir / program)) {
     program.insert(0, "./");
   }
   for (const std::string& argument : spec.command) link_paths_named_in(argument, spec.work_dir);
@@ -117,6 +121,14 @@ JobSpec WorkDirs::prepare(JobId id) try {
 }
 
 bool WorkDirs::was_prepared(JobId id) const { return present(work_dir(id)); }
+
+bool WorkDirs::attaches_late(JobId id) const { return present(work_dir(id) / kLateMark); }
+
+void announce_late_attach(const fs::path& study_dir) {
+  const char* const run = std::getenv("QUORRA_RUN");
+  const char* const attempt = std::getenv("QUORRA_ATTEMPT");
+  if (run && attempt) std::ofstream(study_dir / study::Entry::kRuns / run / attempt / kLateMark);
+}
 
 // On other threads, since a case of many files can take seconds. Links are not followed.
 void WorkDirs::release(JobId id) {

@@ -19,6 +19,7 @@ class WorkDirs : public Workspace {
 
   JobSpec prepare(JobId id) override;
   bool was_prepared(JobId id) const override;
+  bool attaches_late(JobId id) const override;
   void release(JobId id) override;
   std::string describe_parameters(RunId run) override;
   std::string quote_log(JobId id, size_t lines) const override;
@@ -39,5 +40,9 @@ class WorkDirs : public Workspace {
   study::ParameterTable table_;
   std::deque<std::future<void>> removals_;
 };
+
+// For a job to call: runs.step_timeout is not to limit its time to attach. Does nothing in a
+// process that Quorra's launcher did not start.
+void announce_late_attach(const std::filesystem::path& study_dir);
 
 }  // namespace quorra::launcher

@@ -15,6 +15,8 @@ class Workspace {
   virtual JobSpec prepare(JobId id) = 0;
   // If not, the job has surely never been started, by this launcher or by an earlier one.
   virtual bool was_prepared(JobId id) const = 0;
+  // Whether the job has said that it will attach only once its solver has written something.
+  virtual bool attaches_late(JobId id) const = 0;
   // The job's run has been counted, and its last process has gone.
   virtual void release(JobId id) = 0;
   // The run's parameters, in brackets after a space; or nothing if it has none.

@@ -28,6 +28,7 @@ struct Machine : launcher::Scheduler, launcher::Workspace {
   void cancel_all() override {}
 
   launcher::JobSpec prepare(launcher::JobId) override { return {}; }
+  bool attaches_late(launcher::JobId) const override { return false; }
   bool was_prepared(launcher::JobId) const override { return false; }
   void release(launcher::JobId) override {}
   std::string describe_parameters(RunId) override { return {}; }

@@ -175,6 +175,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   void cancel_all() override { jobs_.clear(); }
 
   JobSpec prepare(JobId) override { return {}; }
+  bool attaches_late(JobId) const override { return false; }
   bool was_prepared(JobId id) const override { return solvers_.contains(id); }
   void release(JobId) override {}
   std::string describe_parameters(RunId) override { return {}; }

@@ -1,0 +1,93 @@
+"""TELEMAC's format: Fortran records, with a header and then a frame for each step.
+
+It is only ever appended to, so its frames can be read while the solver has it open.
+"""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+from typing import Any, Iterator
+
+import numpy as np
+
+from quorra.errors import BadInput
+from quorra.feed.output import Output, Step, Wanted
+
+_BYTE_ORDERS = {(80).to_bytes(4, "big"): ">", (80).to_bytes(4, "little"): "<"}  # the title's length
+_MARKERS = 8  # a record's length comes before it, and after
+
+
+def is_selafin(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(4) in _BYTE_ORDERS
+
+
+class Selafin(Output):
+    """The frames from `first` up to `end`. If the file is `growing`, the newest is left out.
+
+    Raises EOFError if the header is not whole.
+    """
+
+    def __init__(self, path: Path, first: int = 0, growing: bool = False) -> None:
+        super().__init__(path)
+        with path.open("rb") as self._file:
+            self._order = _BYTE_ORDERS[self._file.read(4)]
+            self._read_header()
+            self._start = self._file.tell()
+            size = os.fstat(self._file.fileno()).st_size - self._start
+        self._array_bytes = self._nodes * self._real.itemsize + _MARKERS
+        self._time_bytes = self._real.itemsize + _MARKERS
+        self._frame_bytes = self._time_bytes + len(self._names) * self._array_bytes
+        self._first = first
+        self.end = max(size - growing, 0) // self._frame_bytes
+        if self.end < first or (size % self._frame_bytes and not growing):
+            raise BadInput(f"{path} has been cut short, in or before step {self.end}.")
+
+    def _read_header(self) -> None:
+        self._file.seek(0)
+        self._record()  # the title
+        variables = self._integers()[0]
+        self._names = [self._record()[:16].decode("latin-1").strip(" \0") for _ in range(variables)]
+        parameters = self._integers()
+        self._origin = parameters[2:4]
+        if parameters[9] == 1:
+            self._record()  # the date
+        self._nodes = int(self._integers()[1])
+        self._record(skip=True)  # the elements
+        self._record(skip=True)  # the boundary
+        self._coordinates = self._file.tell()
+        self._record(skip=True)
+        bytes_each = (self._file.tell() - self._coordinates - _MARKERS) // self._nodes
+        self._real = np.dtype(f"{self._order}f{bytes_each}")
+        self._record(skip=True)
+
+    def _record(self, skip: bool = False) -> bytes:
+        marker = self._file.read(4)
+        length = int.from_bytes(marker, "big" if self._order == ">" else "little")
+        contents = self._file.read(0 if skip else length)
+        self._file.seek(length * skip, os.SEEK_CUR)
+        if len(marker) < 4 or length == 0 or self._file.read(4) != marker:
+            raise EOFError("a record is not whole")
+        return contents
+
+    def _integers(self) -> Any:
+        return np.frombuffer(self._record(), f"{self._order}i4")
+
+    def _reals_at(self, offset: int) -> Any:
+        with self.path.open("rb") as self._file:
+            self._file.seek(offset)
+            return np.frombuffer(self._record(), self._real).astype(self._real.newbyteorder("="))
+
+    def _centres(self) -> Any:
+        axes = [self._reals_at(self._coordinates + axis * self._array_bytes) for axis in (0, 1)]
+        return np.stack(axes, axis=1).astype(float) + self._origin
+
+    def steps(self, wanted: Wanted) -> Iterator[Step]:
+        if wanted.name not in self._names:
+            raise self.lacks(wanted, self._names)
+        if wanted.vector or wanted.cells != self._nodes:
+            raise self.misfit(wanted, (self._nodes,))
+        offset = self._start + self._time_bytes + self._names.index(wanted.name) * self._array_bytes
+        for frame in range(self._first, self.end):
+            yield Step(self._reals_at(offset + frame * self._frame_bytes), self._centres)

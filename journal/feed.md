@@ -1,0 +1,38 @@
+# How `quorra feed` knows that a step is whole
+
+**The problem.** A solver that only writes files never says that it has finished one. A step that is read too early must not count, because
+a run cannot be taken out of the maps again. Nor can the readers be left to notice: given a legacy file that is cut short, VTK only warns, and
+returns an array of full length. A text file that is cut inside its last number looks whole to any reader.
+
+| Rule | Why not, or why |
+|---|---|
+| The file has not changed for some seconds | A solver that is swapped out, or waits for a shared disk, is quiet for any length of time. |
+| inotify says that it was closed | It hears nothing from other machines, and many solvers open and close one file several times. |
+| The reader accepts it | See above. |
+| The solver writes a marker file | It is exact, but the solvers in question cannot be changed. |
+| **The solver has begun the next file, or has exited with 0** | Chosen. It needs no clock, and works on any file system. It costs one step's delay, and one more step on the disk. |
+
+The first four were rejected by argument, and not built. The chosen rule is still a guess about the solver, so three checks stand behind it.
+No local process may have the file open for writing, since a solver may open the next file before it flushes the last. Every piece of the next
+parallel file must exist, since each rank goes at its own pace. And before the run is finished, every file that was read must have the size and
+time that it had then, or must still be deleted. A wrong guess therefore refuses a run, unless another machine is writing to a file that has been deleted.
+
+An HDF5 file, and so a NetCDF-4 one, is not consistent while it is being written, so it waits for the exit. SELAFIN is only appended to, so
+the same rule is applied to its frames.
+
+## When to attach
+
+Attaching at the start would have needed a new message, to stop the leader's step timer. It would also have left the mesh unchecked, since the
+centres are given at attach, and a wrong order of cells is the likeliest mistake with files. So the feed attaches with its first step, and leaves a
+mark in its work directory that lifts the launcher's limit on the time to attach. The protocol did not change. The price is that a solver that hangs before its
+first output is ended only by `--start-timeout`, by its scheduler's limit, or by `quorra cancel`.
+
+## The readers
+
+VTK, netCDF4 and h5py read their own formats. They are large, so the feed is Python, and the `quorra` program links none of them for it.
+
+XDMF was first read with VTK's XDMF 2 reader, which takes more kinds of grid than meshio. On a time series that meshio had written, it returned a
+second block for the bare mesh, which carried the first step's values at every time. Its XDMF 3 reader aborted the process when given a relative
+path. So meshio reads XDMF.
+
+SELAFIN has a reader of its own, of 100 lines, because it must stop cleanly at any byte of a growing file. It is tested on a file that GDAL wrote.

@@ -1,0 +1,141 @@
+"""docs/guide/feed.md: solvers that only write files."""
+
+import itertools
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any, Iterator
+
+import numpy as np
+import pytest
+
+import quorra
+from quorra.feed.output import Wanted
+from quorra.feed.series import Series
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
+from support.launched import manifest_of, runs_of
+from system.solvers import file_writer
+
+STUDY = {"cells": 20, "steps": 3, "mesh": {"shape": [5, 4]}, "runs": {"count": 40}}
+WRITE = f"{sys.executable} {file_writer.__file__}"
+VTU = "--field=depth=out-*.vtu:H"
+RUNS = itertools.count()  # so each run's values are the highest yet
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster(tmp_path_factory.mktemp("feed"), STUDY) as one:
+        yield one.up()
+
+
+def feed(cluster: Cluster, folder: Path, script: str, *options: str) -> tuple[int, Any]:
+    run = next(RUNS)
+    command = [*cluster.command("feed", *options), "--", "sh", "-c", script]
+    environment = os.environ | {"QUORRA_RUN": str(run)}
+    return run, subprocess.run(
+        command, cwd=folder, env=environment, text=True, capture_output=True, timeout=TIMEOUT_S
+    )
+
+
+@pytest.mark.parametrize(
+    "kind, source",
+    [
+        ("vtu", "out-*.vtu:|U|"),
+        ("vtk", "out-*.vtk:H"),
+        ("pvtu", "out-*.pvtu:H"),
+        ("xdmf", "out-*.xdmf:H"),
+        ("xdmf_series", "out.xdmf:H"),
+        ("netcdf", "out.nc@1:"),
+        ("hdf5", "out.p01.hdf:Results/2D Flow Areas/Velocity[1]"),
+        ("selafin && mv T2DRES out", "out:WATER DEPTH"),  # GDAL rewrites as it goes
+    ],
+)
+def test_every_format_reaches_the_maps_and_is_deleted(
+    cluster: Cluster, tmp_path: Path, kind: str, source: str
+) -> None:
+    options = [f"--field=depth={source}", "--delete", "--ids=id"][: 2 + (kind == "pvtu")]
+    run, done = feed(cluster, tmp_path, f"{WRITE} {kind}", *options)
+    assert done.returncode == 0, done.stderr
+    expected = [file_writer.values(run, step) for step in range(3)]
+    np.testing.assert_allclose(quorra.open(cluster.dir).depth_max, expected, rtol=1e-6)
+    assert not list(tmp_path.iterdir())
+
+
+UNTIL_SENT = "while [ -e out-9.5.vtu ]; do sleep 0.1; done"
+
+
+@pytest.mark.parametrize(
+    "script, source, code, message",
+    [
+        (f"vtu; {UNTIL_SENT}; exit 7", VTU, 7, "exited with code 7"),
+        (f"vtu; {UNTIL_SENT}; kill -9 $$", VTU, 137, "killed by signal 9"),
+        (f"vtu; {UNTIL_SENT}; echo >> out-9.5.vtu", VTU, 2, "wrote to out-9.5.vtu again"),
+        (f"vtu; {UNTIL_SENT}; cp out-10.vtu out-1.vtu; sleep 999", VTU, 2, "appeared after"),
+        ("vtu; rm out-10.vtu", VTU, 2, "of the 3 steps"),
+        ("vtu; cp out-10.vtu out-11.vtu", VTU, 2, "more than the 3 steps"),
+        ("vtu; truncate -s -200 out-10.vtu", VTU, 2, "VTK cannot read"),
+        ("vtk; truncate -s -9 out-10.vtk", "--field=depth=out-*.vtk:id", 2, "VTK cannot read"),
+        ("vtu", "--field=depth=out-*.vtu", 2, "no array 'depth'. It has: H, U, id"),
+        ("vtu", "--field=depth=out-*.vtu:U", 2, "Of a vector"),
+        ("pvtu", "--field=depth=out-*.pvtu:H", 2, "mesh"),
+    ],
+)
+def test_run_that_goes_wrong_leaves_no_trace(
+    cluster: Cluster, tmp_path: Path, script: str, source: str, code: int, message: str
+) -> None:
+    before = quorra.open(cluster.dir).depth_max.values
+    run, done = feed(cluster, tmp_path, f"{WRITE} {script}", source, "--delete")
+    assert done.returncode == code and message in done.stderr, done.stderr
+    np.testing.assert_array_equal(quorra.open(cluster.dir).depth_max, before)
+    if UNTIL_SENT in script:
+        wait_until(lambda: message in str(runs_of(cluster)[run]), "the study to hear why")
+
+
+def test_files_of_an_earlier_run_are_not_taken_for_this_ones(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    subprocess.run(f"{WRITE} vtu", shell=True, cwd=tmp_path, check=True)
+    assert "before the solver has begun" in feed(cluster, tmp_path, "true", VTU)[1].stderr
+
+
+def steps_now(series: Series, name: str, ended: bool = False) -> list[float]:
+    """The first value of each."""
+    outputs = series.whole_outputs(ended)
+    return [step.values[0] for one in outputs for step in one.steps(Wanted(name, 20))]
+
+
+def test_step_waits_for_the_next_and_for_its_file_to_be_closed(tmp_path: Path) -> None:
+    series = Series(f"{tmp_path}/*.vtu", delete=False, ids="", since=0)
+    file_writer.with_meshio(f"{tmp_path}/1.vtu", 1)
+    assert steps_now(series, "H") == []
+    with open(tmp_path / "1.vtu", "a"):
+        (tmp_path / "2.vtu").touch()
+        assert steps_now(series, "H") == []
+    with open(tmp_path / "1.vtu"):  # as a viewer might
+        assert steps_now(series, "H") == [100]
+    file_writer.with_meshio(f"{tmp_path}/2.vtu", 2)
+    assert steps_now(series, "H", ended=True) == [200]
+
+
+def test_growing_selafin_file_gives_each_frame_once_wherever_it_is_cut(tmp_path: Path) -> None:
+    series = Series(f"{tmp_path}/T2DRES", delete=False, ids="", since=0)
+    parts = file_writer.double_selafin_records()
+    frame_ends = np.cumsum([len(part) for part in parts])[1:]
+    seen: list[float] = []
+    with open(tmp_path / "T2DRES", "wb", buffering=0) as file:
+        for byte in b"".join(parts):
+            file.write(bytes([byte]))
+            seen += steps_now(series, "WATER DEPTH")
+            assert len(seen) == np.sum(frame_ends < file.tell())
+    assert seen + steps_now(series, "WATER DEPTH", ended=True) == [0, 100, 200]
+
+
+def test_solver_may_be_silent_for_longer_than_the_step_timeout_before_its_first_output(
+    make_cluster: MakeCluster,
+) -> None:
+    command = ["quorra", "feed", VTU, "--", "sh", "-c", f"sleep 12; {WRITE} vtu"]
+    runs = {"count": 2, "max_attempts": 1, "step_timeout": 4, "command": command}
+    cluster = make_cluster(STUDY | {"runs": runs})
+    cluster.quorra("run", cluster.study_file)
+    assert manifest_of(cluster) == [0, 1]
