@@ -62,7 +62,7 @@ int feed(const std::string& path, const FeedOptions& options) {
   }
   launcher::announce_late_attach(directory.path());
   const std::string python = choose_python();
-  const fs::path prefix = fs::path(own_program()).parent_path().parent_path();
+  const fs::path prefix = own_program().parent_path().parent_path();
   ::execlp(python.c_str(), python.c_str(), "-c", kProgram, prefix.c_str(), job.dump().c_str(),
            nullptr);
   throw UserError(fmt::format("cannot run {}: {}.\n  Check QUORRA_PYTHON.", python, error_text()));

@@ -16,11 +16,14 @@ def find_program() -> str | None:
         _FROM_PIP.parent,
         *(folder / "bin" for folder in _PACKAGE.parents[1:4]),
     ]
-    return shutil.which("quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()]))
+    return shutil.which(
+        "quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()])
+    )
 
 
 def main() -> None:
     signal.signal(
         signal.SIGXFSZ, signal.SIG_DFL
     )  # Python ignores it, and solvers would inherit that
+    os.environ.setdefault("QUORRA_PYTHON", sys.executable)  # for `quorra feed`
     os.execv(_FROM_PIP, [str(_FROM_PIP), *sys.argv[1:]])

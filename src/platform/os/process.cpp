@@ -164,11 +164,6 @@ Environment own_environment() {
   return environment;
 }
 
-const std::string& own_program() {
-  static const std::string path = std::filesystem::read_symlink("/proc/self/exe");
-  return path;
-}
-
 bool is_executable(const std::filesystem::path& file) {
   std::error_code ignored;
   return std::filesystem::is_regular_file(file, ignored) && ::access(file.c_str(), X_OK) == 0;

@@ -14,8 +14,6 @@ namespace quorra::inline platform {
 using Environment = std::map<std::string, std::string>;
 
 Environment own_environment();
-// The path of this program. It is read at the first call, because an upgrade replaces the file.
-const std::string& own_program();
 
 // The file to run for another process of this program. It is read once, since an upgrade replaces
 // the file. In a bundle it is the script that started us.
