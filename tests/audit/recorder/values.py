@@ -6,20 +6,21 @@ from array import array
 from typing import Callable, Iterable, Sequence
 
 POISON = 1e30
-Stretch = Callable[[Sequence[int], int], list[float]]
+# Some of its cells spread out as the run's id grows, which only `order = "any"` allows for.
+SWEPT_FIELD = "swept"
+Stretch = Callable[[Sequence[int]], list[float]]
 
-# Each makes one stretch of cells from their noise, and from the run's id.
+# Each makes one stretch of cells from their noise.
 STRETCHES: dict[str, Stretch] = {
-    "dry": lambda cells, _: [0] * len(cells),
-    "constant, and not a float": lambda cells, _: [0.1] * len(cells),
-    "wet up to a front": lambda cells, _: wet_up_to(cells, cells[0] % (len(cells) + 1)),
-    "flooded by a rare run": lambda cells, _: wet_up_to(cells, 999 * (cells[0] % 100 == 0)),
-    "spreading out in a sweep": lambda cells, run: [(-1) ** run * run + v / 2**31 for v in cells],
-    "level": lambda cells, _: [cells[0]] * len(cells),
-    "wet in spots": lambda cells, _: [0 if value % 16 else value for value in cells],
-    "whole numbers": lambda cells, _: [value % 7 - 3 for value in cells],
-    "finer than float32": lambda cells, _: [101325 + value * 1e-11 for value in cells],
-    "noise": lambda cells, _: list(cells),
+    "dry": lambda cells: [0] * len(cells),
+    "constant, and not a float": lambda cells: [0.1] * len(cells),
+    "wet up to a front": lambda cells: wet_up_to(cells, cells[0] % (len(cells) + 1)),
+    "flooded by a rare run": lambda cells: wet_up_to(cells, 999 * (cells[0] % 100 == 0)),
+    "level": lambda cells: [cells[0]] * len(cells),
+    "wet in spots": lambda cells: [0 if value % 16 else value for value in cells],
+    "whole numbers": lambda cells: [value % 7 - 3 for value in cells],
+    "finer than float32": lambda cells: [101325 + value * 1e-11 for value in cells],
+    "noise": list,
 }
 
 
@@ -44,9 +45,12 @@ def values_of(salt: str, field: str, step: int, cells: int) -> "array[float]":
         values.fromlist([*noise])
         return values
     length = -(-cells // len(STRETCHES)) if step % 3 == 0 else min(cells // 8, 53)
-    kinds, run = list(STRETCHES.values()), int(salt.partition("/")[0])
+    kinds = list(STRETCHES.values())
+    if field == SWEPT_FIELD:
+        run = int(salt.partition("/")[0])
+        kinds.insert(4, lambda cells: [(-1) ** run * run + value / 2**31 for value in cells])
     for index, first in enumerate(range(0, cells, length)):
-        values.fromlist(kinds[index % len(kinds)](noise[first : first + length], run))
+        values.fromlist(kinds[index % len(kinds)](noise[first : first + length]))
     return values
 
 

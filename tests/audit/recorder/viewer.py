@@ -66,7 +66,9 @@ class Viewer:
                 status = json.loads(self._api.ask("status"))
                 stats = [node["stats"] for node in status["nodes"] if "stats" in node]
                 ranks = [{key: rank[key] for key in BUDGETS} for rank in stats]
-                self._log.write("status", runs=status["runs"], ranks=ranks)
+                self._log.write(
+                    "status", ranks=ranks, **{key: status[key] for key in ("runs", "waiting_for")}
+                )
 
     def hold_snapshot(self, stop: threading.Event) -> None:
         """Pins an epoch that is promised to last, and reads it until `stop`; then all of it."""

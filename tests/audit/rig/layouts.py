@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any, Iterable, Mapping
 
 from audit.recorder.launcher import solver_command
+from audit.recorder.values import SWEPT_FIELD
 from audit.recorder.viewer import finest_stride
 from audit.rig.faults import FAULTS, LATE_FAULTS, PEOPLES_FAULTS, QUORUM_FAULTS
 from audit.rig.rig import STUDY, Rig
@@ -46,6 +47,8 @@ OF_THREE = [
     *without(OF_ODD, "successor_killed_while_leaders_host_is_cut_off"),
     "one_of_three_gone_as_another_restarts",
 ]
+# Its states are so large that a checkpoint of every shard would take many minutes to come.
+OF_STATED = without(GENERAL, "shards_move_under_a_pin")
 # These end the solvers, or the launcher's study.
 STOPPING = [name for name in FAULTS if name.startswith(("study_", "everything_loses_power"))]
 # These need more than the one shard that 16 cells make.
@@ -74,18 +77,19 @@ STATED = {
     },
 }
 SHUFFLED = {"runs": {"order": "shuffled", "window": 64}}
-SWEPT = {"runs": {"order": "any"}}  # the recorder then starts the runs in the order of their ids
+# The recorder then starts the runs in the order of their ids.
+SWEPT = {"runs": {"order": "any"}, "fields": {SWEPT_FIELD: {}, "speed": {"precision": "float64"}}}
 
 LAYOUTS = {
     "six": Layout({}, 2, GENERAL),
     "late": Layout({"server": PATIENT}, 2, WHILE_LATE),
-    "late-five": Layout({"server": {"ranks": 5, "replicas": 3, **PATIENT}}, 1, WHILE_LATE),
-    "stated": Layout(merged(STATED, SHUFFLED) | {"server": PATIENT}, 2, [*GENERAL, *WHILE_LATE]),
+    "late-triple": Layout({"server": {"replicas": 3, **PATIENT}}, 2, WHILE_LATE),
+    "stated": Layout(merged(STATED, SHUFFLED) | {"server": PATIENT}, 2, [*OF_STATED, *WHILE_LATE]),
     "sweep": Layout(merged(STATED, SWEPT) | {"server": PATIENT}, 2, [*WHILE_LATE, *OF_DISKS]),
     "launched": Layout(
         merged(STATED, {"runs": {"concurrency": 8, "window": 12}}),
         2,
-        [*without(GENERAL, *STOPPING), "launcher_killed_with_the_leader"],
+        [*without(OF_STATED, *STOPPING), "launcher_killed_with_the_leader"],
         ("--concurrency", 0),
         solvers="honest," * 7 + "dies,abandons,dies-finishing",
     ),
@@ -107,6 +111,8 @@ LAYOUTS = {
     "three": Layout({"server": {"ranks": 3}}, 1, OF_THREE),
     "spare": Layout({"cells": 16, "server": {"ranks": 3}}, 1, without(OF_THREE, *OF_SHARES)),
     "five": Layout(
-        {"server": {"ranks": 5, "replicas": 3}}, 1, without(OF_ODD, "too_many_disks_lost")
+        {"server": {"ranks": 5, "replicas": 3}},
+        1,
+        [*without(OF_ODD, "too_many_disks_lost"), "one_of_five_down_as_two_restart"],
     ),
 }

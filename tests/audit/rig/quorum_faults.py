@@ -159,3 +159,15 @@ def majority_goes_back_in_time(rig: Rig) -> Iterator[None]:
             with stalled(rig, knowing.name):
                 pass
     yield
+
+
+@fault("several")
+def one_of_five_down_as_two_restart(rig: Rig) -> Iterator[None]:
+    """With three replicas both may have lost their disks, which leaves only two that remember."""
+    away, *restarted = rig.random.sample(rig.nodes("rank"), 3)
+    with contextlib.ExitStack() as absence:
+        with all_down(restarted):
+            absence.enter_context(away.down())
+        with stalled(rig, away.name, "--replace"):
+            pass
+    yield
