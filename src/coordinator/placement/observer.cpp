@@ -47,7 +47,8 @@ bool Observer::is_folding(const RankView& primary) const {
 }
 
 // When no disk can keep up with its checkpoints, the ranks take turns to be late. So to wait for
-// one is an excuse, until a rank has done so for long and most others have not at all.
+// one is an excuse, until a rank has done so for long and most others have not at all. The
+// excuse outlasts the wait, as does the memory of the runs that went without the rank.
 void Observer::excuse_checkpoints(Observation& seen) {
   const Time now = context_.now();
   size_t lately = 0;
@@ -60,9 +61,9 @@ void Observer::excuse_checkpoints(Observation& seen) {
   }
   for (auto& [name, rank] : seen.ranks) {
     const Trend& trend = trends_.at(name);
-    rank.excused |=
-        trend.lacked_room_at == now && (now - trend.had_room_at < CopyWatch::kDeadline ||
-                                        2 * lately > context_.appended().loads().size());
+    rank.excused |= now - trend.lacked_room_at <= 2 * epochs_.hedge() &&
+                    (now - trend.had_room_at < CopyWatch::kDeadline ||
+                     2 * lately > context_.appended().loads().size());
   }
 }
 
