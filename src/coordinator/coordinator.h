@@ -69,6 +69,7 @@ struct Health {
   // Those that are far slower than their peers, with how many times the usual each has taken.
   std::map<RunId, double> slow_runs;
   uint32_t sealed = 0;         // attempts that wait for their acknowledgment
+  Duration hedge{};            // for which a run now waits for a late rank
   double commit_capacity = 0;  // runs a second that commits could sustain; 0 if unknown
 };
 

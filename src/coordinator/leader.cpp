@@ -311,6 +311,7 @@ void Leader::describe(Health& health) const {
   health.slabs_sent = attempts_.slabs_sent();
   health.slow_runs = attempts_.slow_runs();
   health.sealed = static_cast<uint32_t>(attempts_.sealed().size());
+  health.hedge = epochs_.hedge();
   health.commit_capacity = epochs_.capacity();
 }
 

@@ -16,13 +16,15 @@ void require(bool holds, const char* promise, fmt::format_string<Args...> eviden
 }
 
 template <class Real>
-Bytes reference_answer(const study::Layout& layout, std::span<const Token> tokens, SlabIndex slab,
-                       const estimator::MapQuestion& question) {
+Bytes reference_answer(const Cluster& cluster, std::span<const std::pair<RunId, Token>> attempts,
+                       SlabIndex slab, const estimator::MapQuestion& question) {
+  const study::Layout& layout = cluster.layout;
   const estimator::Reference<Real> reference(layout.estimator);
   std::vector<std::vector<estimator::Reading<Real>>> cells;
   for (uint64_t cell = question.first_cell; cell < question.end_cell; cell += question.stride) {
     std::vector<Real> values;
-    for (Token token : tokens) values.push_back(static_cast<Real>(value_of(token, slab, cell)));
+    for (const auto& [run, token] : attempts)
+      values.push_back(static_cast<Real>(cluster.shape.value_of(run, token, slab, cell)));
     cells.push_back(reference.read(slab % layout.steps, values, question.statistics));
   }
   Bytes answer;
@@ -204,6 +206,10 @@ estimator::MapQuestion Checker::question(ShardId shard) const {
   for (double percentile : cluster_.layout.estimator.percentiles) {
     question.statistics.push_back({estimator::Statistic::Kind::kPercentile, percentile});
   }
+  question.statistics.push_back({estimator::Statistic::Kind::kMaximum});
+  for (double threshold : cluster_.layout.estimator.thresholds) {
+    question.statistics.push_back({estimator::Statistic::Kind::kExceedance, threshold});
+  }
   return question;
 }
 
@@ -211,10 +217,12 @@ const Bytes& Checker::expected(Epoch epoch, ShardId shard, SlabIndex slab) {
   Bytes& answer = expected_[{epoch, shard, slab}];
   if (answer.empty()) {
     const study::Layout& layout = cluster_.layout;
-    const auto tokens = std::span(manifest_).first(epochs_.at(epoch).runs);
+    std::vector<std::pair<RunId, Token>> attempts;
+    for (Token token : std::span(manifest_).first(epochs_.at(epoch).runs))
+      attempts.emplace_back(attempts_.at(token).run, token);
     answer = layout.value_bytes_of(slab) == sizeof(float)
-                 ? reference_answer<float>(layout, tokens, slab, question(shard))
-                 : reference_answer<double>(layout, tokens, slab, question(shard));
+                 ? reference_answer<float>(cluster_, attempts, slab, question(shard))
+                 : reference_answer<double>(cluster_, attempts, slab, question(shard));
   }
   return answer;
 }
@@ -232,6 +240,7 @@ void Checker::answered(const wire::Read& read, ByteView answer) {
 
 void Checker::harm(const RankMachine& rank) {
   harmed_.insert(rank.name());
+  ++times_harmed_;
   last_harm_[rank.name()] = {rank.node().process(), cluster_.world.now()};
 }
 
@@ -257,13 +266,20 @@ void Checker::note_repaired_disks() {
 }
 
 std::string Checker::crowding(const protocol::LedgerState& ledger) const {
-  // Keeping a shard's backups on different hosts comes first, and a small host may then get them
-  // all.
-  if (cluster_.shape.ranks_per_host > 1 && cluster_.shape.replicas > 2) return {};
   const auto host = [&](const RankName& rank) { return ledger.members().at(rank).card.host; };
+  std::set<std::string> hosts;
   for (const auto& [rank, shards] : ledger.loads()) {
     if (ledger.members().at(rank).draining) return {};  // too few ranks are left to choose from
+    hosts.insert(host(rank));
   }
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    std::set<std::string> own;
+    for (const RankName& holder : ledger.holders(shard)) own.insert(host(holder));
+    if (own.size() < std::min<size_t>(hosts.size(), cluster_.shape.replicas))
+      return fmt::format("shard {} is on {} of {} hosts", shard, own.size(), hosts.size());
+  }
+  // That comes first, and a small host may then get all the backups.
+  if (cluster_.shape.ranks_per_host > 1 && cluster_.shape.replicas > 2) return {};
   for (const auto& [primary, shards] : ledger.primaries()) {
     std::map<RankName, size_t> backed_up;
     for (ShardId shard : shards) {

@@ -54,16 +54,19 @@ class Checker {
   void harm(const RankMachine& rank);
   void note_repaired_disks();
   const std::set<RankName>& harmed() const { return harmed_; }
+  size_t times_harmed() const { return times_harmed_; }
 
   // The latest that has been shown.
   std::vector<RunId> manifest() const;
+  std::span<const protocol::EpochRecord> epochs() const { return epochs_; }
   // That of the counted attempts, once any that gave a fingerprint is known to be counted.
   std::optional<MeshId> mesh() const { return mesh_; }
   // The first way in which a cluster at rest holds too little or too much on its disks, or "".
   std::string untidiness() const;
 
  private:
-  // Names a rank that backs up more than its share of one primary's shards, if there is one.
+  // Names a shard that could be on more hosts, or a rank that backs up more than its share of one
+  // primary's shards, if there is one.
   std::string crowding(const protocol::LedgerState& ledger) const;
   struct AttemptRecord {
     RunId run = 0;
@@ -97,6 +100,7 @@ class Checker {
   uint64_t published_ = 0;
   Epoch acknowledged_ = 0;
   std::set<RankName> harmed_;
+  size_t times_harmed_ = 0;
   std::map<RankName, std::pair<uint64_t, Time>> last_harm_;  // to which process, and when
   std::map<Address, uint64_t> caught_up_;  // the last process there that said it was
   std::map<std::tuple<Epoch, ShardId, SlabIndex>, Bytes> expected_;

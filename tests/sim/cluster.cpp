@@ -35,6 +35,7 @@ void RankMachine::start() {
                                .staging_bytes = cluster_.shape.staging_bytes(),
                                .record_bytes = cluster_.shape.record_bytes,
                                .handoff_bytes = cluster_.shape.handoff_bytes,
+                               .overflow_bytes = overflow_bytes,
                                .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
                                .descriptor_limit = cluster_.shape.rank_descriptors,
                                .on_exit = [this](const std::string& failure) { stop(failure); }});
@@ -60,6 +61,11 @@ void RankMachine::stop(const std::string& failure) {
   cluster_.world.after(1s, [this, ended = std::pair(node_, node_->process())] {
     if (ended == failed_ && restarting()) start();
   });
+}
+
+bool RankMachine::keeps_handoffs() const {
+  return std::ranges::any_of(disk_.list(),
+                             [](const std::string& name) { return name.starts_with("handoff-"); });
 }
 
 void RankMachine::cut_power() {
@@ -132,10 +138,9 @@ RankMachine& Cluster::add_rank() {
 }
 
 std::vector<RankMachine*> Cluster::keepers() {
-  const auto is_handoff = [](const std::string& name) { return name.starts_with("handoff-"); };
   std::vector<RankMachine*> found;
   for (RankMachine& rank : ranks) {
-    if (std::ranges::any_of(rank.disk().list(), is_handoff)) found.push_back(&rank);
+    if (rank.keeps_handoffs()) found.push_back(&rank);
   }
   return found;
 }

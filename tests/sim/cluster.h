@@ -30,6 +30,8 @@ class RankMachine {
   void destroy();
 
   const RankName& name() const { return name_; }
+  const std::string& host() const { return host_; }
+  bool keeps_handoffs() const;
   std::string dir() const { return "/data/" + name_; }
   Node& node() const { return *node_; }
   SimulatedDisk& disk() { return disk_; }
@@ -41,6 +43,7 @@ class RankMachine {
   }
   bool gone() const { return retired_ || destroyed_; }
 
+  uint64_t overflow_bytes = UINT64_MAX;  // its budget, from the next start()
   // Optional. Used once, by the next start(), just before recovery begins.
   Task before_recovery;
 

@@ -10,6 +10,8 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"crash in recovery", &Nemesis::crash_in_recovery},
     {"kill a coordinator", &Nemesis::kill_coordinator},
     {"cut all power", &Nemesis::cut_all_power},
+    {"cut a host's power", &Nemesis::cut_host_power},
+    {"stop and resume", &Nemesis::stop_and_resume},
     {"pause", &Nemesis::pause},
     {"isolate", &Nemesis::isolate_a_node},
     {"cut one way", &Nemesis::cut_one_way},
@@ -20,6 +22,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"reset links", &Nemesis::reset_links},
     {"blacken links", &Nemesis::blacken_links},
     {"slow a rank", &Nemesis::slow_rank},
+    {"starve a rank's overflow", &Nemesis::starve_overflow},
     {"wipe a disk", &Nemesis::wipe_disk},
     {"restore an old disk", &Nemesis::restore_old_disk},
     {"flip bits", &Nemesis::flip_bits},
@@ -33,6 +36,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"join a rank", &Nemesis::join_rank},
     {"drain a rank", &Nemesis::drain_rank},
     {"end a solver", &Nemesis::end_solver},
+    {"begin an export", &Nemesis::begin_export},
 };
 
 void Nemesis::kill_rank() {
@@ -74,6 +78,37 @@ void Nemesis::cut_all_power() {
   for (CoordinatorMachine& machine : study_.coordinators) {
     for_a_while([&machine] { machine.start(); });
   }
+}
+
+void Nemesis::cut_host_power() {
+  const std::string host = any_rank().host();
+  for (RankMachine& rank : study_.ranks) {
+    if (rank.host() != host) continue;
+    rank.cut_power();
+    restart_later(rank);
+  }
+}
+
+// As `quorra down` and `quorra up` do. The processes end one by one, and the solvers may outlive
+// them.
+void Nemesis::stop_and_resume() {
+  for (CoordinatorMachine& machine : study_.coordinators) {
+    machine.call(&coordinator::Coordinator::step_down);
+    world_.after(world_.around(20ms), [this, &machine] {
+      if (!active_) return machine.start();  // it would never stand again
+      machine.node().kill();
+      for_a_while([&machine] { machine.start(); }, 1s);
+    });
+  }
+  for (RankMachine& rank : study_.ranks) {
+    world_.after(world_.around(20ms), [this, &rank] {
+      if (!active_) return;
+      rank.kill();
+      restart_later(rank, 1s);
+    });
+  }
+  if (world_.chance(0.5)) return;
+  for (Solver* solver : workload_.running_solvers()) solver->kill();
 }
 
 void Nemesis::pause() {
@@ -138,8 +173,9 @@ void Nemesis::cut_rank_from_servers() {
 
 void Nemesis::cut_rank_from_solvers() {
   const Address address = any_rank().node().address();
-  for (Solver* solver : workload_.running_solvers())
-    cut_for_a_while(address, solver->node().address());
+  for (Solver* solver : workload_.running_solvers()) {
+    for (const Node* machine : solver->machines()) cut_for_a_while(address, machine->address());
+  }
 }
 
 // Loads take seconds, as in a real study, so that other faults strike while handoffs are
@@ -149,7 +185,11 @@ void Nemesis::leave_shards_late() {
     rank.node().load_delay = world_.between(1, 8) * 1s;
     for_a_while([&node = rank.node()] { node.load_delay = {}; }, 4s);
   }
-  world_.chance(0.5) ? kill_rank() : cut_rank_power();
+  if (world_.chance(0.6)) return world_.chance(0.5) ? kill_rank() : cut_rank_power();
+  // It wakes while its shards are being taken over.
+  Node& node = any_rank().node();
+  if (node.running()) node.pause();
+  for_a_while([&node] { node.resume(); }, study_.shape.rank_timeout);
 }
 
 void Nemesis::reset_links() { study_.fabric.reset_links(any_node(), 0.6); }
@@ -160,6 +200,17 @@ void Nemesis::slow_rank() {
   Node& node = any_rank().node();
   node.work_time = world_.between(1, 100) * 5ms;
   for_a_while([&node] { node.work_time = 500us; });
+}
+
+// Until it is started again with more memory, as the study's status then asks.
+void Nemesis::starve_overflow() {
+  RankMachine& rank = any_rank();
+  const auto restart_with = [&rank](uint64_t bytes) {
+    rank.overflow_bytes = bytes;
+    if (rank.node().running()) rank.start();
+  };
+  restart_with(0);
+  for_a_while([=] { restart_with(UINT64_MAX); }, 2s);
 }
 
 void Nemesis::wipe_disk() {
@@ -299,5 +350,8 @@ void Nemesis::end_solver() {
   if (world_.chance(0.3)) solver.node().cut_power();
   solver.kill();
 }
+
+// No fault, but it is to meet them.
+void Nemesis::begin_export() { workload_.begin_export(); }
 
 }  // namespace quorra::simulated

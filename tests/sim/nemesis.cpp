@@ -20,6 +20,9 @@ Nemesis::Nemesis(SimulatedStudy& study, Workload& workload, Temper temper)
                           : Fault{"turn back time", &Nemesis::turn_back_time});
     gap_ = 4s;
   }
+  if (temper == Temper::kLate) {
+    faults_.resize(faults_.size() * 3 / 2, {"leave shards late", &Nemesis::leave_shards_late});
+  }
   study.fabric.on_send = [this, next = study.fabric.on_send](const Node& from, const Address& to,
                                                              ByteView head, const Buffer& payload) {
     next(from, to, head, payload);
@@ -49,9 +52,14 @@ void Nemesis::strike() {
   old_disks_[sampled.name()].push_back(sampled.disk().image());
   const Fault& fault = world_.pick(faults_);
   spdlog::info("FAULT: {}", fault.name);
-  ++tally_[fault.name];
+  const bool handoffs = !study_.keepers().empty();
+  hit_a_keeper_ = withheld_ = false;
   (this->*fault.inject)();
   speaker_ = nullptr;
+  if (withheld_) return;
+  ++tally_[fault.name];
+  tally_[fmt::format("{}, with handoffs outstanding", fault.name)] += handoffs;
+  if (hit_a_keeper_) ++tally_[fmt::format("{}, on a keeper", fault.name)];
 }
 
 void Nemesis::for_a_while(Task undo, Duration at_least) {
@@ -84,11 +92,11 @@ void Nemesis::relent() {
 RankMachine& Nemesis::any_rank() {
   const std::vector<RankMachine*> keepers = study_.keepers();
   const bool on_a_keeper = !keepers.empty() && world_.chance(0.5);
-  tally_["(faults on a keeper)"] += on_a_keeper;
   RankMachine& rank = on_a_keeper                      ? *world_.pick(keepers)
                       : speaker_ && world_.chance(0.5) ? *speaker_
                                                        : world_.pick(study_.ranks);
   spdlog::info("  on {}", rank.name());
+  hit_a_keeper_ = std::ranges::count(keepers, &rank) > 0;
   return rank;
 }
 
@@ -108,9 +116,10 @@ Node& Nemesis::any_node() {
   const std::vector<Solver*> solvers = workload_.running_solvers();
   if (solvers.empty() || world_.chance(0.8)) return any_server();
   Solver& solver = *world_.pick(solvers);
-  spdlog::info("  on {}", solver.node().address());
+  Node& machine = *world_.pick(solver.machines());
+  spdlog::info("  on {}", machine.address());
   study_.checker.excuse(solver.token());
-  return solver.node();
+  return machine;
 }
 
 RankMachine* Nemesis::victim() {
@@ -118,18 +127,21 @@ RankMachine* Nemesis::victim() {
   checker.note_repaired_disks();
   RankMachine& rank = any_rank();
   const size_t others = checker.harmed().size() - checker.harmed().count(rank.name());
-  if (temper_ != Temper::kReckless && others + 1 >= study_.shape.replicas) return nullptr;
+  withheld_ = temper_ != Temper::kReckless && others + 1 >= study_.shape.replicas;
+  if (withheld_) return nullptr;
   spdlog::info("  harmed");
   checker.harm(rank);
   return &rank;
 }
 
-void Nemesis::restart_later(RankMachine& rank) {
-  for_a_while([this, &rank] {
-    if (rank.node().running() || rank.gone()) return;
-    spdlog::info("restarting {}", rank.name());
-    world_.chance(0.5) ? rank.start() : rank.start_elsewhere();
-  });
+void Nemesis::restart_later(RankMachine& rank, Duration at_least) {
+  for_a_while(
+      [this, &rank] {
+        if (rank.node().running() || rank.gone()) return;
+        spdlog::info("restarting {}", rank.name());
+        world_.chance(0.5) ? rank.start() : rank.start_elsewhere();
+      },
+      at_least);
 }
 
 void Nemesis::arm_crash(RankMachine& rank) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/census.h"
 #include "sim/workload.h"
 
 namespace quorra::simulated {
@@ -12,6 +13,7 @@ class Nemesis {
     kMixed,      // fewer than `replicas` disks are in want of repair at any time
     kForgetful,  // likewise, but the faults are few, and mostly turn_back_time()
     kTimeless,   // likewise, but mostly suspend_leader()
+    kLate,       // likewise, but a third of the faults leave shards late for the others to find
     kReckless,   // any number of disks may be, and etcd never forgets
   };
 
@@ -19,7 +21,8 @@ class Nemesis {
 
   // Ends every fault. A destroyed machine comes back, empty, only if the study still needs it.
   void relent();
-  const std::map<std::string, uint32_t>& tally() const { return tally_; }
+  // Of the faults that took effect: all of each kind, and those that met handoffs.
+  const Tally& tally() const { return tally_; }
 
  private:
   struct Fault {
@@ -42,7 +45,7 @@ class Nemesis {
   bool may_forget() const { return temper_ != Temper::kReckless; }
   void isolate(const Address& address, Duration at_least = {});
   void cut_for_a_while(const Address& a, const Address& b);
-  void restart_later(RankMachine& rank);
+  void restart_later(RankMachine& rank, Duration at_least = {});
   void arm_crash(RankMachine& rank);
 
   void kill_rank();
@@ -51,6 +54,8 @@ class Nemesis {
   void crash_in_recovery();
   void kill_coordinator();
   void cut_all_power();
+  void cut_host_power();
+  void stop_and_resume();
   void pause();
   void isolate_a_node();
   void cut_one_way();
@@ -61,6 +66,7 @@ class Nemesis {
   void reset_links();
   void blacken_links();
   void slow_rank();
+  void starve_overflow();
   void wipe_disk();
   void restore_old_disk();
   void flip_bits();
@@ -75,6 +81,7 @@ class Nemesis {
   void join_rank();
   void drain_rank();
   void end_solver();
+  void begin_export();
 
   SimulatedStudy& study_;
   World& world_;
@@ -85,12 +92,14 @@ class Nemesis {
   bool active_ = true;
   bool waiting_for_message_ = false;
   RankMachine* speaker_ = nullptr;  // the rank whose message set off the present fault
+  bool hit_a_keeper_ = false;       // the present fault did
+  bool withheld_ = false;           // the present fault would have been more than is tolerated
   std::map<uint64_t, Task> undos_;
   uint64_t undos_made_ = 0;
   std::map<RankName, std::vector<SimulatedDisk::Image>> old_disks_;
 
   std::set<RankName> drained_;
-  std::map<std::string, uint32_t> tally_;
+  Tally tally_;
 };
 
 }  // namespace quorra::simulated

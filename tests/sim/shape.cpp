@@ -3,16 +3,18 @@
 namespace quorra::simulated {
 
 study::Layout Shape::layout() const {
-  study::Layout layout{.cells = shards * estimator::kTileCells - 3,
+  study::Layout layout{.cells = uint64_t{shards} * shard_cells - 3,
                        .steps = steps,
                        .fields = {{"depth", estimator::Precision::kFloat32},
                                   {"speed", estimator::Precision::kFloat64}},
                        .estimator = {estimator, {5, 50, 95}, runs, seed},
-                       .shard_cells = estimator::kTileCells,
+                       .shard_cells = shard_cells,
                        .home_ranks = ranks};
   layout.fields.resize(fields);
   // So few slots that even a short study has rounds, full gaps and overflow.
-  layout.estimator.stated = {.errors = {5, 10, 5}, .run_counts = {runs}, .slots = 3};
+  layout.estimator.stated = {
+      .errors = {5, 10, 5}, .run_counts = {runs}, .window = window, .slots = 3};
+  if (estimator == estimator::EstimatorKind::kStated) layout.estimator.thresholds = {kThreshold};
   return layout;
 }
 
@@ -20,9 +22,14 @@ uint64_t Shape::staging_bytes() const {
   return staged_runs * layout().run_bytes({0, (shards + ranks - 1) / ranks});
 }
 
-double value_of(Token token, SlabIndex slab, uint64_t cell) {
-  const uint64_t key[] = {token, slab, cell};
-  return static_cast<double>(checksum(std::as_bytes(std::span(key))) >> 44) / 1024;
+double Shape::value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) const {
+  const auto draw = [&](uint64_t place) {
+    const uint64_t key[] = {token, slab, place};
+    return checksum(std::as_bytes(std::span(key))) >> 44;
+  };
+  // The water reaches so far into each shard, from its far end.
+  if (dry && shard_cells - cell % shard_cells > draw(~(cell / shard_cells)) % shard_cells) return 0;
+  return static_cast<double>(draw(cell)) / 1024 + (rising ? 1024.0 * run : 0);
 }
 
 }  // namespace quorra::simulated

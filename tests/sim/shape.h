@@ -6,6 +6,7 @@
 namespace quorra::simulated {
 
 constexpr uint64_t kStudyId = 0x5717d1;
+constexpr double kThreshold = 400;  // about half of the values exceed it
 
 // Which numbering of the cells a solver uses. Runs on different ones must not be mixed.
 using MeshId = uint32_t;
@@ -19,10 +20,14 @@ struct Shape {
   uint32_t coordinators = 2;
   uint32_t runs = 12;
   uint32_t shards = 6;
+  uint32_t shard_cells = estimator::kTileCells;  // too few for a sparse part, which needs 64
   uint32_t steps = 3;
   uint32_t fields = 1;  // the second is in float64
   estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
-  uint32_t staged_runs = 8;          // each rank's budget, in runs of its share at the start
+  uint32_t window = 0;       // of a stated error
+  bool dry = false;          // most cells are 0 in most runs, and some in all
+  bool rising = false;       // each run's values are above the last one's, so that series overflow
+  uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   uint64_t record_bytes = 1 << 30;   // each rank's budget
   uint64_t handoff_bytes = 1 << 30;  // likewise
   double checkpoint_log_ratio = 0.5;
@@ -37,12 +42,11 @@ struct Shape {
 
   study::Layout layout() const;
   uint64_t staging_bytes() const;
+  // What the attempt sends. No two attempts send the same, even at one run.
+  double value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) const;
   bool limits_descriptors() const {
     return rank_descriptors != SIZE_MAX || coordinator_descriptors != SIZE_MAX;
   }
 };
-
-// What the attempt sends. No two attempts send the same, even at one run.
-double value_of(Token token, SlabIndex slab, uint64_t cell);
 
 }  // namespace quorra::simulated

@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/autopsy.h"
+#include "sim/last_fault.h"
 #include "sim/nemesis.h"
 #include "sim/trace.h"
 #include "study/descriptors.h"
 
 namespace quorra::simulated {
 namespace {
+
+constexpr uint32_t kStepsInACrowd = 6;
 
 Shape random_shape(uint64_t seed) {
   World dice(~seed);
@@ -30,17 +33,29 @@ Shape random_shape(uint64_t seed) {
   shape.high_water_mark_rises = dice.chance(0.5);
   // Room for a few links or attempts. There is less, or none, once ranks join or inherit shards.
   const size_t reserved = study::kReservedDescriptors + 2 * shape.ranks;
+  const size_t held = (shape.shards * shape.replicas + shape.ranks - 1) / shape.ranks;
   if (dice.chance(0.2)) {
-    const size_t held = (shape.shards * shape.replicas + shape.ranks - 1) / shape.ranks;
     shape.rank_descriptors = reserved + held * study::kFilesPerShard + dice.between(0, 12);
   }
   if (dice.chance(0.1)) {
     shape.coordinator_descriptors = (reserved + dice.between(0, 6)) * 4 / 3;  // HTTP has a quarter
   }
-  if (dice.chance(0.2))
-    shape.handoff_bytes = dice.between(0, 12) * shape.layout().run_bytes({0, 1});
   if (dice.chance(0.3)) shape.least_hedge = 10ms;  // so that handoffs race with healthy holders
   if (dice.chance(0.25)) shape.ranks_per_host = dice.between(2, 3);
+  shape.dry = dice.chance(0.15);
+  if (shape.dry) shape.shard_cells = 5 * estimator::kTileCells;
+  shape.rising = dice.chance(0.2);
+  if (dice.chance(0.3)) shape.window = dice.between(1, 8);
+  if (dice.chance(0.04)) {  // a crowd, in which runs rest
+    shape.runs = dice.between(36, 44);
+    shape.steps = kStepsInACrowd;
+    shape.silence_timeout = 20s;
+  }
+  const uint64_t shard_bytes = shape.layout().run_bytes({0, 1});
+  if (dice.chance(0.2)) shape.handoff_bytes = dice.between(0, 12) * shard_bytes;
+  // The size of a dry study's records is hard to foresee, so ranks have to refuse some.
+  if (dice.chance(shape.dry ? 0.6 : 0.1))
+    shape.record_bytes = dice.between(1, 4) * held * shard_bytes;
   return shape;
 }
 
@@ -57,11 +72,14 @@ void randomise_network(SimulatedStudy& study) {
 Workload::Options random_load(SimulatedStudy& study, Duration stormy) {
   World& world = study.world;
   const Shape& shape = study.shape;
-  const uint32_t concurrency = world.between(1, 1 + shape.runs / 3);
+  const bool crowd = shape.steps == kStepsInACrowd;
+  const uint32_t concurrency = crowd ? shape.runs : world.between(1, 1 + shape.runs / 3);
   return {.concurrency = concurrency,
-          .step_time = stormy * concurrency / (shape.runs * shape.steps * 3),
+          .step_time = crowd ? 3s : stormy * concurrency / (shape.runs * shape.steps * 3),
+          .steady = crowd || world.chance(0.25),  // then runs end together, and epochs are large
           .claims = world.chance(0.5),
-          .unbuffered_share = world.chance(0.2) ? 0.4 : 0,
+          .spread = world.chance(0.5),
+          .unbuffered_share = !crowd && world.chance(0.2) ? 0.4 : 0,
           .fingerprinted_share = world.chance(0.3) ? 0.8 : 0};
 }
 
@@ -69,40 +87,16 @@ Nemesis::Temper random_temper(SimulatedStudy& study) {
   if (!study.shape.high_water_mark_rises && study.world.chance(0.3))
     return Nemesis::Temper::kForgetful;
   if (study.shape.coordinators > 1 && study.world.chance(0.12)) return Nemesis::Temper::kTimeless;
+  if (study.shape.replicas > 1 && study.world.chance(0.3)) return Nemesis::Temper::kLate;
   return study.world.chance(0.06) ? Nemesis::Temper::kReckless : Nemesis::Temper::kMixed;
-}
-
-// Whatever state the faults have left behind, one more failure, which never ends, must be borne.
-void fail_one_node_for_good(SimulatedStudy& study) {
-  const RunId run = study.shape.runs;
-  size_t staying = 0;
-  study.submit({protocol::Settings{run + 1, run + 1, 1000}},
-               [&](const protocol::LedgerState& ledger) {
-                 staying = std::ranges::count_if(study.ranks, [&](const RankMachine& rank) {
-                   return rank.node().running() && !ledger.members().at(rank.name()).draining;
-                 });
-               });
-  CoordinatorMachine* leader = study.leader();
-  const bool spare_leader = leader && study.shape.coordinators > 1;
-  const bool spare_rank = study.shape.replicas > 1 && staying > study.shape.replicas;
-  if (!spare_leader && !spare_rank) return;
-  Solver& solver = study.start_run(run, 0);
-  solver.go_on();
-  study.world.run_for(study.world.around(20ms));
-  Node& node = spare_rank && (!spare_leader || study.world.chance(0.6))
-                   ? study.world.pick(study.ranks).node()
-                   : leader->node();
-  spdlog::info("LAST FAULT on {}", node.address());
-  study.world.chance(0.5) ? node.kill() : study.fabric.isolate(node.address());
-  study.await(
-      "a failover", [&] { return solver.counted(); }, 10s);
-  study.query();
 }
 
 void see_it_through(SimulatedStudy& study, Workload& workload) {
   workload.await_end(240s);
   study.await("every solver to hear its outcome",
               [&] { return workload.running_solvers().empty(); });
+  study.await("every export to end",
+              [&] { return std::ranges::all_of(workload.exports(), &Export::ended); });
   study.await_rest();
   study.query();
   // What was acknowledged must also be there after a cold start, with no solver to send it again.
@@ -134,13 +128,15 @@ bool may_stop(SimulatedStudy& study, const Violation& violation) {
 Verdict simulate(uint64_t seed, bool trace) {
   SimulatedStudy study(random_shape(seed));
   const Shape& shape = study.shape;
-  spdlog::info("{} ranks, {} replicas, {} shards, {} runs, staging for {}", shape.ranks,
-               shape.replicas, shape.shards, shape.runs, shape.staged_runs);
+  spdlog::info("{} ranks ({} a host), {} replicas, {} shards, {} runs, staging for {}, {}",
+               shape.ranks, shape.ranks_per_host, shape.replicas, shape.shards, shape.runs,
+               shape.staged_runs, name_of(shape.estimator));
   if (trace) trace_messages(study.fabric);
   randomise_network(study);
   const Duration stormy = study.world.between(5, 30) * 1s;
   Workload workload(study, random_load(study, stormy));
   Nemesis nemesis(study, workload, random_temper(study));
+  const Census census(study, workload);
   Verdict verdict;
   bool stopped = false;
   try {
@@ -153,14 +149,9 @@ Verdict simulate(uint64_t seed, bool trace) {
   }
   verdict.fingerprint = study.world.fingerprint();
   verdict.elapsed = study.world.elapsed();
-  verdict.tally = nemesis.tally();
+  verdict.tally = census.tally();
+  verdict.tally.insert(nemesis.tally().begin(), nemesis.tally().end());
   verdict.tally["(studies that rightly stopped)"] = stopped;
-  verdict.tally["(studies short of descriptors)"] = shape.limits_descriptors();
-  verdict.tally["(runs refused for their mesh)"] =
-      static_cast<uint32_t>(std::ranges::count_if(study.solvers, [](const Solver& solver) {
-        return solver.outcome() && is_for_mesh(*solver.outcome());
-      }));
-  verdict.tally["(runs committed)"] = static_cast<uint32_t>(study.checker.manifest().size());
   return verdict;
 }
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
 #include <string>
 
-#include "sim/simulated_study.h"
+#include "sim/census.h"
 
 namespace quorra::simulated {
 
@@ -11,7 +10,7 @@ struct Verdict {
   std::string violation;  // empty if every promise was kept
   uint64_t fingerprint = 0;
   Duration elapsed{};
-  std::map<std::string, uint32_t> tally;  // of faults, and of how the study went
+  Tally tally;  // of faults, and of how the study went
 };
 
 // Whether the violation is a stop that the protocol allows: `replicas` disks are lost, a shard or a

@@ -5,13 +5,14 @@
 namespace quorra::simulated {
 namespace {
 
-Buffer values_of(const study::Layout& layout, Token token, SlabIndex slab,
+Buffer values_of(const Cluster& cluster, RunId run, Token token, SlabIndex slab,
                  study::ShardRange block) {
+  const study::Layout& layout = cluster.layout;
   Bytes bytes;
   Encoder encoder(bytes);
   for (uint64_t cell = layout.first_cell(block.first); cell < layout.first_cell(block.end);
        ++cell) {
-    const double value = value_of(token, slab, cell);
+    const double value = cluster.shape.value_of(run, token, slab, cell);
     layout.value_bytes_of(slab) == sizeof(float) ? encoder.put(static_cast<float>(value))
                                                  : encoder.put(value);
   }
@@ -57,7 +58,10 @@ void Solver::begin(const wire::Admitted& admitted) {
     // Half of the solvers take the study for a large one, and call no rank until they are due.
     options.concurrency = token_ & 2 ? 1000 : admitted.concurrency;
     if (options_.unbuffered) options.keep_bytes = layout.run_bytes(options.block) / layout.slabs();
-    senders_.emplace_back(node_, node_, cluster_.contacts, layout, admitted.routes, options);
+    if (options_.spread && part > 0)
+      machines_.push_back(&cluster_.add_node(fmt::format("run-{}-part-{}", run_, part)));
+    Node& node = *machines_.back();
+    senders_.emplace_back(node, node, cluster_.contacts, layout, admitted.routes, options);
   }
   schedule_step();
 }
@@ -65,13 +69,19 @@ void Solver::begin(const wire::Admitted& admitted) {
 // As in libquorra, the senders are told at the solver's next call, or at once if it waits in one.
 void Solver::hear(const client::Directions& directions) {
   directions_ = directions;
-  if (options_.unbuffered || steps_sent_ == cluster_.layout.steps) pass_directions_on();
+  if (options_.unbuffered || sealed()) pass_directions_on();
 }
 
 void Solver::pass_directions_on() {
   if (const auto directions = std::exchange(directions_, std::nullopt)) {
-    for (client::Sender& sender : senders_) sender.follow(*directions);
+    for (uint32_t part = 0; part < options_.senders; ++part)
+      tell_sender(part, [directions](client::Sender& sender) { sender.follow(*directions); });
   }
+}
+
+void Solver::tell_sender(uint32_t part, std::function<void(client::Sender&)> task) {
+  if (part == 0 || !options_.spread) return task(senders_[part]);
+  machines_[part]->after({}, [this, part, task = std::move(task)] { task(senders_[part]); });
 }
 
 void Solver::go_on(std::optional<uint32_t> steps) {
@@ -93,8 +103,9 @@ void Solver::send_step() {
   for (uint32_t field = 0; field < layout.fields.size(); ++field) {
     const SlabIndex slab = layout.slab_index(field, steps_sent_);
     for (uint32_t part = 0; part < options_.senders; ++part) {
-      senders_[part].add(
-          {{slab, values_of(layout, token_, slab, layout.block(part, options_.senders))}});
+      const Buffer values =
+          values_of(cluster_, run_, token_, slab, layout.block(part, options_.senders));
+      tell_sender(part, [=](client::Sender& sender) { sender.add({{slab, values}}); });
     }
   }
   link_->advance(++steps_sent_ * static_cast<uint32_t>(layout.fields.size()));
@@ -105,7 +116,7 @@ void Solver::send_step() {
 
 void Solver::kill() {
   checker_.excuse(token_);
-  node_.kill();
+  for (Node* machine : machines_) machine->kill();
 }
 
 void Solver::abandon() {
@@ -115,7 +126,7 @@ void Solver::abandon() {
 
 void Solver::end(const wire::Outcome& outcome) {
   outcome_ = outcome;
-  node_.kill();
+  for (Node* machine : machines_) machine->kill();
   checker_.told(token_, outcome);
 }
 

@@ -6,7 +6,7 @@
 
 namespace quorra::simulated {
 
-// One attempt at a run, on a machine of its own, speaking through the shipping client.
+// One attempt at a run, on machines of its own, speaking through the shipping client.
 class Solver {
  public:
   struct Options {
@@ -14,6 +14,8 @@ class Solver {
     bool unbuffered = false;     // keeps only about one slab
     std::optional<MeshId> mesh;  // if it gives a fingerprint
     uint32_t senders = 2;
+    bool spread =
+        false;  // each sender has a machine to itself, and only the first hears the leader
     Duration step_time = 10ms;
     bool steady = false;  // or else each step's time is drawn, and a few are very long
     uint32_t stop_after_steps = UINT32_MAX;  // then it waits for go_on()
@@ -31,6 +33,9 @@ class Solver {
   uint32_t claim() const { return options_.claim; }
   bool unbuffered() const { return options_.unbuffered; }
   Node& node() const { return node_; }
+  // That one, and once it is admitted those of its other senders.
+  const std::vector<Node*>& machines() const { return machines_; }
+  bool sealed() const { return steps_sent_ == cluster_.layout.steps; }
   bool admitted() const { return !senders_.empty(); }
   // It is at work on a step, which will end whatever the servers do.
   bool computing() const { return computing_ && node_.running() && !node_.paused(); }
@@ -42,6 +47,7 @@ class Solver {
   void begin(const wire::Admitted& admitted);
   void hear(const client::Directions& directions);
   void pass_directions_on();
+  void tell_sender(uint32_t part, std::function<void(client::Sender&)> task);
   void schedule_step();
   void send_step();
   void end(const wire::Outcome& outcome);
@@ -51,6 +57,7 @@ class Solver {
   const RunId run_;
   Options options_;
   Node& node_;
+  std::vector<Node*> machines_{&node_};
   const Token token_;
   std::optional<client::AttemptLink> link_;
   std::deque<client::Sender> senders_;

@@ -99,6 +99,18 @@ BUGS = {
            }""",
         "bit for bit",
     ),
+    "leaving backups where failures have put them": Bug(
+        "coordinator/placement/targets.cpp",
+        "if (moves_.empty()) move_backups();",
+        "",
+        "bounded and replicated at rest",
+    ),
+    "waiting for a late rank until it is called down": Bug(
+        "coordinator/commit/lateness.cpp",
+        "if (debt.late) names.insert(name);",
+        "",
+        "progress",
+    ),
     "counting a run on another mesh": Bug(
         "protocol/ledger/state.cpp",
         "if (admit.mesh) hold_to_one_mesh(attempt, *admit.mesh);",

@@ -116,6 +116,7 @@ void Workload::launch(RunId run, uint32_t claim) {
                                       .unbuffered = world.chance(options_.unbuffered_share),
                                       .mesh = pick_mesh(),
                                       .senders = world.between(1, 3),
+                                      .spread = options_.spread,
                                       .step_time = options_.step_time,
                                       .steady = options_.steady});
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/simulated_study.h"
+#include "sim/export.h"
 
 namespace quorra::simulated {
 
@@ -12,7 +12,8 @@ class Workload {
     uint32_t concurrency = 4;
     Duration step_time = 300ms;
     bool steady = false;
-    bool claims = true;  // or else solvers just attach, as when they are started elsewhere
+    bool claims = true;   // or else solvers just attach, as when they are started elsewhere
+    bool spread = false;  // see Solver::Options
     double unbuffered_share = 0;
     double fingerprinted_share = 0;  // of which some are on the wrong mesh
   };
@@ -24,6 +25,8 @@ class Workload {
   // lost.
   void await_end(Duration limit);
   std::vector<Solver*> running_solvers();
+  void begin_export() { exports_.emplace_back(study_); }
+  const std::deque<Export>& exports() const { return exports_; }
 
  private:
   void follow(const protocol::LedgerState& ledger);
@@ -44,6 +47,7 @@ class Workload {
   std::vector<const Solver*> unbuffered_;  // of those
   uint64_t slots_ = UINT64_MAX;
   std::vector<View> views_;
+  std::deque<Export> exports_;
   bool complete_ = false;
   Ticker ticker_;
 };

@@ -1,0 +1,46 @@
+#include "sim/export.h"
+
+namespace quorra::simulated {
+namespace {
+
+constexpr Duration kPin = 8s;
+
+}  // namespace
+
+Export::Export(SimulatedStudy& study) : study_(study) { renew(); }
+
+void Export::renew() {
+  if (ended()) return;
+  study_.viewer.submit({}, std::bind_front(&Export::read, this));
+  study_.world.after(1s, [this] { renew(); });
+}
+
+void Export::read(const protocol::LedgerState& ledger, coordinator::Coordinator& leader) {
+  if (!view_) {
+    view_ = View{ledger.epoch(), ledger.at(ledger.epoch()).proposal};
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) unread_[shard];
+    term_ = leader.health().term;
+    times_harmed_ = study_.checker.times_harmed();
+    gave_up_ = !study_.checker.harmed().empty();
+    pinned_until_ = Time::max();
+  }
+  const auto is_draining = [](const auto& member) { return member.second.draining; };
+  gave_up_ = gave_up_ || leader.health().term != term_ || study_.world.now() > pinned_until_ ||
+             study_.checker.times_harmed() != times_harmed_ ||
+             std::ranges::any_of(ledger.members(), is_draining);
+  if (ended()) return;
+  leader.pin(view_->epoch, kPin);
+  pinned_until_ = study_.world.now() + kPin;
+  ++rounds_;
+  for (auto& [shard, holders] : unread_) {
+    holders.insert(ledger.holders(shard).begin(), ledger.holders(shard).end());
+    for (const RankName& holder : holders) {
+      study_.viewer.read(*view_, shard, 0, ledger.members().at(holder).card.address,
+                         [this, id = shard](wire::Answer::Status status, ByteView) {
+                           if (status == wire::Answer::Status::kOk) unread_.erase(id);
+                         });
+    }
+  }
+}
+
+}  // namespace quorra::simulated

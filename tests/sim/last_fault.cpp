@@ -1,0 +1,100 @@
+#include "sim/last_fault.h"
+
+#include <spdlog/spdlog.h>
+
+namespace quorra::simulated {
+namespace {
+
+constexpr Duration kFailover = 10s;
+// A run that can be handed off needs no failover, but only a hedge and this.
+constexpr Duration kTransfer = 2s;
+
+enum class Kind {
+  kKilled,
+  kIsolated,
+  kPaused,
+  kMute,
+  kDeaf,
+  kCutFromServers,
+  kCutFromRanks,
+  kCutFromSolver
+};
+constexpr uint64_t kKinds = 8;
+constexpr uint64_t kKindsOfFailover = 2;  // the first ones
+
+void inflict(SimulatedStudy& study, Kind kind, Node& node) {
+  spdlog::info("LAST FAULT, of kind {}, on {}", static_cast<int>(kind), node.address());
+  const auto cut_from = [&](std::string_view others, bool out = true, bool in = true) {
+    for (const Node& other : study.nodes) {
+      if (&other == &node || !other.address().starts_with(others)) continue;
+      if (out) study.fabric.cut(node.address(), other.address());
+      if (in) study.fabric.cut(other.address(), node.address());
+    }
+  };
+  switch (kind) {
+    case Kind::kKilled:
+      return node.kill();
+    case Kind::kIsolated:
+      return study.fabric.isolate(node.address());
+    case Kind::kPaused:
+      return node.pause();
+    case Kind::kMute:
+      return cut_from("", true, false);
+    case Kind::kDeaf:
+      return cut_from("", false, true);
+    case Kind::kCutFromServers:
+      cut_from("coordinator");
+      return cut_from("rank");
+    case Kind::kCutFromRanks:
+      return cut_from("rank");
+    case Kind::kCutFromSolver:
+      return cut_from("run");
+  }
+}
+
+// With the usual hedge and budget, and a host to spare: no handoff is worse spread than the copies.
+bool can_hand_off(const Shape& shape, const coordinator::Health& health) {
+  std::set<std::string> hosts;
+  for (const coordinator::RankHealth& rank : health.ranks) {
+    if (rank.state == coordinator::RankHealth::State::kUp) hosts.insert(rank.card.host);
+  }
+  return hosts.size() > shape.replicas && shape.least_hedge == Shape().least_hedge &&
+         shape.handoff_bytes == Shape().handoff_bytes;
+}
+
+}  // namespace
+
+void fail_one_node_for_good(SimulatedStudy& study) {
+  World& world = study.world;
+  const Shape& shape = study.shape;
+  size_t staying = 0;
+  study.submit({protocol::Settings{shape.runs + 1, shape.runs + 1, 1000}},
+               [&](const protocol::LedgerState& ledger) {
+                 staying = std::ranges::count_if(study.ranks, [&](const RankMachine& rank) {
+                   return rank.node().running() && !ledger.members().at(rank.name()).draining;
+                 });
+               });
+  CoordinatorMachine* leader = study.leader();
+  const bool spare_leader = leader && shape.coordinators > 1;
+  const bool spare_rank = shape.replicas > 1 && staying > shape.replicas;
+  if (!spare_leader && !spare_rank) return;
+  Solver& solver = study.start_run(shape.runs, 0, {.senders = 3, .spread = true});
+  solver.go_on();
+  world.run_for(world.around(20ms));
+  const bool on_a_rank = spare_rank && (!spare_leader || world.chance(0.6));
+  const bool hands_off = on_a_rank && leader && can_hand_off(shape, leader->health());
+  Node& node = on_a_rank ? world.pick(study.ranks).node() : leader->node();
+  inflict(study, static_cast<Kind>(world.below(hands_off ? kKinds : kKindsOfFailover)), node);
+  const Time deadline = world.now() + kFailover;
+  if (hands_off) {
+    study.await(
+        "the last run to be computed", [&] { return solver.sealed(); }, kFailover);
+    study.await(
+        "a handoff", [&] { return solver.counted(); }, leader->health().hedge + kTransfer);
+  }
+  study.await(
+      "a failover", [&] { return solver.counted(); }, deadline - world.now());
+  study.query();
+}
+
+}  // namespace quorra::simulated
