@@ -55,6 +55,12 @@ STOPPING = [name for name in FAULTS if name.startswith(("study_", "everything_lo
 OF_SHARES = ("rank_joins_and_one_is_drained", "shards_move_under_a_pin", "too_many_disks_lost")
 OF_DISKS = """rank_killed rank_wiped rank_restored rank_torn everything_loses_power
     rank_joins_and_one_is_drained""".split()
+# Its runs are long, and so is each fault. These are the ones that solvers must hear of.
+OF_CROWDS = """rank_down rank_stopped rank_wiped leader_killed leader_deposed_and_woken etcd_amnesia
+    everything_killed host_cut_off host_deaf host_mute host_cut_from_the_servers
+    host_cut_from_the_clients leader_cut_from_the_clients leaders_host_cut_off_for_long
+    leaders_host_flaps power_fails_on_one_host_after_another rank_joins_and_one_is_drained
+    host_destroyed_and_replaced storm_of_crashes_and_cuts majority_goes_back_in_time""".split()
 # Two ranks go on without nobody, so these are over before an acknowledgment is awaited.
 OF_TWO = """rank_killed rank_killed_while_recovering rank_wiped rank_restored rank_torn
     rank_bits_flipped leader_killed leader_down leader_deposed_and_woken supervisor_killed
@@ -104,7 +110,7 @@ LAYOUTS = {
     "crowd": Layout(
         {"cells": 8009, "steps": 18, "server": {"ranks": 3}},
         1,
-        OF_THREE,
+        OF_CROWDS,
         ("--concurrency", 64, "--run-seconds", 12),
     ),
     "two": Layout({"server": {"ranks": 2, "coordinators": 2}}, 1, OF_TWO),
