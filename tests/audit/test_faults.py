@@ -71,7 +71,8 @@ WHILE_LATE = {
 ONLY_IN_THE_BENCHMARK = """shards_move_under_a_pin leaders_host_cut_off_for_long leaders_host_flaps
     successor_killed_while_leaders_host_is_cut_off power_fails_on_one_host_after_another
     launcher_killed_with_the_leader rank_stutters storm_while_shards_are_late
-    study_restored_while_shards_are_late one_of_five_down_as_two_restart"""
+    study_restored_while_shards_are_late one_of_five_down_as_two_restart
+    all_hosts_boot_and_one_has_forgotten"""
 WHEN_CRAMPED = "late_rank_is_named handoffs_fill_their_room"
 
 

@@ -1,6 +1,7 @@
 """Hosts that come back by `quorra boot` or `quorra restore`, with whatever their disks hold."""
 
 import shutil
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,6 +12,7 @@ from audit.rig.fault import fault
 from audit.rig.host import Host
 from audit.rig.rig import Rig
 from audit.rig.strikes import others
+from support.cluster import wait_until
 
 
 def folders(host: Host) -> list[Path]:
@@ -65,6 +67,31 @@ def leaders_host_boots_on_an_old_disk(rig: Rig) -> Iterator[None]:
     host.quorra(*line)
     yield
     boot_thrice(rig, host, line)
+
+
+@fault("several")
+def all_hosts_boot_and_one_has_forgotten(rig: Rig) -> Iterator[None]:
+    """Its disks are old or empty, and it is the first to try. Only cron jobs act."""
+    lines = {host: boot_line(rig, host) for host in rig.random.sample(rig.hosts, len(rig.hosts))}
+    forgetful = next(iter(lines))
+    with forgetful.frozen():
+        copies = {folder: copy(folder, forgetful) for folder in folders(forgetful)}
+    rig.await_health()
+    for host in rig.hosts:
+        host.signal_all(signal.SIGSTOP)
+    for host in rig.hosts:
+        host.crash()
+    emptied = rig.random.random() < 0.5
+    for folder, old in copies.items():
+        damage.restore(folder, old)
+        if emptied:
+            damage.wipe(folder)
+
+    def all_have_booted() -> bool:
+        return not any([host.quorra(*line, check=False).returncode for host, line in lines.items()])
+
+    wait_until(all_have_booted, "every host to boot")
+    yield
 
 
 @fault("change")
