@@ -5,6 +5,11 @@
 #include <algorithm>
 
 namespace quorra::protocol {
+namespace {
+
+constexpr char kCancelled[] = "it was cancelled";
+
+}  // namespace
 
 void LedgerState::apply(const Entry& entry) {
   ++index_;
@@ -124,6 +129,9 @@ std::string LedgerState::why_refused(const Admit& admit) const {
     return fmt::format("attempt {} at it is still running. Give each solver its own run id",
                        last->number);
   }
+  // A run that merely failed may be tried again by hand, as with a mended solver.
+  if (last && last->final && last->reason == kCancelled)
+    return fmt::format("{}. `quorra retry {}` takes that back", kCancelled, admit.run);
   if (admit.claim != 0 && !(last && last->open() && last->number == admit.claim)) {
     return fmt::format("attempt {} had been given up before it attached. The launcher will retry",
                        admit.claim);
@@ -183,7 +191,7 @@ void LedgerState::apply(const Cancel& cancel) {
     open_attempt(cancel.run);
   if (!running_.contains(cancel.run)) return;
   Attempt& attempt = attempts_[cancel.run].back();
-  apply(Fence{cancel.run, attempt.number, "it was cancelled"});
+  apply(Fence{cancel.run, attempt.number, kCancelled});
   attempt.final = true;
 }
 

@@ -100,8 +100,8 @@ class Launcher:
         elif plan == "zombie":
             self._wake_once_fenced(jobs[0], claim, seconds)
         acknowledged = all([self._wait(job, claim) for job in jobs])
-        if plan == "repeat" and acknowledged:
-            self._wait(self._start(plan, {"run": claim["run"], "attempt": 0}, 0), claim)
+        if plan == "cancelled" or (plan == "repeat" and acknowledged):
+            self._wait(self._start("repeat", {"run": claim["run"], "attempt": 0}, 0), claim)
 
     def _wake_once_fenced(self, job: "subprocess.Popen[bytes]", claim: Claim, nap: float) -> None:
         os.waitid(os.P_PID, job.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)

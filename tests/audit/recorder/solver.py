@@ -28,7 +28,7 @@ POISONED = {
     "sends-nan": "sends a NaN in its last step, and tries to finish",
     "zombie": "freezes, is fenced, wakes and tries to finish",
     "late": "starts after its claim was fenced",
-    "repeat": "starts, with no claim, after its run was acknowledged",
+    "repeat": "starts, with no claim, after its run was acknowledged or cancelled",
 }
 # These may count.
 SOUND = {

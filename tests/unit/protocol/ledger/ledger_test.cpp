@@ -70,6 +70,12 @@ TEST_F(LedgerTest, OnlyTheSolversOwnFailuresUseUpItsAttempts) {
   EXPECT_EQ(state().state_of(1), RunState::kFailed);
 }
 
+TEST_F(LedgerTest, ACancelledRunAdmitsNoSolverUntilItIsRetried) {
+  append({Cancel{1}, Admit{1, 100}, ResetFailures{1}, Admit{1, 101}});
+  EXPECT_THAT(state().find(100)->reason, HasSubstr("quorra retry 1"));
+  EXPECT_EQ(state().find(101)->state, State::kLive);
+}
+
 TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
   Ledger rival = ledger;
   append({Admit{1, 100}, Commit{1, 7, {100}}});
