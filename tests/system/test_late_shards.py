@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -71,6 +72,31 @@ def test_handoffs_of_dry_cells_are_sparse_and_give_the_same_maps(make_cluster):
     late.up()
     served, expected = (quorra.open(cluster.dir).load() for cluster in (late, calm))
     xarray.testing.assert_equal(served, expected)
+
+
+def test_a_full_handoff_budget_makes_runs_wait_and_the_status_says_so(make_cluster):
+    cluster = make_cluster(merged(STUDY, {"server": {"handoff_disk": "10 kB"}})).up()
+    play(cluster, [0])
+    with ThreadPoolExecutor() as pool:
+        with cluster.paused("rank-1"):
+            playing = pool.submit(play, cluster, range(1, 6))
+            status = cluster.wait_for(lambda s: "handoff_disk" in s["waiting_for"], "a full budget")
+            assert status["committed"] < 6
+            assert sum(file.stat().st_size for file in handoffs(cluster)) <= 3 * 10_000
+        playing.result()
+    assert check_live(cluster) == list(range(6))
+
+
+def test_a_keeper_is_drained_only_when_nothing_depends_on_its_handoffs(make_cluster):
+    cluster = make_cluster(merged(STUDY, {"server": {"ranks": 5}})).up()
+    play(cluster, [0, 1])
+    with cluster.paused("rank-1"):
+        play(cluster, [2])
+        keeper = handoffs(cluster)[0].parent
+        cluster.quorra("drain", keeper.name)
+        assert not list(keeper.glob("handoff-*"))
+        shutil.rmtree(keeper, ignore_errors=True)
+        assert check_live(cluster) == [0, 1, 2]
 
 
 def unread_by(pid: int) -> bytes:
