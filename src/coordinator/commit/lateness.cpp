@@ -36,6 +36,8 @@ void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* pr
     const RankNames late = late_for(run.token);
     if (!verdicts.contains(late)) verdicts[late] = judge(rule, shared, late);
     charge(account, verdicts.at(late));
+    // Behind a proposal that waits for many ranks, the run would be no sooner for arriving sooner.
+    if (account.in_a_crowd) continue;
     // Judged apart, since it is arriving at every rank while one rank holds up the proposal.
     charge(account, judge(rule, waits_of(rule, run), late));
   }

@@ -1,6 +1,7 @@
 #include "coordinator/placement/observer.h"
 
 #include <algorithm>
+#include <set>
 
 #include "study/timeouts.h"
 
@@ -13,10 +14,12 @@ constexpr size_t kMostHeadsRemembered = 4096;
 // Entries from before those are taken to have come at this pace, so that a rank which works through
 // them is seen to gain.
 constexpr Duration kEntryPeriod = 500ms;
+constexpr std::string_view kProposedEpoch = "the proposed epoch";
 
 }  // namespace
 
 Observation Observer::observe() {
+  now_ = context_.now();
   note_news(epochs_.proposal());
   Observation seen;
   for (const auto& [name, member] : context_.appended().members()) observe_rank(name, seen);
@@ -33,11 +36,11 @@ Observation Observer::observe() {
 }
 
 void Observer::note_news(const std::optional<wire::Proposal>& proposal) {
-  heads_seen_.try_emplace(context_.ledger.head().index, context_.now());
+  heads_seen_.try_emplace(context_.ledger.head().index, now_);
   if (heads_seen_.size() > kMostHeadsRemembered) heads_seen_.erase(heads_seen_.begin());
   const ProposalId id = proposal ? proposal->commit.proposal : 0;
   if (std::exchange(proposal_, id) == id || id == 0) return;
-  proposed_at_ = context_.now();
+  proposed_at_ = now_;
   epoch_times_.emplace_back();
   if (epoch_times_.size() > kEpochTimesRemembered) epoch_times_.pop_front();
 }
@@ -50,19 +53,18 @@ bool Observer::is_folding(const RankView& primary) const {
 // one is an excuse, until a rank has done so for long and most others have not at all. The
 // excuse outlasts the wait, as does the memory of the runs that went without the rank.
 void Observer::excuse_checkpoints(Observation& seen) {
-  const Time now = context_.now();
   size_t lately = 0;
   for (const auto& [name, rank] : seen.ranks) {
     const bool waits =
         std::ranges::any_of(sessions_.at(name).report.holdings, &wire::Holding::awaits_checkpoint);
-    Trend& trend = trends_.try_emplace(name, Trend{.had_room_at = now}).first->second;
-    (waits ? trend.lacked_room_at : trend.had_room_at) = now;
-    lately += now - trend.lacked_room_at < CopyWatch::kDeadline;
+    Trend& trend = trends_.try_emplace(name, Trend{.had_room_at = now_}).first->second;
+    (waits ? trend.lacked_room_at : trend.had_room_at) = now_;
+    lately += now_ - trend.lacked_room_at < CopyWatch::kDeadline;
   }
   for (auto& [name, rank] : seen.ranks) {
     const Trend& trend = trends_.at(name);
-    rank.excused |= now - trend.lacked_room_at <= 2 * epochs_.hedge() &&
-                    (now - trend.had_room_at < CopyWatch::kDeadline ||
+    rank.excused |= now_ - trend.lacked_room_at <= 2 * epochs_.hedge() &&
+                    (now_ - trend.had_room_at < CopyWatch::kDeadline ||
                      2 * lately > context_.appended().loads().size());
   }
 }
@@ -71,7 +73,7 @@ Duration Observer::age_of_entry(uint64_t index) const {
   const auto first = heads_seen_.lower_bound(index);
   QUORRA_CHECK(first != heads_seen_.end());
   const int64_t unseen = first == heads_seen_.begin() ? int64_t(first->first - index) : 0;
-  return context_.now() - first->second + unseen * kEntryPeriod;
+  return now_ - first->second + unseen * kEntryPeriod;
 }
 
 void Observer::observe_rank(const RankName& name, Observation& seen) const {
@@ -130,26 +132,32 @@ void Observer::observe_copies(ShardId shard, Observation& seen) const {
                              "a committed epoch"});
     } else if (name == primary ? is_folding(rank)
                                : offered && !rank.has_prepared(shard, proposal_)) {
-      seen.delays.push_back(
-          {name, source, context_.now() - proposed_at_, false, {}, "the proposed epoch"});
+      seen.delays.push_back({name, source, now_ - proposed_at_, false, {}, kProposedEpoch});
     }
   }
 }
 
+// A rank is at work on the epoch while it folds, or takes in records from most of the others.
+// Where the network is the bottleneck, the second takes far longer.
 void Observer::time_epoch(Observation& seen) {
   if (epoch_times_.empty()) return;
-  const Duration age = context_.now() - proposed_at_;
+  std::map<RankName, std::set<RankName>> awaited;
+  for (const Delay& delay : seen.delays) {
+    if (delay.what == kProposedEpoch) awaited[delay.rank].insert(delay.source);
+  }
   const protocol::LedgerState::Primaries primaries = context_.appended().primaries();
-  const size_t folding = std::ranges::count_if(
-      primaries, [this](const auto& primary) { return is_folding(sessions_.at(primary.first)); });
-  if (folding > 1 && 2 * folding > primaries.size()) epoch_times_.back() = age;
+  const size_t working = std::ranges::count_if(primaries, [&](const auto& primary) {
+    return is_folding(sessions_.at(primary.first)) ||
+           2 * awaited[primary.first].size() >= std::max<size_t>(primaries.size(), 3);
+  });
+  if (working > 1 && 2 * working > primaries.size()) epoch_times_.back() = now_ - proposed_at_;
   seen.epoch_time = std::ranges::max(epoch_times_);
 }
 
 void Observer::measure_trends(const Observation& seen) {
-  const Duration elapsed = context_.now() - measured_at_;
+  const Duration elapsed = now_ - measured_at_;
   if (elapsed < kTrendPeriod) return;
-  measured_at_ = context_.now();
+  measured_at_ = now_;
   std::map<RankName, Duration> behind;
   for (const Delay& delay : seen.delays) {
     if (delay.late_shard) behind[delay.rank] += delay.age;

@@ -42,6 +42,9 @@ class Observer {
   const RankSessions& sessions_;
   const Epochs& epochs_;
   const Placement& placement_;
+  // Read once for each observation, or of two equal ages the one that is listed later would be
+  // older.
+  Time now_;
   std::map<uint64_t, Time> heads_seen_;  // by the ledger's length
   ProposalId proposal_ = 0;
   Time proposed_at_;

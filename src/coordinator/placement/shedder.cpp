@@ -14,7 +14,8 @@ namespace {
 constexpr double kMostLateness = 0.6;
 // When epochs are long, a rank that is only a little slower is late for seconds at a stretch.
 constexpr int kEpochsOfEvidence = 4;
-// Somebody is always last. A younger delay than this counts neither for a rank nor against it.
+// Somebody is always last. A younger delay than this counts neither for a rank nor against it, and
+// two ages that are closer than this are the same.
 constexpr Duration kNoticeable = 50ms;
 // Doubles with each offence, so that a rank which seems to have recovered cannot flap for long.
 constexpr Duration kLeastAbsence = 10s;
@@ -101,7 +102,8 @@ void Shedder::add_up(Duration elapsed, const Observation& seen, std::span<const 
   const double weight = 1 - std::exp(-seconds(elapsed) / seconds(window(seen)));
   for (const auto& [name, rank] : seen.ranks) {
     double& lateness = records_[name].lateness;
-    const bool stands_out = oldest.contains(name) && oldest.at(name) > usual;
+    const bool stands_out =
+        oldest.contains(name) && (!usual || oldest.at(name) >= *usual + kNoticeable);
     if (rank.down || is_shed(name)) {
       lateness = 0;  // it loses its shards anyway, and will begin afresh
     } else if (!at_fault.contains(name) && !stands_out) {

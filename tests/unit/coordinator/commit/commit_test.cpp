@@ -205,6 +205,17 @@ TEST(Lateness, NobodyIsLateWhileMostAreBusyAndTheLastGetsAsLongAgain) {
   EXPECT_THAT(study.wait(2s), ElementsAre("r1"));
 }
 
+TEST(Lateness, RunThatQueuesBehindABusyEpochOwesItsWaitToNoRank) {
+  Study study(8);
+  study.rank(1).report.whole = {kFirst};
+  for (const Time end = study.now + 5s; study.now < end; study.now += 50ms) {
+    study.lateness.step(study.now, study.rule(), &study.proposal,
+                        std::vector<Lateness::Run>{{kFirst, study.sealed_at, true},
+                                                   {kSecond, study.sealed_at, true}});
+  }
+  EXPECT_THAT(study.lateness.late_for(kSecond), IsEmpty());
+}
+
 TEST(Lateness, CopyThatWorksWithoutGainingIsWaitedForAndOneThatGainsIsNot) {
   for (const Epoch pace : {1, 2}) {
     Study study(4);

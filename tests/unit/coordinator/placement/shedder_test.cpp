@@ -119,6 +119,15 @@ TEST_F(ShedderTest, NobodyIsShedFromASaturatedStudy) {
   EXPECT_THAT(shed(), IsEmpty());
 }
 
+TEST_F(ShedderTest, AMicrosecondMakesNobodyLaterThanItsPeers) {
+  watch(10min, [&](Duration elapsed) {
+    Delays delays = all_owe(elapsed % 3s);
+    for (size_t i = 0; i < delays.size(); ++i) delays[i].age += i * 1us;
+    return delays;
+  });
+  EXPECT_THAT(shed(), IsEmpty());
+}
+
 TEST_F(ShedderTest, TwiceTheWorkIsNoReasonHoweverLongTheEpochs) {
   for (const Duration usual : {300ms, 2000ms, 20000ms}) saturate(100 * usual, usual, 2 * usual);
   EXPECT_THAT(shed(), IsEmpty());
