@@ -1,6 +1,7 @@
 """A study's page in headless Chromium, used as a viewer would use it."""
 
 import os
+import re
 import shutil
 from pathlib import Path
 from typing import Any, NamedTuple, Optional
@@ -16,21 +17,26 @@ FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-back
     --disable-component-update --disable-sync --disable-dev-shm-usage --no-proxy-server
     --hide-scrollbars""".split()
 
-# From the picture alone: along each axis, the commonest long stretch of ink is the framed plot.
+# From the picture alone: along each axis, the framed plot is the commonest of the longest
+# stretches of ink. Some are longer by a tick.
 _FIND_PLOT = """
     const map = document.getElementById("map");
     const { width, height, data } = map.getContext("2d").getImageData(0, 0, map.width, map.height);
     const inked = (pixel) => data[4 * pixel] + data[4 * pixel + 1] + data[4 * pixel + 2] < 760;
     const commonest = (lines, length, pixelAt, offset) => {
       const counts = {};
-      for (let line = 0; line < lines; line += 4) {
+      for (let line = 0; line < lines; ++line) {
         for (let i = 0, start = 0; i < length; ++i) {
           if (inked(pixelAt(line, i))) continue;
           if (i - start > 60) counts[[start + 1, i - 1]] = (counts[[start + 1, i - 1]] ?? 0) + 1;
           start = i + 1;
         }
       }
-      const [[ends]] = Object.entries(counts).sort((a, b) => b[1] - a[1]);
+      const span = (ends) => ends.split(",").reduce((first, last) => last - first);
+      const longest = Math.max(...Object.keys(counts).map(span));
+      const [[ends]] = Object.entries(counts)
+        .filter(([ends]) => span(ends) > longest - 15)
+        .sort((a, b) => b[1] - a[1] || span(a[0]) - span(b[0]));
       return ends.split(",").map((end) => offset + Number(end));
     };
     const { x, y } = map.getBoundingClientRect();
@@ -51,7 +57,7 @@ class Reading(NamedTuple):
 
 
 def number(text: str) -> float:
-    return float(text.replace("−", "-").replace(",", ""))
+    return float(text.replace("never", "inf").replace("−", "-").replace(",", ""))
 
 
 def program(name: str) -> str:
@@ -171,5 +177,5 @@ class Browser:
         if not shown:
             return None
         text, colour = shown
-        cell = int(text.split("cell ")[1].split(",")[0])
+        cell = int(re.findall(r"(?:cell|node) (\d+)", text)[0])
         return Reading(number(text.split()[0]), cell, text, colour[:3])

@@ -359,6 +359,83 @@ def test_slice_of_an_unstructured_mesh_shows_the_cell_that_holds_each_point(
     assert types == {cell.type for cell in cells}
 
 
+def oblique_point(size: Any, turn: float, tilt: float, depth: float, shares: Any) -> Any:
+    """Where in a box from the origin to `size` those shares of the plot are."""
+    a, t = np.radians([turn, tilt])
+    across = np.array([np.cos(a), np.sin(a), 0])
+    up = np.array([-np.sin(a) * np.sin(t), np.cos(a) * np.sin(t), np.cos(t)])
+    basis = np.array([across, up, np.cross(across, up)])
+    reach = np.array(list(itertools.product(*((0, end) for end in size)))) @ basis.T
+    return (reach.min(axis=0) + np.ptp(reach, axis=0) * [*shares, depth]) @ basis
+
+
+@pytest.mark.parametrize("grid", [True, False])
+def test_slice_in_any_plane_shows_the_cell_that_holds_each_point(
+    make_cluster: MakeCluster, page: Browser, grid: bool
+) -> None:
+    size, cells = mixed_mesh.SIZE, mixed_mesh.cells()
+    if grid:
+        cube = np.array(mixed_mesh.CUBE)
+        cells = [mixed_mesh.Cell(12, cube + corner[::-1]) for corner in np.ndindex(size[::-1])]
+    mesh: Any = {"shape": size} if grid else {"file": "mesh.vtu"}
+    cluster = make_cluster({"cells": len(cells), "mesh": mesh})
+    mixed_mesh.write(cluster.home / "mesh.vtu", cells)
+    play(cluster.up(), [0, 1], Ensemble("normal", len(cells), 4))
+    expected = Viewer(cluster).maps(statistics="p95", steps=2)[1].ravel()
+    page.open(page_link(cluster) + "#axis=3&turn=-25&tilt=20&depth=0.45&exaggeration=2")
+    assert "turned -25°, tilted 20°" in page.caption and "vertical × 2" in page.caption
+    for shares in np.random.default_rng(0).uniform(0.3, 0.7, (12, 2)):
+        reading = reading_at(page, *shares)
+        assert cells[reading.cell].holds(oblique_point(size, -25, 20, 0.45, shares), slack=0.06)
+        assert reading.value == pytest.approx(expected[reading.cell], rel=DIGITS)
+
+
+def test_surface_shows_its_nearest_face_from_any_side(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cube = np.array(mixed_mesh.CUBE, float)
+    faces = [mixed_mesh.Cell(9, cube[list(face)]) for face in mixed_mesh.CUBE_FACES]
+    cluster = make_cluster({"cells": 6, "mesh": {"file": "mesh.vtu"}})
+    mixed_mesh.write(cluster.home / "mesh.vtu", faces)
+    play(cluster.up(), [0], Ensemble("normal", 6, 4))
+    bottom, top, front, right, back, left = range(6)
+    page.open(page_link(cluster))
+    for axis, face in enumerate([right, front, top]):
+        page.select("axis", axis)
+        assert reading_at(page, 0.5, 0.5).cell == face
+    page.select("axis", 3)
+    for turn, tilt, face in [(180, 0, back), (-90, 0, left), (0, -90, bottom)]:
+        page.enter("turn", turn)
+        page.enter("tilt", tilt)
+        assert reading_at(page, 0.5, 0.5).cell == face
+
+    picture = "return document.getElementById('map').toDataURL()"
+    page.enter("turn", 45)
+    page.enter("tilt", 0)
+    outlined = page.script(picture)
+    page.press("#lines")
+    assert page.script(picture) != outlined
+
+
+def test_gauge_is_exact_and_the_dry_cutoff_can_be_set(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(GRID | {"gauges": [123], "runs": {"count": 4000}}).up()
+    values = np.random.default_rng(0).uniform(1, 2, (60, 1000)).astype("f4")
+    for run_id, one in enumerate(values):
+        with quorra.attach(np.arange(1000), dir=cluster.dir, run=run_id) as run:
+            for step in range(4):
+                run.send("depth", step, one * (step + 1))
+    page.open(page_link(cluster) + "#step=1")
+    shown = [number(row[1]) for row in page.rows("cell-body")][::-1]
+    exact = np.percentile(2 * values[:, 123], [1, 5, 50, 95, 99], method="inverted_cdf")
+    np.testing.assert_allclose(shown, exact, rtol=DIGITS)
+
+    assert reading_at(page, 0.7, 0.7).colour != DRY_COLOUR
+    page.enter("cutoff", 4)
+    assert reading_at(page, 0.7, 0.7).colour == DRY_COLOUR and "dry up to 4 m" in page.caption
+
+
 def test_study_without_geometry_shows_every_cell_against_time(
     make_cluster: MakeCluster, page: Browser
 ) -> None:

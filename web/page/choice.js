@@ -1,4 +1,5 @@
 // What the viewer has chosen to see. It is kept in the address, so a link shows the same view.
+import { fieldNamed } from "./data/fields.js";
 import { QUANTITIES } from "./data/quantities.js";
 
 export const statisticsOf = (study) => study.percentiles.map((percentile) => `p${percentile}`);
@@ -6,7 +7,20 @@ export const statisticsOf = (study) => study.percentiles.map((percentile) => `p$
 export const quantitiesOf = (study) =>
   Object.keys(QUANTITIES).filter((name) => study.guaranteed || !QUANTITIES[name].guaranteed);
 
-export function firstChoice(study, surface) {
+// What has to change when the viewer turns from one field to another.
+export function choiceOfField(field, from, surfaces, { step }) {
+  const changes = { field: field.name, low: null, high: null, cutoff: null };
+  changes.step = field.steps === from.steps ? step : field.steps >> 1;
+  return field.place === from.place ? changes : { ...changes, ...firstView(field, surfaces) };
+}
+
+function firstView(field, surfaces) {
+  const { normals, hollow } = surfaces.get(field.place);
+  return { cell: field.gauges[0] ?? null, axis: normals[0] ?? null, tilt: hollow ? 35 : 0 };
+}
+
+// `surfaces` has one for the name of each place.
+export function firstChoice(study, surfaces) {
   const given = new URLSearchParams(location.hash.slice(1));
   const among = (key, options, usual = options[0]) =>
     options.find((option) => String(option) === given.get(key)) ?? usual;
@@ -14,11 +28,11 @@ export function firstChoice(study, surface) {
     given.get(key) && fits(Number(given.get(key))) ? Number(given.get(key)) : usual;
   const below = (end) => (value) => Number.isInteger(value) && value >= 0 && value < end;
   const statistics = statisticsOf(study);
+  const within = (low, high) => (value) => value >= low && value <= high;
+  const field = fieldNamed(study, given.get("field")) ?? study.fields[0];
+  const view = firstView(field, surfaces);
   return {
-    field: among(
-      "field",
-      study.fields.map(({ name }) => name),
-    ),
+    field: field.name,
     quantity: among("quantity", quantitiesOf(study)),
     statistic: among(
       "statistic",
@@ -26,10 +40,15 @@ export function firstChoice(study, surface) {
       statistics.includes("p95") ? "p95" : statistics.at(-1),
     ),
     threshold: number("threshold", 0),
-    step: number("step", study.steps >> 1, below(study.steps)),
-    cell: number("cell", study.gauges[0] ?? null, below(study.cells)),
-    axis: among("axis", surface.normals, surface.normals[0] ?? null), // that the slice lies across
-    depth: number("depth", 0.5, (depth) => depth >= 0 && depth <= 1), // of the slice
+    step: number("step", field.steps >> 1, below(field.steps)),
+    cell: number("cell", view.cell, below(field.cells)),
+    axis: among("axis", surfaces.get(field.place).normals, view.axis), // see surfaces/basis.js
+    turn: number("turn", 30, within(-180, 180)),
+    tilt: number("tilt", view.tilt, within(-90, 90)),
+    depth: number("depth", 0.5, within(0, 1)), // of the slice
+    exaggeration: number("exaggeration", 1, within(1e-6, 1e6)),
+    lines: among("lines", [true, false]),
+    cutoff: number("cutoff", null), // up to which a cell is dry; null for the field's usual one
     low: number("low", null), // the ends of the colour bar; null for automatic
     high: number("high", null),
     reference: null, // the epoch to compare with

@@ -1,10 +1,14 @@
 // The inputs around the map. They change the choice (see choice.js), and show it.
-import { quantitiesOf, statisticsOf } from "./choice.js";
+import { choiceOfField, quantitiesOf, statisticsOf } from "./choice.js";
+import { fieldNamed, usualCutoff, zeroName } from "./data/fields.js";
 import { QUANTITIES } from "./data/quantities.js";
-import { byId, html, offer, offerButtons } from "./dom.js";
+import { byId, fill, html, offer, offerButtons } from "./dom.js";
 import { clamp, counted, exactly } from "./numbers.js";
+import { ANY } from "./surfaces/basis.js";
 
 const STEPS_PER_SECOND = 8;
+// The inputs that show the part of the choice with the same name.
+const NUMBERS = "threshold step depth turn tilt exaggeration low high cutoff cell".split(" ");
 
 const numberIn = (input) => (input.value === "" ? null : input.valueAsNumber);
 
@@ -12,36 +16,42 @@ export function connectControls(page) {
   const { study } = page;
   const on = (id, event, changes) =>
     byId(id).addEventListener(event, ({ target }) => page.choose(changes(target)));
-  const automaticColours = { low: null, high: null };
-  on("field", "change", ({ value }) => ({ field: value, ...automaticColours }));
+  on("field", "change", ({ value }) =>
+    choiceOfField(fieldNamed(study, value), page.field, page.surfaces, page.choice),
+  );
   on("quantity", "change", ({ value }) => ({
     quantity: value,
     reference: null,
-    ...automaticColours,
+    low: null,
+    high: null,
   }));
   on("threshold", "change", (input) => ({ threshold: numberIn(input) ?? 0 }));
   on("reference", "change", ({ value }) => ({ reference: Number(value) }));
-  on("step", "input", (input) => ({ step: input.valueAsNumber }));
+  for (const id of ["step", "turn", "tilt"])
+    on(id, "input", (input) => ({ [id]: input.valueAsNumber }));
   on("axis", "change", ({ value }) => ({ axis: Number(value) }));
   on("depth", "input", (input) => ({ depth: Number(input.valueAsNumber.toFixed(4)) }));
-  on("low", "change", (input) => ({ low: numberIn(input) }));
-  on("high", "change", (input) => ({ high: numberIn(input) }));
+  for (const id of ["low", "high", "cutoff"])
+    on(id, "change", (input) => ({ [id]: numberIn(input) }));
+  on("exaggeration", "change", (input) => ({
+    exaggeration: clamp(numberIn(input) || 1, 1e-6, 1e6),
+  }));
+  on("lines", "change", ({ checked }) => ({ lines: checked }));
   on("cell", "change", (input) => ({
-    cell: numberIn(input) && clamp(Math.round(input.valueAsNumber), 0, study.cells - 1),
+    cell: numberIn(input) && clamp(Math.round(input.valueAsNumber), 0, page.field.cells - 1),
   }));
   on("hold", "click", () => ({
     held: page.choice.held === null ? (page.frame?.epoch ?? null) : null,
   }));
-
-  byId("step").max = study.steps - 1;
-  byId("gauges").append(...study.gauges.map((value) => html("option", { value }, "gauge")));
   connectPlayer(page);
 }
 
 // Playing waits for each frame, so it skips no timestep and never queues requests.
 function connectPlayer(page) {
-  const { steps } = page.study;
-  const advance = (by) => page.choose({ step: (page.choice.step + by + steps) % steps });
+  const advance = (by) => {
+    const { steps } = page.field;
+    if (steps > 1) page.choose({ step: (page.choice.step + by + steps) % steps });
+  };
   let timer = null;
   let due = 0;
   const tick = () => {
@@ -64,7 +74,7 @@ function connectPlayer(page) {
 }
 
 export function showControls(page) {
-  const { study, surface, choice, frame, history } = page;
+  const { study, field, surface, choice, frame, history } = page;
   const { needs } = QUANTITIES[choice.quantity];
   const named = (names, label = (name) => name) => names.map((name) => [name, label(name)]);
   offer(byId("field"), named(study.fields.map(({ name }) => name)), choice.field);
@@ -75,7 +85,10 @@ export function showControls(page) {
   );
   offer(
     byId("axis"),
-    named(surface.normals, (axis) => "xyz"[axis]),
+    named(
+      surface.normals,
+      (axis) => "xyz"[axis] ?? (surface.hollow ? "any direction" : "any plane"),
+    ),
     choice.axis,
   );
   offerButtons(byId("statistic"), named(statisticsOf(study)), choice.statistic, (statistic) =>
@@ -89,9 +102,20 @@ export function showControls(page) {
 
   byId("statistic").hidden = !needs.includes("statistic");
   for (const id of ["threshold", "reference"]) byId(id).parentElement.hidden = !needs.includes(id);
+  for (const id of ["play", "step"]) byId(id).hidden = field.steps === 1;
+  byId("step").max = field.steps - 1;
   byId("slice").hidden = surface.normals.length === 0;
+  byId("depth").hidden = surface.hollow === true;
+  for (const id of ["turn", "tilt"]) byId(id).parentElement.hidden = choice.axis !== ANY;
+  byId("exaggeration").parentElement.hidden = !frame?.plane.toScale;
+  byId("lines").parentElement.hidden = !surface.outlined;
+  byId("lines").checked = choice.lines;
+  fill(byId("axis-label"), surface.hollow ? "View along" : "Slice across");
+  fill(byId("cutoff-label"), { dry: "Dry up to", zero: "Zero up to" }[zeroName(field)]);
+  fill(byId("gauges"), ...field.gauges.map((value) => html("option", { value }, "gauge")));
+  byId("cutoff").placeholder = exactly(usualCutoff(field));
   byId("hold").ariaPressed = choice.held !== null;
-  for (const id of ["threshold", "step", "depth", "low", "high", "cell"]) {
+  for (const id of NUMBERS) {
     const typing = byId(id).type === "number" && byId(id).matches(":focus");
     if (!typing) byId(id).value = choice[id] ?? "";
   }

@@ -2,6 +2,7 @@
 import { firstChoice, recordInAddress } from "./choice.js";
 import { connectControls, showControls } from "./controls.js";
 import { Api, sleep } from "./data/api.js";
+import { fieldNamed } from "./data/fields.js";
 import { FrameLoader } from "./data/frame_loader.js";
 import { Frames } from "./data/frames.js";
 import { History, isExpiry } from "./data/history.js";
@@ -12,7 +13,7 @@ import { MapView } from "./map/map_view.js";
 import { counted } from "./numbers.js";
 import { showCell } from "./panels/cell.js";
 import { showConnection } from "./panels/connection.js";
-import { ConvergencePanel } from "./panels/convergence.js";
+import { ConvergencePanel, showStatedError } from "./panels/convergence.js";
 import { showManifest } from "./panels/manifest.js";
 import { RunsPanel } from "./panels/runs.js";
 import { ServersPanel } from "./panels/servers.js";
@@ -24,6 +25,7 @@ class Page {
   monitor = new Monitor();
   loader = new FrameLoader();
   frame = null; // on screen
+  surfaces = new Map(); // by the names of the study's places
   notice = "";
   #api = new Api();
   history = new History(this.#api);
@@ -36,8 +38,8 @@ class Page {
     this.#followStatus();
     await this.#insist(() => this.#openStudy());
     this.notice = "";
-    this.choice = firstChoice(this.study, this.surface);
-    this.#frames = new Frames(this.#api, this.study, this.surface);
+    this.choice = firstChoice(this.study, this.surfaces);
+    this.#frames = new Frames(this.#api, this.study);
     this.#map = new MapView(this.study, {
       onMoved: () => this.loader.refresh(),
       onPicked: ({ cell, step = this.choice.step }) => this.choose({ cell, step }),
@@ -50,6 +52,14 @@ class Page {
     poll(5000, () => this.#keepEpochs());
     const behind = () => this.choice.held === null && this.frame?.epoch < this.monitor.served.epoch;
     this.loader.run((signal) => this.#load(signal), behind);
+  }
+
+  get field() {
+    return fieldNamed(this.study, this.choice.field);
+  }
+
+  get surface() {
+    return this.surfaces.get(this.field.place);
   }
 
   choose(changes) {
@@ -78,15 +88,35 @@ class Page {
 
   async #openStudy() {
     const study = (this.study = await this.#api.json("study"));
+    Object.assign(study, {
+      places: [{ name: "mesh", at: "cells", cells: study.cells, mesh: study.mesh }],
+      ...study,
+    });
+    study.fields = study.fields.map((f) => ({
+      place: "mesh",
+      cells: study.cells,
+      steps: study.steps,
+      time: study.time,
+      gauges: study.gauges,
+      ...f,
+    }));
     document.title = `${study.name} · Quorra`;
     byId("name").textContent = study.name;
-    byId("size").textContent =
-      `${counted(study.cells, "cell")}, ${counted(study.steps, "timestep")}`;
+    const size = counted(study.cells, study.places[0].at.slice(0, -1));
+    byId("size").textContent = `${size}, ${counted(study.steps, "timestep")}`;
+    showStatedError(study);
     const unhurried = new AbortController().signal; // a large mesh may take minutes to arrive
-    this.surface = await openSurface(
-      study,
-      study.mesh && (await this.#api.bytes("mesh", {}, unhurried)),
-    );
+    for (const place of study.places) {
+      if (!study.fields.some((field) => field.place === place.name)) continue;
+      const mesh =
+        place.mesh &&
+        (await this.#api.bytes(
+          "mesh",
+          place.name === "mesh" ? {} : { place: place.name },
+          unhurried,
+        ));
+      this.surfaces.set(place.name, await openSurface(place, mesh));
+    }
   }
 
   async #insist(task) {
@@ -108,9 +138,10 @@ class Page {
       this.choice = { ...this.choice, reference };
     }
     const { choice } = this;
-    const view = this.#map.viewOf(this.surface.plane(choice));
+    const plane = this.surface.plane(choice, this.field);
+    const view = this.#map.viewOf(plane, choice);
     try {
-      this.#show(await this.#frames.load(choice, view, newest, signal));
+      this.#show(await this.#frames.load(choice, plane, view, newest, signal));
     } catch (error) {
       if (!isExpiry(error)) throw error;
       this.#leaveExpiredEpoch(choice, error);
@@ -121,7 +152,7 @@ class Page {
     this.frame = frame;
     this.#map.show(frame);
     byId("map").ariaBusy = frame.choice !== this.choice;
-    showCell(frame, this.study, this.surface);
+    showCell(frame, this.surfaces.get(frame.field.place));
     showManifest(frame, this.study, this.monitor.served.runs.total);
     this.#convergence.show(frame);
     showControls(this);

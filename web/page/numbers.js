@@ -8,6 +8,7 @@ export const counted = (number, noun) => `${count(number)} ${noun}${number === 1
 
 export function figure(value, digits = 4) {
   if (Number.isNaN(value)) return "–";
+  if (value === Infinity) return "never";
   const rounded = Number(value.toPrecision(digits));
   const size = Math.abs(rounded);
   const plain = size === 0 || (size >= 1e-4 && size < 1e7);
@@ -19,7 +20,8 @@ export const exactly = (value) => figure(value, 11);
 
 // CF writes "1" for a quantity without units.
 const hasUnits = (units) => units && units !== "1";
-export const withUnits = (text, units) => (hasUnits(units) ? `${text} ${units}` : text);
+export const withUnits = (text, units) =>
+  hasUnits(units) && text !== "never" ? `${text} ${units}` : text;
 export const axisLabel = (name, units) => (hasUnits(units) ? `${name} (${units})` : name);
 
 export function bytes(number) {
@@ -49,16 +51,27 @@ export function roundRange(low, high) {
   return [first * step, Math.max(Math.ceil(high / step - 1e-3), first + 1) * step];
 }
 
-// Timesteps as an axis: the middle of step n lies at its time, or at n if the study has no times.
+// Timesteps as an axis: the middle of step n lies at its time, or at n if the field has no times.
 export function timeAxis({ time, steps }) {
-  const { start, step, units } = time ?? { start: 0, step: 1, units: "" };
-  const axis = { name: time ? "t" : "step", units, whole: !time, count: steps };
+  const { start, step, times, units } = time ?? { start: 0, step: 1, units: "" };
+  const axis = { name: time ? "t" : "step", units, whole: !time, count: steps, middles: times };
   return { ...axis, origin: start - step / 2, spacing: step };
 }
 
-export const middleOf = (axis, index) => axis.origin + (index + 0.5) * axis.spacing;
+export const middleOf = (axis, index) =>
+  axis.middles?.[index] ?? axis.origin + (index + 0.5) * axis.spacing;
 
 export const indexAt = (axis, place) =>
   clamp(Math.floor((place - axis.origin) / axis.spacing), 0, axis.count - 1);
 
-export const placeOn = (axis, place) => withUnits(`${axis.name} = ${figure(place, 8)}`, axis.units);
+// To a hundredth of the axis's spacing, or a little better.
+export function placeOn({ name, units, spacing }, place) {
+  const decimals = spacing ? clamp(Math.ceil(2 - Math.log10(spacing)), 0, 100) : 20;
+  return withUnits(`${name} = ${exactly(Number(place.toFixed(decimals)))}`, units);
+}
+
+// Empty for a field that has one step and no time, such as a peak.
+export function describeStep(field, step) {
+  const time = timeAxis(field);
+  return field.time || field.steps > 1 ? placeOn(time, middleOf(time, step)) : "";
+}

@@ -2,6 +2,7 @@
 // put together out of sight, and replaces the last one whole.
 import { paint } from "../map/paint.js";
 import { EpochReader } from "./epoch_reader.js";
+import { fieldNamed, nounOf, usualCutoff } from "./fields.js";
 import { QUANTITIES, evaluate } from "./quantities.js";
 
 const SAMPLED_CELLS = 8192;
@@ -9,33 +10,34 @@ const SAMPLED_STEPS = 12;
 const OUTLYING_SHARE = 0.0005;
 
 export class Frames {
+  #api;
   #study;
-  #surface;
+  #gauge = {}; // the last answer, and what it was for
   #current;
   #earlier;
   #automatic = {}; // the colour bar's range, and what it was chosen for
 
-  constructor(api, study, surface) {
+  constructor(api, study) {
+    this.#api = api;
     this.#study = study;
-    this.#surface = surface;
     this.#current = new EpochReader(api);
     this.#earlier = new EpochReader(api);
   }
 
   // `view` is the camera's. `newest` is the status's {epoch, committed}.
-  async load(choice, view, newest, signal) {
-    const { field, held } = choice;
+  async load(choice, plane, view, newest, signal) {
+    const { held } = choice;
+    const field = fieldNamed(this.#study, choice.field);
     const quantity = QUANTITIES[choice.quantity];
-    const plane = this.#surface.plane(choice);
     const patches = await plane.patches(view);
-    const ask = (selection) => ({ field, ...quantity.ask(choice), ...selection });
+    const ask = (selection) => ({ field: field.name, ...quantity.ask(choice), ...selection });
     const maps = patches.map((patch) => ask(patch.select(choice.step)));
 
     // The range is chosen for all timesteps, and again only when the manifest is a tenth longer.
     const growth = held ?? Math.floor(Math.log(newest.committed) / Math.log(1.1));
     const purpose = JSON.stringify([ask(), choice.quantity, choice.reference, growth]);
     const rescaling = purpose !== this.#automatic.purpose || this.#automatic.runs === 0;
-    if (rescaling) maps.push(ask(this.#sample()));
+    if (rescaling) maps.push(ask(this.#sample(field)));
 
     const { now, earlier, series } = await this.#read(maps, choice, newest, signal);
     const { epoch, runs, manifest } = now[0];
@@ -44,7 +46,7 @@ export class Frames {
       const positions = patches[i]?.positions;
       return evaluate(
         quantity,
-        field,
+        choice.cutoff ?? usualCutoff(field),
         positions ? layers.map((one) => pick(one, positions)) : layers,
         runs,
       );
@@ -58,16 +60,30 @@ export class Frames {
       };
     }
 
-    const { units } = this.#study.fields.find(({ name }) => name === field);
+    const { units } = field;
     const scale = {
       range: limited(this.#automatic.range, choice),
-      name: quantity.legend ?? field,
-      palette: quantity.palette(choice),
+      name: quantity.legend ?? field.name,
+      palette: quantity.palette(field),
       units: quantity.units ?? units,
     };
     const title = quantity.title(choice, units, earlier[0]);
-    const pictures = patches.map((patch, i) => paint(patch, readings[i], scale));
-    return { choice, plane, epoch, runs, manifest, units, scale, title, pictures, series };
+    const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
+    const isGauge = runs > 0 && field.gauges.includes(choice.cell);
+    const exact = isGauge ? await this.#exactAt(choice, epoch, signal) : null;
+    const about = { choice, field, noun: nounOf(field, this.#study), units, plane, title };
+    return { ...about, epoch, runs, manifest, scale, pictures, series, exact };
+  }
+
+  // A gauge's percentiles, as [percentile][step].
+  async #exactAt({ field, cell }, epoch, signal) {
+    const purpose = String([field, cell, epoch]);
+    if (purpose !== this.#gauge.purpose) {
+      const { gauges } = await this.#api.json(`gauges/${field}`, { cell, epoch }, signal);
+      const asNumber = (value) => (value === "never" ? Infinity : value);
+      this.#gauge = { purpose, exact: gauges[0].quantiles.map((steps) => steps.map(asNumber)) };
+    }
+    return this.#gauge.exact;
   }
 
   async #read(maps, choice, newest, signal) {
@@ -81,8 +97,7 @@ export class Frames {
   }
 
   // The stride shares no factor with the number of cells, or it could follow one column of a grid.
-  #sample() {
-    const { cells, steps } = this.#study;
+  #sample({ cells, steps }) {
     let stride = Math.ceil(cells / SAMPLED_CELLS);
     while (commonFactor(stride, cells) > 1) ++stride;
     const stepStride = Math.ceil(steps / SAMPLED_STEPS);

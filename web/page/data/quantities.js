@@ -2,21 +2,17 @@
 //   ask       the statistics and planes that it needs
 //   value     a cell's value, from those layers and then, if it `compares`, the earlier epoch's
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
+//   share     whether its first layer is a share of the runs, and not in the field's units
 //   title, palette; and legend and units, which are by default the field's
 //   range     the ends of its colour bar, given the least and the greatest of its values
 import { counted, figure, roundRange, withUnits } from "../numbers.js";
-
-const DEPTH_LIKE = /depth|^(h|water|alpha.water)$/i;
-const DRY_BELOW = 1e-6; // solvers leave traces of water everywhere
+import { isDepth } from "./fields.js";
 
 export function statisticName(statistic) {
   const named = { min: "minimum", max: "maximum", p50: "median" }[statistic];
   const suffix = /(?<![1.])[123]$/.test(statistic) && ["st", "nd", "rd"][statistic.at(-1) - 1];
   return named ?? `${statistic.slice(1)}${suffix || "th"} percentile`;
 }
-
-// What to call the cells where the field is zero, which are drawn apart from the colour bar.
-export const zeroName = (field) => (DEPTH_LIKE.test(field) ? "dry" : "zero");
 
 const fromZero = (_, high) => roundRange(0, high);
 
@@ -30,7 +26,7 @@ export const QUANTITIES = {
     ask: ({ statistic }) => ({ statistics: statistic }),
     value: (i, [estimate]) => estimate[i],
     title: ({ field, statistic }) => `${field}, ${statisticName(statistic)}`,
-    palette: ({ field }) => (DEPTH_LIKE.test(field) ? "water" : "viridis"),
+    palette: (field) => (isDepth(field) ? "water" : "viridis"),
     range: roundRange,
   },
   spread: {
@@ -48,6 +44,7 @@ export const QUANTITIES = {
     legend: "chance",
     needs: ["threshold"],
     ask: ({ threshold }) => ({ statistics: `exceed:${threshold},max` }),
+    share: true,
     value: (i, [chance]) => 100 * chance[i],
     title: ({ field, threshold }, units) =>
       `${field}, chance of exceeding ${withUnits(figure(threshold, 8), units)}`,
@@ -75,6 +72,7 @@ export const QUANTITIES = {
     guaranteed: true,
     ask: ({ statistic }) => ({ statistics: statistic, planes: "rank_error,estimate,lower,upper" }),
     value: (i, [bound]) => (atResolution(i, [bound]) ? 0 : 100 * bound[i]),
+    share: true,
     apart: atResolution,
     title: ({ field, statistic }) =>
       `${field}, guaranteed bound on the rank error of the ${statisticName(statistic)}`,
@@ -100,14 +98,17 @@ export const QUANTITIES = {
   },
 };
 
-// Each cell's value, whether every layer is zero there, and whether it is counted apart.
-export function evaluate(quantity, field, layers, runs) {
-  const negligible = DEPTH_LIKE.test(field) ? DRY_BELOW : 0;
+// Each cell's value, whether the field is within `cutoff` of zero there, and whether it is counted
+// apart. The value is Infinity if it rests on a time that never comes.
+export function evaluate(quantity, cutoff, layers, runs) {
   const values = new layers[0].constructor(layers[0].length);
   const zero = new Uint8Array(values.length).fill(1);
   for (let i = 0; i < values.length; ++i) values[i] = quantity.value(i, layers);
-  for (const layer of layers) {
-    for (let i = 0; i < values.length; ++i) if (!(Math.abs(layer[i]) <= negligible)) zero[i] = 0;
+  for (const layer of layers.slice(quantity.share ? 1 : 0)) {
+    for (let i = 0; i < values.length; ++i) {
+      if (!(Math.abs(layer[i]) <= cutoff)) zero[i] = 0;
+      if (layer[i] === Infinity && !Number.isFinite(values[i])) values[i] = Infinity;
+    }
   }
   const apart = new Uint8Array(values.length);
   if (quantity.apart) apart.forEach((_, i) => (apart[i] = quantity.apart(i, layers, runs)));

@@ -1,7 +1,7 @@
 // Which part of a plane is on screen. Pairs are [across, up]; pixels count down from the top left.
 import { clamp } from "../numbers.js";
 
-const MARGIN = { left: 66, right: 104, top: 50, bottom: 44 };
+const MARGIN = { left: 84, right: 116, top: 50, bottom: 44 };
 const THINNEST = 0.3; // of the room, however long and thin the plane is
 const MOST_ZOOM = 1e6;
 
@@ -13,13 +13,14 @@ export class Camera {
   #centre;
 
   // Keeps the view, unless the plane has other bounds than the last.
-  frame({ bounds, toScale }, width, height) {
+  frame({ bounds, toScale, stretched }, exaggeration, width, height) {
     const spans = bounds.map(([low, high]) => high - low);
     const room = [width - MARGIN.left - MARGIN.right, height - MARGIN.top - MARGIN.bottom].map(
       (pixels) => Math.max(pixels, 40),
     );
-    const stretched = spans.map((span, axis) => room[axis] / span);
-    this.#fitted = toScale ? stretched.map(() => Math.min(...stretched)) : stretched;
+    const factors = [1, stretched || !toScale ? 1 : exaggeration];
+    const filling = spans.map((span, axis) => room[axis] / (span * factors[axis]));
+    this.#fitted = toScale ? factors.map((factor) => factor * Math.min(...filling)) : filling;
     const size = spans.map((span, axis) =>
       Math.max(span * this.#fitted[axis], THINNEST * room[axis]),
     );

@@ -1,29 +1,32 @@
 // Draws a frame as a figure that stands by itself: title, map, axes, colour bar and provenance.
-import { zeroName } from "../data/quantities.js";
+import { zeroName } from "../data/fields.js";
 import {
   axisLabel,
   counted,
+  describeStep,
   exactly,
   figure,
   middleOf,
-  placeOn,
   ticks,
-  timeAxis,
+  withUnits,
 } from "../numbers.js";
-import { PALETTES, ZERO_COLOUR } from "./palettes.js";
+import { NEVER_COLOUR, PALETTES, ZERO_COLOUR } from "./palettes.js";
 
 const INK = "#1c2733";
 const QUIET = "#5d6b7a";
 const FONT = getComputedStyle(document.documentElement).fontFamily;
-const BAR = { gap: 18, width: 14, tip: 9, swatchRoom: 34 };
+const BAR = { gap: 18, width: 14, tip: 9, swatchPitch: 20 };
 
 export function captionOf(frame, study) {
-  const { plane, choice } = frame;
-  const time = timeAxis(study);
-  const when = plane.showsTime ? "" : placeOn(time, middleOf(time, choice.step));
+  const { plane, choice, field } = frame;
+  const when = plane.showsTime ? "" : describeStep(field, choice.step);
+  const { exaggeration, cutoff } = choice;
+  const stretch = plane.toScale && exaggeration !== 1 && `vertical × ${exaggeration}`;
+  const cut = cutoff !== null && `${zeroName(field)} up to ${withUnits(cutoff, field.units)}`;
   const basis = `${counted(frame.runs, "run")} of ${study.name}, epoch ${frame.epoch}`;
   const sampled = frame.pictures.at(-1).patch.sampling;
-  return [when, plane.caption, basis, sampled, apartNote(frame)].filter(Boolean).join("  ·  ");
+  const parts = [when, plane.caption, stretch, cut, basis, sampled, apartNote(frame)];
+  return parts.filter(Boolean).join("  ·  ");
 }
 
 function apartNote({ pictures }) {
@@ -39,9 +42,9 @@ export function drawFigure(context, frame, camera, study) {
   context.fillStyle = "#fff";
   context.fillRect(0, 0, context.canvas.width, context.canvas.height);
   const indent = Math.min(left, 120);
-  const title = frame.title[0].toUpperCase() + frame.title.slice(1);
-  write(context, title, indent, top - 34, { font: "600 15px" });
-  write(context, captionOf(frame, study), indent, top - 15, { colour: QUIET });
+  const room = context.canvas.width / context.getTransform().a - indent;
+  write(context, frame.title, indent, top - 34, { font: "600 15px" });
+  write(context, captionOf(frame, study), indent, top - 15, { colour: QUIET, room });
 
   context.save();
   context.beginPath();
@@ -64,15 +67,21 @@ function write(
   text,
   x,
   y,
-  { align = "left", colour = INK, font = "12px", turn = 0 } = {},
+  { align = "left", colour = INK, font = "12px", turn = 0, room } = {},
 ) {
   context.save();
   context.translate(x, y);
   context.rotate(turn);
   Object.assign(context, { font: `${font} ${FONT}`, fillStyle: colour });
   Object.assign(context, { textAlign: align, textBaseline: "middle" });
-  context.fillText(text, 0, 0);
+  context.fillText(text, 0, 0, room);
   context.restore();
+}
+
+// How wide the widest of some ticks' labels is.
+function widthOf(context, values) {
+  context.font = `11px ${FONT}`;
+  return Math.max(...values.map((value) => context.measureText(exactly(value)).width), 20);
 }
 
 function stroke(context, points, colour = QUIET, width = 1) {
@@ -117,16 +126,19 @@ function drawAxes(context, [across, up], camera) {
   const bottom = top + height;
   Object.assign(context, { strokeStyle: QUIET, lineWidth: 1 });
   context.strokeRect(left - 0.5, top - 0.5, width + 1, height + 1);
-  for (const tick of ticks(...camera.extent[0], width / 70, across.whole ? 1 : 0)) {
-    const [x] = camera.toPixel([tick, 0]);
+  const ticksAlong = ({ zero = 0, whole }, extent, most) =>
+    ticks(...extent.map((end) => end - zero), most, whole ? 1 : 0);
+  for (const tick of ticksAlong(across, camera.extent[0], width / 70)) {
+    const [x] = camera.toPixel([tick + (across.zero ?? 0), 0]);
     stroke(
       context,
       [0, 5].map((length) => [x, bottom + length]),
     );
     write(context, exactly(tick), x, bottom + 14, { align: "center", font: "11px" });
   }
-  for (const tick of ticks(...camera.extent[1], height / 45, up.whole ? 1 : 0)) {
-    const [, y] = camera.toPixel([0, tick]);
+  const heights = ticksAlong(up, camera.extent[1], height / 45);
+  for (const tick of heights) {
+    const [, y] = camera.toPixel([0, tick + (up.zero ?? 0)]);
     stroke(
       context,
       [0, 5].map((length) => [left - length, y]),
@@ -135,16 +147,21 @@ function drawAxes(context, [across, up], camera) {
   }
   const [acrossLabel, upLabel] = [across, up].map(({ name, units }) => axisLabel(name, units));
   write(context, acrossLabel, left + width / 2, bottom + 32, { align: "center" });
-  write(context, upLabel, left - 54, top + height / 2, { align: "center", turn: -Math.PI / 2 });
+  const labelLeft = Math.max(left - 22 - widthOf(context, heights), 8);
+  write(context, upLabel, labelLeft, top + height / 2, { align: "center", turn: -Math.PI / 2 });
 }
 
 // An end is pointed if the map has values beyond it.
-function drawColourBar(context, { scale, pictures, choice }, box) {
+function drawColourBar(context, { scale, pictures, field }, box) {
   const has = (what) => pictures.some((picture) => picture[what]);
   const left = box.left + box.width + BAR.gap;
   const right = left + BAR.width;
   const top = box.top + BAR.tip;
-  const bottom = box.top + box.height - BAR.swatchRoom;
+  const swatches = [
+    ["zeros", zeroName(field), ZERO_COLOUR],
+    ["nevers", "never", NEVER_COLOUR],
+  ].slice(0, field.never ? 2 : 1);
+  const bottom = box.top + box.height - BAR.width - swatches.length * BAR.swatchPitch;
   const shades = PALETTES[scale.palette];
   const gradient = context.createLinearGradient(0, bottom, 0, top);
   shades.forEach((rgb, i) => gradient.addColorStop(i / (shades.length - 1), `rgb(${rgb})`));
@@ -163,7 +180,8 @@ function drawColourBar(context, { scale, pictures, choice }, box) {
   Object.assign(context, { fillStyle: gradient }).fill();
 
   const [low, high] = scale.range;
-  for (const tick of ticks(low, high, (bottom - top) / 36)) {
+  const levels = ticks(low, high, (bottom - top) / 36);
+  for (const tick of levels) {
     const y = bottom - ((tick - low) / (high - low)) * (bottom - top);
     stroke(
       context,
@@ -172,11 +190,15 @@ function drawColourBar(context, { scale, pictures, choice }, box) {
     write(context, exactly(tick), right + 7, y, { font: "11px" });
   }
   const label = axisLabel(scale.name, scale.units);
-  write(context, label, right + 60, (top + bottom) / 2, { align: "center", turn: -Math.PI / 2 });
+  const labelLeft = right + 21 + widthOf(context, levels);
+  write(context, label, labelLeft, (top + bottom) / 2, { align: "center", turn: -Math.PI / 2 });
 
-  if (!has("zeros")) return;
-  const swatch = [left, box.top + box.height - BAR.width, BAR.width, BAR.width];
-  context.strokeRect(...swatch);
-  Object.assign(context, { fillStyle: `rgb(${ZERO_COLOUR})` }).fillRect(...swatch);
-  write(context, zeroName(choice.field), right + 7, swatch[1] + BAR.width / 2, { font: "11px" });
+  swatches
+    .filter(([what]) => has(what))
+    .forEach(([, name, colour], i) => {
+      const swatch = [left, bottom + (i + 1) * BAR.swatchPitch, BAR.width, BAR.width];
+      context.strokeRect(...swatch);
+      Object.assign(context, { fillStyle: `rgb(${colour})` }).fillRect(...swatch);
+      write(context, name, right + 7, swatch[1] + BAR.width / 2, { font: "11px" });
+    });
 }

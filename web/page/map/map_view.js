@@ -1,6 +1,6 @@
 // The map on the page: it shows a frame, and follows the pointer. Panning and zooming
 // move the pictures that it has at once; finer ones are asked for when the hand rests.
-import { zeroName } from "../data/quantities.js";
+import { zeroName } from "../data/fields.js";
 import { byId, download, sharpContext } from "../dom.js";
 import { figure, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
@@ -25,7 +25,7 @@ export class MapView {
   constructor(study, handlers) {
     this.#study = study;
     this.#handlers = handlers;
-    new ResizeObserver(() => this.#move(() => this.#aim(this.#camera, this.#frame.plane))).observe(
+    new ResizeObserver(() => this.#move(() => this.#aim(this.#camera, this.#frame))).observe(
       this.#canvas,
     );
     this.#followPointer();
@@ -36,14 +36,14 @@ export class MapView {
   }
 
   // The view that `plane` will have when it is shown.
-  viewOf(plane) {
+  viewOf(plane, choice) {
     const same = String(plane.bounds) === String(this.#frame?.plane.bounds);
-    return (same ? this.#camera : this.#aim(new Camera(), plane)).view;
+    return this.#aim(same ? this.#camera : new Camera(), { plane, choice }).view;
   }
 
   show(frame) {
     this.#frame = frame;
-    this.#aim(this.#camera, frame.plane);
+    this.#aim(this.#camera, frame);
     this.#canvas.ariaLabel = `${frame.title}. ${captionOf(frame, this.#study)}`;
     this.#draw();
   }
@@ -52,8 +52,8 @@ export class MapView {
     return [this.#canvas.clientWidth, this.#canvas.clientHeight];
   }
 
-  #aim(camera, plane) {
-    camera.frame(plane, ...this.#size);
+  #aim(camera, { plane, choice }) {
+    camera.frame(plane, choice.exaggeration, ...this.#size);
     return camera;
   }
 
@@ -116,10 +116,10 @@ export class MapView {
     readout.hidden = !reading;
     if (!reading) return;
     const value = withUnits(figure(reading.value, 5), this.#frame.scale.units);
-    const remark = reading.zero ? ` (${zeroName(this.#frame.choice.field)})` : "";
+    const remark = reading.zero ? ` (${zeroName(this.#frame.field)})` : "";
     const step = "step" in reading ? `, step ${reading.step}` : "";
     const apart = reading.apart ? "\nknown to float32's seven digits, but not its rank" : "";
-    readout.textContent = `${value}${remark}${apart}\ncell ${reading.cell}${step}`;
+    readout.textContent = `${value}${remark}${apart}\n${this.#frame.noun} ${reading.cell}${step}`;
     [readout.style.left, readout.style.top] = this.#pointer.map((pixels) => `${pixels}px`);
   }
 

@@ -1,24 +1,27 @@
 // Turns a patch's values into a picture. The work grows with the screen, and not with the mesh.
-import { PALETTES, SHADES, ZERO_COLOUR } from "./palettes.js";
+import { NEVER_COLOUR, PALETTES, SHADES, ZERO_COLOUR } from "./palettes.js";
 
 const EDGE_OPACITY = 215;
 
 const packed = (rgb) => new Uint32Array(Uint8Array.of(...rgb, 255).buffer)[0];
 
 // `patch` is described in surfaces/surface.js, and has a value for each pixel.
-export function paint(patch, { values, zero, apart }, { range: [low, high], palette }) {
-  const { width, height, positions } = patch;
+export function paint(patch, { values, zero, apart }, { range: [low, high], palette }, lines) {
+  const { width, height, outlines } = patch;
   const colours = Uint32Array.from(PALETTES[palette], packed);
-  const zeroColour = packed(ZERO_COLOUR);
+  const [zeroColour, neverColour] = [ZERO_COLOUR, NEVER_COLOUR].map(packed);
   const shadesPerUnit = SHADES / (high - low);
   const image = new ImageData(width, height);
   const pixels = new Uint32Array(image.data.buffer);
-  let [below, above, zeros] = [false, false, false];
+  let [below, above, zeros, nevers] = [false, false, false, false];
   for (let pixel = 0; pixel < pixels.length; ++pixel) {
     const value = values[pixel];
     if (zero[pixel]) {
       pixels[pixel] = zeroColour;
       zeros = true;
+    } else if (value === Infinity) {
+      pixels[pixel] = neverColour;
+      nevers = true;
     } else if (!Number.isNaN(value)) {
       const shade = (value - low) * shadesPerUnit;
       below ||= shade < -0.5;
@@ -26,11 +29,11 @@ export function paint(patch, { values, zero, apart }, { range: [low, high], pale
       pixels[pixel] = colours[Math.min(Math.max(shade, 0), SHADES - 1) | 0];
     }
   }
-  if (patch.outlined) outlineCells(image, positions);
+  if (lines && outlines) outlineCells(image, outlines);
 
   const canvas = new OffscreenCanvas(width, height);
   canvas.getContext("2d").putImageData(image, 0, 0);
-  return { patch, values, zero, apart, canvas, below, above, zeros };
+  return { patch, values, zero, apart, canvas, below, above, zeros, nevers };
 }
 
 function outlineCells({ data, width }, positions) {

@@ -3,6 +3,7 @@
 
 export const SHADES = 256;
 export const ZERO_COLOUR = [226, 219, 205];
+export const NEVER_COLOUR = [200, 204, 209];
 
 const PATHS = {
   water: ["e8fafd", "a6e1ee", "5cbce0", "2a8fcb", "1c61ab", "173a7d", "0d1a45"],

@@ -1,33 +1,31 @@
 // The chosen cell's percentile bands over time, and its figures at the chosen timestep.
 import { byId, fill, note, table } from "../dom.js";
-import { axisLabel, figure, middleOf, placeOn, roundRange, timeAxis } from "../numbers.js";
+import { axisLabel, describeStep, figure, middleOf, roundRange, timeAxis } from "../numbers.js";
 import { Chart } from "./chart.js";
 
-export function showCell({ series, choice, units, runs }, study, surface) {
+export function showCell({ series, exact, choice, field, noun, units, runs }, surface) {
+  fill(byId("cell-noun"), exact ? "Gauge" : { cell: "Cell", node: "Node" }[noun]);
   fill(byId("cell-place"), series ? surface.describe(choice.cell) : "");
   if (!series || runs === 0) {
-    return fill(byId("cell-body"), note("Click the map to see a cell's percentiles over time."));
+    return fill(byId("cell-body"), note(`Click the map to see a ${noun}'s percentiles.`));
   }
   const percentiles = series.statistics.map((name, i) => {
     const planes = series.planes.length;
     const [estimate, lower, upper] = series.layers.slice(i * planes, (i + 1) * planes);
-    return { name, estimate, lower, upper };
+    return { name, estimate, lower, upper, exact: exact?.[i] };
   });
-  const time = timeAxis(study);
+  const label = axisLabel(field.name, units);
   fill(
     byId("cell-body"),
-    bands(percentiles, time, choice.step, axisLabel(choice.field, units)),
-    figures(percentiles, time, choice.step, units),
+    field.steps > 1 ? bands(percentiles, timeAxis(field), choice.step, label) : "",
+    figures(percentiles, field, choice.step),
   );
 }
 
 // Percentiles pair up from the outside in. One that is left over is a line.
 function bands(percentiles, time, step, label) {
-  const ends = time.count > 1 ? [0, time.count - 1] : [-0.5, 0.5];
-  const curve = ({ estimate }) =>
-    time.count > 1
-      ? Array.from(estimate, (value, i) => [middleOf(time, i), value])
-      : ends.map((end) => [middleOf(time, end), estimate[0]]);
+  const ends = [0, time.count - 1];
+  const curve = ({ estimate }) => Array.from(estimate, (value, i) => [middleOf(time, i), value]);
   const least = percentiles[0].estimate.reduce((a, b) => Math.min(a, b));
   const greatest = percentiles.at(-1).estimate.reduce((a, b) => Math.max(a, b));
   const chart = new Chart(
@@ -49,14 +47,16 @@ function bands(percentiles, time, step, label) {
   return chart.element;
 }
 
-function figures(percentiles, time, step, units) {
+function figures(percentiles, field, step) {
   const rows = percentiles
     .toReversed()
-    .map(({ name, estimate, lower, upper }) => [
+    .map(({ name, estimate, lower, upper, exact }) => [
       name,
+      ...(exact ? [figure(exact[step], 5)] : []),
       figure(estimate[step], 5),
       lower ? `${figure(lower[step], 5)} to ${figure(upper[step], 5)}` : "none",
     ]);
-  const when = placeOn(time, middleOf(time, step));
-  return table([when, axisLabel("Estimate", units), "Guaranteed interval"], rows);
+  const values = percentiles[0].exact ? ["Exact", "Estimate"] : ["Estimate"];
+  values[0] = axisLabel(values[0], field.units);
+  return table([describeStep(field, step), ...values, "Guaranteed interval"], rows);
 }

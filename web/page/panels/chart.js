@@ -3,7 +3,7 @@ import { svg } from "../dom.js";
 import { exactly, ticks } from "../numbers.js";
 
 const WIDTH = 370;
-const MARGIN = { left: 46, right: 12, top: 22, bottom: 32 };
+const MARGIN = { right: 12, top: 22, bottom: 32 };
 
 function logTicks(low, high) {
   const decades = ticks(Math.floor(Math.log10(low)), Math.ceil(Math.log10(high)), 8, 1);
@@ -31,8 +31,9 @@ export class Chart {
   constructor(height, xAxis, yAxis) {
     const right = WIDTH - MARGIN.right;
     const bottom = (this.#bottom = height - MARGIN.bottom);
-    this.#x = scaleOf(xAxis, MARGIN.left, right);
     this.#y = scaleOf(yAxis, bottom, MARGIN.top);
+    const left = 12 + 7 * Math.max(...this.#y.ticks.map((tick) => exactly(tick).length), 4);
+    this.#x = scaleOf(xAxis, left, right);
     this.element = svg("svg", { class: "chart", viewBox: `0 0 ${WIDTH} ${height}` });
     for (const tick of this.#x.ticks) {
       const x = this.#x.at(tick);
@@ -41,10 +42,10 @@ export class Chart {
     }
     for (const tick of this.#y.ticks) {
       const y = this.#y.at(tick);
-      this.#add("path", { class: "rule", d: `M${MARGIN.left} ${y}H${right}` });
-      this.#write(exactly(tick), MARGIN.left - 6, Number(y) + 4, "end");
+      this.#add("path", { class: "rule", d: `M${left} ${y}H${right}` });
+      this.#write(exactly(tick), left - 6, Number(y) + 4, "end");
     }
-    this.#write(xAxis.label, (MARGIN.left + right) / 2, height - 3, "middle");
+    this.#write(xAxis.label, (left + right) / 2, height - 3, "middle");
     this.#write(yAxis.label, 0, 11, "start");
   }
 

@@ -51,6 +51,23 @@ export function forEachPoint(mesh, cell, visit) {
   }
 }
 
+// At right angles to a flat cell, and twice as long as the cell's area.
+export function areaVector(mesh, cell) {
+  const { points } = mesh;
+  const sum = [0, 0, 0];
+  forEachFace(mesh, cell, (face, count) => {
+    for (let i = 0; i < count; ++i) {
+      const [from, to] = [3 * face[i], 3 * face[(i + 1) % count]];
+      for (let axis = 0; axis < 3; ++axis) {
+        const [u, v] = [(axis + 1) % 3, (axis + 2) % 3];
+        const height = points[from + v] + points[to + v] - 2 * points[3 * face[0] + v];
+        sum[axis] += (points[from + u] - points[to + u]) * height;
+      }
+    }
+  });
+  return sum;
+}
+
 function visitRun(connectivity, first, count, visit) {
   for (let i = 0; i < count; ++i) corners[i] = connectivity[first + i];
   visit(corners, count);

@@ -1,6 +1,8 @@
 // Surfaces whose cells lie in rows (see surface.js). The servers pick one cell for each pixel, so
 // the page never holds more of a large grid than it can show.
 import { clamp, count, indexAt, middleOf, placeOn, timeAxis } from "../numbers.js";
+import { ANY } from "./basis.js";
+import { obliquePlanes } from "./oblique.js";
 
 const BLOCK = 32; // patches end at multiples of this, so that a small pan needs no new one
 
@@ -49,8 +51,11 @@ export function gridSurface(axes) {
   const pitches = axes.map((_, i) => axes.slice(0, i).reduce((n, axis) => n * axis.count, 1));
   const indicesOf = (cell) => axes.map((axis, i) => Math.floor(cell / pitches[i]) % axis.count);
   const flat = axes.length === 2 ? 2 : axes.findIndex((axis) => axis.count === 1);
+  const obliquePlane = flat < 0 && obliquePlanes(axes);
 
-  function plane({ axis, depth }) {
+  function plane(choice) {
+    const { axis, depth } = choice;
+    if (obliquePlane && axis === ANY) return obliquePlane(choice);
     const normal = flat < 0 ? axis : flat;
     const layers = axes[normal]?.count ?? 1;
     const layer = clamp(Math.floor(depth * layers), 0, layers - 1);
@@ -73,19 +78,21 @@ export function gridSurface(axes) {
     indicesOf(cell)
       .map((index, i) => placeOn(axes[i], middleOf(axes[i], index)))
       .join(", ");
-  return { normals: flat < 0 ? [2, 1, 0] : [], plane, describe };
+  return { normals: flat < 0 ? [2, 1, 0, ANY] : [], plane, describe };
 }
 
 // Cells along one axis, with time up the other: for a 1-D grid, or a study without geometry.
-export function sheetSurface(study, along) {
-  const time = timeAxis(study);
-  const plane = latticePlane([along, time], {
-    showsTime: true,
-    caption: "all timesteps",
-    select: ([cells, steps]) => ({ cells, steps }),
-    identify: ([cell, step]) => ({ cell, step }),
-    locate: ({ cell, step }) => [middleOf(along, cell), middleOf(time, step)],
-  });
+export function sheetSurface(along) {
+  function plane(_, field) {
+    const time = timeAxis(field.time?.times ? { steps: field.steps } : field); // rows are even
+    return latticePlane([along, time], {
+      showsTime: true,
+      caption: field.steps > 1 ? "all timesteps" : "",
+      select: ([cells, steps]) => ({ cells, steps }),
+      identify: ([cell, step]) => ({ cell, step }),
+      locate: ({ cell, step }) => [middleOf(along, cell), middleOf(time, step)],
+    });
+  }
   const describe = (cell) => (along.whole ? "" : placeOn(along, middleOf(along, cell)));
-  return { normals: [], plane: () => plane, describe };
+  return { normals: [], plane, describe };
 }

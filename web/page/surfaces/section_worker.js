@@ -1,45 +1,79 @@
 // Holds an unstructured mesh, and cuts it away from the page's own thread (see unstructured.js).
 import { unframe } from "../data/api.js";
-import { isFlat, isSolid } from "./cell_shapes.js";
+import { areaVector, isFlat, isSolid } from "./cell_shapes.js";
 import { Section } from "./section.js";
 
 let mesh;
+let atNodes;
+let turned = {}; // the mesh, in the coordinates of one basis
 let section;
 
+// Whether every point lies at one end of the axis or the other.
+function isOneLayer([lows, highs], axis) {
+  for (let at = axis; at < mesh.points.length; at += 3) {
+    const inset = Math.min(mesh.points[at] - lows[axis], highs[axis] - mesh.points[at]);
+    if (inset > 1e-6 * (highs[axis] - lows[axis])) return false;
+  }
+  return true;
+}
+
+// Those along which some flat cells are not seen edge on, from the one that shows the most.
+function axesThatShowFaces() {
+  const areas = [0, 0, 0];
+  mesh.types.forEach((type, cell) => {
+    if (isFlat(type)) areaVector(mesh, cell).forEach((area, i) => (areas[i] += Math.abs(area)));
+  });
+  const axes = [2, 1, 0].filter((axis) => areas[axis] > 1e-6 * Math.max(...areas));
+  return axes.sort((a, b) => areas[b] - areas[a]);
+}
+
+function pointsIn(basis) {
+  if (String(basis) === "1,0,0,0,1,0,0,0,1") return mesh.points;
+  const from = mesh.points;
+  const points = new Float64Array(from.length);
+  basis.forEach(([x, y, z], i) => {
+    for (let at = 0; at < from.length; at += 3)
+      points[at + i] = x * from[at] + y * from[at + 1] + z * from[at + 2];
+  });
+  return points;
+}
+
 const methods = {
-  // A mesh is `layered` if it is one cell thick, as OpenFOAM's are for 2-D flow.
+  // A mesh is `thin` if there is only one way to see it: it is plane, or it is one cell thick, as
+  // OpenFOAM's are for 2-D flow.
   open(buffer) {
     const { header, array } = unframe(buffer);
     mesh = Object.fromEntries(
       Object.entries(header.arrays).map(([name, one]) => [name, array(one)]),
     );
-    const [lows, highs] = header.bounds;
-    const spans = lows.map((low, axis) => highs[axis] - low);
-    const onEitherSide = (axis) => {
-      for (let at = axis; at < mesh.points.length; at += 3) {
-        const inset = Math.min(mesh.points[at] - lows[axis], highs[axis] - mesh.points[at]);
-        if (inset > 1e-6 * spans[axis]) return false;
-      }
-      return true;
-    };
+    atNodes = header.at === "nodes";
+    const cells = mesh.types.length;
+    const spans = header.bounds[0].map((low, axis) => header.bounds[1][axis] - low);
     const thinFirst = [2, 1, 0].sort((a, b) => spans[a] - spans[b]);
-    const layer = thinFirst.find(onEitherSide);
-    const solid = mesh.types.some(isSolid);
-    const drawable = solid || mesh.types.some(isFlat);
-    return {
-      cells: mesh.types.length,
-      drawable,
-      solid,
-      thinnest: layer ?? thinFirst[0],
-      layered: layer !== undefined,
-    };
+    if (!mesh.types.some(isSolid)) {
+      const plane = spans[thinFirst[0]] === 0 && mesh.types.some(isFlat);
+      const normals = plane ? [thinFirst[0]] : axesThatShowFaces();
+      return { cells, solid: false, normals, thin: plane };
+    }
+    const layer = thinFirst.find((axis) => isOneLayer(header.bounds, axis));
+    const best = layer ?? thinFirst[0];
+    const normals = [best, ...[2, 1, 0].filter((axis) => axis !== best)];
+    return { cells, solid: true, normals, thin: layer !== undefined };
   },
 
-  rasterise({ normal, level, ...raster }) {
-    if (section?.normal !== normal || section.level !== level) {
-      section = new Section(mesh, normal, level);
+  rasterise({ basis, level, ...raster }) {
+    if (turned.basis !== String(basis)) {
+      turned = { ...mesh, basis: String(basis), points: pointsIn(basis) };
+      section = null;
     }
-    return section.rasterise(raster);
+    if (!section || section.level !== level) section = new Section(turned, level);
+    const { cells, cellsDrawn } = section.rasterise(raster);
+    const ids = atNodes ? section.nearestNodes(raster, cells) : cells;
+    let [first, last] = [Infinity, 0];
+    for (const id of ids) if (id >= 0) [first, last] = [Math.min(first, id), Math.max(last, id)];
+    first = Math.min(first, last);
+    const positions = ids.map((id) => (id < 0 ? -1 : id - first));
+    return { positions, outlines: cells, first, end: last + 1, cellsDrawn };
   },
 };
 

@@ -1,10 +1,10 @@
 // An unstructured mesh as a surface (see surface.js). A worker holds the mesh, and finds the cell
 // under each pixel; from then on a timestep costs one lookup for each pixel.
-import { placeOn } from "../numbers.js";
+import { ANY, basisOf, describeAngles, planeAround, sliceThrough } from "./basis.js";
+import { rasterPatch, rememberingLastFew } from "./raster.js";
 
 const OUTLINE_FROM_PIXELS = 50; // in an average cell
 const BACKDROP_CELLS = 1e6; // more are too many to fetch only in case the viewer zooms out
-const NUDGE = 1e-6; // keeps a slice inside the mesh, and off the faces at round positions
 
 // Calls a method of section_worker.js, one call at a time.
 function startWorker() {
@@ -18,74 +18,58 @@ function startWorker() {
 }
 
 // Null if the mesh has only points and lines. Takes `buffer` away from the caller.
-export async function unstructuredSurface({ bounds: [lows, highs], units }, buffer) {
+export async function unstructuredSurface({ bounds: box, units }, buffer) {
   const call = startWorker();
-  const { cells, drawable, solid, thinnest, layered } = await call("open", buffer, [buffer]);
-  if (!drawable) return null;
-  const axes = [..."xyz"].map((name) => ({ name, units }));
-  const sliced = solid && !layered;
-  const rasters = new Map(); // the last few, newest last
+  const { cells, solid, normals, thin } = await call("open", buffer, [buffer]);
+  if (normals.length === 0) return null;
 
-  async function patchOf(slice, extent, pixels) {
-    const [width, height] = pixels.map(Math.ceil);
-    const request = { ...slice, extent, width, height };
-    const key = JSON.stringify(request);
-    const patch = rasters.get(key) ?? rasterPatch(request, await call("rasterise", request));
-    rasters.delete(key);
-    rasters.set(key, patch);
-    if (rasters.size > 4) rasters.delete(rasters.keys().next().value);
-    return patch;
-  }
+  const patchOf = rememberingLastFew(async (request) => {
+    const { positions, outlines, first, end, cellsDrawn } = await call("rasterise", request);
+    return rasterPatch(request, positions, {
+      outlines: positions.length / cellsDrawn > OUTLINE_FROM_PIXELS ? outlines : null,
+      select: (step) => ({ cells: `${first}:${end}`, steps: step }),
+      identify: (at) => ({ cell: first + at }),
+      positionOf: (cell) => cell - first,
+    });
+  });
 
-  function plane({ axis, depth }) {
-    const normal = sliced ? axis : thinnest;
-    const share = NUDGE + (sliced ? depth : 0.5) * (1 - 3 * NUDGE);
-    const slice = { normal, level: lows[normal] + share * (highs[normal] - lows[normal]) };
-    const inPlane = (triple) => triple.filter((_, i) => i !== normal);
-    const bounds = inPlane(lows.map((low, i) => [low, highs[i]]));
-    const shownLevel = lows[normal] + depth * (highs[normal] - lows[normal]);
+  function plane(wanted) {
+    const choice = thin ? { axis: normals[0], depth: 0.5 } : wanted;
+    const { basis, level, caption, stretched } = solid
+      ? { basis: basisOf(choice), ...sliceThrough(box, choice, units) }
+      : viewOfFaces(choice);
+    const around = planeAround(box, basis, choice, units);
     return {
-      axes: inPlane(axes),
-      bounds,
-      toScale: true,
-      caption: sliced ? placeOn(axes[normal], shownLevel) : "",
+      ...around,
+      stretched,
+      caption: thin ? "" : caption,
       async patches({ extent, pixels, zoomed }) {
-        const inView = await patchOf(slice, extent, pixels);
+        const inView = await patchOf({ basis, level }, extent, pixels);
         return zoomed && cells <= BACKDROP_CELLS
-          ? [await patchOf(slice, bounds, pixels), inView]
+          ? [await patchOf({ basis, level }, around.bounds, pixels), inView]
           : [inView];
       },
       locate: ({ cell }, patch) => patch.middleOf(cell),
     };
   }
 
-  const others = [2, 1, 0].filter((axis) => axis !== thinnest);
-  return { normals: sliced ? [thinnest, ...others] : [], plane, describe: () => "" };
-}
-
-function rasterPatch({ extent, width, height }, { positions, first, end, cellsDrawn }) {
-  let found = {};
   return {
-    extent,
-    width,
-    height,
-    positions,
-    outlined: positions.length / cellsDrawn > OUTLINE_FROM_PIXELS,
-    select: (step) => ({ cells: `${first}:${end}`, steps: step }),
-    identify: (at) => ({ cell: first + at }),
-    middleOf(cell) {
-      if (found.cell !== cell) found = { cell, shares: findMiddle(positions, width, cell - first) };
-      return found.shares?.map((share, i) => extent[i][0] + share * (extent[i][1] - extent[i][0]));
-    },
+    normals: thin ? [] : [...normals, ANY],
+    hollow: !solid,
+    outlined: true,
+    plane,
+    describe: () => "",
   };
 }
 
-// The mean place of the pixels that hold `position`, as shares of the raster's width and height.
-function findMiddle(positions, width, position) {
-  let [pixels, columns, rows] = [0, 0, 0];
-  for (let at = -1; position >= 0 && (at = positions.indexOf(position, at + 1)) >= 0; ++pixels) {
-    columns += (at % width) + 0.5;
-    rows += Math.floor(at / width) + 0.5;
-  }
-  return pixels ? [columns / pixels / width, (rows / pixels) * (width / positions.length)] : null;
+// Flat cells are not cut, but seen from where basis[2] points.
+function viewOfFaces(choice) {
+  const basis = basisOf(choice);
+  if (choice.axis === 1) basis[2] = [0, -1, 0]; // or it would be seen in a mirror
+  if (choice.axis !== ANY) return { basis, caption: `seen along ${"xyz"[choice.axis]}` };
+  return {
+    basis: basis.map(([x, y, z]) => [x, y, z * choice.exaggeration]),
+    caption: describeAngles(choice),
+    stretched: true,
+  };
 }
