@@ -290,10 +290,11 @@ def test_page_and_status_name_the_late_shards_and_their_cause(
     page.open(link_at(cluster.leader(), cluster))
     page.wait_for_text("connection", "Live")
     assert page.text("late-shards") == ""
+    rank = cluster.node("rank-0")
+    last = rank["primaries"] + rank["backups"] - 1
 
     with cluster.held_down("rank-1"):  # of two, so its shards have nowhere to go
         (late,) = cluster.wait_for(lambda now: now["late_shards"], "late shards")["late_shards"]
-        last = cluster.node("rank-0")["primaries"] + cluster.node("rank-0")["backups"] - 1
         assert (late["rank"], late["shards"]) == ("rank-1", list(range(last + 1)))
         sentence = rf"shards 0-{last}, for \d+ s, because of rank-1"
         assert re.search(sentence, cluster.quorra("status").stdout)
