@@ -6,9 +6,13 @@ namespace quorra::coordinator {
 
 std::string describe_ranks(const protocol::LedgerState& ledger, std::span<const RankName> ranks) {
   std::vector<std::string> phrases;
-  for (const RankName& rank : ranks) {
+  constexpr size_t kMostNamed = 12;  // of hundreds, perhaps
+  for (const RankName& rank : ranks.first(std::min(ranks.size(), kMostNamed))) {
     const protocol::NodeCard& card = ledger.members().at(rank).card;
     phrases.push_back(fmt::format("{} ({}:{})", rank, card.host, card.dir));
+  }
+  if (ranks.size() > kMostNamed) {
+    phrases.push_back(fmt::format("and {} other ranks", ranks.size() - kMostNamed));
   }
   return fmt::format("{}", fmt::join(phrases, ", "));
 }

@@ -35,9 +35,15 @@ bool RankView::keeps_any(Token token) const {
   return up() && std::ranges::binary_search(report.handoffs, token, {}, &wire::HandoffId::token);
 }
 
+std::pair<RankView&, bool> RankViews::add(const RankName& name) {
+  const auto [found, is_new] = ordered_.try_emplace(name);
+  if (is_new) by_name_.emplace(found->first, &found->second);
+  return {found->second, is_new};
+}
+
 RankView* RankSessions::rank_on(protocol::ChannelId channel_id) {
-  const auto found = names_.find(channel_id);
-  return found == names_.end() ? nullptr : &views_.at(found->second);
+  const auto found = connected_.find(channel_id);
+  return found == connected_.end() ? nullptr : found->second;
 }
 
 size_t RankSessions::count_up() const {
@@ -46,12 +52,11 @@ size_t RankSessions::count_up() const {
 
 void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& hello) {
   if (rank_on(channel_id)) return;
-  const auto [found, is_new] = views_.try_emplace(hello.rank.card.name);
-  RankView& rank = found->second;
+  const auto [rank, is_new] = views_.add(hello.rank.card.name);
   const bool same_process = rank.hello.incarnation == hello.rank.incarnation;
   if (rank.channel_id != 0 && !same_process &&
       context_.now() - rank.silent_since < study::kRecentReport) {
-    spdlog::warn("turned away a second process named {}", found->first);
+    spdlog::warn("turned away a second process named {}", rank.name());
     return context_.inbound.dismiss(channel_id);
   }
   if (is_new || rank.channel_id != 0) disconnect(rank, study::kRankRestartGrace);
@@ -65,7 +70,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& he
   rank.silent_since = context_.now();
   rank.ledger_sent.reset();
   rank.directive_sent.clear();
-  names_[channel_id] = found->first;
+  connected_[channel_id] = &rank;
   if (context_.term != 0) context_.inbound.send(channel_id, wire::Lead{context_.term});
 }
 
@@ -83,7 +88,7 @@ void RankSessions::forget(protocol::ChannelId channel_id) {
 
 void RankSessions::disconnect(RankView& rank, Duration grace) {
   context_.inbound.dismiss(rank.channel_id);
-  names_.erase(std::exchange(rank.channel_id, 0));
+  connected_.erase(std::exchange(rank.channel_id, 0));
   rank.ledger_sent.reset();
   rank.give_up_at = context_.now() + grace;
 }
@@ -95,10 +100,10 @@ void RankSessions::reset_silence() {
 void RankSessions::refresh() {
   const Time now = context_.now();
   for (const auto& [name, member] : context_.appended().members()) {
-    const auto [found, is_new] = views_.try_emplace(name);
-    if (is_new) found->second.hello.card = member.card;
-    if (is_new || (found->second.earlier_silence && context_.ledger.head().term != context_.term))
-      await_first_word(found->second, member);
+    const auto [rank, is_new] = views_.add(name);
+    if (is_new) rank.hello.card = member.card;
+    if (is_new || (rank.earlier_silence && context_.ledger.head().term != context_.term))
+      await_first_word(rank, member);
   }
   for (auto& [name, rank] : views_) {
     if (rank.channel_id != 0 && now - rank.silent_since > context_.config.rank_timeout) {

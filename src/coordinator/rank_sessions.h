@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 #include "coordinator/context.h"
 
@@ -48,7 +49,29 @@ struct RankView {
   bool keeps_any(Token token) const;
 };
 
-using RankViews = std::map<RankName, RankView>;
+// In the order of their names. A step finds the view of each holder of each shard several times,
+// so that is done by hashing. A view is never removed, and never moves.
+class RankViews {
+ public:
+  RankViews() = default;
+  RankViews(const RankViews&) = delete;
+
+  // Also says whether it is new.
+  std::pair<RankView&, bool> add(const RankName& name);
+  bool contains(const RankName& name) const { return by_name_.contains(name); }
+  RankView& at(const RankName& name) { return *by_name_.at(name); }
+  const RankView& at(const RankName& name) const { return *by_name_.at(name); }
+
+  auto begin() { return ordered_.begin(); }
+  auto end() { return ordered_.end(); }
+  auto begin() const { return ordered_.begin(); }
+  auto end() const { return ordered_.end(); }
+  size_t size() const { return ordered_.size(); }
+
+ private:
+  std::map<RankName, RankView> ordered_;
+  std::unordered_map<std::string_view, RankView*> by_name_;
+};
 
 // The leader's channels to the ranks, and their last reports.
 class RankSessions {
@@ -107,7 +130,7 @@ class RankSessions {
   const Time since_;
   uint64_t last_sequence_ = 0;
   RankViews views_;
-  std::map<protocol::ChannelId, RankName> names_;
+  std::map<protocol::ChannelId, RankView*> connected_;
 };
 
 }  // namespace quorra::coordinator

@@ -98,13 +98,10 @@ void Intake::shed_senders(size_t most) {
 }
 
 void Intake::reconcile(bool folded, size_t most_senders) {
-  std::vector<ShardId> primaries;
-  for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
-    if (context_.is_primary(shard)) primaries.push_back(shard);
-  }
+  const auto primaries = context_.appended().primary_shards(context_.name());
   follow_ledger();
   shed_senders(most_senders);
-  staging_.allot(std::move(primaries), demand(folded));
+  staging_.allot({primaries.begin(), primaries.end()}, demand(folded));
 
   std::optional<wire::Message> routes;
   const uint64_t version = context_.appended().placement_version();

@@ -190,16 +190,24 @@ class RankNode : public Rank {
     const wire::Directive& directive = context_.directive;
     const bool may_drop =
         directive.settled && directive.published.index >= ledger.placement_version();
-    for (ShardId id = 0; id < ledger.shards(); ++id) {
-      if (ledger.holds(context_.name(), id) || context_.copy_order(id)) {
-        if (shards_.contains(id)) continue;
-        shards_.try_emplace(id, context_, id, std::make_shared<ShardStore>(context_.volume, id));
-      } else if (may_drop && shards_.contains(id) && !serves_a_pin(shards_.at(id))) {
-        context_.run(
-            Lane::kBackground, [store = shards_.at(id).store()] { store->destroy(); }, nullptr);
-        shards_.erase(id);
-      }
+    const auto take_up = [this](ShardId id) {
+      if (shards_.contains(id)) return;
+      shards_.try_emplace(id, context_, id, std::make_shared<ShardStore>(context_.volume, id));
+    };
+    std::ranges::for_each(ledger.held_shards(context_.name()), take_up);
+    for (const wire::Copy& copy : directive.copies) {
+      if (copy.shard < ledger.shards()) take_up(copy.shard);
     }
+    if (!may_drop) return;
+    std::erase_if(shards_, [&](const auto& entry) {
+      const auto& [id, shard] = entry;
+      if (ledger.holds(context_.name(), id) || context_.copy_order(id) || serves_a_pin(shard)) {
+        return false;
+      }
+      context_.run(
+          Lane::kBackground, [store = shard.store()] { store->destroy(); }, nullptr);
+      return true;
+    });
   }
 
   // A new holder starts from the newest checkpoint, so older epochs may be nowhere else. They do

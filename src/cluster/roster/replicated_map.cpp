@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 // A folder's timestamp can miss a second change within its resolution, or lag on a network disk.
 constexpr auto kTimestampResolution = 1100ms;
 constexpr auto kLongestUnread = 5s;
+// Or each host's reading would grow with the number of hosts, perhaps all from one file server.
+constexpr auto kUnreadPerItem = 25ms;
 
 uint64_t microseconds_now() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
 
@@ -31,9 +33,9 @@ void ReplicatedMap::refresh() {
   std::error_code ignored;
   const auto written = std::filesystem::last_write_time(folder_, ignored);
   if (std::exchange(folder_written_, written) != written) last_disturbed_ = now;
-  if (last_read_ > last_disturbed_ + kTimestampResolution && now < last_read_ + kLongestUnread) {
-    return;
-  }
+  const auto rest =
+      std::max<std::chrono::milliseconds>(kLongestUnread, kUnreadPerItem * items_.size());
+  if (last_read_ > last_disturbed_ + kTimestampResolution && now < last_read_ + rest) return;
   last_read_ = now;
   for (const auto& [key, contents] : read_folder(folder_)) {
     MapItem item{.key = key};

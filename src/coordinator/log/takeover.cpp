@@ -164,13 +164,12 @@ std::string Takeover::missing_from(const protocol::VoterSet& voter_set, Promises
   std::vector<RankName> silent_or_empty;
   size_t silent = 0, empty = 0, not_caught_up = 0;
   for (const RankName& name : voter_set.voters) {
-    const auto found = sessions_.views().find(name);
-    if (found == sessions_.views().end() || !has_promised(found->second, promises)) {
+    if (!sessions_.views().contains(name) || !has_promised(sessions_.at(name), promises)) {
       ++silent;
-    } else if (found->second.report.head.index == 0) {
+    } else if (sessions_.at(name).report.head.index == 0) {
       ++empty;
     } else {
-      not_caught_up += !found->second.report.caught_up;
+      not_caught_up += !sessions_.at(name).report.caught_up;
       continue;
     }
     silent_or_empty.push_back(name);

@@ -145,7 +145,7 @@ void Observer::time_epoch(Observation& seen) {
   for (const Delay& delay : seen.delays) {
     if (delay.what == kProposedEpoch) awaited[delay.rank].insert(delay.source);
   }
-  const protocol::LedgerState::Primaries primaries = context_.appended().primaries();
+  const protocol::LedgerState::Primaries& primaries = context_.appended().primaries();
   const size_t working = std::ranges::count_if(primaries, [&](const auto& primary) {
     return is_folding(sessions_.at(primary.first)) ||
            2 * awaited[primary.first].size() >= std::max<size_t>(primaries.size(), 3);

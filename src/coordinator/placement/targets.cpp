@@ -5,89 +5,128 @@
 namespace quorra::coordinator {
 namespace {
 
-// Bounds the copying, and the extra states in memory, of one round.
+// These bound the copying, and the extra states in memory, of one round; and the time to choose it.
 constexpr int kMostArriving = 4;
+constexpr size_t kMostPrimariesEvened = 128;
 // The parts of rebuilding a shard, by roughly how much each slows a rank's other such work.
 constexpr int kWorkToSend = 1;
 constexpr int kWorkToLoad = 2;
 constexpr int kWorkToReceive = 3;
 
-bool among(const RankName& rank, const Holders& holders) {
+bool among(uint32_t rank, std::span<const uint32_t> holders) {
   return std::ranges::find(holders, rank) != holders.end();
 }
 
-Holders without(Holders holders, const RankName& rank) {
+std::vector<uint32_t> without(std::vector<uint32_t> holders, uint32_t rank) {
   std::erase(holders, rank);
   return holders;
 }
 
 }  // namespace
 
-TargetChooser::TargetChooser(const protocol::LedgerState& ledger, Candidates candidates,
+TargetChooser::TargetChooser(const protocol::LedgerState& ledger, const Candidates& candidates,
                              uint32_t replicas)
-    : ledger_(ledger), candidates_(std::move(candidates)), replicas_(replicas) {
-  for (const auto& [name, candidate] : candidates_) loads_[name];
-  for (ShardId shard = 0; shard < ledger.shards(); ++shard) count(ledger.holders(shard), 1);
-}
+    : replicas_(replicas), shards_(ledger.shards()) {
+  std::set<RankName> names;
+  for (const auto& [name, member] : ledger.members()) names.insert(name);
+  for (const auto& [name, candidate] : candidates) names.insert(name);
+  for (const RankName& name : names) {
+    ranks_.push_back({.name = name, .paired = std::vector<uint16_t>(names.size())});
+  }
+  shares_.resize(ranks_.size());
 
-void TargetChooser::count(const Holders& holders, int weight) {
-  for (const RankName& rank : holders) {
-    (rank == holders.front() ? loads_[rank].primaries : loads_[rank].backups) += weight;
-    pairings_[{holders.front(), rank}] += weight;
+  std::map<std::string, uint32_t> hosts;
+  for (const auto& [name, candidate] : candidates) {
+    const Id id = candidates_.emplace_back(id_of(name));
+    ranks_[id].host = hosts.try_emplace(candidate.host, hosts.size()).first->second;
+    ranks_[id].busy = candidate.busy;
+    for (const auto& [shard, epoch] : candidate.copies) {
+      if (shard < shards_.size()) shards_[shard].copies[id] = epoch;
+    }
+  }
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    if (ledger.holders(shard).empty()) continue;
+    for (const RankName& name : ledger.holders(shard))
+      shards_[shard].holders.push_back(id_of(name));
+    shards_[shard].home = id_of(ledger.home(shard));
+    count(shard, shards_[shard].holders, 1);
   }
 }
 
-int TargetChooser::pairing(const RankName& primary, const RankName& backup) const {
-  const auto found = pairings_.find({primary, backup});
-  return found == pairings_.end() ? 0 : found->second;
+TargetChooser::Id TargetChooser::id_of(const RankName& name) const {
+  const auto found = std::ranges::lower_bound(ranks_, name, {}, &Rank::name);
+  QUORRA_CHECK(found != ranks_.end() && found->name == name);
+  return static_cast<Id>(found - ranks_.begin());
 }
 
-bool TargetChooser::shares_host(const RankName& rank, const Holders& others) const {
-  return std::ranges::any_of(others, [&](const RankName& other) {
-    return other != rank && candidates_.contains(other) &&
-           candidates_.at(other).host == candidates_.at(rank).host;
-  });
+Holders TargetChooser::names_of(const Ids& ids) const {
+  Holders names;
+  for (const Id id : ids) names.push_back(ranks_[id].name);
+  return names;
 }
 
-int TargetChooser::clashes(const Holders& holders) const {
-  return static_cast<int>(std::ranges::count_if(
-      holders, [&](const RankName& rank) { return shares_host(rank, holders); }));
+void TargetChooser::count(ShardId shard, const Ids& holders, int weight) {
+  for (const Id rank : holders) {
+    if (rank == holders.front()) {
+      ranks_[rank].primaries += weight;
+      shares_[shards_[shard].home][rank] += weight;
+    } else {
+      ranks_[rank].backups += weight;
+      ranks_[holders.front()].paired[rank] += weight;
+    }
+  }
 }
 
-std::optional<RankName> TargetChooser::pick_backup(ShardId shard, const Holders& holders,
-                                                   bool urgent) const {
-  std::optional<RankName> best;
+int TargetChooser::share(Id home, Id primary) const {
+  const auto found = shares_[home].find(primary);
+  return found == shares_[home].end() ? 0 : found->second;
+}
+
+bool TargetChooser::shares_host(Id rank, std::span<const Id> others) const {
+  return std::ranges::any_of(
+      others, [&](Id other) { return other != rank && ranks_[other].host == ranks_[rank].host; });
+}
+
+int TargetChooser::clashes(const Ids& holders) const {
+  return static_cast<int>(
+      std::ranges::count_if(holders, [&](Id rank) { return shares_host(rank, holders); }));
+}
+
+std::optional<TargetChooser::Id> TargetChooser::pick_backup(ShardId shard, const Ids& holders,
+                                                            bool urgent) const {
+  const std::map<Id, Epoch>& copies = shards_[shard].copies;
+  std::optional<Id> best;
   std::tuple<bool, bool, int64_t, int, int> lowest;
-  for (const auto& [name, candidate] : candidates_) {
-    if (among(name, holders)) continue;
-    const auto copy = candidate.copies.find(shard);
-    const int paired = holders.empty() ? 0 : pairing(holders.front(), name);
-    const std::tuple cost{shares_host(name, holders), candidate.busy,
-                          copy == candidate.copies.end() ? 1 : -int64_t{copy->second},
-                          paired * kWorkToReceive + (urgent ? loads_.at(name).rebuilding : 0),
-                          loads_.at(name).backups};
-    if (!best || cost < lowest) std::tie(best, lowest) = std::pair(name, cost);
+  for (const Id id : candidates_) {
+    if (among(id, holders)) continue;
+    const Rank& rank = ranks_[id];
+    const auto copy = copies.find(id);
+    const int paired = holders.empty() ? 0 : ranks_[holders.front()].paired[id];
+    const std::tuple cost{shares_host(id, holders), rank.busy,
+                          copy == copies.end() ? 1 : -int64_t{copy->second},
+                          paired * kWorkToReceive + (urgent ? rank.rebuilding : 0), rank.backups};
+    if (!best || cost < lowest) std::tie(best, lowest) = std::pair(id, cost);
   }
   return best;
 }
 
 std::vector<protocol::Place> TargetChooser::found() {
-  std::vector<RankName> ranks;
-  for (const auto& [name, candidate] : candidates_) ranks.push_back(name);
-  std::ranges::stable_sort(ranks, {}, &RankName::size);  // rank-9 before rank-10
-  const uint64_t shards = ledger_.shards();
+  Ids ranks = candidates_;
+  // rank-9 before rank-10
+  std::ranges::stable_sort(ranks, {}, [this](Id id) { return ranks_[id].name.size(); });
+  const uint64_t shards = shards_.size();
   std::vector<protocol::Place> places(shards);
   // Ranks take turns, so that each one's backups land on many others.
   for (uint64_t turn = 0; turn * ranks.size() < shards; ++turn) {
     for (uint64_t rank = 0; rank < ranks.size(); ++rank) {
       const auto shard = static_cast<ShardId>(rank * shards / ranks.size() + turn);
       if (shard >= (rank + 1) * shards / ranks.size()) continue;
-      Holders holders{ranks[rank]};
+      Ids holders{ranks[rank]};
       while (holders.size() < std::min<size_t>(replicas_, ranks.size())) {
         holders.push_back(*pick_backup(shard, holders));
       }
-      count(holders, 1);
-      places[shard] = {shard, std::move(holders)};
+      count(shard, holders, 1);
+      places[shard] = {shard, names_of(holders)};
     }
   }
   return places;
@@ -95,135 +134,155 @@ std::vector<protocol::Place> TargetChooser::found() {
 
 std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
                                                  const std::set<RankName>& failed) {
-  std::vector<Holders> staying(ledger_.shards());
-  std::vector<bool> urgent(ledger_.shards());
-  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
-    const Holders& present = ledger_.holders(shard);
-    std::ranges::copy_if(present, std::back_inserter(staying[shard]), [&](const RankName& rank) {
-      return candidates_.contains(rank) || keep.contains(rank);
-    });
+  std::vector<Ids> staying(shards_.size());
+  std::vector<bool> urgent(shards_.size());
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    const Ids& present = shards_[shard].holders;
+    std::ranges::copy_if(present, std::back_inserter(staying[shard]),
+                         [&](Id id) { return ranks_[id].host || keep.contains(ranks_[id].name); });
     if (staying[shard].size() > 1 && staying[shard].front() != present.front()) {
-      std::ranges::stable_sort(staying[shard], {},
-                               [this](const RankName& rank) { return loads_[rank].inherited; });
-      ++loads_[staying[shard].front()].inherited;
+      std::ranges::stable_sort(staying[shard], {}, [this](Id id) { return ranks_[id].inherited; });
+      ++ranks_[staying[shard].front()].inherited;
     }
     urgent[shard] =
-        std::ranges::any_of(present, [&](const RankName& rank) { return failed.contains(rank); });
+        std::ranges::any_of(present, [&](Id id) { return failed.contains(ranks_[id].name); });
     if (!urgent[shard] || staying[shard].empty()) continue;
-    const RankName& source = staying[shard].front();
-    loads_[source].rebuilding += kWorkToSend + (source == present.front() ? 0 : kWorkToLoad);
+    const Id source = staying[shard].front();
+    ranks_[source].rebuilding += kWorkToSend + (source == present.front() ? 0 : kWorkToLoad);
   }
-  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
-    Holders holders = replace_missing(shard, std::move(staying[shard]), urgent[shard]);
-    if (holders != ledger_.holders(shard)) moves_[shard] = std::move(holders);
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    const Ids holders = replace_missing(shard, std::move(staying[shard]), urgent[shard]);
+    if (holders != shards_[shard].holders) moves_[shard] = names_of(holders);
   }
   return moves_;
 }
 
-Holders TargetChooser::replace_missing(ShardId shard, Holders holders, bool urgent) {
-  const Holders& present = ledger_.holders(shard);
+TargetChooser::Ids TargetChooser::replace_missing(ShardId shard, Ids holders, bool urgent) {
+  const Ids& present = shards_[shard].holders;
   while (holders.size() < replicas_) {
-    const std::optional<RankName> next = pick_backup(shard, holders, urgent);
+    const std::optional<Id> next = pick_backup(shard, holders, urgent);
     if (!next) break;
-    if (urgent) loads_[*next].rebuilding += kWorkToReceive;
+    if (urgent) ranks_[*next].rebuilding += kWorkToReceive;
     holders.push_back(*next);
   }
   // With nobody to take its place, a holder stays: it may come back, and it is still a voter.
-  for (const RankName& rank : present) {
+  for (const Id rank : present) {
     if (holders.size() < replicas_ && !among(rank, holders)) holders.push_back(rank);
   }
-  count(present, -1);
-  count(holders, 1);
+  count(shard, present, -1);
+  count(shard, holders, 1);
   return holders;
 }
 
-void TargetChooser::move(ShardId shard, Holders holders, const RankName& receiver) {
-  count(ledger_.holders(shard), -1);
-  count(holders, 1);
-  ++loads_[receiver].arriving;
-  moves_[shard] = std::move(holders);
+void TargetChooser::move(ShardId shard, const Ids& holders, Id receiver) {
+  count(shard, shards_[shard].holders, -1);
+  count(shard, holders, 1);
+  ++ranks_[receiver].arriving;
+  moves_[shard] = names_of(holders);
 }
 
-bool TargetChooser::has_room(const RankName& rank) const {
-  return !candidates_.at(rank).busy && loads_.at(rank).arriving < kMostArriving;
+bool TargetChooser::has_room(Id rank) const {
+  return !ranks_[rank].busy && ranks_[rank].arriving < kMostArriving;
 }
 
 // Unless the receiver is a holder already, one must make way: one on its host, or else the one that
 // backs it up most often. That keeps the backups spread while a rank is still taking its share.
-Holders TargetChooser::with_primary(const RankName& receiver, const Holders& present) const {
-  const auto leaving = std::ranges::max_element(present, {}, [&](const RankName& rank) {
-    return std::tuple(rank == receiver, shares_host(receiver, {rank}), pairing(receiver, rank),
-                      loads_.at(rank).backups);
+TargetChooser::Ids TargetChooser::with_primary(Id receiver, const Ids& present) const {
+  const auto leaving = std::ranges::max_element(present, {}, [&](const Id& rank) {
+    return std::tuple(rank == receiver, shares_host(receiver, {&rank, 1}),
+                      ranks_[receiver].paired[rank], ranks_[rank].backups);
   });
-  Holders holders = without(present, *leaving);
+  Ids holders = without(present, *leaving);
   holders.insert(holders.begin(), receiver);
   return holders;
 }
 
 bool TargetChooser::move_a_primary() {
-  const auto neediest = std::ranges::min_element(candidates_, {}, [this](const auto& rank) {
-    return std::tuple(rank.second.busy, loads_.at(rank.first).primaries);
-  });
-  const RankName& receiver = neediest->first;
+  const Id receiver = std::ranges::min(
+      candidates_, {}, [this](Id id) { return std::tuple(ranks_[id].busy, ranks_[id].primaries); });
   if (!has_room(receiver)) return false;
-  std::optional<protocol::Place> best;
-  std::tuple<bool, int, bool, int, bool> highest;
-  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
-    const Holders& present = ledger_.holders(shard);
-    const int donor_load = loads_[present.front()].primaries;
-    if (moves_.contains(shard) || donor_load < loads_[receiver].primaries + 2) continue;
-    const Holders holders = with_primary(receiver, present);
-    const std::tuple merit{ledger_.home(shard) == receiver, donor_load,
-                           ledger_.home(shard) != present.front(),
-                           -pairing(receiver, holders.back()), among(receiver, present)};
-    if (!best || merit >= highest)
-      std::tie(best, highest) = std::pair(protocol::Place{shard, holders}, merit);
+  std::optional<ShardId> best;
+  std::tuple<std::tuple<bool, int, int>, int, bool> highest;
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    const auto& [present, home, copies] = shards_[shard];
+    const int donor_load = ranks_[present.front()].primaries;
+    if (donor_load < ranks_[receiver].primaries + 2 || moves_.contains(shard)) continue;
+    const std::tuple first{home == receiver, donor_load,
+                           share(home, receiver) - share(home, present.front())};
+    if (best && first < std::get<0>(highest)) continue;
+    const std::tuple merit{first, -ranks_[receiver].paired[with_primary(receiver, present).back()],
+                           among(receiver, present)};
+    if (!best || merit >= highest) std::tie(best, highest) = std::pair(shard, merit);
   }
-  if (best) move(best->shard, std::move(best->holders), receiver);
+  if (best) move(*best, with_primary(receiver, shards_[*best].holders), receiver);
   return best.has_value();
 }
 
-// Each shard that is away from home costs every run a flow. If its return overloads the home, the
-// next round passes on a shard that does not belong there, so fewer are away each time.
-void TargetChooser::send_primaries_home() {
-  std::map<RankName, int> guests;
-  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
-    const RankName& primary = ledger_.holders(shard).front();
-    guests[primary] += ledger_.home(shard) != primary;
+// Moves the shard to a rank that has at least as much of its block. Unless that rank has fewer
+// primaries, it gives one in return. The sum of the squares of the shares must grow, so that
+// gathering comes to an end.
+bool TargetChooser::gather(ShardId shard, Id receiver, std::span<const ShardId> receivers_shards) {
+  const Id donor = shards_[shard].holders.front();
+  const auto gain = [this](ShardId moved, Id from, Id to) {
+    return share(shards_[moved].home, to) - share(shards_[moved].home, from) + 1;
+  };
+  if (receiver == donor || gain(shard, donor, receiver) <= 0 || !has_room(receiver)) return false;
+  if (ranks_[receiver].primaries >= ranks_[donor].primaries) {
+    std::optional<ShardId> given;
+    for (const ShardId other : receivers_shards) {
+      if (moves_.contains(other) || shards_[other].home == shards_[shard].home) continue;
+      if (!given || gain(other, receiver, donor) > gain(*given, receiver, donor)) given = other;
+    }
+    if (!given || !has_room(donor)) return false;
+    if (gain(shard, donor, receiver) + gain(*given, receiver, donor) <= 0) return false;
+    move(*given, with_primary(donor, shards_[*given].holders), donor);
   }
-  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
-    const Holders& present = ledger_.holders(shard);
-    const RankName& home = ledger_.home(shard);
-    if (home == present.front() || !candidates_.contains(home) || !has_room(home)) continue;
-    if (guests[home]-- > 0 || loads_[home].primaries < loads_[present.front()].primaries) {
-      move(shard, with_primary(home, present), home);
+  move(shard, with_primary(receiver, shards_[shard].holders), receiver);
+  return true;
+}
+
+void TargetChooser::gather_blocks() {
+  std::vector<std::vector<ShardId>> primaries(ranks_.size());
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    primaries[shards_[shard].holders.front()].push_back(shard);
+  }
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    const std::map<Id, int>& shares = shares_[shards_[shard].home];
+    if (shares.size() == 1 || moves_.contains(shard)) continue;
+    std::vector<std::pair<Id, int>> largest_first(shares.begin(), shares.end());
+    std::ranges::stable_sort(largest_first, std::greater(), &std::pair<Id, int>::second);
+    for (const auto& [receiver, share] : largest_first) {
+      if (gather(shard, receiver, primaries[receiver])) break;
     }
   }
 }
 
 void TargetChooser::move_backups() {
-  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
-    const Holders& present = ledger_.holders(shard);
+  const auto backups_of = [this](Id id) { return ranks_[id].backups; };
+  const int fewest = backups_of(std::ranges::min(candidates_, {}, backups_of));
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    const Ids& present = shards_[shard].holders;
+    // Each as it would be after the move, or is without it.
+    const auto cost = [&](const Ids& all, Id backup, int added) {
+      return std::tuple(clashes(all), ranks_[all.front()].paired[backup] + added,
+                        backups_of(backup) + added);
+    };
     for (size_t i = 1; i < present.size() && !moves_.contains(shard); ++i) {
-      Holders holders = without(present, present[i]);
-      const RankName receiver = *pick_backup(shard, holders);
+      if (cost(present, present[i], 0) <= std::tuple(0, 1, fewest + 1)) continue;  // none is better
+      Ids holders = without(present, present[i]);
+      const Id receiver = *pick_backup(shard, holders);
       holders.push_back(receiver);
-      // Each as it would be after the move, or is without it.
-      const auto cost = [&](const Holders& all, const RankName& backup, int added) {
-        return std::tuple(clashes(all), pairing(all.front(), backup) + added,
-                          loads_[backup].backups + added);
-      };
       if (cost(holders, receiver, 1) < cost(present, present[i], 0) && has_room(receiver)) {
-        move(shard, std::move(holders), receiver);
+        move(shard, holders, receiver);
       }
     }
   }
 }
 
 std::map<ShardId, Holders> TargetChooser::balance() {
-  for (auto& [name, candidate] : candidates_) candidate.copies.clear();  // only loads matter here
-  while (move_a_primary()) continue;
-  if (moves_.empty()) send_primaries_home();
+  for (Shard& shard : shards_) shard.copies.clear();  // only loads matter here
+  while (moves_.size() < kMostPrimariesEvened && move_a_primary()) continue;
+  if (moves_.empty()) gather_blocks();
   if (moves_.empty()) move_backups();
   return moves_;
 }

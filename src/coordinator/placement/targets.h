@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,9 @@ using Holders = std::vector<RankName>;
 
 // Chooses which ranks should hold each shard. It only computes: it moves nothing, and knows only
 // what it is told.
+//
+// A block is the shards that have one home, and that one of a run's senders holds. A run needs a
+// flow for each rank that is primary of any part of each block.
 class TargetChooser {
  public:
   // A rank that may be given shards, and may keep those that it has.
@@ -24,7 +28,8 @@ class TargetChooser {
   };
   using Candidates = std::map<RankName, Candidate>;
 
-  TargetChooser(const protocol::LedgerState& ledger, Candidates candidates, uint32_t replicas);
+  TargetChooser(const protocol::LedgerState& ledger, const Candidates& candidates,
+                uint32_t replicas);
 
   // The first placement: each rank is primary of contiguous shards, whose backups are spread over
   // the others.
@@ -34,39 +39,54 @@ class TargetChooser {
   // are replaced, so that copying is spread over as many ranks as possible.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
                                     const std::set<RankName>& failed);
-  // A round of a few moves for each rank. First the primaries are made even, and are sent home;
-  // then each one's backups are put on other hosts, and spread evenly over the other ranks, which
-  // would inherit its shards. Every holder must be a candidate.
+  // A round of a few moves for each rank. First the primaries are made even, and each block is
+  // gathered on as few as may be; then each one's backups are put on other hosts, and spread evenly
+  // over the other ranks, which would inherit its shards. Every holder must be a candidate.
   std::map<ShardId, Holders> balance();
 
  private:
-  struct Load {
+  // Choosing looks at every rank for each of many shards, so in here a rank is a number: its place
+  // in the order of the names.
+  using Id = uint32_t;
+  using Ids = std::vector<Id>;
+  struct Rank {
+    RankName name;
+    std::optional<uint32_t> host;  // only of a candidate
+    bool busy = false;
     int primaries = 0;
     int backups = 0;
     int arriving = 0;
     int inherited = 0;
-    int rebuilding = 0;  // its work for the shards that are short of a copy
+    int rebuilding = 0;            // its work for the shards that are short of a copy
+    std::vector<uint16_t> paired;  // how many of its primaries each rank backs up
+  };
+  struct Shard {
+    Ids holders;                 // in the ledger
+    Id home = 0;                 // which stands for its block
+    std::map<Id, Epoch> copies;  // that candidates already have
   };
 
-  void count(const Holders& holders, int weight);
-  bool shares_host(const RankName& rank, const Holders& others) const;
-  int clashes(const Holders& holders) const;
-  std::optional<RankName> pick_backup(ShardId shard, const Holders& holders,
-                                      bool urgent = false) const;
-  Holders replace_missing(ShardId shard, Holders holders, bool urgent);
-  int pairing(const RankName& primary, const RankName& backup) const;
-  bool has_room(const RankName& rank) const;
-  Holders with_primary(const RankName& receiver, const Holders& present) const;
+  Id id_of(const RankName& name) const;
+  Holders names_of(const Ids& ids) const;
+  void count(ShardId shard, const Ids& holders, int weight);
+  int share(Id home, Id primary) const;
+  bool shares_host(Id rank, std::span<const Id> others) const;
+  int clashes(const Ids& holders) const;
+  std::optional<Id> pick_backup(ShardId shard, const Ids& holders, bool urgent = false) const;
+  Ids replace_missing(ShardId shard, Ids holders, bool urgent);
+  bool has_room(Id rank) const;
+  Ids with_primary(Id receiver, const Ids& present) const;
   bool move_a_primary();
-  void send_primaries_home();
+  bool gather(ShardId shard, Id receiver, std::span<const ShardId> receivers_shards);
+  void gather_blocks();
   void move_backups();
-  void move(ShardId shard, Holders holders, const RankName& receiver);
+  void move(ShardId shard, const Ids& holders, Id receiver);
 
-  const protocol::LedgerState& ledger_;
-  Candidates candidates_;
   uint32_t replicas_;
-  std::map<RankName, Load> loads_;
-  std::map<std::pair<RankName, RankName>, int> pairings_;  // (primary, backup)
+  std::vector<Rank> ranks_;
+  Ids candidates_;
+  std::vector<Shard> shards_;
+  std::vector<std::map<Id, int>> shares_;  // for each home, how many of its block each primary has
   std::map<ShardId, Holders> moves_;
 };
 

@@ -8,6 +8,22 @@ namespace quorra::protocol {
 namespace {
 
 constexpr char kCancelled[] = "it was cancelled";
+using ShardLists = std::map<RankName, std::vector<ShardId>>;  // ascending, and never empty
+
+std::span<const ShardId> listed(const ShardLists& lists, const RankName& rank) {
+  const auto found = lists.find(rank);
+  return found == lists.end() ? std::span<const ShardId>() : found->second;
+}
+
+void list(ShardLists& lists, const RankName& rank, ShardId shard) {
+  std::vector<ShardId>& shards = lists[rank];
+  shards.insert(std::ranges::lower_bound(shards, shard), shard);
+}
+
+void unlist(ShardLists& lists, const RankName& rank, ShardId shard) {
+  std::erase(lists.at(rank), shard);
+  if (lists.at(rank).empty()) lists.erase(rank);
+}
 
 }  // namespace
 
@@ -50,12 +66,12 @@ bool LedgerState::holds(const RankName& rank, ShardId shard) const {
   return std::ranges::find(placement_[shard], rank) != placement_[shard].end();
 }
 
-LedgerState::Primaries LedgerState::primaries() const {
-  Primaries shards_of;
-  for (ShardId shard = 0; shard < shards(); ++shard) {
-    if (!placement_[shard].empty()) shards_of[placement_[shard].front()].push_back(shard);
-  }
-  return shards_of;
+std::span<const ShardId> LedgerState::primary_shards(const RankName& rank) const {
+  return listed(primaries_, rank);
+}
+
+std::span<const ShardId> LedgerState::held_shards(const RankName& rank) const {
+  return listed(held_, rank);
 }
 
 bool LedgerState::retired(const RankName& rank) const {
@@ -87,10 +103,18 @@ void LedgerState::apply(const Place& place) {
   }
   for (const RankName& rank : placement_[place.shard]) {
     if (--loads_[rank] == 0) loads_.erase(rank);
+    unlist(held_, rank, place.shard);
+  }
+  if (!placement_[place.shard].empty()) {
+    unlist(primaries_, placement_[place.shard].front(), place.shard);
   }
   if (homes_[place.shard].empty()) homes_[place.shard] = place.holders.front();
   placement_[place.shard] = place.holders;
-  for (const RankName& rank : place.holders) ++loads_[rank];
+  for (const RankName& rank : place.holders) {
+    ++loads_[rank];
+    list(held_, rank, place.shard);
+  }
+  list(primaries_, place.holders.front(), place.shard);
   placement_version_ = index_;
 }
 

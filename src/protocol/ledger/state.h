@@ -91,14 +91,17 @@ class LedgerState {
   const std::vector<RankName>& holders(ShardId shard) const { return placement_[shard]; }
   bool holds(const RankName& rank, ShardId shard) const;
   // The rank that was the shard's first primary. A rank's home shards are contiguous, so a sender
-  // needs links to few ranks while they stay there.
+  // needs links to few ranks while they stay together.
   const RankName& home(ShardId shard) const { return homes_[shard]; }
   uint32_t shards() const { return static_cast<uint32_t>(placement_.size()); }
   // The ranks that hold any shard, with the number that each holds.
   const std::map<RankName, uint32_t>& loads() const { return loads_; }
   // The ranks that are primaries, with the shards of each.
   using Primaries = std::map<RankName, std::vector<ShardId>>;
-  Primaries primaries() const;
+  const Primaries& primaries() const { return primaries_; }
+  // Both ascending.
+  std::span<const ShardId> primary_shards(const RankName& rank) const;
+  std::span<const ShardId> held_shards(const RankName& rank) const;
   const std::set<RankName>& arbiters() const { return arbiters_; }
   // Whether the rank is draining, and has given up all its shards and its vote.
   bool retired(const RankName& rank) const;
@@ -144,7 +147,10 @@ class LedgerState {
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;
   std::vector<RankName> homes_;
+  // These follow from the placement, so that nobody has to search it.
   std::map<RankName, uint32_t> loads_;
+  Primaries primaries_;
+  std::map<RankName, std::vector<ShardId>> held_;
   std::set<RankName> arbiters_;
   uint64_t placement_version_ = 0;
 };

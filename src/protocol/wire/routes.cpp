@@ -4,14 +4,16 @@ namespace quorra::protocol {
 
 wire::Routes routes_of(const LedgerState& ledger) {
   wire::Routes all{.version = ledger.placement_version()};
+  const RankName* last = nullptr;
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     if (ledger.holders(shard).empty()) continue;
-    const Address& primary = ledger.members().at(ledger.holders(shard).front()).card.address;
-    if (!all.routes.empty() && all.routes.back().primary == primary) {
+    const RankName& primary = ledger.holders(shard).front();
+    if (last && *last == primary) {
       all.routes.back().shards.end = shard + 1;
     } else {
-      all.routes.push_back({{shard, shard + 1}, primary});
+      all.routes.push_back({{shard, shard + 1}, ledger.members().at(primary).card.address});
     }
+    last = &primary;
   }
   return all;
 }

@@ -21,7 +21,7 @@ struct Study {
   explicit Study(uint32_t size, uint32_t per_host = 1) : ledger(size) {
     protocol::Entry entry{.operations = {protocol::Settings{.run_count = 99, .max_attempts = 1}}};
     for (uint32_t index = 0; index < size; ++index) {
-      RankView& view = ranks[name_of(index)];
+      RankView& view = ranks.add(name_of(index)).first;
       view.hello.card = {name_of(index), name_of(index), std::to_string(index / per_host)};
       view.state = RankView::State::kUp;
       view.report = {.head = {.index = 9}, .whole = {kFirst, kSecond}};

@@ -153,6 +153,27 @@ TEST(Targets, BackupsStaySpreadAndShardsGoHomeThroughAnyHistory) {
   EXPECT_LE(worst, 8) << "even while it is out of balance";
 }
 
+// Unlike above, ranks leave for good and others join, so many blocks have no home to return to.
+TEST(Targets, ARunNeedsFewFlowsAfterAnyHistory) {
+  for (const auto& [losses, joins] :
+       {std::pair(12, 12), {12, 0}, {24, 0}, {0, 12}, {0, 48}, {48, 48}}) {
+    std::mt19937 dice(1);
+    Ranks study;
+    study.found(48, 48);
+    for (int lost = 0, joined = 0; lost < losses || joined < joins; study.balance()) {
+      if (int(dice() % (losses + joins - lost - joined)) < losses - lost) {
+        study.lose(RankName(std::next(study.ranks.begin(), dice() % study.ranks.size())->first));
+        ++lost;
+      } else {
+        const std::string number = std::to_string(48 + joined++);
+        study.add("rank-" + number, number);
+      }
+    }
+    // An even placement can need almost as many as the blocks and the ranks together.
+    EXPECT_LE(study.flows(), 48 + study.ranks.size()) << losses << " lost, " << joins << " joined";
+  }
+}
+
 TEST(Targets, BalancingEndsWhateverTheShape) {
   for (uint32_t seed = 0; seed < 200; ++seed) {
     std::mt19937 dice(seed);
