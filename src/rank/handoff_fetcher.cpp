@@ -7,7 +7,7 @@
 namespace quorra::rank {
 namespace {
 
-// Records share these channels, and an acknowledgment may be waiting for one.
+// Each is held in memory twice, by its keeper and here.
 constexpr size_t kMostOutstanding = 8;
 constexpr Duration kAskAnotherAfter = 1s;
 constexpr Duration kRetryPause = 200ms;

@@ -60,7 +60,7 @@ void Keeper::write(wire::HandoffId id, const std::shared_ptr<StagedRun>& run) {
 
 void Keeper::receive(protocol::ChannelId channel_id, const wire::GetHandoff& request) {
   read(Lane::kCommitDisk, request.id, [this, channel_id, id = request.id](const Buffer& segment) {
-    inbound_.send(channel_id, wire::Handoff{id}, {segment});
+    inbound_.send_bulk(channel_id, wire::Handoff{id}, {segment});
   });
 }
 

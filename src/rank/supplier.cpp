@@ -62,10 +62,12 @@ void Supplier::send_from_log(protocol::ChannelId channel_id, const Shard& shard,
           (*pieces)[i] = records[i]->read_whole();
         }
       },
-      [this, channel_id, pieces, reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
+      [this, channel_id, pieces, awaited = first->label().epoch >= ledger.epoch(),
+       reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
         pieces->erase(std::ranges::find_if(*pieces, &Buffer::empty), pieces->end());  // damaged
         if (pieces->empty()) return inbound_.send(channel_id, not_held(reply.shard));
-        inbound_.send(channel_id, reply, *pieces);
+        awaited ? inbound_.send(channel_id, reply, *pieces)
+                : inbound_.send_bulk(channel_id, reply, *pieces);
       });
 }
 
@@ -87,9 +89,9 @@ void Supplier::receive(protocol::ChannelId channel_id, const wire::GetCheckpoint
       },
       [this, channel_id, request, part, bytes = file->bytes()](bool sound) {
         if (!sound) return inbound_.send(channel_id, not_held(request.shard));
-        inbound_.send(channel_id,
-                      wire::CheckpointPart{request.shard, request.epoch, request.offset, bytes},
-                      {*part});
+        inbound_.send_bulk(
+            channel_id, wire::CheckpointPart{request.shard, request.epoch, request.offset, bytes},
+            {*part});
       });
 }
 

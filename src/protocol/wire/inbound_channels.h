@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 
@@ -22,6 +23,9 @@ class InboundChannels {
 
   // Does nothing if the peer has left.
   void send(ChannelId channel_id, const wire::Message& message, std::vector<Buffer> payload = {});
+  // For what is large, and holds up no acknowledgment. It waits until nothing else is queued, so
+  // that send() has at most one such message ahead of it.
+  void send_bulk(ChannelId channel_id, wire::Message message, std::vector<Buffer> payload);
   // Sends only if nothing is queued, so that a peer who stops reading costs no memory.
   void send_if_idle(ChannelId channel_id, const wire::Message& message);
   bool present(ChannelId channel_id) const { return channels_.contains(channel_id); }
@@ -31,8 +35,18 @@ class InboundChannels {
   void dismiss_all() { channels_.clear(); }
 
  private:
+  struct Inbound {
+    Inbound(std::unique_ptr<Link> link, Channel::Handlers handlers)
+        : channel(std::move(link), std::move(handlers)) {}
+
+    Channel channel;
+    std::list<std::pair<wire::Message, std::vector<Buffer>>> bulk;
+  };
+
+  void release_bulk(ChannelId channel_id);
+
   Handlers handlers_;
-  std::map<ChannelId, Channel> channels_;
+  std::map<ChannelId, Inbound> channels_;
   ChannelId last_ = 0;
 };
 
