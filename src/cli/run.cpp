@@ -100,10 +100,11 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
 }
 
 void warn_if_jobs_cannot_reach(const StartedStudy& started) {
-  if (started.study().runs.scheduler != study::SchedulerKind::kSlurm) return;
+  if (!study::kSchedulers[static_cast<size_t>(started.study().runs.scheduler)].uses_other_machines)
+    return;
   if (!cluster::is_loopback(started.host_config().host)) return;
   fmt::print(stderr,
-             "warning: the servers listen on loopback, so Slurm jobs on other machines cannot "
+             "warning: the servers listen on loopback, so solvers on other machines cannot "
              "reach them.\n  Start the study with --host auto, or --allocation.\n");
 }
 
@@ -118,10 +119,11 @@ int run(const StartOptions& options, bool retry_failed) {
     if (retry_failed) launcher::retry_failed_runs(api);
     ending = launch_all(started);
   }
-  if (!ending) {
+  if (!ending || ending->outcome == launcher::Ending::Outcome::kOutOfTime) {
+    if (ending) fmt::print("{}\n", ending->message);
     fmt::print("Stopping. Every acknowledged run is kept: the same command resumes the study.\n");
     std::fflush(stdout);
-    return Command::kInterrupted;
+    return ending ? Command::kIncomplete : Command::kInterrupted;
   }
   const bool kept = write_results(started.directory(), started.study(), *ending);
   if (ending->outcome == launcher::Ending::Outcome::kBroken) {

@@ -7,11 +7,13 @@ namespace quorra::cli {
 namespace {
 
 constexpr char kOverSsh[] = "ssh -o BatchMode=yes {host}";
-constexpr char kOverSlurm[] = "srun --overlap --whole -N1 -n1 -w {host} sh -c";
 
 void use_the_allocation(HostOptions& host_options) {
   const launcher::Allocation allocation = launcher::present_allocation();
-  host_options.hosts = allocation.nodes;
+  for (const launcher::NodeCores& node : allocation.nodes) host_options.hosts.push_back(node.name);
+  std::ranges::stable_partition(
+      host_options.hosts, [&](const std::string& name) { return name == allocation.this_node; });
+  host_options.are_an_allocation = true;
   if (!host_options.host_config.host.empty()) return;
   host_options.host_config.host = allocation.this_node.empty() ? "auto" : allocation.this_node;
 }
@@ -48,9 +50,14 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
       ->delimiter(',');
   app.add_flag_callback(
          "--allocation", [&host_options] { use_the_allocation(host_options); },
-         "Spread the servers over the nodes of this Slurm job")
+         "Spread the servers over the nodes of this batch job")
       ->excludes("--hosts");
-  host_options.remote_shell = std::getenv("SLURM_JOB_ID") ? kOverSlurm : kOverSsh;
+  app.add_option("--server-nodes", host_options.server_nodes,
+                 "Put the servers on only so many of them")
+      ->check(CLI::PositiveNumber)
+      ->needs("--allocation");
+  const launcher::BatchSystem* system = launcher::present_batch_system();
+  host_options.remote_shell = system ? system->remote_shell : kOverSsh;
   app.add_option("--remote-shell", host_options.remote_shell, "What runs a command line on {host}")
       ->capture_default_str();
   app.add_option_function<uint32_t>(

@@ -1,26 +1,243 @@
 #include "launcher/allocation.h"
 
-#include <iterator>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstring>
+#include <regex>
 #include <sstream>
 
 #include "platform/base/errors.h"
-#include "platform/os/process.h"
+#include "platform/os/files.h"
 
 namespace quorra::launcher {
+namespace {
+
+using namespace std::chrono_literals;
+using Time = BatchSystem::Time;
+
+constexpr auto kToolLimit = 60s;
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value ? value : "";
+}
+
+// The first group of `pattern` in what the tool prints; or empty.
+std::string ask(const std::vector<std::string>& command, const char* pattern) {
+  const ToolResult result = run_tool(command, own_environment(), kToolLimit);
+  std::smatch match;
+  const bool found = std::regex_search(result.output, match, std::regex(pattern));
+  return result.succeeded && found ? match[1].str() : "";
+}
+
+std::vector<NodeCores> nodes_of_slurm(const std::string& list) {
+  const ToolResult names =
+      run_tool({"scontrol", "show", "hostnames", list}, own_environment(), kToolLimit);
+  if (!names.succeeded) throw UserError("cannot list the allocation's nodes: " + names.output);
+  std::vector<NodeCores> nodes = read_node_file(names.output);
+  const std::vector<uint32_t> counts = read_slurm_counts(variable("SLURM_JOB_CPUS_PER_NODE"));
+  for (size_t node = 0; node < std::min(nodes.size(), counts.size()); ++node) {
+    nodes[node].cores = counts[node];
+  }
+  return nodes;
+}
+
+std::vector<NodeCores> nodes_in_file(const std::string& path) {
+  const std::optional<std::string> text = read_file(path);
+  if (text) return read_node_file(*text);
+  throw UserError(
+      fmt::format("cannot read the allocation's node file, {}: {}.", path, std::strerror(errno)));
+}
+
+// The node file is written as the job starts.
+std::optional<Time> after_start(const std::string& node_file, const std::string& limit) {
+  const std::optional<std::chrono::seconds> length = read_time_limit(limit);
+  struct stat facts = {};
+  if (!length || ::stat(node_file.c_str(), &facts) != 0) return std::nullopt;
+  return std::chrono::system_clock::from_time_t(facts.st_mtime) + *length;
+}
+
+std::optional<Time> end_in_slurm(const std::string& /*nodes*/, const std::string& id) {
+  const auto asked = std::chrono::system_clock::now();
+  const auto left = read_time_limit(ask({"squeue", "-h", "-j", id, "-o", "left=%L"}, "left=(.*)"));
+  return left ? std::optional(asked + *left) : std::nullopt;
+}
+
+std::optional<Time> end_in_pbs(const std::string& file, const std::string& id) {
+  return after_start(file, ask({"qstat", "-f", id}, R"(Resource_List\.walltime = (\S+))"));
+}
+
+std::optional<Time> end_in_lsf(const std::string& file, const std::string& id) {
+  return after_start(file,
+                     ask({"bjobs", "-noheader", "-o", "runtimelimit", id}, R"((\d+)\.)") + ":00");
+}
+
+std::optional<Time> end_in_oar(const std::string& file, const std::string& /*id*/) {
+  return after_start(file, variable("OAR_JOB_WALLTIME_SECONDS"));
+}
+
+std::optional<Time> end_in_grid_engine(const std::string& file, const std::string& id) {
+  return after_start(file, ask({"qstat", "-j", id}, R"(h_rt=([\d:]+))"));
+}
+
+std::optional<Time> no_end(const std::string& /*file*/, const std::string& /*id*/) { return {}; }
+
+// Open MPI, MPICH and Intel MPI all take these options.
+constexpr char kMpirun[] = "mpirun -n {ranks} -machinefile {nodefile}";
+constexpr char kSsh[] = "ssh -o BatchMode=yes {host}";
+
+// The first whose node_variable is set is the one.
+const std::vector<BatchSystem>& batch_systems() {
+  static const std::vector<BatchSystem> kSystems = {
+      {"nodes",
+       "QUORRA_NODEFILE",
+       "QUORRA_ALLOCATION_NAME",
+       nodes_in_file,
+       no_end,
+       kSsh,
+       kMpirun,
+       "",
+       {}},
+      // Steps overlap, or Slurm would keep a run's cores from the next until its solver had exited.
+      {"Slurm",
+       "SLURM_JOB_NODELIST",
+       "SLURM_JOB_ID",
+       nodes_of_slurm,
+       end_in_slurm,
+       "srun --overlap --whole -N1 -n1 -w {host} sh -c",
+       "srun --overlap --whole --mem=0 --kill-on-bad-exit=1 --distribution=arbitrary "
+       "--ntasks={ranks} --nodelist={nodefile}",
+       "(SLURM|SRUN)_(NNODES|JOB_NUM_NODES|NPROCS|NTASKS.*|(CPUS|TRES)_PER_TASK|MEM_PER_.*)",
+       {{"SLURM_OVERLAP", "1"}, {"SLURM_EXPORT_ENV", "ALL"}}},
+      {"PBS", "PBS_NODEFILE", "PBS_JOBID", nodes_in_file, end_in_pbs, kSsh, kMpirun, "", {}},
+      {"LSF",
+       "LSB_DJOB_HOSTFILE",
+       "LSB_JOBID",
+       nodes_in_file,
+       end_in_lsf,
+       "blaunch {host}",
+       kMpirun,
+       "",
+       {}},
+      {"OAR",
+       "OAR_NODEFILE",
+       "OAR_JOB_ID",
+       nodes_in_file,
+       end_in_oar,
+       "oarsh {host}",
+       kMpirun,
+       "",
+       {{"OMPI_MCA_plm_rsh_agent", "oarsh"}, {"HYDRA_LAUNCHER_EXEC", "oarsh"}}},
+      {"GridEngine",
+       "PE_HOSTFILE",
+       "JOB_ID",
+       nodes_in_file,
+       end_in_grid_engine,
+       "qrsh -inherit -nostdin -V {host}",
+       kMpirun,
+       "",
+       {}}};
+  return kSystems;
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+// Node files have names with their domain or without it, whichever the machine itself uses.
+std::string this_node_among(const std::vector<NodeCores>& nodes) {
+  const auto without_domain = [](const std::string& name) {
+    return name.substr(0, name.find('.'));
+  };
+  for (const NodeCores& node : nodes) {
+    if (node.name == variable("SLURMD_NODENAME")) return node.name;
+  }
+  for (const NodeCores& node : nodes) {
+    if (without_domain(node.name) == without_domain(host_name())) return node.name;
+  }
+  return {};
+}
+
+std::optional<Time> stated_end() {
+  const std::string text = variable(kEndVariable);
+  if (text.empty()) return std::nullopt;
+  if (std::regex_match(text, std::regex(R"([1-8]\d{9})"))) {
+    return std::chrono::system_clock::from_time_t(std::stoll(text));
+  }
+  throw UserError(
+      fmt::format("{0} is \"{1}\", which is not a time in seconds since 1970.\n  Set it as in "
+                  "{0}=$(date -d '+12 hours' +%s).",
+                  kEndVariable, text));
+}
+
+}  // namespace
+
+const BatchSystem* present_batch_system() {
+  for (const BatchSystem& system : batch_systems()) {
+    if (!variable(system.node_variable).empty()) return &system;
+  }
+  return nullptr;
+}
 
 Allocation present_allocation() {
-  Environment environment = own_environment();
-  if (!environment.contains("SLURM_JOB_NODELIST")) {
+  const BatchSystem* system = present_batch_system();
+  if (!system) {
     throw UserError(
-        "this is not a Slurm job, so there is no allocation to put the servers on.\n  Run the "
-        "command under sbatch or salloc, or name the machines with --hosts.");
+        "this is not a job of Slurm, PBS, LSF, OAR or Grid Engine, so there is no allocation.\n  "
+        "Run the command in a job script, with -pe under Grid Engine. Or list the machines in a "
+        "file, and name it in QUORRA_NODEFILE.");
   }
-  const ToolResult names =
-      run_tool({"scontrol", "show", "hostnames", environment["SLURM_JOB_NODELIST"]}, environment,
-               std::chrono::seconds(60));
-  if (!names.succeeded) throw UserError("cannot list the allocation's nodes: " + names.output);
-  std::istringstream lines(names.output);
-  return {{std::istream_iterator<std::string>(lines), {}}, environment["SLURMD_NODENAME"]};
+  const std::string value = variable(system->node_variable);
+  const std::string id = variable(system->id_variable);
+  Allocation allocation = {.system = system, .nodes = system->nodes(value), .end = stated_end()};
+  allocation.name = fmt::format("{}-{}", system->name, id.empty() ? host_name() : id);
+  // The tasks of an array job of Grid Engine share its id.
+  if (const std::string task = variable("SGE_TASK_ID"); !task.empty() && task != "undefined") {
+    allocation.name += "." + task;
+  }
+  allocation.name = std::regex_replace(allocation.name, std::regex(R"([^\w.-])"), "_");
+  allocation.this_node = this_node_among(allocation.nodes);
+  if (!allocation.end) allocation.end = system->end(value, id);
+  return allocation;
+}
+
+std::vector<NodeCores> read_node_file(const std::string& text) {
+  static const std::regex kLine(R"(\s*([^\s#]+)(?:\s+(?:slots=)?(\d{1,6})\b)?)");
+  std::vector<NodeCores> nodes;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    std::smatch match;
+    if (!std::regex_search(line, match, kLine, std::regex_constants::match_continuous)) continue;
+    auto node = std::ranges::find(nodes, match.str(1), &NodeCores::name);
+    if (node == nodes.end()) node = nodes.insert(node, {match[1]});
+    node->cores += match[2].matched ? std::stoul(match[2]) : 1;
+  }
+  return nodes;
+}
+
+std::vector<uint32_t> read_slurm_counts(const std::string& text) {
+  static const std::regex kGroup(R"((\d{1,6})(?:\(x(\d{1,6})\))?)");
+  std::vector<uint32_t> counts;
+  for (std::sregex_iterator group(text.begin(), text.end(), kGroup), end; group != end; ++group) {
+    counts.insert(counts.end(), (*group)[2].matched ? std::stoul((*group)[2]) : 1,
+                  std::stoul((*group)[1]));
+  }
+  return counts;
+}
+
+std::optional<std::chrono::seconds> read_time_limit(const std::string& text) {
+  static const std::regex kLimit(R"((?:(?:(?:(\d{1,4})-)?(\d{1,5}):)?(\d{1,7}):)?(\d{1,9}))");
+  std::smatch match;
+  if (!std::regex_match(text, match, kLimit)) return std::nullopt;
+  const auto part = [&](int index) { return match[index].matched ? std::stol(match[index]) : 0; };
+  return part(1) * 24h + part(2) * 1h + part(3) * 1min + part(4) * 1s;
 }
 
 }  // namespace quorra::launcher

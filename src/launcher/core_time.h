@@ -8,8 +8,7 @@
 namespace quorra::launcher {
 
 // Adds up what the solvers' cores were used for, in the seconds of one run's cores.
-class CoreTime {
- public:
+struct CoreTime {
   using Duration = LauncherClock::duration;
 
   // A counted run's notice, and how long after its job's start that came.
@@ -23,18 +22,18 @@ class CoreTime {
   // `held` is how long the job kept its cores from any other.
   void add_counted(Duration held, const std::optional<Finish>& finish);
   void add_lost(Duration held);
+  CoreTime& operator+=(const CoreTime& other);
 
   // A sentence for the report; or empty, if no solver has sent a notice.
   std::string describe() const;
 
- private:
-  double total_ = 0;
-  double computing_ = 0;
-  double starting_ = 0;
-  double in_calls_ = 0;
-  double finishing_ = 0;
-  double lost_ = 0;
-  double unreported_ = 0;
+  double total_s = 0;
+  double computing_s = 0;
+  double starting_s = 0;
+  double in_calls_s = 0;
+  double finishing_s = 0;
+  double lost_s = 0;
+  double unreported_s = 0;
 };
 
 }  // namespace quorra::launcher

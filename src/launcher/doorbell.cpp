@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <regex>
 
 #include "platform/env/loop.h"
 #include "platform/os/credentials.h"
@@ -35,12 +36,18 @@ std::string random_key() {
 
 }  // namespace
 
-Doorbell::Doorbell(const std::string& host, const std::string& listen)
+Doorbell::Doorbell(const std::string& host, const std::string& listen, const std::string& earlier)
     : child_ended_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), key_(random_key()) {
   child_ended_descriptor = child_ended_.get();
   std::signal(SIGCHLD, ring);
   if (host.empty()) return;
-  for (const Endpoint& endpoint : resolve({listen})) {
+  std::vector<Endpoint> endpoints = resolve({listen});
+  if (std::smatch match; std::regex_match(earlier, match, std::regex(R"((\w+)@.*:(\d{1,5}))"))) {
+    key_ = match[1];
+    const auto same_port = resolve({listen, static_cast<uint16_t>(std::stoi(match[2]))});
+    endpoints.insert(endpoints.begin(), same_port.begin(), same_port.end());
+  }
+  for (const Endpoint& endpoint : endpoints) {
     Descriptor socket = open_datagram_socket(endpoint);
     if (!socket || ::bind(socket.get(), &endpoint.any, endpoint.size()) != 0) continue;
     target_ = key_ + "@" + HostPort{host, Endpoint::local_end_of(socket.get()).port()}.text();

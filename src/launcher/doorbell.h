@@ -12,8 +12,9 @@ namespace quorra::launcher {
 class Doorbell {
  public:
   // Listens at a free port of `listen`, which solvers reach as `host`. If it cannot, or if `host`
-  // is empty, only children ring.
-  Doorbell(const std::string& host, const std::string& listen);
+  // is empty, only children ring. It takes over the `earlier` target if it can, so that it hears
+  // the jobs of the last launcher.
+  Doorbell(const std::string& host, const std::string& listen, const std::string& earlier);
   Doorbell(const Doorbell&) = delete;
   ~Doorbell();
 

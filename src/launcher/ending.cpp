@@ -9,6 +9,7 @@ namespace quorra::launcher {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Ending::Outcome, {{Ending::Outcome::kBroken, "broken"},
                                                {Ending::Outcome::kComplete, "complete"},
+                                               {Ending::Outcome::kOutOfTime, "out_of_time"},
                                                {Ending::Outcome::kSomeFailed, "some_failed"}})
 
 namespace {

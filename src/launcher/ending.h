@@ -13,6 +13,7 @@ struct Ending {
     kComplete,    // every run is in the manifest
     kSomeFailed,  // the others have used up their attempts
     kBroken,      // stopped early; the message says why, with the end of a log
+    kOutOfTime,   // no other run would finish before the allocation ends
   };
   Outcome outcome = Outcome::kComplete;
   std::string message;

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "launcher/node_checks.h"
+#include "platform/env/loop.h"
 #include "study/timeouts.h"
 
 namespace quorra::launcher {
@@ -13,9 +15,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using State = JobStatus::State;
-
-// Only one launcher runs at a time, so every attempt with this owner is ours or was left to us.
-constexpr std::string_view kOwner = "quorra launcher";
 
 constexpr auto kShortestPause = 20ms;
 constexpr auto kLongestPause = 250ms;
@@ -28,6 +27,9 @@ constexpr auto kTimeToReportItself = 500ms;
 constexpr auto kTimeForLastWords = 2s;
 constexpr LauncherClock::duration kShortestBackoff = 1s;
 constexpr LauncherClock::duration kLongestBackoff = 2min;
+constexpr char kAllocationEnded[] = "its allocation ended";
+constexpr char kOutOfTime[] = "No other run would finish before the allocation ends.";
+constexpr size_t kRunLengthsKept = 20;
 constexpr size_t kLogLinesInReason = 4;
 constexpr size_t kLogLinesInEnding = 25;
 
@@ -40,10 +42,14 @@ Launcher::Launcher(LauncherConfig config, Servers& servers, Scheduler& scheduler
       scheduler_(scheduler),
       workspace_(workspace),
       book_(config_.seed),
-      pacer_(config_.expected_capacity) {}
+      pacer_(config_.expected_capacity),
+      core_time_(config_.predecessor.core_time),
+      inherited_(config_.predecessor.jobs) {}
 
 std::optional<Ending> Launcher::step(TimePoint now) {
-  if (now_ != TimePoint{}) core_time_.pass(now - now_, book_.settings().concurrency);
+  if (now_ != TimePoint{}) {
+    core_time_.pass(now - now_, scheduler_.slots().value_or(book_.settings().concurrency));
+  }
   now_ = now;
   const Jobs* jobs = scheduler_.poll();
   if (!jobs) return std::nullopt;
@@ -51,14 +57,16 @@ std::optional<Ending> Launcher::step(TimePoint now) {
   if (now_ < resume_at_) return std::nullopt;
   try {
     if (now_ >= next_follow_) follow_the_ledger();
+    look_into_ended_jobs();
     start_leftover_claims();
     fence_attempts_without_jobs(*jobs);
     reset_blameless_failures(*jobs);
+    excuse_the_departed();
     end_jobs_without_attempts(*jobs);
     let_finishing_jobs_give_way();
     start_runs();
     std::optional<Ending> end = ending();
-    if (end) end->core_time = core_time_.describe();
+    if (end) end->core_time = (CoreTime(core_time_) += peers_.core_time).describe();
     return end;
   } catch (const api::ApiError& error) {
     if (!error.temporary()) throw;
@@ -70,11 +78,29 @@ std::optional<Ending> Launcher::step(TimePoint now) {
 
 void Launcher::hear(const study::FinishNotice& notice, TimePoint now) {
   const auto seen = watched_.find({notice.run, notice.attempt});
-  if (seen != watched_.end()) seen->second.finish = {notice, now - seen->second.known};
+  if (seen == watched_.end()) return;
+  TimePoint& known = seen->second.known;
+  if (seen->second.adopted) known = std::min(known, now - notice.attached_ms * 1ms);
+  seen->second.finish = {notice, now - known};
+}
+
+Post Launcher::post() const {
+  Post post = {.jobs = inherited_, .core_time = core_time_, .notify = config_.notify};
+  if (const std::optional<size_t> slots = scheduler_.slots()) {
+    post.slots = *slots;
+    for (const auto& [id, seen] : watched_) post.jobs.insert(id);
+  }
+  std::vector lengths(run_lengths_.begin(), run_lengths_.end());
+  std::ranges::sort(lengths);
+  if (!lengths.empty()) post.run_length_s = seconds(lengths[lengths.size() / 2]);
+  if (config_.end && now_ != TimePoint{})
+    post.time_left_s = std::max(0.0, seconds(*config_.end - now_));
+  return post;
 }
 
 // A step looks at every job, so it is taken no more often than the jobs' lengths call for.
 LauncherClock::duration Launcher::pause() const {
+  if (next_follow_ <= now_) return kShortestPause;  // another launcher claimed our runs first
   LauncherClock::duration ages{};
   for (const auto& [id, seen] : watched_) ages += now_ - seen.known;
   const auto jobs = std::max<int64_t>(std::ssize(watched_), 1);
@@ -86,8 +112,10 @@ void Launcher::stop() {
     book_.follow(servers_);
     std::vector<protocol::Fence> fences;
     for (const auto& [run, attempt] : book_.open()) {
-      if (attempt.owner != kOwner) continue;
-      fences.push_back({run, attempt.number, "the study was stopped", false});
+      if (is_first() ? !attempt.owner.starts_with(kFirstOwner) : attempt.owner != config_.owner)
+        continue;
+      fences.push_back(
+          {run, attempt.number, is_first() ? "the study was stopped" : kAllocationEnded, false});
     }
     if (!fences.empty()) servers_.fence(fences);
   } catch (const api::ApiError& error) {
@@ -97,8 +125,15 @@ void Launcher::stop() {
 }
 
 std::string Launcher::wait_reason() const {
-  if (refusal_)
-    return fmt::format("no run can start, and will be tried again: {}", refusal_->what());
+  if (const auto refusal = refusal_ ? refusal_ : scheduler_.obstacle())
+    return fmt::format("no run can start, and will be tried again: {}", refusal->what());
+  if (too_late_for(config_.end) || too_late_for(peers_.servers_end)) {
+    return fmt::format("no more runs start, because {} allocation would end before they did",
+                       too_late_for(config_.end) ? "this" : "the servers'");
+  }
+  if (scheduler_.slots() == 0 && peers_.slots == 0) {
+    return "no allocation has room for a run. Submit a job that runs `quorra launch`";
+  }
   if (config_.window != 0 && book_.settings().concurrency > config_.window) {
     return fmt::format("only {} runs go at once, which is the window of the stated error",
                        config_.window);
@@ -110,7 +145,8 @@ std::string Launcher::wait_reason() const {
 
 void Launcher::watch(const Jobs& jobs) {
   for (const auto& [id, status] : jobs) {
-    Watch& seen = watched_.try_emplace(id, Watch{.known = now_}).first->second;
+    Watch& seen = watched_.try_emplace(id, Watch{.known = now_, .adopted = true}).first->second;
+    inherited_.erase(id);
     if (status.state == State::kQueued) {
       seen.running.reset();
       seen.outages = {};
@@ -125,7 +161,8 @@ void Launcher::watch(const Jobs& jobs) {
 
 void Launcher::follow_the_ledger() {
   book_.follow(servers_);
-  next_follow_ = now_ + kFollowInterval;
+  // Each answer lists every open attempt, so many launchers each ask less often.
+  next_follow_ = now_ + kFollowInterval * std::clamp<size_t>(peers_.present / 2, 1, 10);
   if (std::exchange(in_outage_, false)) {
     spdlog::info("the servers are answering");
     last_outage_ = now_;
@@ -137,12 +174,19 @@ void Launcher::follow_the_ledger() {
   if (config_.runs.stop_early) streak_.update(book_);
 }
 
+void Launcher::look_into_ended_jobs() {
+  for (auto& [id, seen] : watched_) {
+    if (seen.ended && !seen.explained)
+      seen.explained = book_.committed(id) || scheduler_.look_into(id);
+  }
+}
+
 // Those whose answer was lost, or whose launcher was killed before it could start them.
 void Launcher::start_leftover_claims() {
   std::vector<protocol::Attempt> leftovers;
   for (const auto& [run, attempt] : book_.open()) {
     const JobId id = {run, attempt.number};
-    if (attempt.owner == kOwner && attempt.state == protocol::Attempt::State::kClaimed &&
+    if (attempt.owner == config_.owner && attempt.state == protocol::Attempt::State::kClaimed &&
         !watched_.contains(id) && !workspace_.was_prepared(id)) {
       leftovers.push_back(attempt);
     }
@@ -153,7 +197,7 @@ void Launcher::start_leftover_claims() {
 void Launcher::fence_attempts_without_jobs(const Jobs& jobs) {
   std::vector<protocol::Fence> fences;
   for (const auto& [run, attempt] : book_.open()) {
-    if (attempt.owner != kOwner) continue;
+    if (attempt.owner != config_.owner) continue;
     if (std::optional<protocol::Fence> fence = fence_for(attempt, jobs))
       fences.push_back(std::move(*fence));
   }
@@ -172,6 +216,7 @@ std::optional<protocol::Fence> Launcher::fence_for(const protocol::Attempt& atte
   const Watch& seen = watched_.at(id);
   const bool attached = attempt.state == protocol::Attempt::State::kLive;
   std::string reason;
+  if (seen.ended && !seen.explained) return std::nullopt;
   if (seen.ended && now_ - *seen.ended >= kTimeToReportItself) {
     reason = fmt::format("the solver {} without {}.", job->second.how,
                          attached ? "finishing its run" : "attaching to Quorra");
@@ -211,15 +256,42 @@ void Launcher::reset_blameless_failures(const Jobs& jobs) {
   book_.reread(servers_);
 }
 
+// The jobs of an allocation die with it, and the servers take that for the solvers' failure. An
+// attempt that has attached is left to them, in case its launcher only seems to have gone.
+void Launcher::excuse_the_departed() {
+  std::vector<protocol::Fence> fences;
+  const auto excuse = [&](JobId id) {
+    fences.push_back({id.run, id.attempt, kAllocationEnded, false});
+  };
+  for (const auto& [run, attempt] : book_.open()) {
+    if (attempt.state == protocol::Attempt::State::kClaimed &&
+        peers_.departed.contains(attempt.owner))
+      excuse({run, attempt.number});
+  }
+  const auto excuse_failures = [&](const std::set<JobId>& jobs) {
+    for (const JobId id : jobs) {
+      if (book_.just_failed(id)) excuse(id);
+    }
+  };
+  excuse_failures(inherited_);
+  for (const auto& [owner, jobs] : peers_.departed) excuse_failures(jobs);
+  if (!fences.empty()) {
+    servers_.fence(fences);
+    book_.reread(servers_);
+  }
+  inherited_.clear();
+}
+
 void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
   for (auto entry = watched_.begin(); entry != watched_.end();) {
     auto& [id, seen] = *entry;
-    if (book_.open_attempt(id)) {
+    if (book_.open_attempt(id) || (seen.ended && !seen.explained)) {
       ++entry;
     } else if (seen.ended) {
       const auto held = seen.gave_way.value_or(now_) - seen.known;
       if (book_.committed(id)) {
         core_time_.add_counted(held, seen.finish);
+        note_length(seen);
         workspace_.release(id);
       } else {
         core_time_.add_lost(held);
@@ -252,25 +324,68 @@ void Launcher::let_finishing_jobs_give_way() {
 }
 
 // A job holds its place until it gives way, or its last process has gone. Others' attempts hold
-// places too.
+// places too. We cannot tell which of those have given way, so we leave them out if the allocations
+// together have no more slots than there are places.
 size_t Launcher::places_taken() const {
+  const bool all_slots_fit = scheduler_.slots() && peers_.slots &&
+                             *scheduler_.slots() + *peers_.slots <= book_.settings().concurrency;
+  const auto holds_a_place = [&](const auto& open) {
+    const std::string& owner = open.second.owner;
+    return owner != config_.owner && !(all_slots_fit && owner.starts_with(kFirstOwner));
+  };
   return std::ranges::count_if(watched_, [](const auto& job) { return !job.second.gave_way; }) +
-         std::ranges::count_if(book_.open(),
-                               [](const auto& open) { return open.second.owner != kOwner; });
+         std::ranges::count_if(book_.open(), holds_a_place);
+}
+
+void Launcher::note_length(const Watch& seen) {
+  if (seen.adopted) return;
+  run_lengths_.push_back(seen.finish ? seen.finish->after
+                                     : seen.attempt_ended.value_or(now_) - seen.known);
+  if (run_lengths_.size() > kRunLengthsKept) run_lengths_.pop_front();
+}
+
+// Unless the study file says how long a run may take, we allow a tenth more than the longest of
+// late.
+bool Launcher::too_late_for(std::optional<TimePoint> end) const {
+  if (!end || now_ == TimePoint{}) return false;
+  LauncherClock::duration longest = peers_.run_length;
+  for (const auto length : run_lengths_) longest = std::max(longest, length);
+  return now_ + config_.runs.packed.duration.value_or(longest + longest / 10) > *end;
+}
+
+// A run that has failed gives up its place in the window. But if it fell with its node or its
+// allocation it will be excused and come back, so it keeps the place until that would be known.
+void Launcher::settle_failures() {
+  const uint32_t failed = book_.failed_runs();
+  if (now_ >= next_settling_) {
+    settled_failures_ = std::exchange(settling_failures_, failed);
+    next_settling_ = now_ + config_.runs.silence_timeout + 2 * NodeChecks::kPatience;
+  }
+  settling_failures_ = std::min(settling_failures_, failed);
+  settled_failures_ = scheduler_.slots() ? std::min(settled_failures_, failed) : failed;
 }
 
 void Launcher::start_runs() {
   if (book_.settings().paused || now_ < next_start_) return;
-  const std::vector<protocol::Claim> claims = choose_runs();
+  if (too_late_for(config_.end) || too_late_for(peers_.servers_end)) return;
+  std::vector<protocol::Claim> claims = choose_runs();
+  if (!claims.empty() && peers_.present > 0 && last_answer_ != now_) {
+    follow_the_ledger();  // another launcher has probably claimed them since we last looked
+    claims = choose_runs();
+  }
   if (claims.empty()) return;
   const std::vector<protocol::Attempt> granted = servers_.claim(claims);
   if (granted.size() < claims.size()) next_follow_ = now_;
   for (const protocol::Attempt& attempt : granted) book_.claimed(attempt);
-  pacer_.spend(granted.size());
   start(granted);
 }
 
+// Every launcher takes the runs in the same order, and an old view of the ledger only shows fewer
+// of them as done. So together they keep to the window, with no agreement but the ledger's.
 std::vector<protocol::Claim> Launcher::choose_runs() {
+  pacer_.spend(book_.claims() - std::min(book_.claims(), paced_claims_.value_or(UINT64_MAX)));
+  paced_claims_ = book_.claims();
+  settle_failures();
   const size_t taken = places_taken();
   const size_t places = book_.settings().concurrency;
   const size_t wanted =
@@ -278,7 +393,7 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
                 pacer_.allowance(now_, book_.commit_capacity()), refusal_ ? size_t{1} : places});
   const std::vector<RunId>& failing_runs = streak_.failing_runs();
   std::vector<protocol::Claim> claims;
-  uint32_t outstanding = book_.outstanding_runs();
+  uint32_t outstanding = book_.outstanding_runs() + book_.failed_runs() - settled_failures_;
   for (const RunBook::Turn& turn : book_.waiting()) {
     if (claims.size() == wanted || (!failing_runs.empty() && turn.untroubled)) break;
     if (!failing_runs.empty() && std::ranges::find(failing_runs, turn.run) == failing_runs.end())
@@ -286,7 +401,7 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
     if (turn.unlaunched && config_.window != 0 && outstanding++ >= config_.window) break;
     const JobId last = {turn.run, book_[turn.run].attempts};
     if (watched_.contains(last)) continue;
-    claims.push_back({turn.run, last.attempt + 1, std::string(kOwner)});
+    claims.push_back({turn.run, last.attempt + 1, config_.owner});
   }
   return claims;
 }
@@ -318,19 +433,30 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
   }
 }
 
+const char* Launcher::how_it_gives_up() const {
+  return is_first() ? "the study was stopped" : "this allocation has left the study";
+}
+
 std::optional<Ending> Launcher::ending() {
   if (!watched_.empty()) return std::nullopt;
-  if (refusal_ && refusal_->lasting) {
+  if (const auto refusal = refusal_ ? refusal_ : scheduler_.obstacle();
+      refusal && refusal->lasting) {
     return Ending{Ending::Outcome::kBroken,
-                  fmt::format("the study was stopped, because no run can start: {}.\n  No run has "
+                  fmt::format("{}, because no run can start: {}.\n  No run has "
                               "been lost. Mend this, and run the study again.",
-                              refusal_->what())};
+                              how_it_gives_up(), refusal->what())};
   }
+  if (!is_first()) return ending_of_further();
   if (!book_.open().empty()) return std::nullopt;
   const bool finished = book_.waiting().empty();
+  // Further launchers leave when no run is waiting, but may first excuse one that has failed.
+  if (finished && peers_.present > 0) return std::nullopt;
   const bool none_succeeded = book_.committed_runs() == 0 && !streak_.since_last_success().empty();
   if (config_.runs.stop_early && (finished ? none_succeeded : streak_.is_exhausted(book_))) {
     return give_up_on_the_solver();
+  }
+  if (!finished && too_late_for(config_.end)) {
+    return Ending{Ending::Outcome::kOutOfTime, kOutOfTime};
   }
   if (!finished) return std::nullopt;
   if (book_.failed_runs() == 0) return Ending{};
@@ -339,15 +465,24 @@ std::optional<Ending> Launcher::ending() {
                             book_.settings().run_count)};
 }
 
+std::optional<Ending> Launcher::ending_of_further() {
+  if (config_.runs.stop_early && streak_.is_exhausted(book_)) return give_up_on_the_solver();
+  if (book_.waiting().empty())
+    return Ending{.message = "No run is waiting, so this allocation is no longer needed."};
+  if (!too_late_for(config_.end)) return std::nullopt;
+  return Ending{Ending::Outcome::kOutOfTime, kOutOfTime};
+}
+
 // The fault is the solver's and not the runs', so they keep their attempts for when it is mended.
 Ending Launcher::give_up_on_the_solver() {
   const std::vector<RunId>& runs = streak_.since_last_success();
   const RunId example = runs.front();
   const std::string& reason = book_[example].last_reason;
   const std::string message = fmt::format(
-      "the study was stopped, because the solver fails on every run: {} in a row have used up "
+      "{}, because the solver fails on every run: {} in a row have used up "
       "their attempts.\n  Run {}{}: {}{}\n  Mend the solver and run the study again: these runs "
       "will be tried afresh.\n  If failures are to be expected, set runs.stop_early = false.",
+      how_it_gives_up(),
       std::ranges::count_if(runs, [this](RunId run) { return book_.failed(run); }), example,
       workspace_.describe_parameters(example), reason.substr(0, reason.find('\n')),
       workspace_.quote_log({example, book_[example].attempts}, kLogLinesInEnding));

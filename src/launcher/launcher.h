@@ -4,6 +4,7 @@
 // says which jobs exist, and each step makes the two agree.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -12,6 +13,7 @@
 #include "launcher/ending.h"
 #include "launcher/failure_streak.h"
 #include "launcher/pacer.h"
+#include "launcher/peers.h"
 #include "launcher/run_book.h"
 #include "launcher/scheduler.h"
 #include "launcher/servers.h"
@@ -26,6 +28,10 @@ struct LauncherConfig {
   double expected_capacity = 0;  // see Pacer
   uint32_t window = 0;  // the most outstanding runs that a stated error allows; 0: any number
   std::string notify;   // the solvers' study::kNotifyVariable
+  // Every attempt with this owner is ours, or was left to us by the launcher that we replace.
+  std::string owner{kFirstOwner};
+  Post predecessor;
+  std::optional<LauncherClock::time_point> end;  // of its allocation
 };
 
 class Launcher {
@@ -39,6 +45,8 @@ class Launcher {
   std::optional<Ending> step(TimePoint now);
   // For the next step to act on.
   void hear(const study::FinishNotice& notice, TimePoint now);
+  void hear(PeerNews news) { peers_ = std::move(news); }
+  Post post() const;
   // How long to wait before the next step, unless a notice comes or a job ends.
   LauncherClock::duration pause() const;
   // Gives up the open attempts, at no cost to their runs, and ends every job.
@@ -50,8 +58,10 @@ class Launcher {
   // When we first saw each thing about a job.
   struct Watch {
     TimePoint known;
+    bool adopted = false;
     std::optional<TimePoint> running;
     std::optional<TimePoint> ended;
+    bool explained = false;  // its status says who was to blame for its end
     std::optional<TimePoint> attempt_ended;
     std::optional<TimePoint> gave_way;  // it has held no place since
     std::optional<CoreTime::Finish> finish;
@@ -59,8 +69,10 @@ class Launcher {
   };
   using Jobs = std::map<JobId, JobStatus>;
 
+  bool is_first() const { return config_.owner == kFirstOwner; }
   void watch(const Jobs& jobs);
   void follow_the_ledger();
+  void look_into_ended_jobs();
   void start_leftover_claims();
   void fence_attempts_without_jobs(const Jobs& jobs);
   std::optional<protocol::Fence> fence_for(const protocol::Attempt& attempt,
@@ -68,13 +80,19 @@ class Launcher {
   bool late_to_attach(const Watch& seen) const;
   bool to_blame(JobId id, const JobStatus& status) const;
   void reset_blameless_failures(const Jobs& jobs);
+  void excuse_the_departed();
   void end_jobs_without_attempts(const Jobs& jobs);
   void let_finishing_jobs_give_way();
   size_t places_taken() const;
+  void note_length(const Watch& seen);
+  bool too_late_for(std::optional<TimePoint> end) const;
+  void settle_failures();
   void start_runs();
   std::vector<protocol::Claim> choose_runs();
   void start(const std::vector<protocol::Attempt>& granted);
+  const char* how_it_gives_up() const;
   std::optional<Ending> ending();
+  std::optional<Ending> ending_of_further();
   Ending give_up_on_the_solver();
 
   LauncherConfig config_;
@@ -84,7 +102,15 @@ class Launcher {
   RunBook book_;
   FailureStreak streak_;
   Pacer pacer_;
+  std::optional<uint64_t> paced_claims_;
   CoreTime core_time_;
+  PeerNews peers_;
+  std::set<JobId> inherited_;  // the predecessor's jobs that were gone when we came
+  std::deque<LauncherClock::duration> run_lengths_;  // of the last few that were counted
+  // Failed runs that can no longer be excused, and those that will be so at next_settling_.
+  uint32_t settled_failures_ = 0;
+  uint32_t settling_failures_ = 0;
+  TimePoint next_settling_;
   std::map<JobId, Watch> watched_;
   TimePoint now_;
   TimePoint next_follow_;

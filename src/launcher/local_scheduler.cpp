@@ -73,7 +73,8 @@ StartRefused refusal_for(const std::system_error& error) {
 
 }  // namespace
 
-LocalScheduler::LocalScheduler(const std::string& timeline) : tag_prefix_(timeline + ":") {
+LocalScheduler::LocalScheduler(const std::string& tag, Environment environment)
+    : tag_prefix_(tag + ":"), environment_(std::move(environment)) {
   sweep();
 }
 
@@ -95,7 +96,7 @@ void LocalScheduler::start(JobId id, const JobSpec& spec) {
                       .work_dir = spec.work_dir,
                       .own_session = true,
                       .default_signals = true};
-  process.environment.merge(own_environment());
+  process.environment.insert(environment_.begin(), environment_.end());
   process.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", tag_prefix_, id.run, id.attempt);
   // Each mpirun believes that it has the machine, and would bind its ranks to the same first cores.
   process.environment.emplace("OMPI_MCA_hwloc_base_binding_policy", "none");

@@ -16,7 +16,8 @@ namespace quorra::launcher {
 // the only record, and a new launcher finds there the jobs of the last.
 class LocalScheduler : public Scheduler {
  public:
-  explicit LocalScheduler(const std::string& timeline);
+  // `tag` begins its jobs' tags, and `environment` is what their own variables are added to.
+  explicit LocalScheduler(const std::string& tag, Environment environment = own_environment());
 
   size_t room() const override;
   bool give_way(JobId id, const study::FinishNotice& notice) override;
@@ -45,6 +46,7 @@ class LocalScheduler : public Scheduler {
   void conclude(JobId id, const Tree& tree);
 
   std::string tag_prefix_;
+  Environment environment_;
   std::map<JobId, JobStatus> jobs_;
   std::map<JobId, Tree> trees_;              // of the jobs that have not ended
   std::map<JobId, uint32_t> waiting_ranks_;  // of the jobs that have given way

@@ -5,7 +5,7 @@
 #include "api/client/access.h"
 #include "launcher/doorbell.h"
 #include "launcher/launcher.h"
-#include "launcher/local_scheduler.h"
+#include "launcher/packed_scheduler.h"
 #include "launcher/slurm_scheduler.h"
 #include "launcher/work_dirs.h"
 #include "platform/os/files.h"
@@ -13,49 +13,113 @@
 namespace quorra::launcher {
 namespace {
 
-// Exists from a launcher's start until it has seen its last job end.
+// Exists from the first launcher's start until it has seen its last job end.
 std::filesystem::path jobs_flag_file(const study::StudyDirectory& directory) {
   return directory.path() / study::Entry::kLauncher / "may-have-jobs";
 }
 
-std::unique_ptr<Scheduler> make_scheduler(const study::RunsSpec& runs,
-                                          const std::string& timeline) {
-  if (runs.scheduler == study::SchedulerKind::kLocal)
-    return std::make_unique<LocalScheduler>(timeline);
-  return std::make_unique<SlurmScheduler>(timeline, runs.slurm);
-}
+// A launcher, put together on the real operating system.
+class Shift {
+ public:
+  Shift(const study::StudyDirectory& directory, const study::Study& study, const Site& site,
+        bool further, const std::atomic<bool>& stop)
+      : directory_(directory),
+        further_(further),
+        stop_(stop),
+        servers_(servers_over_http(api::api_access(directory), [&stop] { return stop.load(); })),
+        work_dirs_(study, directory.path(), directory.credentials(),
+                   directory.layout().estimator.planned_runs),
+        scheduler_(make_scheduler(study.runs, site.allocation)),
+        peers_(directory.path(), further ? site.allocation.name : "", study.runs.silence_timeout),
+        doorbell_(scheduler_->queues() ? "" : site.host,
+                  site.listen.empty() ? site.host : site.listen, peers_.own().notify),
+        launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {}
 
-std::optional<Ending> step_until_done(Launcher& launcher, Doorbell& doorbell,
-                                      const study::StudyDirectory& directory,
-                                      const std::atomic<bool>& stop) {
-  std::string wait_reason = read_wait_reason(directory.path());
-  while (!stop) {
-    if (std::optional<Ending> ending = launcher.step(LauncherClock::now())) return ending;
-    if (launcher.wait_reason() != wait_reason)
-      write_wait_reason(directory.path(), wait_reason = launcher.wait_reason());
-    for (const study::FinishNotice& notice : doorbell.wait(launcher.pause())) {
-      launcher.hear(notice, LauncherClock::now());
+  // Returns nothing, and ends every job, if it is stopped or `goes_on` says no. That is asked
+  // before each step, and is given the launcher's wait reason.
+  std::optional<Ending> work(const std::function<bool(const Peers&, const std::string&)>& goes_on) {
+    std::optional<Ending> ending;
+    while (!stop_ && !ending) {
+      if (std::optional<PeerNews> news = peers_.read(LauncherClock::now())) {
+        if (further_ && directory_.is_replaced()) break;
+        launcher_.hear(std::move(*news));
+      }
+      if (!goes_on(peers_, launcher_.wait_reason())) break;
+      post(false);  // before the first claim, so that no attempt's owner is unknown
+      ending = launcher_.step(LauncherClock::now());
+      post(false);
+      if (ending) break;
+      for (const study::FinishNotice& notice : doorbell_.wait(launcher_.pause())) {
+        launcher_.hear(notice, LauncherClock::now());
+      }
     }
+    post(true);  // first, or further launchers would take up the runs that we give up
+    if (!ending) launcher_.stop();
+    return ending;
   }
-  return std::nullopt;
-}
+
+ private:
+  std::unique_ptr<Scheduler> make_scheduler(const study::RunsSpec& runs,
+                                            const Allocation& allocation) {
+    const std::string timeline = directory_.timeline();
+    switch (runs.scheduler) {
+      case study::SchedulerKind::kLocal:
+        return std::make_unique<LocalScheduler>(timeline);
+      case study::SchedulerKind::kSlurm:
+        return std::make_unique<SlurmScheduler>(timeline, runs.slurm);
+      case study::SchedulerKind::kPacked:
+        // Two allocations may share a machine, and must not adopt each other's jobs.
+        return std::make_unique<PackedScheduler>(PackedScheduler::Config{
+            further_ ? timeline + "-" + allocation.name : timeline, runs.packed, allocation,
+            [this](JobId id) { return work_dirs_.work_dir(id); },
+            directory_.path() / study::Entry::kLauncher / "checks" / allocation.name});
+    }
+    QUORRA_CHECK(false);
+  }
+
+  LauncherConfig make_config(const study::Study& study, const Allocation& allocation) const {
+    LauncherConfig config = {.runs = study.runs,
+                             .seed = study.design.seed,
+                             .expected_capacity = expected_commit_capacity(directory_.layout()),
+                             .window = directory_.layout().estimator.stated.window,
+                             .notify = doorbell_.target(),
+                             .owner = peers_.owner(),
+                             .predecessor = peers_.own()};
+    if (allocation.end) {
+      config.end = LauncherClock::now() + (*allocation.end - std::chrono::system_clock::now());
+    }
+    return config;
+  }
+
+  void post(bool left) {
+    Post post = launcher_.post();
+    post.left = left;
+    const auto now = LauncherClock::now();
+    if (peers_.is_due(post, now) && !directory_.is_replaced()) peers_.post(std::move(post), now);
+  }
+
+  const study::StudyDirectory& directory_;
+  const bool further_;
+  const std::atomic<bool>& stop_;
+  std::unique_ptr<Servers> servers_;
+  WorkDirs work_dirs_;
+  std::unique_ptr<Scheduler> scheduler_;
+  Peers peers_;
+  Doorbell doorbell_;
+  Launcher launcher_;
+};
 
 }  // namespace
 
 void run_launcher(const study::StudyDirectory& directory, const study::Study& study,
-                  api::ApiAccess access, const std::string& host, const std::string& listen,
-                  const std::atomic<bool>& stop) {
-  const auto servers = servers_over_http(std::move(access), [&stop] { return stop.load(); });
-  const auto scheduler = make_scheduler(study.runs, directory.timeline());
-  Doorbell doorbell(scheduler->queues() ? "" : host, listen.empty() ? host : listen);
-  WorkDirs work_dirs(study, directory.path(), directory.credentials(),
-                     directory.layout().estimator.planned_runs);
-  Launcher launcher({study.runs, study.design.seed, expected_commit_capacity(directory.layout()),
-                     directory.layout().estimator.stated.window, doorbell.target()},
-                    *servers, *scheduler, work_dirs);
+                  const Site& site, const std::atomic<bool>& stop) {
+  Shift shift(directory, study, site, false, stop);
   if (!stop) replace_file(jobs_flag_file(directory), "");
-  const std::optional<Ending> ending = step_until_done(launcher, doorbell, directory, stop);
-  if (!ending) launcher.stop();
+  std::string said = read_wait_reason(directory.path());
+  const std::optional<Ending> ending = shift.work([&](const Peers&, const std::string& reason) {
+    if (reason != said) write_wait_reason(directory.path(), said = reason);
+    return true;
+  });
   if (directory.is_replaced()) return;
   std::filesystem::remove(jobs_flag_file(directory));
   if (!ending) return;
@@ -63,10 +127,22 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
   write_ending(directory.path(), *ending);
 }
 
+std::optional<Ending> run_further_launcher(const study::StudyDirectory& directory,
+                                           const study::Study& study, const Site& site,
+                                           std::chrono::seconds patience,
+                                           const std::atomic<bool>& stop) {
+  std::string said;
+  return Shift(directory, study, site, true, stop)
+      .work([&](const Peers& peers, const std::string& reason) {
+        if (std::exchange(said, reason) != reason && !reason.empty()) spdlog::info(reason);
+        return !peers.first_has_left() && peers.silence_of_first(LauncherClock::now()) < patience;
+      });
+}
+
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study) {
   if (!std::filesystem::exists(jobs_flag_file(directory))) return;
   static const std::atomic<bool> kStopAtOnce = true;
-  run_launcher(directory, study, api::api_access(directory), {}, {}, kStopAtOnce);
+  run_launcher(directory, study, {}, kStopAtOnce);
 }
 
 }  // namespace quorra::launcher

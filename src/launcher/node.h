@@ -1,25 +1,39 @@
+// The launchers' processes: see peers.h for the two kinds.
 #pragma once
 
 #include <atomic>
 
-#include "api/client/api_client.h"
+#include "launcher/allocation.h"
+#include "launcher/ending.h"
 #include "study/directory/directory.h"
 #include "study/study.h"
 
 namespace quorra::launcher {
 
-// The launcher's process, of which a study may have only one at a time. Returns when the study has
+// Where a launcher runs.
+struct Site {
+  std::string host;       // as solvers reach this machine; if empty, they send no notices
+  std::string listen;     // the address to bind, if that is not `host`
+  Allocation allocation;  // what it may pack runs into
+};
+
+// The first launcher, of which a study may have only one at a time. Returns when the study has
 // ended, having written how (see ending.h); or within 15 s of `stop`, having ended every job. A
 // stop should come while the servers still run. If the process is killed instead, its jobs go on,
 // and the next launcher adopts them.
-//
-// Solvers reach this machine as `host`, which is bound as `listen` if that is not empty.
 void run_launcher(const study::StudyDirectory& directory, const study::Study& study,
-                  api::ApiAccess access, const std::string& host, const std::string& listen,
-                  const std::atomic<bool>& stop);
+                  const Site& site, const std::atomic<bool>& stop);
 
-// For a stop that comes when the launcher has been killed: does what it would have done. Call it
-// once no launcher is running. It does nothing if the last one ended in good order.
+// The same, for a further launcher, of which an allocation may have only one at a time. Its ending
+// is only that of its own part. There is none if it was stopped, or if the first launcher has left,
+// or has been silent for `patience`.
+std::optional<Ending> run_further_launcher(const study::StudyDirectory& directory,
+                                           const study::Study& study, const Site& site,
+                                           std::chrono::seconds patience,
+                                           const std::atomic<bool>& stop);
+
+// For a stop that comes when the first launcher has been killed: does what it would have done. Call
+// it once that is not running. It does nothing if the last one ended in good order.
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study);
 
 }  // namespace quorra::launcher

@@ -118,6 +118,7 @@ void RunBook::record_end(const protocol::Attempt& attempt) {
 void RunBook::note_attempt(const protocol::Attempt& attempt) {
   waiting_.erase(turn_of(attempt.run));
   runs_[attempt.run].given_up = attempt.final;
+  claims_ += !attempt.owner.empty() && attempt.number > runs_[attempt.run].attempts;
   launched_ += std::exchange(runs_[attempt.run].attempts, attempt.number) == 0;
 }
 

@@ -55,6 +55,8 @@ class RunBook {
   bool failed(RunId run) const;
   uint32_t committed_runs() const { return committed_; }
   uint32_t failed_runs() const;
+  // How many attempts have been claimed, by any launcher.
+  uint64_t claims() const { return claims_; }
   // Those that have been launched, and have neither been committed nor failed for good.
   uint32_t outstanding_runs() const { return launched_ - committed_ - failed_runs(); }
   // The most failed attempts that any run has had, and yet been committed.
@@ -77,6 +79,7 @@ class RunBook {
   std::vector<Run> runs_;
   std::set<Turn> waiting_;
   std::map<RunId, protocol::Attempt> open_;
+  uint64_t claims_ = 0;
   uint32_t launched_ = 0;
   uint32_t committed_ = 0;
   uint32_t most_failed_attempts_survived_ = 0;

@@ -5,6 +5,7 @@
 #include <compare>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -47,6 +48,16 @@ class StartRefused : public std::runtime_error {
   bool lasting;
 };
 
+// For a job that starts elsewhere, where the same mistake would look like the solver's failure.
+inline void check_program(const JobSpec& spec) {
+  const std::string& program = spec.command.front();
+  if (program.find('/') == program.npos || is_executable(spec.work_dir / program)) return;
+  throw StartRefused("the solver " + program +
+                         " is missing, or is not executable.\n  Check runs.command, whose paths "
+                         "are relative to the study file",
+                     true);
+}
+
 // Finds its study's jobs by itself, including those that an earlier launcher started.
 class Scheduler {
  public:
@@ -54,6 +65,10 @@ class Scheduler {
 
   // The most jobs that should be started just now.
   virtual size_t room() const = 0;
+  // How many jobs its allocation has cores for, if it has one.
+  virtual std::optional<size_t> slots() const { return std::nullopt; }
+  // Why it will have no room even when every job has ended.
+  virtual std::optional<StartRefused> obstacle() const { return std::nullopt; }
   // Whether each job waits in a queue for cores of its own, so that none can start too early.
   virtual bool queues() const { return false; }
   // Gives the cores of a job that is finishing to the next, unless memory is too short for both.
@@ -62,6 +77,9 @@ class Scheduler {
   virtual void start(JobId id, const JobSpec& spec) = 0;
   // Every job that has not been forgotten, or null until that is known. Cheap to call often.
   virtual const std::map<JobId, JobStatus>* poll() = 0;
+  // For a job that has ended, though its run has not been counted. Returns whether its status now
+  // says who was to blame. Cheap to repeat.
+  virtual bool look_into(JobId /*id*/) { return true; }
   // Begins to end a job and all that it started. Cheap to repeat.
   virtual void cancel(JobId id) = 0;
   // For a job that has ended.

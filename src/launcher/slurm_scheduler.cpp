@@ -17,14 +17,6 @@ using State = JobStatus::State;
 constexpr auto kToolLimit = 60s;
 constexpr auto kTimeToEndAll = 8s;
 
-std::string shell_line(const std::vector<std::string>& command) {
-  std::string line = "exec";
-  for (const std::string& argument : command) {
-    line += " '" + std::regex_replace(argument, std::regex("'"), R"('\'')") + "'";
-  }
-  return line;
-}
-
 // When the servers run inside an allocation, its size and shape must not leak into the solvers'.
 Environment environment_for_jobs() {
   Environment environment = own_environment();
@@ -100,13 +92,7 @@ SlurmScheduler::SlurmScheduler(const std::string& timeline, study::SlurmSpec spe
 size_t SlurmScheduler::room() const { return LauncherClock::now() >= next_submission_; }
 
 void SlurmScheduler::start(JobId id, const JobSpec& spec) {
-  const std::string& program = spec.command.front();
-  if (program.find('/') != program.npos && !is_executable(spec.work_dir / program)) {
-    throw StartRefused(fmt::format("the solver {} is missing, or is not executable.\n  Check "
-                                   "runs.command, whose paths are relative to the study file",
-                                   program),
-                       true);
-  }
+  check_program(spec);
   std::vector<std::string> command = {"sbatch", "--export=ALL"};
   command.insert(command.end(), spec_.options.begin(), spec_.options.end());
   // Ours come last, and so win. A requeued job would come back as an attempt that has ended.
@@ -114,7 +100,7 @@ void SlurmScheduler::start(JobId id, const JobSpec& spec) {
                  {"--parsable", "--no-requeue", "--job-name=" + job_name_,
                   fmt::format("--comment=run:{}:attempt:{}", id.run, id.attempt),
                   "--chdir=" + spec.work_dir.string(), "--output=" + spec.log.filename().string(),
-                  "--wrap=" + shell_line(spec.command)});
+                  "--wrap=exec " + shell_line(spec.command)});
   Environment environment = spec.environment;
   environment.insert(environment_.begin(), environment_.end());
   next_submission_ = LauncherClock::now() + spec_.submit_interval;

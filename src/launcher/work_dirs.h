@@ -23,11 +23,11 @@ class WorkDirs : public Workspace {
   void release(JobId id) override;
   std::string describe_parameters(RunId run) override;
   std::string quote_log(JobId id, size_t lines) const override;
+  std::filesystem::path work_dir(JobId id) const;
 
  private:
   const study::ParameterTable& table_with(RunId run);
   study::Placeholders placeholders_for(JobId id);
-  std::filesystem::path work_dir(JobId id) const;
   void place_inputs(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
   std::string anchored(const std::string& argument, const std::filesystem::path& work_dir) const;
   void link_paths_named_in(const std::string& argument,

@@ -2,6 +2,7 @@
 // them.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <filesystem>
 #include <map>
@@ -21,7 +22,33 @@ struct FieldSpec {
   estimator::Precision precision = estimator::Precision::kFloat32;
 };
 
-enum class SchedulerKind : uint8_t { kLocal, kSlurm };
+enum class SchedulerKind : uint8_t { kLocal, kSlurm, kPacked };
+
+struct SchedulerFacts {
+  SchedulerKind kind;
+  const char* name;  // in the study file
+  bool uses_other_machines;
+};
+
+// To add a scheduler, add it here. The compiler then asks for its case in launcher/node.cpp.
+constexpr SchedulerFacts kSchedulers[] = {{SchedulerKind::kLocal, "local", false},
+                                          {SchedulerKind::kSlurm, "slurm", true},
+                                          {SchedulerKind::kPacked, "packed", true}};
+
+static_assert(std::ranges::all_of(kSchedulers, [](const SchedulerFacts& facts) {
+  return &facts == &kSchedulers[static_cast<size_t>(facts.kind)];
+}));
+
+// [runs.packed]
+struct PackedSpec {
+  uint32_t ranks = 1;  // of each run
+  uint32_t cores_per_rank = 1;
+  std::vector<std::string> launch;   // empty: the batch system's usual command
+  std::vector<std::string> options;  // for that command
+  bool script = false;               // runs.command starts its own ranks, with $QUORRA_LAUNCH
+  std::optional<std::chrono::nanoseconds> duration;  // of the longest run
+  std::optional<uint32_t> server_cores;              // kept free on each node that has servers
+};
 
 // [runs.slurm]
 struct SlurmSpec {
@@ -43,6 +70,7 @@ struct RunsSpec {
   std::vector<std::string> links;      // linked into each work directory
   SchedulerKind scheduler = SchedulerKind::kLocal;
   SlurmSpec slurm;
+  PackedSpec packed;
   bool overlap = true;            // whether a run may start while the one before it is finishing
   bool remove_work_dirs = false;  // of attempts that have been counted
   bool stop_early = true;         // when the solver fails on every run

@@ -4,6 +4,7 @@ import contextlib
 import getpass
 import os
 import random
+import shlex
 import shutil
 import socket
 import subprocess
@@ -11,10 +12,18 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-from support.cluster import wait_until
+from support.cluster import Cluster, wait_until
 
 # Named by their addresses, because servers are reached by the name of their node.
 NODES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+
+# For ranks that `srun --mpi=pmix` starts. Their files would clash in the nodes' one /dev/shm.
+MPI_VARIABLES = {
+    "OMPI_MCA_mpi_yield_when_idle": "1",
+    "OMPI_MCA_pml": "ob1",
+    "OMPI_MCA_btl": "self,tcp",
+    "OMPI_MCA_btl_tcp_if_include": "lo",
+}
 
 CONFIGURATION = """
 ClusterName=test
@@ -28,6 +37,7 @@ StateSaveLocation={root}/state
 SlurmdSpoolDir={root}/spool-%n
 SlurmctldPidFile={root}/slurmctld.pid
 SlurmdPidFile={root}/slurmd-%n.pid
+TmpFS={root}/spool-%n
 MailProg=/bin/true
 ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
@@ -65,9 +75,8 @@ def free_ports(count: int) -> list[int]:
 class Slurm:
     """Programs reach it if their environment has `variables`."""
 
-    CPUS_PER_NODE = 4
-
-    def __init__(self) -> None:
+    def __init__(self, nodes: list[str] = NODES, cpus_per_node: int = 4) -> None:
+        self.nodes, self.cpus_per_node = nodes, cpus_per_node
         # Not pytest's folder, whose path can be too long for a socket's.
         self.root = Path(tempfile.mkdtemp(prefix="slurm-"))
         self.variables = {"SLURM_CONF": str(self.root / "slurm.conf")}
@@ -80,9 +89,9 @@ class Slurm:
             self._start_munge()
             self._start("slurmctld", "-D", "-i")
             wait_until(lambda: "UP" in self.call("scontrol", "ping", check=False), "slurmctld")
-            for node in NODES:
+            for node in self.nodes:
                 self._start("slurmd", "-D", "-N", node)
-            idle = ["idle"] * len(NODES)
+            idle = ["idle"] * len(self.nodes)
             wait_until(lambda: self.call("sinfo", "-hNpbatch", "-o%T").split() == idle, "the nodes")
             on_failure.pop_all()
         return self
@@ -100,16 +109,23 @@ class Slurm:
         assert not (check and result.returncode), f"{command}: {result.stderr}"
         return result.stdout
 
+    def submit(self, cluster: Cluster, command: list[str], *options: str, log: str = "run") -> str:
+        """A job that becomes `command`, and writes to a log in the study's home. Returns its id."""
+        output = [f"--output={cluster.home}/{log}.log", "--open-mode=append"]
+        exported = f"--export=ALL,PYTHONPATH={cluster.environment['PYTHONPATH']}"
+        line = f"--wrap=exec {shlex.join(command)}"
+        return self.call("sbatch", "--parsable", *options, *output, exported, line).strip()
+
     def jobs(self, states: str = "pending,running,completing") -> list[Job]:
         lines = self.call("squeue", "-h", f"--states={states}", "-o%i,%T,%N").splitlines()
         return [Job(*line.split(",", 2)) for line in lines]
 
     def _configure(self) -> None:
-        port, *node_ports = free_ports(1 + len(NODES))
+        port, *node_ports = free_ports(1 + len(self.nodes))
         nodes = "\n".join(
             f"NodeName={node} NodeHostname=localhost NodeAddr=127.0.0.1 Port={node_port}"
-            f" CPUs={self.CPUS_PER_NODE}"
-            for node, node_port in zip(NODES, node_ports)
+            f" CPUs={self.cpus_per_node}"
+            for node, node_port in zip(self.nodes, node_ports)
         )
         text = CONFIGURATION.format(port=port, user=getpass.getuser(), root=self.root, nodes=nodes)
         (self.root / "slurm.conf").write_text(text)

@@ -1,7 +1,6 @@
 """Studies on a real slurmctld and slurmd."""
 
 import os
-import shlex
 import signal
 from typing import Any, Callable, Iterator
 
@@ -120,11 +119,8 @@ def test_a_refused_submission_is_tried_again_unless_it_is_a_mistake(
 
 def allocate_servers(slurm: Slurm, cluster: Cluster, nodes: list[str]) -> str:
     """Returns the job's id."""
-    line = "exec " + shlex.join(cluster.command("run", cluster.study_file, "--allocation"))
-    place = ["--nodes=2", f"--nodelist={','.join(nodes)}"]
-    output = [f"--output={cluster.home}/run.log", "--open-mode=append"]
-    exported = f"--export=ALL,PYTHONPATH={cluster.environment['PYTHONPATH']}"
-    return slurm.call("sbatch", "--parsable", *place, *output, exported, f"--wrap={line}").strip()
+    command = cluster.command("run", cluster.study_file, "--allocation")
+    return slurm.submit(cluster, command, "--nodes=2", f"--nodelist={','.join(nodes)}")
 
 
 def test_servers_spread_over_an_allocation_and_the_study_resumes_in_the_next(

@@ -8,11 +8,11 @@ target_link_libraries(quorra_synthetic PRIVATE quorra_ensemble)
 
 # The solvers reach Quorra only as real ones do: through libquorra.
 add_library(quorra_scenario STATIC attempt.cpp partition.cpp scenario.cpp thread_group.cpp)
-target_link_libraries(quorra_scenario PUBLIC quorra_ensemble Quorra::quorra CLI11::CLI11)
+target_link_libraries(quorra_scenario PUBLIC quorra_ensemble Quorra::quorra CLI11::CLI11
+                      nlohmann_json::nlohmann_json)
 
 add_executable(quorra-synthetic-host host_main.cpp)
-target_link_libraries(quorra-synthetic-host PRIVATE quorra_scenario nlohmann_json::nlohmann_json
-                      Threads::Threads)
+target_link_libraries(quorra-synthetic-host PRIVATE quorra_scenario Threads::Threads)
 install(TARGETS quorra-synthetic-host)
 set_target_properties(quorra-synthetic-host PROPERTIES INSTALL_RPATH $ORIGIN/../${CMAKE_INSTALL_LIBDIR})
 

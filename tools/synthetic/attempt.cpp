@@ -7,11 +7,15 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "synthetic/portable_math.h"
 
 namespace quorra::synthetic {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, began, seconds)
+
 namespace {
 
 constexpr double kPoison = 1e30;
@@ -137,6 +141,19 @@ void AttemptLog::merge(const AttemptLog& other) {
   sends.resize(std::max(sends.size(), other.sends.size()));
   for (size_t i = 0; i < other.sends.size(); ++i) keep_slower(sends[i], other.sends[i]);
   solver_cpu_s += other.solver_cpu_s;
+}
+
+void AttemptLog::append_to(int record) const {
+  constexpr const char* kOutcomes[] = {"counted",   "bad-input", "refused",
+                                       "abandoned", "unknown",   "failed"};
+  const nlohmann::json json = {{"run", run},           {"attempt", attempt},
+                               {"epoch", epoch},       {"outcome", kOutcomes[status]},
+                               {"error", error},       {"poisoned", poisoned},
+                               {"started", started},   {"attach", attach},
+                               {"sends", sends},       {"finish", finish},
+                               {"ended", wall_clock()}};
+  const std::string line = json.dump() + "\n";
+  if (write(record, line.data(), line.size()) < 0) std::perror("the record");
 }
 
 AttemptLog play_attempt(const Scenario& scenario, const quorra_options& options, const Rank& rank) {

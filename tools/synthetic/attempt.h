@@ -24,6 +24,7 @@ struct AttemptLog {
   quorra_status status = QUORRA_OK;
   bool poisoned = false;
   std::string error;
+  double started = 0;  // when its last process began, if it has processes of its own
   Call attach;
   std::vector<Call> sends;
   Call finish;
@@ -31,6 +32,8 @@ struct AttemptLog {
 
   // Takes in another rank's log, keeping the slower of each call.
   void merge(const AttemptLog& other);
+  // One line of JSON, in one write, so that processes can share the file.
+  void append_to(int record) const;
 };
 
 struct Rank {

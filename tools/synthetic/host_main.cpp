@@ -16,8 +16,6 @@
 
 namespace quorra::synthetic {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, began, seconds)
-
 namespace {
 
 struct Plan {
@@ -48,16 +46,6 @@ struct Plan {
     app.add_option("--record", record, "Append one line of JSON to this file for each attempt");
   }
 };
-
-nlohmann::json describe(const AttemptLog& log) {
-  constexpr const char* kOutcomes[] = {"counted",   "bad-input", "refused",
-                                       "abandoned", "unknown",   "failed"};
-  return {{"run", log.run},       {"attempt", log.attempt},
-          {"epoch", log.epoch},   {"outcome", kOutcomes[log.status]},
-          {"error", log.error},   {"poisoned", log.poisoned},
-          {"attach", log.attach}, {"sends", log.sends},
-          {"finish", log.finish}, {"ended", wall_clock()}};
-}
 
 class Host {
  public:
@@ -121,9 +109,7 @@ class Host {
     for (size_t rank = 1; rank < logs.size(); ++rank) log.merge(logs[rank]);
     solver_cpu_s_ += log.solver_cpu_s;
     if (!log.error.empty()) std::cerr << "error: " + log.error + "\n";
-    // One write, so that hosts can share the file.
-    const std::string line = describe(log).dump() + "\n";
-    if (write(record_, line.data(), line.size()) < 0) std::perror(plan_.record.c_str());
+    log.append_to(record_);
     return log;
   }
 

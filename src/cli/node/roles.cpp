@@ -148,12 +148,32 @@ void be_supervisor(Node& node) {
   supervisor.stop_host();
 }
 
+// The present allocation, less the cores of the servers in it.
+launcher::Allocation cores_for_runs(Node& node) {
+  const study::Study& study = node.study();
+  if (study.runs.scheduler != study::SchedulerKind::kPacked || !launcher::present_batch_system())
+    return {};
+  launcher::Allocation allocation = launcher::present_allocation();
+  const cluster::Roster roster(node.directory());
+  for (auto& [name, cores] : allocation.nodes) {
+    const std::string host = name == allocation.this_node ? node.spec().host_config.host : name;
+    if (cluster::active(roster, cluster::Role::kSupervisor, host).empty()) continue;
+    const auto ranks =
+        static_cast<uint32_t>(cluster::active(roster, cluster::Role::kRank, host).size());
+    // One more is for the coordinator, etcd and the launcher.
+    const uint32_t usual = ranks * std::max(study.server.threads, 1u) + 1;
+    cores -= std::min(cores, study.runs.packed.server_cores.value_or(usual));
+  }
+  return allocation;
+}
+
 void be_launcher(Node& node) {
   node.announce(
       {.dir = node.directory().path() / study::Entry::kLauncher, .pid = uint32_t(::getpid())});
   const cluster::HostConfig here = node.spec().host_config;
-  launcher::run_launcher(node.directory(), node.study(), api::api_access(node.directory()),
-                         here.host, here.listen, cluster::catch_stop_signals());
+  launcher::run_launcher(node.directory(), node.study(),
+                         {here.host, here.listen, cores_for_runs(node)},
+                         cluster::catch_stop_signals());
 }
 
 }  // namespace

@@ -74,12 +74,23 @@ void set_count(cluster::Roster& roster, cluster::Role role, size_t wanted,
   }
 }
 
+// Where runs are packed beside the servers, a host without a rank would only cost them a core.
+size_t hosts_to_use(const study::Study& study, const HostOptions& host_options) {
+  constexpr uint32_t kFewestThatSurviveALoss = 3;
+  if (host_options.server_nodes != 0) return host_options.server_nodes;
+  const bool shared =
+      host_options.are_an_allocation && study.runs.scheduler == study::SchedulerKind::kPacked;
+  return shared ? std::max(kFewestThatSurviveALoss, study.server.ranks) : SIZE_MAX;
+}
+
 std::vector<cluster::HostConfig> server_host_configs(const cluster::Roster& roster,
+                                                     const study::Study& study,
                                                      const HostOptions& host_options,
                                                      cluster::HostConfig host_config) {
   if (host_options.hosts.empty()) return {cluster::complete_host_config(roster, host_config)};
   std::vector<cluster::HostConfig> host_configs;
   for (const std::string& host : host_options.hosts) {
+    if (host_configs.size() == hosts_to_use(study, host_options)) break;
     host_config.host = host;
     host_configs.push_back(cluster::complete_host_config(roster, host_config));
   }
@@ -127,7 +138,7 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
                                               const cluster::HostConfig& here,
                                               const std::set<std::string>& running) {
   std::vector<cluster::HostConfig> host_configs =
-      server_host_configs(roster, host_options, asked_host_config(study, host_options));
+      server_host_configs(roster, study, host_options, asked_host_config(study, host_options));
   const bool founding = !roster.study_texts();
   const uint32_t ranks_before = last_started(directory, roster).server.ranks;
 

@@ -14,9 +14,11 @@ namespace quorra::cli {
 struct HostOptions {
   cluster::HostConfig host_config;  // this machine's; see complete_host_config()
   std::vector<std::string> hosts;   // if given, the servers go on these, which share the directory
-  std::string remote_shell;         // how to run a command line on {host}
-  std::optional<uint32_t> ranks;    // how many to start; `quorra server` brings the rest
-  std::string group;                // to open the directory to
+  bool are_an_allocation = false;
+  uint32_t server_nodes = 0;      // how many of those to use; 0: as many as suit the study
+  std::string remote_shell;       // how to run a command line on {host}
+  std::optional<uint32_t> ranks;  // how many to start; `quorra server` brings the rest
+  std::string group;              // to open the directory to
 };
 
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study.

@@ -41,16 +41,6 @@ void request_stop(int number) {
   if (number == SIGINT) std::signal(SIGINT, SIG_DFL);
 }
 
-std::string shell_quoted(const std::vector<std::string>& words) {
-  std::string line = "exec";
-  for (const std::string& word : words) {
-    line += " '";
-    for (const char c : word) line += c == '\'' ? "'\\''" : std::string(1, c);
-    line += "'";
-  }
-  return line;
-}
-
 // Returns the pid. Throws UserError.
 int start_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
   make_folder(log.parent_path());
@@ -162,7 +152,7 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
     if (const char* group = std::getenv(study::kGroupVariable)) {  // which ssh would not pass on
       words.insert(words.begin(), {"env", fmt::format("{}={}", study::kGroupVariable, group)});
     }
-    const std::string line = shell_quoted(words);
+    const std::string line = "exec " + shell_line(words);
     words = remote_shell;
     words.push_back(line);
   }

@@ -42,6 +42,9 @@ struct ProcessSpec {
 // Throws std::system_error, which names the program.
 pid_t start_process(const ProcessSpec& spec);
 
+// The words, quoted so that a shell reads them as they are.
+std::string shell_line(const std::vector<std::string>& words);
+
 // "exited with code 3", "was killed by signal 11 (Segmentation fault)".
 std::string describe_exit(int wait_status);
 

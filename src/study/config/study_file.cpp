@@ -82,12 +82,29 @@ SlurmSpec read_slurm(TomlTable table) {
   return slurm;
 }
 
+PackedSpec read_packed(TomlTable table) {
+  PackedSpec packed;
+  table.get("ranks", packed.ranks, 1, 1'000'000);
+  table.get("cores_per_rank", packed.cores_per_rank, 1, 1024);
+  table.get("launch", packed.launch);
+  table.get("options", packed.options);
+  table.get("script", packed.script);
+  if (table.has("duration")) table.get("duration", packed.duration.emplace());
+  if (table.has("server_cores"))
+    table.get("server_cores", packed.server_cores.emplace(), 0, 1'000'000);
+  table.finish();
+  return packed;
+}
+
 RunsSpec read_runs(TomlTable table) {
   RunsSpec runs{.concurrency = std::max(1u, std::thread::hardware_concurrency())};
   table.get("count", runs.count, 1, kMostRuns);
   table.get("concurrency", runs.concurrency, 1, kMostRuns);
   table.get("command", runs.command);
-  table.get_choice("scheduler", runs.scheduler, {"local", "slurm"});
+  std::vector<std::string> schedulers;
+  for (const SchedulerFacts& facts : kSchedulers) schedulers.emplace_back(facts.name);
+  table.get_choice("scheduler", runs.scheduler, schedulers);
+  runs.packed = read_packed(table.subtable("packed"));
   runs.slurm = read_slurm(table.subtable("slurm"));
   TomlTable environment = table.subtable("environment");
   for (const std::string& name : environment.keys()) environment.get(name, runs.environment[name]);
@@ -105,6 +122,11 @@ RunsSpec read_runs(TomlTable table) {
   table.get("window", runs.window, 1, kMostRuns);
   table.get("extensions", runs.extensions);
   table.finish({"count"});
+  if (runs.scheduler == SchedulerKind::kPacked && !table.has("concurrency")) {
+    table.refuse(
+        "concurrency",
+        "is missing.\n  Give the most runs that may go at once, in all allocations together.");
+  }
   return runs;
 }
 

@@ -21,6 +21,15 @@ struct Fate {
 class ModelStudy : Servers, Scheduler, Workspace {
  public:
   explicit ModelStudy(protocol::Settings settings) { submit(settings); }
+  // A further allocation of `first`'s study.
+  ModelStudy(ModelStudy& first, const std::string& name, size_t slots)
+      : config(first.config),
+        fate(first.fate),
+        allocation(slots),
+        ledger(first.ledger),
+        now_(first.now_) {
+    config.owner += " in " + name;
+  }
 
   // Returns the ending, unless `span` passes first.
   std::optional<Ending> run_for(std::chrono::milliseconds span = 100h) {
@@ -35,6 +44,8 @@ class ModelStudy : Servers, Scheduler, Workspace {
   void restart_launcher() {
     launcher_ = std::make_unique<Launcher>(config, servers(), scheduler(), workspace());
   }
+  Launcher& launcher() { return *launcher_; }
+  LauncherClock::time_point now() const { return now_; }
   void stop() { launcher_->stop(); }
   void lose_all_jobs() { jobs_.clear(); }
   void preempt(JobId id) { jobs_[id] = {JobStatus::State::kEnded, "was pre-empted", true}; }
@@ -57,10 +68,12 @@ class ModelStudy : Servers, Scheduler, Workspace {
   bool down = false;
   bool queued_jobs = false;
   std::optional<uint32_t> memory_for_waiting;  // in jobs; if unset, solvers send no notice
+  std::optional<size_t> allocation;            // its slots
   bool loses_next_claim_answer = false;
   std::optional<StartRefused> refusal;
 
-  protocol::LedgerState ledger{1};
+  protocol::LedgerState own_ledger{1};
+  protocol::LedgerState& ledger = own_ledger;
   std::vector<JobId> started;
   size_t refused = 0;
   size_t most_jobs = 0;
@@ -148,7 +161,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
     for (RunId run : runs) submit(protocol::ResetFailures{run});
   }
 
-  size_t room() const override { return SIZE_MAX; }
+  size_t room() const override {
+    return allocation ? *allocation + waiting_.size() - jobs_.size() : SIZE_MAX;
+  }
+  std::optional<size_t> slots() const override { return allocation; }
   bool queues() const override { return queued_jobs; }
   bool give_way(JobId id, const study::FinishNotice& notice) override {
     return waiting_.size() < notice.spare_ranks && waiting_.insert(id).second;

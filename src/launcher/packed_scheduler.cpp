@@ -1,0 +1,207 @@
+#include "launcher/packed_scheduler.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <iterator>
+#include <regex>
+#include <sstream>
+
+#include "platform/base/errors.h"
+#include "platform/os/files.h"
+#include "study/sampling/placeholders.h"
+
+namespace quorra::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using State = JobStatus::State;
+
+// In a work directory.
+constexpr char kNodeFile[] = "quorra-nodes";
+constexpr char kRankScript[] = "quorra-rank.sh";
+
+std::vector<std::string> launch_words(const PackedScheduler::Config& config) {
+  std::vector<std::string> words = config.spec.launch;
+  if (words.empty() && config.allocation.system) {
+    std::istringstream usual(config.allocation.system->launch);
+    words.assign(std::istream_iterator<std::string>(usual), {});
+  }
+  words.insert(words.end(), config.spec.options.begin(), config.spec.options.end());
+  return words;
+}
+
+Environment environment_for_launch(const BatchSystem* system) {
+  Environment environment = own_environment();
+  if (!system) return environment;
+  const std::regex inherited(system->inherited_settings);
+  std::erase_if(environment,
+                [&](const auto& variable) { return std::regex_match(variable.first, inherited); });
+  environment.insert(system->settings.begin(), system->settings.end());
+  return environment;
+}
+
+void write_input(const fs::path& file, const std::string& text) {
+  if (make_folder(file.parent_path()) && std::ofstream(file) << text << std::flush) return;
+  throw StartRefused(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)),
+                     false);
+}
+
+// Some mpiruns pass nothing on to other nodes: not the variables, and not the directory.
+std::string rank_script(const JobSpec& spec) {
+  Environment environment = spec.environment;
+  for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "QUORRA_GROUP"}) {
+    if (const char* value = std::getenv(name)) environment.emplace(name, value);
+  }
+  std::string script = fmt::format("cd {} || exit\n", shell_line({spec.work_dir}));
+  for (const auto& [name, value] : environment) {
+    script += fmt::format("export {}\n", shell_line({name + "=" + value}));
+  }
+  return script + "exec " + shell_line(spec.command) + "\n";
+}
+
+}  // namespace
+
+PackedScheduler::PackedScheduler(Config config)
+    : config_(std::move(config)),
+      launch_(launch_words(config_)),
+      pool_(config_.allocation.nodes, config_.spec.ranks, config_.spec.cores_per_rank),
+      processes_(config_.tag, environment_for_launch(config_.allocation.system)),
+      checks_(config_.tag, environment_for_launch(config_.allocation.system),
+              [this](const std::string& node) { return check_of(node); }) {}
+
+size_t PackedScheduler::room() const {
+  return std::min(pool_.room(checks_.lost_or_in_doubt()), processes_.room());
+}
+
+std::optional<StartRefused> PackedScheduler::obstacle() const {
+  if (checks_.lost().empty() || slots() > 0) return std::nullopt;
+  const std::string fact =
+      fmt::format("`{}` starts nothing on {}, where {}", fmt::join(launch_, " "),
+                  fmt::join(checks_.lost(), ", "), checks_.last_complaint());
+  if (launch_has_worked_) return StartRefused(fact, false);
+  return StartRefused(fact + ".\n  Check runs.packed.launch and runs.packed.options", true);
+}
+
+// As in LocalScheduler, but node by node. The notice speaks for the fullest of them.
+bool PackedScheduler::give_way(JobId id, const study::FinishNotice& notice) {
+  Step& step = steps_.at(id);
+  if (step.phase != Step::Phase::kComputing) return false;
+  for (const auto& [node, ranks] : step.placement) {
+    if (waiting_ranks_[node] + ranks > notice.spare_ranks) return false;
+  }
+  vacate(step);
+  for (const auto& [node, ranks] : step.placement) waiting_ranks_[node] += ranks;
+  step.phase = Step::Phase::kWaiting;
+  return true;
+}
+
+void PackedScheduler::start(JobId id, const JobSpec& spec) {
+  // A claim whose answer was lost may be learnt of after its cores have gone to another.
+  if (room() == 0) throw StartRefused("the allocation had no room for it after all", false);
+  check_program(spec);
+  if (find_program(launch_.front()).empty()) {
+    throw StartRefused(fmt::format("there is no {} to start the solver's ranks.\n  Load its module "
+                                   "in the job script, or set runs.packed.launch",
+                                   launch_.front()),
+                       true);
+  }
+  const NodePool::Placement placement = pool_.choose(checks_.lost_or_in_doubt());
+  std::vector<std::string> words = launch_on(placement, spec.work_dir / kNodeFile);
+  JobSpec step = spec;
+  // No launch command knows which of a node's cores the other runs have.
+  if (!pool_.fills_its_nodes(placement) || config_.spec.cores_per_rank > 1) {
+    step.environment.insert({{"SLURM_CPU_BIND", "none"}, {"I_MPI_PIN", "0"}});
+  }
+  if (config_.spec.script) {
+    step.environment["QUORRA_LAUNCH"] = fmt::format("{}", fmt::join(words, " "));
+  } else {
+    write_input(spec.work_dir / kRankScript, rank_script(spec));
+    words.insert(words.end(), {"/bin/sh", spec.work_dir / kRankScript});
+    step.command = std::move(words);
+  }
+  processes_.start(id, step);
+  pool_.take(placement);
+  steps_[id] = {placement};
+  jobs_[id] = {State::kRunning};
+}
+
+const std::map<JobId, JobStatus>* PackedScheduler::poll() {
+  for (const auto& [id, status] : *processes_.poll()) {
+    Step& step = steps_.contains(id) ? steps_.at(id) : adopted(id);
+    if (status.state != State::kEnded || step.phase >= Step::Phase::kExited) continue;
+    vacate(step);
+    step.phase = Step::Phase::kExited;
+    jobs_[id] = status;
+  }
+  checks_.poll();
+  return &jobs_;
+}
+
+bool PackedScheduler::look_into(JobId id) {
+  Step& step = steps_.at(id);
+  QUORRA_CHECK(step.phase >= Step::Phase::kExited);
+  if (std::exchange(step.phase, Step::Phase::kLookedInto) == Step::Phase::kExited) {
+    for (const auto& [node, ranks] : step.placement) checks_.suspect(node);
+    checks_.poll();
+  }
+  bool in_doubt = false;
+  for (const auto& [node, ranks] : step.placement) {
+    if (checks_.is_lost(node))
+      jobs_[id] = {State::kEnded, fmt::format("lost its node ({})", node), true};
+    in_doubt |= checks_.in_doubt(node);
+  }
+  return jobs_[id].blameless || !in_doubt;
+}
+
+void PackedScheduler::forget(JobId id) {
+  launch_has_worked_ |= !jobs_.at(id).blameless;
+  processes_.forget(id);
+  steps_.erase(id);
+  jobs_.erase(id);
+}
+
+std::vector<std::string> PackedScheduler::launch_on(const NodePool::Placement& placement,
+                                                    const fs::path& node_file) const {
+  std::string lines;
+  std::vector<std::string> hosts;
+  uint32_t all_ranks = 0;
+  for (const auto& [node, ranks] : placement) {
+    for (uint32_t rank = 0; rank < ranks; ++rank) lines += node + "\n";
+    hosts.push_back(fmt::format("{}:{}", node, ranks));
+    all_ranks += ranks;
+  }
+  write_input(node_file, lines);
+  const study::Placeholders values = {{"ranks", std::to_string(all_ranks)},
+                                      {"nodefile", node_file},
+                                      {"hosts", fmt::format("{}", fmt::join(hosts, ","))}};
+  std::vector<std::string> words = launch_;
+  for (std::string& word : words) word = study::fill(word, values);
+  return words;
+}
+
+// It also fails if the node cannot see the shared file system.
+JobSpec PackedScheduler::check_of(const std::string& node) const {
+  const fs::path folder = config_.checks_dir / node;
+  JobSpec spec = {launch_on({{node, 1}}, folder / kNodeFile), {}, folder, folder / "check.log"};
+  write_input(folder / "sign-of-life", NodeChecks::kSignOfLife);
+  spec.command.insert(spec.command.end(), {"cat", folder / "sign-of-life"});
+  return spec;
+}
+
+PackedScheduler::Step& PackedScheduler::adopted(JobId id) {
+  Step& step = steps_[id];
+  const std::string text = read_file(config_.work_dir(id) / kNodeFile).value_or("");
+  for (const auto& [node, ranks] : read_node_file(text)) step.placement[node] = ranks;
+  pool_.take(step.placement);
+  jobs_[id] = {State::kRunning};
+  return step;
+}
+
+void PackedScheduler::vacate(Step& step) {
+  if (step.phase == Step::Phase::kComputing) return pool_.give_back(step.placement);
+  for (const auto& [node, ranks] : step.placement) waiting_ranks_[node] -= ranks;
+}
+
+}  // namespace quorra::launcher

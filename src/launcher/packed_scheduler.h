@@ -1,0 +1,60 @@
+#pragma once
+
+#include "launcher/node_checks.h"
+#include "launcher/node_pool.h"
+#include "study/study.h"
+
+namespace quorra::launcher {
+
+// Packs runs into an allocation. It chooses each one's nodes, and starts it there with a command
+// such as srun or mpirun. That command is a local job, so its end is known at once, and a new
+// launcher finds it again. Its nodes are in a file in its work directory.
+class PackedScheduler : public Scheduler {
+ public:
+  struct Config {
+    std::string tag;  // see LocalScheduler
+    study::PackedSpec spec;
+    Allocation allocation;  // without the servers' cores
+    std::function<std::filesystem::path(JobId)> work_dir;
+    std::filesystem::path checks_dir;  // which the nodes share, for NodeChecks' files
+  };
+
+  explicit PackedScheduler(Config config);
+
+  size_t room() const override;
+  std::optional<size_t> slots() const override { return pool_.slots(checks_.lost()); }
+  std::optional<StartRefused> obstacle() const override;
+  bool give_way(JobId id, const study::FinishNotice& notice) override;
+  void start(JobId id, const JobSpec& spec) override;
+  const std::map<JobId, JobStatus>* poll() override;
+  bool look_into(JobId id) override;
+  void cancel(JobId id) override { processes_.cancel(id); }
+  void forget(JobId id) override;
+  void cancel_all() override { processes_.cancel_all(); }
+
+ private:
+  struct Step {
+    enum class Phase : uint8_t { kComputing, kWaiting, kExited, kLookedInto };
+    NodePool::Placement placement;
+    Phase phase = Phase::kComputing;
+  };
+
+  // Writes the node file, and returns the words that start a program's ranks on those nodes.
+  std::vector<std::string> launch_on(const NodePool::Placement& placement,
+                                     const std::filesystem::path& node_file) const;
+  JobSpec check_of(const std::string& node) const;
+  Step& adopted(JobId id);
+  void vacate(Step& step);
+
+  Config config_;
+  std::vector<std::string> launch_;
+  NodePool pool_;
+  LocalScheduler processes_;
+  NodeChecks checks_;
+  std::map<JobId, Step> steps_;
+  std::map<JobId, JobStatus> jobs_;
+  std::map<std::string, uint32_t> waiting_ranks_;  // on each node, of the jobs that have given way
+  bool launch_has_worked_ = false;
+};
+
+}  // namespace quorra::launcher

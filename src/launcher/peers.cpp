@@ -1,0 +1,145 @@
+#include "launcher/peers.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "platform/env/loop.h"
+#include "platform/os/descriptor.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
+#include "study/directory/entries.h"
+
+namespace quorra::launcher {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobId, run, attempt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoreTime, total_s, computing_s, starting_s, in_calls_s,
+                                   finishing_s, lost_s, unreported_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Post, owner, left, slots, jobs, run_length_s, time_left_s,
+                                   core_time, notify, slots_by_owner, beat)
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr char kFirstName[] = "first";
+constexpr auto kInterval = 1s;
+constexpr double kLongestSeconds = 1e9;
+
+std::optional<Post> parse(const std::string& text) try {
+  return nlohmann::json::parse(text.substr(0, text.find('\n'))).get<Post>();
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+LauncherClock::duration span_of(double seconds) {
+  return std::chrono::duration_cast<LauncherClock::duration>(
+      std::chrono::duration<double>(std::clamp(seconds, 0.0, kLongestSeconds)));
+}
+
+}  // namespace
+
+Peers::Peers(const std::filesystem::path& study_dir, const std::string& allocation,
+             LauncherClock::duration silence)
+    : folder_(study_dir / study::Entry::kLauncher / "posts"),
+      name_(allocation.empty() ? kFirstName : allocation),
+      silence_(silence),
+      own_(parse(read_file(folder_ / name_).value_or("")).value_or(Post{})) {
+  own_.owner = std::string(kFirstOwner) + (allocation.empty() ? "" : " in " + allocation);
+}
+
+void Peers::post(Post post, TimePoint now) {
+  next_post_ = now + kInterval;
+  post.owner = own_.owner;
+  post.beat = own_.beat + 1;
+  post.slots_by_owner = slots_by_owner_;
+  post.slots_by_owner[post.owner] = post.slots;
+  if (post.run_length_s == 0) post.run_length_s = std::max(run_length_s_, own_.run_length_s);
+  own_ = std::move(post);
+  write(name_, own_);
+}
+
+std::optional<PeerNews> Peers::read(TimePoint now) {
+  if (now < next_read_) return std::nullopt;
+  next_read_ = now + kInterval;
+  if (name_ != kFirstName) {
+    hear(kFirstName, read_file(folder_ / kFirstName).value_or(""), now);
+    return news_for_further();
+  }
+  for (const auto& [name, text] : read_folder(folder_)) {
+    if (name != name_) hear(name, text, now);
+  }
+  return news_for_first(now);
+}
+
+bool Peers::first_has_left() const {
+  return !heard_.contains(kFirstName) || heard_.at(kFirstName).post.left;
+}
+
+LauncherClock::duration Peers::silence_of_first(TimePoint now) const {
+  return now - heard_.at(kFirstName).changed;
+}
+
+void Peers::hear(const std::string& name, const std::string& text, TimePoint now) {
+  std::optional<Post> post = parse(text);
+  if (!post || (heard_.contains(name) && heard_.at(name).post.beat == post->beat)) return;
+  if (name_ == kFirstName && post->left != (!heard_.contains(name) || heard_.at(name).post.left)) {
+    spdlog::info("the allocation {} has {}", name, post->left ? "left" : "joined");
+  }
+  heard_[name] = {std::move(*post), now};
+}
+
+PeerNews Peers::news_for_first(TimePoint now) {
+  PeerNews news;
+  std::vector<double> run_lengths;
+  slots_by_owner_.clear();
+  for (auto& [name, heard] : heard_) {
+    Post& post = heard.post;
+    if (!post.left && now - heard.changed > silence_) {
+      spdlog::warn("the allocation {} has fallen silent, and is taken to have ended", name);
+      post.left = true;
+      write(name, post);  // for our successor; if it is alive after all, it writes over this
+    }
+    news.core_time += post.core_time;
+    if (post.run_length_s > 0) run_lengths.push_back(post.run_length_s);
+    if (post.left) {
+      news.departed[post.owner] = post.jobs;
+    } else {
+      ++news.present;
+      *news.slots += slots_by_owner_[post.owner] = post.slots;
+    }
+  }
+  std::ranges::sort(run_lengths);
+  if (!run_lengths.empty()) run_length_s_ = run_lengths[run_lengths.size() / 2];
+  news.run_length = span_of(std::max(run_length_s_, own_.run_length_s));
+  return news;
+}
+
+PeerNews Peers::news_for_further() const {
+  if (!heard_.contains(kFirstName)) return {};
+  const auto& [first, changed] = heard_.at(kFirstName);
+  PeerNews news = {.run_length = span_of(first.run_length_s)};
+  for (const auto& [owner, slots] : first.slots_by_owner) {
+    if (owner == own_.owner) continue;
+    ++news.present;
+    *news.slots += slots;
+  }
+  if (!first.slots_by_owner.contains(own_.owner)) news.slots.reset();
+  if (first.time_left_s >= 0) news.servers_end = changed + span_of(first.time_left_s);
+  return news;
+}
+
+// In place, since NFS shows other machines a file's new contents as soon as they open it, but may
+// hide a new file of the same name for a minute. What follows the first line is left over.
+void Peers::write(const std::string& name, const Post& post) const {
+  make_folder(folder_);
+  const std::string line =
+      nlohmann::json(post).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  const Descriptor file(open_file((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW, 0644));
+  std::ignore = ::write(file.get(), line.data(), line.size());
+}
+
+}  // namespace quorra::launcher

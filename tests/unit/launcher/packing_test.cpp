@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include <list>
+#include <random>
+
+#include "launcher/node_pool.h"
+#include "unit/launcher/model_study.h"
+
+namespace quorra::launcher {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+TEST(Allocation, ReadsEachBatchSystemsListOfNodes) {
+  EXPECT_THAT(read_node_file("a\nb\na\n\n"), ElementsAre(NodeCores{"a", 2}, NodeCores{"b", 1}));
+  EXPECT_THAT(read_node_file("a.lab 8 all.q@a.lab UNDEFINED\n# spare\nb slots=4\na.lab 2 x.q\n"),
+              ElementsAre(NodeCores{"a.lab", 10}, NodeCores{"b", 4}));
+  EXPECT_THAT(read_slurm_counts("72(x2),36"), ElementsAre(72, 72, 36));
+}
+
+TEST(Allocation, ReadsTimeLimits) {
+  EXPECT_EQ(read_time_limit("2-03:04:05"), 51h + 4min + 5s);
+  EXPECT_EQ(read_time_limit("100:00:00"), 100h);
+  EXPECT_EQ(read_time_limit("8:59"), 8min + 59s);
+  EXPECT_EQ(read_time_limit("3600"), 1h);
+  for (const char* text : {"UNLIMITED", "", ":00"}) EXPECT_EQ(read_time_limit(text), std::nullopt);
+}
+
+TEST(NodePool, ARunSpansNodesOnlyWhenNoneHasRoomForIt) {
+  NodePool pool({{"a", 12}, {"b", 8}, {"c", 5}}, 4, 2);
+  EXPECT_EQ(pool.slots({}), 3);
+  EXPECT_EQ(pool.slots({"a"}), 1);
+  std::vector<NodePool::Placement> runs;
+  while (pool.room({}) > 0) pool.take(runs.emplace_back(pool.choose({})));
+  EXPECT_THAT(runs, ElementsAre(ElementsAre(Pair("b", 4)), ElementsAre(Pair("a", 4)),
+                                ElementsAre(Pair("a", 2), Pair("c", 2))));
+  pool.give_back(runs[1]);
+  EXPECT_EQ(pool.choose({}), runs[1]);
+}
+
+TEST(Packing, NoRunStartsThatThoseBeforeItShowWouldOutlastTheAllocation) {
+  ModelStudy study({100, 4, 1});
+  study.allocation = 4;
+  study.config.end = study.now() + 250s;
+  study.fate = [](JobId) { return Fate{.after = 100s}; };
+  EXPECT_EQ(study.run_for().value().outcome, Ending::Outcome::kOutOfTime);
+  EXPECT_EQ(study.started.size(), 8);
+  EXPECT_EQ(study.committed(), 8);
+}
+
+TEST(Packing, ANewAllocationGoesByTheOthersRunsAndByTheServersEnd) {
+  ModelStudy first({100, 4, 1});
+  ModelStudy further(first, "A", 4);
+  further.restart_launcher();
+  further.launcher().hear({.servers_end = further.now() + 90s, .run_length = 100s});
+  EXPECT_EQ(further.run_for(10s), std::nullopt);
+  EXPECT_TRUE(further.started.empty());
+  EXPECT_THAT(further.launcher().wait_reason(), testing::HasSubstr("the servers' allocation"));
+}
+
+// Allocations of any size come, and are killed with their jobs. No run has an attempt to spare, so
+// each such run is taken for failed until the first launcher has excused it.
+TEST(Packing, AllocationsThatComeAndGoKeepToTheWindowAndCountEveryRunOnce) {
+  constexpr uint32_t kRuns = 300, kWindow = 12;
+  for (const int seed : {1, 2, 3}) {
+    std::mt19937 random(seed);
+    ModelStudy first({kRuns, 40, 1});
+    first.config.window = kWindow;
+    first.allocation = 2;
+    first.fate = [&](JobId) { return Fate{.after = 2s + random() % 20 * 1s}; };
+    first.restart_launcher();
+    std::list<ModelStudy> further;
+    std::map<std::string, std::set<JobId>> departed, unnoticed;
+    uint32_t most_outstanding = 0, kills = 0;
+    for (int tick = 0; !first.run_for(100ms); ++tick) {
+      ASSERT_LT(tick, 100'000);
+      if (further.size() < 4 && first.committed() < kRuns && random() % 50 == 0) {
+        further.emplace_back(first, std::to_string(tick), 1 + random() % 9).restart_launcher();
+      }
+      further.remove_if([&](ModelStudy& one) {
+        one.launcher().hear(PeerNews{.present = further.size(), .slots = std::nullopt});
+        if (one.run_for(100ms)) return true;
+        if (random() % 600 != 0) return false;
+        ++kills;
+        for (const JobId id : unnoticed[one.config.owner] = one.launcher().post().jobs) {
+          first.submit(protocol::Fence{id.run, id.attempt, "it fell silent", true});
+        }
+        return true;
+      });
+      if (tick % 300 == 0) departed.merge(unnoticed);
+      first.launcher().hear({.present = further.size() + unnoticed.size(), .departed = departed});
+      uint32_t launched = 0;
+      for (RunId run = 0; run < kRuns; ++run) launched += !first.ledger.attempts_at(run).empty();
+      most_outstanding = std::max<uint32_t>(most_outstanding, launched - first.committed());
+    }
+    EXPECT_GT(kills, 5);
+    EXPECT_EQ(most_outstanding, kWindow);
+    EXPECT_EQ(first.committed(), kRuns);
+    EXPECT_EQ(first.failed_attempts(), 0);
+  }
+}
+
+TEST(Packing, AllocationsTogetherKeepToTheConcurrency) {
+  ModelStudy first({100, 6, 1});
+  first.allocation = 4;
+  ModelStudy further(first, "A", 4);
+  first.run_for(1s);
+  further.restart_launcher();
+  further.launcher().hear(PeerNews{.present = 1, .slots = 4});
+  further.run_for(1s);
+  EXPECT_EQ(first.jobs(), 4);
+  EXPECT_EQ(further.jobs(), 2);
+}
+
+}  // namespace
+}  // namespace quorra::launcher
