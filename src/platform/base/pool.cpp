@@ -37,8 +37,14 @@ std::byte* Pool::take(size_t size) {
   std::unique_lock lock(mutex_);
   used_ += size;
   const size_t former_peak = std::exchange(peak_, std::max(peak_, used_));
-  const auto fit = by_size_.lower_bound({size, nullptr});
-  if (fit != by_size_.end()) return cut_from_idle(fit->second, size).data();
+  if (std::vector<std::byte*>& same = returned_[size]; !same.empty()) {
+    std::byte* const block = same.back();
+    same.pop_back();
+    return block;
+  }
+  if (std::byte* const block = take_idle(size)) return block;
+  join_returned();
+  if (std::byte* const block = take_idle(size)) return block;
   const size_t spare = size < kHugePage && slack() >= kStretch ? kStretch - size : 0;
   const std::vector<MutableBytes> surplus = trim(peak_ + slack() - used_ - spare);
   lock.unlock();
@@ -57,13 +63,26 @@ std::byte* Pool::take(size_t size) {
 void Pool::give_back(MutableBytes block) {
   const std::lock_guard lock(mutex_);
   used_ -= block.size();
-  add_idle(block);
+  returned_[block.size()].push_back(block.data());
+}
+
+std::byte* Pool::take_idle(size_t size) {
+  const auto fit = by_size_.lower_bound({size, nullptr});
+  return fit == by_size_.end() ? nullptr : cut_from_idle(fit->second, size).data();
+}
+
+void Pool::join_returned() {
+  for (auto& [size, blocks] : returned_) {
+    for (std::byte* const block : blocks) add_idle({block, size});
+    blocks.clear();
+  }
 }
 
 void Pool::set_ceiling(size_t bytes) {
   const std::lock_guard lock(mutex_);
   ceiling_ = bytes;
   peak_ = used_;
+  join_returned();
   unmap(trim(0));
 }
 

@@ -3,13 +3,15 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <unordered_map>
 
 #include "platform/base/bytes.h"
 
 namespace quorra::inline platform {
 
 // The memory behind large Buffers: a heap of pages that are kept when freed. It cuts and joins
-// them, so that what one size has freed serves any other. Thread-safe.
+// them, so that what one size has freed serves any other. But that takes microseconds, so it is put
+// off until pages are short: most blocks are soon wanted again at the same size. Thread-safe.
 class Pool {
  public:
   static size_t page_bytes();
@@ -21,6 +23,8 @@ class Pool {
 
  private:
   size_t slack() const;
+  std::byte* take_idle(size_t size);
+  void join_returned();
   // Takes idle pages off the books until at most `keep` bytes are left, and returns them.
   std::vector<MutableBytes> trim(size_t keep);
   void add_idle(MutableBytes block);
@@ -28,6 +32,7 @@ class Pool {
   MutableBytes cut_from_idle(std::byte* start, size_t size);
 
   std::mutex mutex_;
+  std::unordered_map<size_t, std::vector<std::byte*>> returned_;  // by size; not yet idle
   // Stretches of idle pages. No two adjoin.
   std::map<std::byte*, size_t> by_start_;
   std::set<std::pair<size_t, std::byte*>> by_size_;
