@@ -20,6 +20,8 @@ from support.cluster import wait_until
 
 _WARM_UP = 40  # runs, which hold the estimator's own warm-up and what ends it
 _IDLE_S = 10
+# Runs foretell their ends from their last steps, which must therefore not be hurried ones.
+_LEAD_IN_S = 3 * STRETCH
 
 
 @dataclass(frozen=True)
@@ -140,8 +142,8 @@ def _play(study: Study, workload: Paced, solvers: _Solvers) -> tuple[list[Figure
     warm = before = read()
     windows = [_window(start, warm, solvers, _WARM_UP)]
     for opening in [_WARM_UP, *openings]:
-        if opening > before.runs + 2 * STRETCH:
-            timetable.hurry_to(opening - STRETCH)
+        if opening > before.runs + _LEAD_IN_S + STRETCH:
+            timetable.hurry_to(opening - _LEAD_IN_S)
         if opening > _WARM_UP:
             timetable.pace_to(opening)
             before = read()

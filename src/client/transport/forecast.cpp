@@ -9,13 +9,15 @@ namespace {
 
 // Long enough to send a whole run at leisure, even if many finish together.
 constexpr Duration kLeastNotice = 30s;
+constexpr uint32_t kFewestTimed = 4;  // steps
 
 }  // namespace
 
-// Over the later half of the steps, since the first often includes a long start, or none at all.
+// It looks back as many steps as remain, since a solver's pace drifts. But it leaves out the first
+// half, which often includes a long start, or none at all.
 Duration Forecast::step_time(Time now) const {
-  const uint32_t half = done() / 2;
-  const Duration usual = (times_.back() - times_[half]) / std::max(done() - half, 1u);
+  const uint32_t latest = std::min(done() - done() / 2, std::max(steps_ - done(), kFewestTimed));
+  const Duration usual = (times_.back() - times_[done() - latest]) / std::max(latest, 1u);
   return std::max(usual, now - times_.back());
 }
 

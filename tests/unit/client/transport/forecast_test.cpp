@@ -42,6 +42,12 @@ TEST_F(Forecasting, AQuickRunIsDueWhileItIsYoungEvenAfterALongStart) {
   EXPECT_TRUE(due);
 }
 
+TEST_F(Forecasting, ARunWhosePaceChangesLateIsJudgedByItsNewPace) {
+  compute(100, 500ms);
+  compute(10, 2500ms);
+  EXPECT_EQ(forecast.remaining(now), 25s);
+}
+
 TEST_F(Forecasting, ARunThatSlowsDownOrHangsMakesWay) {
   compute(1, 1ms);  // its initial condition
   EXPECT_TRUE(due);
