@@ -62,11 +62,13 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   process_.emplace(
       ProcessSpec{.command = command(ticket, alone),
                   // With more, Go spends a third as much again on waking its threads.
-                  .environment = {{"GOMAXPROCS", "1"}},
+                  .environment = {{"GOMAXPROCS", "1"}, {"GOGC", "300"}},
                   .output = log.get(),
                   // etcd reserves 128 MB for its log, and has no option against it. Told that the
                   // file system cannot preallocate, it uses sparse files.
-                  .forbid_preallocation = true});
+                  .forbid_preallocation = true,
+                  // Whenever Go has work, a thread of its own wakes every 20 microseconds.
+                  .timer_slack = 4ms});
 }
 
 void MemberProcess::wipe() {

@@ -115,6 +115,7 @@ int execute(const std::vector<std::string>& candidates, char** words, char** var
   }
   if (spec.own_session) ::setsid();
   if (spec.forbid_preallocation) forbid_preallocation();
+  if (spec.timer_slack.count() > 0) ::prctl(PR_SET_TIMERSLACK, spec.timer_slack.count());
   reset_signals(spec.default_signals);
   const bool ready = arrange_descriptors(spec.output, report) &&
                      (spec.work_dir.empty() || ::chdir(spec.work_dir.c_str()) == 0);

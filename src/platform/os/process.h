@@ -35,6 +35,7 @@ struct ProcessSpec {
   bool dies_with_parent = false;      // it is killed when the thread that started it ends
   bool default_signals = false;       // otherwise it ignores those that we ignore, as under nohup
   bool forbid_preallocation = false;  // fallocate tells it that the file system has no such call
+  std::chrono::nanoseconds timer_slack{};  // how late its timers may be; if 0, as late as ours
 };
 
 // Returns once the program is running, and the caller must reap it. It reads from /dev/null, has
