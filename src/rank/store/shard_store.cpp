@@ -91,12 +91,13 @@ void ShardStore::index(const std::shared_ptr<File>& file, SegmentPtr segment) {
   StoredFile& stored = files_[segment->file_name()];
   stored.file = file;
   stored.bytes += segment->bytes();
+  total_bytes_ += segment->bytes();
   stored.segments.push_back(segment);
   const SegmentLabel& label = segment->label();
   if (label.kind == SegmentKind::kCheckpoint) {
     checkpoints_.emplace(label.epoch, segment);
   } else {
-    records_.emplace(std::pair(label.epoch, label.proposal), segment);
+    records_.emplace_hint(records_.end(), std::pair(label.epoch, label.proposal), segment);
     if (log_size_ && label.epoch > log_size_->after) log_size_->bytes += segment->bytes();
   }
 }
@@ -113,6 +114,12 @@ SegmentPtr ShardStore::checkpoint(const protocol::LedgerState& ledger, Epoch epo
 
 SegmentPtr ShardStore::record(Epoch epoch, ProposalId proposal) const {
   const std::lock_guard lock(mutex_);
+  // Nearly always it is the newest or is yet to come, and a search costs a cache miss at each turn.
+  if (records_.empty() || records_.rbegin()->first.first < epoch) return nullptr;
+  if (const auto& [key, newest] = *records_.rbegin();
+      key == std::pair(epoch, proposal) && !newest->damaged()) {
+    return newest;
+  }
   for (auto [copy, end] = records_.equal_range({epoch, proposal}); copy != end; ++copy) {
     if (!copy->second->damaged()) return copy->second;
   }
@@ -180,9 +187,7 @@ size_t ShardStore::file_count() const {
 
 uint64_t ShardStore::total_bytes() const {
   const std::lock_guard lock(mutex_);
-  uint64_t bytes = 0;
-  for (const auto& [name, stored] : files_) bytes += stored.bytes;
-  return bytes;
+  return total_bytes_;
 }
 
 std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledger,
@@ -217,7 +222,7 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
   const auto goes = [&](const auto& entry) { return names.contains(entry.second->file_name()); };
   std::erase_if(checkpoints_, goes);
   std::erase_if(records_, goes);
-  for (const std::string& name : names) files_.erase(name);
+  for (const std::string& name : names) total_bytes_ -= files_.extract(name).mapped().bytes;
   reach_.reset();
   log_size_.reset();
   return {names.begin(), names.end()};
@@ -307,6 +312,7 @@ void ShardStore::destroy() {
   {
     const std::lock_guard lock(mutex_);
     files.swap(files_);
+    total_bytes_ = 0;
     checkpoints_.clear();
     records_.clear();
     reach_.reset();

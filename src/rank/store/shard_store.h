@@ -111,6 +111,7 @@ class ShardStore {
   mutable std::mutex mutex_;
   std::string log_name_;  // the file being appended to, which is never truncated
   std::map<std::string, StoredFile> files_;
+  uint64_t total_bytes_ = 0;  // of those
   // A segment may have been stored twice, and then either copy will do.
   std::multimap<Epoch, SegmentPtr> checkpoints_;
   std::multimap<std::pair<Epoch, ProposalId>, SegmentPtr> records_;
