@@ -1,6 +1,7 @@
 #include "estimator/code_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "estimator/nibble_packing.h"
 
@@ -20,27 +21,14 @@ CodeWriter::CodeWriter(size_t tiles, size_t nibbles, Bytes& out)
   out.resize(block_start_);
 }
 
-template <class Real>
-void CodeWriter::add_escapes(EscapeHeader header, const std::byte* values) {
-  std::array<std::byte, sizeof header + kTileCells * sizeof(Real)> row;
-  std::memcpy(row.data(), &header, sizeof header);
-  std::byte* end = row.data() + sizeof header;
-  if (header.lanes == UINT16_MAX) {
-    end = std::copy_n(values, kTileCells * sizeof(Real), end);
-  } else {
-    for (uint32_t lanes = header.lanes; lanes != 0; lanes &= lanes - 1) {
-      end = std::copy_n(values + std::countr_zero(lanes) * sizeof(Real), sizeof(Real), end);
-    }
-  }
-  out_->insert(out_->end(), row.data(), end);
+void CodeWriter::flush() {
+  out_->insert(out_->end(), gathered_.data(), gathered_.data() + std::exchange(gathered_bytes_, 0));
 }
-
-template void CodeWriter::add_escapes<float>(EscapeHeader, const std::byte*);
-template void CodeWriter::add_escapes<double>(EscapeHeader, const std::byte*);
 
 void CodeWriter::end_block(const BlockWords& words) {
   const size_t tiles = std::min(tiles_left_, kBlockTiles);
-  out_->push_back(std::byte{EscapeHeader::kNoMore});
+  gathered_[gathered_bytes_++] = std::byte{EscapeHeader::kNoMore};
+  flush();
   for (size_t nibble = 0; nibble < nibbles_; ++nibble) {
     pack_nibbles(std::span(words[nibble]).first(tiles), *out_);
   }

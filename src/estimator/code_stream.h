@@ -49,17 +49,27 @@ class CodeWriter {
   // Appends to `out`. In the warm-up there are no `nibbles`.
   CodeWriter(size_t tiles, size_t nibbles, Bytes& out);
 
-  // For each block in turn: its escapes, and then its codes. `values` are the whole tile's.
-  template <class Real>
-  void add_escapes(EscapeHeader header, const std::byte* values);
+  // For each block in turn: its escapes, and then its codes. `put` writes one tile's escapes, and
+  // returns where they end. It may spoil a tile's worth of bytes beyond that.
+  void add_escapes(auto put) {
+    if (gathered_bytes_ + kRoomForTile >= gathered_.size()) flush();
+    gathered_bytes_ = put(gathered_.data() + gathered_bytes_) - gathered_.data();
+  }
   void end_block(const BlockWords& words);
 
  private:
+  static constexpr size_t kRoomForTile =
+      kEscapeKinds * sizeof(EscapeHeader) + 2 * kTileCells * sizeof(double);
+
+  void flush();
+
   size_t tiles_left_;
   size_t nibbles_;
   Bytes* out_;
   size_t next_size_;  // where this block's size goes
   size_t block_start_;
+  size_t gathered_bytes_ = 0;
+  std::array<std::byte, 640> gathered_;  // escapes, which are too small to append one by one
 };
 
 // Throws CorruptData on bytes that no CodeWriter can have written.

@@ -93,7 +93,7 @@ class SlabEstimator final : public Estimator {
         foresight = {.round = round};
       }
       const SketchState own(slab, state, prefix_bytes(kept.size()));
-      if (!find(foresight, runs.id(run))) classify(own, kept, runs, run, foresight);
+      if (!foresight.find(runs.id(run))) classify(own, kept, runs, run, foresight);
       Buffer coded = confirmed(own, kept.size(), runs, run, foresight);
       codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
       state = state.with(std::move(coded));
@@ -222,11 +222,6 @@ class SlabEstimator final : public Estimator {
     return state.runs() == round_of(slab, state) || state.backlog_runs() == kLongestBacklog;
   }
 
-  static const Buffer* find(const Foresight& foresight, uint64_t id) {
-    const auto found = std::ranges::find(foresight.runs, id, &Foresight::Classified::id);
-    return found == foresight.runs.end() ? nullptr : &found->coded;
-  }
-
   // The runs share one buffer, since they are freed at about the same time.
   static std::vector<Buffer> sealed(std::span<const Bytes> runs) {
     size_t bytes = 0;
@@ -259,7 +254,7 @@ class SlabEstimator final : public Estimator {
     known.reserve(kMostClassified), ids.reserve(kMostClassified), values.reserve(kMostClassified);
     for (size_t run = first; run < runs.size(); ++run) {
       const size_t place = values.size();
-      if (const Buffer* coded = find(foresight, runs.id(run))) {
+      if (const Buffer* coded = foresight.find(runs.id(run))) {
         known.push_back({runs.id(run), *coded});
       } else if (run < end && place < kMostClassified) {
         const std::byte* const own = runs.values(run, scratch[place]);
@@ -272,6 +267,10 @@ class SlabEstimator final : public Estimator {
         }
       }
     }
+    if (const size_t at_once = sketch_->runs_at_once(), odd = ids.size() % at_once;
+        ids.size() > at_once && 2 * odd < at_once) {
+      ids.resize(ids.size() - odd), values.resize(ids.size());
+    }
     sketch_->classify(state, values, std::span(codes).first(values.size()), foresight.notes);
     for (size_t i = 0; Buffer & coded : sealed(std::span(codes).first(ids.size()))) {
       known.push_back({ids[i++], std::move(coded)});
@@ -282,7 +281,7 @@ class SlabEstimator final : public Estimator {
   Buffer confirmed(const SketchState& state, size_t kept, const RunSource& runs, size_t run,
                    Foresight& foresight) const {
     thread_local Bytes scratch, amended;
-    const Buffer& coded = *find(foresight, runs.id(run));
+    const Buffer& coded = *foresight.find(runs.id(run));
     amended.assign(coded.data(), coded.data() + prefix_bytes(kept));
     const auto values = [&runs, run] { return runs.values(run, scratch); };
     const ByteView codes = coded.view().subspan(prefix_bytes(kept));
@@ -452,7 +451,24 @@ class SlabEstimator final : public Estimator {
   KeptCells kept_;
 };
 
+void prefetch(ByteView bytes) {
+  for (size_t i = 0; i < bytes.size(); i += kCacheLine) __builtin_prefetch(&bytes[i], 0, 2);
+}
+
 }  // namespace
+
+const Buffer* Foresight::find(uint64_t id) const {
+  const auto found = std::ranges::find(runs, id, &Classified::id);
+  return found == runs.end() ? nullptr : &found->coded;
+}
+
+void Foresight::prefetch_list() const { prefetch(std::as_bytes(std::span(runs))); }
+
+void Foresight::prefetch_codes(uint64_t id) const {
+  constexpr size_t kMostBytes = 8 << 10;  // the processor follows longer ones by itself
+  if (const Buffer* coded = find(id))
+    prefetch(coded->view().first(std::min(coded->size(), kMostBytes)));
+}
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision) {
   if (precision == Precision::kFloat64) {

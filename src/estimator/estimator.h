@@ -143,6 +143,12 @@ struct Foresight {
   uint32_t round = 0;  // the run count until which the rest holds
   std::vector<Classified> runs;
   Bytes notes;  // see Sketch::classify()
+
+  const Buffer* find(uint64_t id) const;
+  // Folding a run that was classified ahead is mostly a wait for memory, unless these are called
+  // two slabs ahead and one slab ahead.
+  void prefetch_list() const;
+  void prefetch_codes(uint64_t id) const;
 };
 
 // What one fold() wrote.

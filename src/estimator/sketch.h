@@ -35,7 +35,6 @@ class SketchState {
       : slab(whose), settled(state.settled()), state_(state), skipped_bytes_(skipped_bytes) {}
 
   uint32_t runs() const { return state_.runs(); }
-  // Costs a cache miss for each run.
   std::vector<ByteView> backlog() const {
     std::vector<ByteView> runs = state_.backlog();
     for (ByteView& coded : runs) coded = coded.subspan(skipped_bytes_);
@@ -74,6 +73,8 @@ class Sketch {
   virtual size_t bytes_per_series() const = 0;
   // Until this many runs are in, codes hold whole values, and nothing is classified ahead.
   virtual uint32_t warm_up() const = 0;
+  // Classifying a multiple of this many runs costs as much as classifying a few less.
+  virtual size_t runs_at_once() const { return 1; }
   // The first run count above `runs` that ends with a round, for the slabs of this step.
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
 

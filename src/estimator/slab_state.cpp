@@ -1,22 +1,48 @@
 #include "estimator/slab_state.h"
 
+#include <array>
+#include <atomic>
+
+#include "platform/base/errors.h"
+
 namespace quorra::estimator {
 
+// Consecutive runs of a backlog. It has room for several, since a link for each would cost an
+// allocation, and later a cache miss. A state looks only at the places of its own runs, and the
+// first successor that takes the next place is the only one to write there.
 struct SlabState::Link {
-  Buffer coded;
-  std::shared_ptr<const Link> older;
+  Link(uint32_t runs_before, std::shared_ptr<const Link> older_link)
+      : first(runs_before), older(std::move(older_link)) {}
+
+  bool take(uint32_t place) const {
+    return place < coded.size() && taken.compare_exchange_strong(place, place + 1);
+  }
+
+  mutable std::atomic<uint32_t> taken = 0;
+  const uint32_t first;
+  const std::shared_ptr<const Link> older;
+  mutable std::array<Buffer, 12> coded;
 };
 
-SlabState::SlabState(Settled settled)
-    : settled_(std::make_shared<const Settled>(std::move(settled))),
-      settled_runs_(settled_->runs),
-      runs_(settled_runs_) {}
+SlabState::SlabState(Settled settled) : settled_runs_(settled.runs), runs_(settled_runs_) {
+  struct Oldest : Link {
+    Oldest(uint32_t runs, Settled own) : Link(runs, nullptr), settled(std::move(own)) {}
+    Settled settled;
+  };
+  const auto oldest = std::make_shared<const Oldest>(runs_, std::move(settled));
+  newest_ = oldest;
+  settled_ = &oldest->settled;
+}
 
 SlabState SlabState::with(Buffer coded) const {
   SlabState next = *this;
   ++next.runs_;
   next.backlog_bytes_ += coded.size();
-  next.newest_ = std::make_shared<const Link>(Link{std::move(coded), std::move(next.newest_)});
+  if (!newest_ || !newest_->take(runs_ - newest_->first)) {
+    next.newest_ = std::make_shared<const Link>(runs_, std::move(next.newest_));
+    QUORRA_CHECK(next.newest_->take(0));
+  }
+  next.newest_->coded[runs_ - next.newest_->first] = std::move(coded);
   return next;
 }
 
@@ -34,9 +60,10 @@ size_t SlabState::bytes_apart_from(const SlabState& later) const {
 
 std::vector<ByteView> SlabState::backlog() const {
   std::vector<ByteView> runs(backlog_runs());
-  auto place = runs.rbegin();
-  for (const Link* link = newest_.get(); link; link = link->older.get()) {
-    *place++ = link->coded.view();
+  const Link* link = newest_.get();
+  for (uint32_t run = runs_; run-- > settled_runs_;) {
+    while (run < link->first) link = link->older.get();
+    runs[run - settled_runs_] = link->coded[run - link->first].view();
   }
   return runs;
 }

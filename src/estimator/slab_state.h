@@ -28,6 +28,8 @@ class SlabState {
 
   // With one more run, of which `coded` is the part of the log. It copies nothing.
   SlabState with(Buffer coded) const;
+  // Asks for the memory that with() will touch.
+  void prefetch() const { __builtin_prefetch(newest_.get(), 1); }
 
   uint32_t runs() const { return runs_; }
   const Settled& settled() const;
@@ -42,8 +44,10 @@ class SlabState {
  private:
   struct Link;
 
-  std::shared_ptr<const Settled> settled_;
+  // The oldest link owns the settled part. So a copy changes only one count of references, which
+  // is seldom in a cache.
   std::shared_ptr<const Link> newest_;
+  const Settled* settled_ = nullptr;
   uint32_t settled_runs_ = 0;
   uint32_t runs_ = 0;
   size_t backlog_bytes_ = 0;

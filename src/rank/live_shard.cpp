@@ -115,13 +115,15 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const study::Layout& layout = arithmetic.layout();
   const uint64_t values = runs.size() * layout.cells_in({id_, id_ + 1}) * layout.slabs();
-  const auto after = std::make_shared<ShardState>(ShardState{next, last_->slabs});
+  const auto after = std::make_shared<ShardState>(ShardState{next});
+  after->slabs.resize(layout.slabs());
   const std::vector<SlabGroup> groups = arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));
   const auto codes = std::make_shared<Codes>(layout.slabs(), groups.size());
 
-  auto fold = [&arithmetic, id = id_, after, ahead = ahead_of(runs), runs, foresight = foresight_,
-               groups, codes, most_bytes](size_t part) {
-    auto pieces = arithmetic.fold(id, groups[part], runs, ahead, *foresight, *after, codes->table);
+  auto fold = [&arithmetic, id = id_, before = last_, after, ahead = ahead_of(runs), runs,
+               foresight = foresight_, groups, codes, most_bytes](size_t part) {
+    auto pieces =
+        arithmetic.fold(id, groups[part], runs, ahead, *foresight, *before, *after, codes->table);
     for (const Buffer& piece : pieces) codes->bytes += piece.size();
     if (codes->bytes <= most_bytes) codes->pieces[part] = std::move(pieces);
   };

@@ -67,13 +67,19 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
                                           std::span<const RunValues> runs,
                                           std::span<const RunValues> ahead,
                                           std::span<estimator::Foresight> foresight,
-                                          ShardState& state, std::span<Section> table) const {
+                                          const ShardState& before, ShardState& after,
+                                          std::span<Section> table) const {
   SectionWriter codes(table.subspan(group.first, group.end - group.first), section_scratch());
   for (SlabIndex index = group.first; index < group.end; ++index) {
-    estimator::SlabState& slab = state.slabs[index];
-    slab = estimator(index).fold(layout_.slab(shard, index), std::move(slab),
+    if (index + 2 < group.end) foresight[index + 2].prefetch_list();
+    if (index + 1 < group.end && !runs.empty()) {
+      foresight[index + 1].prefetch_codes(runs.front().token());
+      before.slabs[index + 1].prefetch();
+    }
+    estimator::SlabState& slab = after.slabs[index];
+    slab = estimator(index).fold(layout_.slab(shard, index), before.slabs[index],
                                  SlabRuns(runs, ahead, index), foresight[index], codes.out());
-    QUORRA_CHECK(slab.runs() == state.label.runs);
+    QUORRA_CHECK(slab.runs() == after.label.runs);
     codes.end_section();
   }
   return codes.finish();

@@ -46,12 +46,12 @@ class ShardArithmetic {
   // For work that takes each series through about so many runs.
   std::vector<SlabGroup> groups(ShardId shard, size_t runs) const;
 
-  // Takes the group's slabs of `state` through `runs`, fills its rows of `table`, and returns its
-  // codes in pieces. `ahead` are likely to follow. `foresight` has an entry for each slab.
+  // Takes the group's slabs from `before` through `runs`, fills its rows of `table`, and returns
+  // its codes in pieces. `ahead` are likely to follow. `foresight` has an entry for each slab.
   std::vector<Buffer> fold(ShardId shard, SlabGroup group, std::span<const RunValues> runs,
                            std::span<const RunValues> ahead,
-                           std::span<estimator::Foresight> foresight, ShardState& state,
-                           std::span<Section> table) const;
+                           std::span<estimator::Foresight> foresight, const ShardState& before,
+                           ShardState& after, std::span<Section> table) const;
 
   // A whole checkpoint, in pieces.
   std::vector<Buffer> checkpoint(uint64_t study_id, ShardId shard, const ShardState& state) const;

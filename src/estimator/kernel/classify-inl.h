@@ -44,6 +44,23 @@ HWY_INLINE Pack<KeyOf<Real>> keys_of(const std::byte* values, size_t lane) {
   return to_key(Pack<Real>::load(values + lane * sizeof(Real)));
 }
 
+// Writes nothing that counts if the header has no lanes. It has no branch, since which values
+// escape cannot be predicted.
+template <class Real>
+HWY_INLINE std::byte* put_escapes(EscapeHeader header, const std::byte* values, std::byte* next) {
+  using Key = KeyOf<Real>;
+  std::memcpy(next, &header, sizeof header);
+  next += header.lanes != 0 ? sizeof header : 0;
+  for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+    const uint32_t bits = header.lanes >> lane & ((1 << kLanes<Key>)-1);
+    const auto all = Pack<Key>::load(values + lane * sizeof(Key));
+    const Pack<Key> chosen = hn::Compress(all.v, Flags<Key>::from_bits(bits).mask);
+    std::memcpy(next, &chosen, sizeof chosen);
+    next += std::popcount(bits) * sizeof(Key);
+  }
+  return next;
+}
+
 // In the warm-up there are no codes, and every value but zero is written as an escape.
 template <class Real>
 void write_whole(const Slab& slab, const std::byte* values, Bytes& out) {
@@ -56,7 +73,8 @@ void write_whole(const Slab& slab, const std::byte* values, Bytes& out) {
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
       header.lanes |= (keys_of<Real>(tiles.of(tile), lane) != 0).bits() << lane;
     }
-    if (header.lanes != 0) writer.add_escapes<Real>(header, tiles.of(tile));
+    writer.add_escapes([&](std::byte* next)
+                           HWY_ATTR { return put_escapes<Real>(header, tiles.of(tile), next); });
     if (header.tile + 1 == kBlockTiles || tile + 1 == count) writer.end_block({});
   }
 }
@@ -77,7 +95,7 @@ class Classifier {
     QUORRA_CHECK(values.size() <= kMostClassified);
     runs_.reserve(values.size());
     for (size_t run = 0; run < values.size(); ++run) {
-      runs_.push_back({{state.slab, values[run]}, {tiles_, nibbles(), codes[run]}});
+      runs_.emplace_back(TiledValues<Real>(state.slab, values[run]), tiles_, nibbles(), codes[run]);
       ragged_[run] = runs_[run].values.of(whole_tiles_);
       for (size_t i = 0; i < kStrip; ++i) {
         __builtin_prefetch(values[run] + i * kLineBytes, 0, kIntoSecondCache);
@@ -102,6 +120,8 @@ class Classifier {
   static constexpr size_t kKeysAhead = 4;  // tiles
 
   struct Run {
+    Run(const TiledValues<Real>& own, size_t tiles, size_t nibbles, Bytes& codes)
+        : values(own), writer(tiles, nibbles, codes) {}
     TiledValues<Real> values;
     CodeWriter writer;
   };
@@ -222,14 +242,15 @@ class Classifier {
     const std::array<uint32_t, kEscapeKinds> lanes = {below, above,
                                                       escaped & ~(under_floor | over_ceiling),
                                                       under_floor & ~below, over_ceiling & ~above};
-    uint32_t kinds = 0;
+    run.writer.add_escapes([&](std::byte* next) HWY_ATTR {
 #pragma GCC unroll 5
-    for (size_t kind = 0; kind < kEscapeKinds; ++kind) kinds |= uint32_t{lanes[kind] != 0} << kind;
-    for (; kinds != 0; kinds &= kinds - 1) {
-      const auto kind = Escape(std::countr_zero(kinds));
-      run.writer.template add_escapes<Real>(
-          {uint8_t(tile % kBlockTiles), kind, uint16_t(lanes[kind])}, row);
-    }
+      for (size_t kind = 0; kind < kEscapeKinds; ++kind) {
+        if (kind == kKeyedEscapes && (lanes[kAtMin] | lanes[kAtMax]) == 0) break;
+        next = put_escapes<Real>({uint8_t(tile % kBlockTiles), Escape(kind), uint16_t(lanes[kind])},
+                                 row, next);
+      }
+      return next;
+    });
   }
 
   const Kernel& kernel_;

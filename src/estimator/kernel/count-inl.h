@@ -21,14 +21,15 @@ struct Lines {
   HWY_INLINE Pack<Key> operator[](size_t line) const { return Pack<Key>::load(from(line).first); }
 };
 
-// The key at which a binary search of `kCount` keys arrives after taking the given turns.
-template <int kCount, class Key, class... Turns>
-HWY_INLINE Pack<Key> pivot(const Pack<Key>* keys, Flags<Key> right, Turns... later) {
-  constexpr int kHalf = kCount / 2;
-  if constexpr (sizeof...(later) == 0) {
-    return pick(right, keys[kHalf + 1 + kHalf / 2], keys[kHalf / 2]);
+// Where a binary search arrives after these turns, of which the latest comes first, and skips
+// kStride keys. It is applied last, so that only one instruction waits for it.
+template <int kStride, class Key, class... Turns>
+HWY_INLINE Pack<Key> pivot(const Pack<Key>* keys, Flags<Key> right, Turns... earlier) {
+  if constexpr (sizeof...(earlier) == 0) {
+    return pick(right, keys[kStride], keys[0]);
   } else {
-    return pick(right, pivot<kHalf>(keys + kHalf + 1, later...), pivot<kHalf>(keys, later...));
+    return pick(right, pivot<2 * kStride>(keys + kStride, earlier...),
+                pivot<2 * kStride>(keys, earlier...));
   }
 }
 
@@ -47,8 +48,8 @@ HWY_INLINE Pack<Key> search_on(const Pack<Key>* keys, Pack<Key> x, Pack<Key> fou
   if constexpr (kStride == 0) {
     return found;
   } else {
-    const Flags<Key> right = pivot<kCount>(keys, turns...) < x;
-    return search_on<kCount>(keys, x, with_bit<kStride>(found, right), turns..., right);
+    const Flags<Key> right = pivot<2 * kStride>(keys + kStride - 1, turns...) < x;
+    return search_on<kCount>(keys, x, with_bit<kStride>(found, right), right, turns...);
   }
 }
 

@@ -201,13 +201,15 @@ HWY_INLINE void look_up(const Real* table, const Pack<KeyOf<Real>> (&index)[kCou
 
 template <class Real>
 HWY_INLINE Pack<KeyOf<Real>> to_key(Pack<Real> value) {
-  const auto negated =
-      Pack<KeyOf<Real>>(std::numeric_limits<KeyOf<Real>>::min()) - reinterpret<KeyOf<Real>>(value);
+  using Keys = Pack<KeyOf<Real>>;
+  const Keys bits = reinterpret<KeyOf<Real>>(value);
 #if HWY_TARGET == HWY_AVX2
+  const Keys negated = Keys(std::numeric_limits<KeyOf<Real>>::min()) - bits;
   return reinterpret<KeyOf<Real>>(
       Pack<Real>(hn::IfNegativeThenElse(value.v, reinterpret<Real>(negated).v, value.v)));
 #else
-  return pick(reinterpret<KeyOf<Real>>(value) < 0, negated, reinterpret<KeyOf<Real>>(value));
+  const Keys sign = sign_of(value);
+  return (bits ^ (sign & std::numeric_limits<KeyOf<Real>>::max())) - sign;
 #endif
 }
 
@@ -219,6 +221,11 @@ HWY_INLINE Pack<Real> to_value(Pack<KeyOf<Real>> key) {
 
 template <class Key>
 HWY_INLINE void store_bytes(Pack<Key> small, uint8_t* to) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  if constexpr (sizeof(Key) == 4) {  // Highway takes two instructions
+    return _mm_storeu_si128(reinterpret_cast<__m128i*>(to), _mm512_cvtepi32_epi8(small.v.raw));
+  }
+#endif
   const hn::Rebind<uint8_t, std::remove_const_t<decltype(kTag<Key>)>> bytes;
   hn::StoreU(hn::TruncateTo(bytes, reinterpret<std::make_unsigned_t<Key>>(small).v), bytes, to);
 }
