@@ -107,6 +107,25 @@ def test_dataset_is_lazy_and_any_slice_matches(make_cluster: MakeCluster) -> Non
         np.testing.assert_array_equal(maps.depth.isel(key), whole.isel(key))
 
 
+def test_exports_and_large_reads_bypass_the_coordinator_and_a_frozen_rank(
+    make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("quorra._live._BULK_BYTES", 1)
+    cluster = make_cluster({"server": {"ranks": 3}}).up()
+    play(cluster, [5, 2])
+    earlier = quorra.open(cluster.dir)
+    play(cluster, [7, 0, 1])
+    cluster.quorra("export")
+    assert check_file(cluster) == [5, 2, 7, 0, 1]
+    with cluster.paused("rank-1"):
+        assert check_maps(earlier, cluster) == [5, 2]
+    assert answers_gathered(Viewer(cluster)) == 0
+
+    monkeypatch.setattr("quorra._api.find_program", lambda: "false")  # as behind a firewall
+    assert check_maps(quorra.open(cluster.dir), cluster) == [5, 2, 7, 0, 1]
+    assert answers_gathered(Viewer(cluster)) > 0
+
+
 def test_dataset_stays_on_its_epoch_through_checkpoints_and_a_new_leader(
     make_cluster: MakeCluster,
 ) -> None:

@@ -7,6 +7,7 @@ import functools
 import http.client
 import re
 import ssl
+import subprocess
 import time
 from pathlib import Path
 from typing import Any, Callable
@@ -15,13 +16,16 @@ from urllib.parse import urlsplit
 from numpy.typing import NDArray
 
 from quorra import _answers, _trust
+from quorra._command import find_program
 from quorra._stopped import has_stopped
 from quorra.errors import Expired, QuorraError, Unavailable
 
 _GREETING_TIMEOUT_S = 2.0
 _ANSWER_TIMEOUT_S = 15.0
 _MOST_ANSWER_BYTES = 1 << 34  # a mesh can be larger than any map
-_RESTART_S = 3.0  # a link tells nothing of processes, so they have stopped if gone for this long
+_RESTART_S = (
+    3.0  # a link tells nothing of processes, so they have stopped if gone for this long
+)
 
 
 class _Slow(Exception):
@@ -36,10 +40,14 @@ class Stopped(Unavailable):
     """The study's servers have stopped, so waiting would not help."""
 
 
-def _get(connection: http.client.HTTPConnection, target: str, headers: dict[str, str]) -> bytes:
+def _get(
+    connection: http.client.HTTPConnection, target: str, headers: dict[str, str]
+) -> bytes:
     connection.request("GET", target, headers=headers)
     response = connection.getresponse()
-    _answers.require(response.length is not None and response.length <= _MOST_ANSWER_BYTES, target)
+    _answers.require(
+        response.length is not None and response.length <= _MOST_ANSWER_BYTES, target
+    )
     body = response.read()  # raises if it is cut short
     if response.status == 200:
         return body
@@ -69,22 +77,37 @@ class Api:
         self._tunnel = tunnel
         self._last_url = ""
         self.directory: Path | None = None  # if it was opened by that
-        self._bookmark = ""  # the latest, so that no leader is followed who is behind it
+        self._bookmark = (
+            ""  # the latest, so that no leader is followed who is behind it
+        )
+        self._failures_at_ranks = 0  # in a row; a firewall may hide them
 
     @classmethod
     def of_directory(cls, directory: Path, patience: float) -> Api:
         secret = (directory / "secret").read_text().strip()
 
         def urls() -> list[str]:
-            texts = [file.read_text() for file in sorted(directory.glob("coordinators/[!.]*"))]
-            return list(dict.fromkeys(word for word in " ".join(texts).split() if "://" in word))
+            texts = [
+                file.read_text()
+                for file in sorted(directory.glob("coordinators/[!.]*"))
+            ]
+            return list(
+                dict.fromkeys(word for word in " ".join(texts).split() if "://" in word)
+            )
 
-        api = cls(urls, secret, lambda: _trust.from_file(directory / "authority.pem"), patience)
+        api = cls(
+            urls,
+            secret,
+            lambda: _trust.from_file(directory / "authority.pem"),
+            patience,
+        )
         api.directory = directory
         return api
 
     @classmethod
-    def of_link(cls, link: str, token: str | None, authority: Path | None, patience: float) -> Api:
+    def of_link(
+        cls, link: str, token: str | None, authority: Path | None, patience: float
+    ) -> Api:
         url, _, rest = link.partition("/view/")
         credential = token or rest.split("/")[0]
         if not credential:
@@ -100,7 +123,9 @@ class Api:
             return _trust.from_token(urls[0], credential, _GREETING_TIMEOUT_S)
 
         api = cls(lambda: urls, credential, trust, patience, tunnel=urls[0])
-        urls += [node["url"] for node in api.json("/v1/status")["nodes"] if "url" in node]
+        urls += [
+            node["url"] for node in api.json("/v1/status")["nodes"] if "url" in node
+        ]
         return api
 
     def is_running(self) -> bool:
@@ -121,14 +146,37 @@ class Api:
         """The values, as [statistic, plane, step, cell]. `expected` is part of their header."""
         return _answers.read_maps(self._get(target), expected)
 
+    def maps_from_ranks(self, target: str, **expected: Any) -> NDArray[Any]:
+        """As `maps`, but gathered here by the `quorra` program, and of any size.
+
+        It needs the directory, and has little patience: call `maps` if it raises.
+        """
+        program = find_program()
+        if not self.directory or not program or self._failures_at_ranks >= 2:
+            raise Unavailable("the ranks cannot be read from here.")
+        command = [
+            program,
+            "read",
+            f"--dir={self.directory}",
+            self._with_bookmark(target),
+        ]
+        done = subprocess.run(command, capture_output=True, stdin=subprocess.DEVNULL)
+        self._failures_at_ranks = self._failures_at_ranks + 1 if done.returncode else 0
+        if done.returncode:
+            raise Unavailable(done.stderr.decode(errors="replace"))
+        return _answers.read_maps(done.stdout, expected)
+
     def mesh(self, study: Any) -> tuple[Any, memoryview]:
         return _answers.read_mesh(self._get("/v1/mesh"), study)
+
+    def _with_bookmark(self, target: str) -> str:
+        joint = "&" if "?" in target else "?"
+        return f"{target}{joint}bookmark={self._bookmark}" if self._bookmark else target
 
     def _get(self, target: str) -> bytes:
         last_seen = time.monotonic()
         deadline = last_seen + self._patience
-        if self._bookmark:
-            target += ("&" if "?" in target else "?") + "bookmark=" + self._bookmark
+        target = self._with_bookmark(target)
         while True:
             try:
                 return self._get_from_any(target)
@@ -148,7 +196,9 @@ class Api:
         return has_stopped(self.directory) if self.directory else gone_for > _RESTART_S
 
     def _get_from_any(self, target: str) -> bytes:
-        trouble: Unavailable = _Gone("no coordinator is running. Start the study with `quorra up`.")
+        trouble: Unavailable = _Gone(
+            "no coordinator is running. Start the study with `quorra up`."
+        )
         for url in sorted(self._urls(), key=lambda url: url != self._last_url):
             try:
                 return self._get_from(url, target)
@@ -179,7 +229,9 @@ class Api:
         self, connection: http.client.HTTPConnection, url: str, headers: dict[str, str]
     ) -> None:
         try:
-            opinion = _answers.read_json("/v1/leader", _get(connection, "/v1/leader", headers))
+            opinion = _answers.read_json(
+                "/v1/leader", _get(connection, "/v1/leader", headers)
+            )
         except QuorraError as error:  # another may do better
             raise Unavailable(f"{url} refused: {error}") from None
         self._last_url = url if opinion["leading"] else ""

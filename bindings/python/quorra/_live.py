@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import math
 import threading
 import weakref
 from typing import Any, Callable, Iterator
@@ -18,9 +19,12 @@ from xarray.core import indexing
 from quorra._answers import require
 from quorra._api import Api, Stopped
 from quorra._stopped import read_saved
-from quorra.errors import QuorraError
+from quorra.errors import QuorraError, Unavailable
 
 _REQUEST_BYTES = 128 << 20
+# Starting a program to read from the ranks repays itself from about this size.
+_BULK_BYTES = 16 << 20
+_BULK_REQUEST_BYTES = 2 << 30
 _MOST_LISTED_STEPS = 2000  # a request's address has to hold them
 _WORTHWHILE_GAP = 4096  # cells that cost as much as one more request
 
@@ -65,7 +69,9 @@ class Snapshot:
         self.close = weakref.finalize(self, closed.set)
         # Often enough that a new leader, which knows no pins, soon hears of it.
         period = min(answer["pin_seconds"] / 4, 5.0)
-        threading.Thread(target=_renew, args=(api, self.epoch, period, closed), daemon=True).start()
+        threading.Thread(
+            target=_renew, args=(api, self.epoch, period, closed), daemon=True
+        ).start()
 
     def lasting(self, name: str, read: Callable[..., Any]) -> Callable[..., Any]:
         """`read`, which turns to that variable of maps.nc once the servers have stopped."""
@@ -97,7 +103,9 @@ def _indices(key: Any, size: int) -> Indices:
 class _LazyArray(BackendArray):
     """`read` gets distinct ascending indices for each axis, none of them empty."""
 
-    def __init__(self, shape: tuple[int, ...], dtype: str, read: Callable[..., Any]) -> None:
+    def __init__(
+        self, shape: tuple[int, ...], dtype: str, read: Callable[..., Any]
+    ) -> None:
         self.shape = shape
         self.dtype = np.dtype(dtype)
         self._read = read
@@ -107,7 +115,9 @@ class _LazyArray(BackendArray):
 
     def __getitem__(self, key: Any) -> Any:
         if not isinstance(key, indexing.VectorizedIndexer):
-            return self._outer(key.tuple)  # xarray 2023.1's adapter gets reversed slices wrong
+            return self._outer(
+                key.tuple
+            )  # xarray 2023.1's adapter gets reversed slices wrong
         support = indexing.IndexingSupport.OUTER
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._outer)
 
@@ -117,15 +127,21 @@ class _LazyArray(BackendArray):
         if 0 in shape:
             return np.empty(shape, self.dtype)
         flat = [one.ravel() for one in wanted]
-        distinct = [one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat]
+        distinct = [
+            one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat
+        ]
         values = self._read(*distinct)
         for axis, (asked, read) in enumerate(zip(flat, distinct)):
             if asked is not read:
                 values = values.take(np.searchsorted(read, asked), axis)
         return np.asarray(values).reshape(shape)
 
-    def variable(self, dimensions: tuple[str, ...], meaning: str, units: str) -> xr.Variable:
-        return xr.Variable(dimensions, indexing.LazilyIndexedArray(self), _labels(meaning, units))
+    def variable(
+        self, dimensions: tuple[str, ...], meaning: str, units: str
+    ) -> xr.Variable:
+        return xr.Variable(
+            dimensions, indexing.LazilyIndexedArray(self), _labels(meaning, units)
+        )
 
 
 def _labels(meaning: str, units: str = "") -> dict[str, str]:
@@ -154,33 +170,65 @@ def _read_maps(
     cells: Indices,
 ) -> NDArray[Any]:
     values = np.empty((chosen.size, steps.size, cells.size), field["precision"])
-    most = max(1, _REQUEST_BYTES // (chosen.size * values.itemsize))
     common = (
         f"/v1/maps/{field['name']}?epoch={snapshot.epoch}&manifest=false&planes={plane}"
         f"&statistics={','.join(statistics[i] for i in chosen)}"
     )
+    fill = functools.partial(
+        _fill, values, steps, cells, common, field["name"], snapshot.epoch
+    )
+
+    def read_by_size(target: str, **expected: Any) -> NDArray[Any]:
+        bulk = math.prod(expected["shape"]) * values.itemsize >= _BULK_BYTES
+        return (snapshot.api.maps_from_ranks if bulk else snapshot.api.maps)(
+            target, **expected
+        )
+
+    if snapshot.api.directory and values.nbytes >= _BULK_BYTES:
+        with contextlib.suppress(Unavailable):
+            return fill(read_by_size, _BULK_REQUEST_BYTES)
+    return fill(snapshot.api.maps, _REQUEST_BYTES)
+
+
+def _fill(
+    values: NDArray[Any],
+    steps: Indices,
+    cells: Indices,
+    common: str,
+    field: str,
+    epoch: int,
+    read: Callable[..., NDArray[Any]],
+    request_bytes: int,
+) -> NDArray[Any]:
+    most = max(1, request_bytes // (len(values) * values.itemsize))
     for piece, cover in _covers(cells, most):
         whole = len(cover) == piece.stop - piece.start
-        picked: Any = slice(None) if whole else (cells[piece] - cover.start) // cover.step
+        picked: Any = (
+            slice(None) if whole else (cells[piece] - cover.start) // cover.step
+        )
         at_once = min(most // len(cover), _MOST_LISTED_STEPS)
         for first in range(0, steps.size, at_once):
             some = slice(first, first + at_once)
-            answer = snapshot.api.maps(
+            answer = read(
                 f"{common}&steps={','.join(map(str, steps[some]))}"
                 f"&cells={cover.start}:{cover.stop}:{cover.step}",
-                field=field["name"],
-                epoch=snapshot.epoch,
-                dtype=field["precision"],
-                shape=[chosen.size, 1, steps[some].size, len(cover)],
+                field=field,
+                epoch=epoch,
+                dtype=values.dtype.name,
+                shape=[len(values), 1, steps[some].size, len(cover)],
             )
             values[:, some, piece] = answer[:, 0][..., picked]
     return values
 
 
-def _maps(snapshot: Snapshot, study: Any, field: dict[str, str]) -> dict[str, xr.Variable]:
+def _maps(
+    snapshot: Snapshot, study: Any, field: dict[str, str]
+) -> dict[str, xr.Variable]:
     axes = {
         "percentile": [f"p{percentile}" for percentile in study["percentiles"]],
-        "threshold": [quote(f"exceed:{threshold}") for threshold in study["thresholds"]],
+        "threshold": [
+            quote(f"exceed:{threshold}") for threshold in study["thresholds"]
+        ],
     }
     variables = {}
     for suffix, statistic, plane, meaning in _VARIABLES:
@@ -189,21 +237,33 @@ def _maps(snapshot: Snapshot, study: Any, field: dict[str, str]) -> dict[str, xr
             read = functools.partial(_read_extreme, snapshot, field, statistic)
         elif axes[statistic]:
             sizes = {statistic: len(axes[statistic]), **sizes}
-            read = functools.partial(_read_maps, snapshot, field, plane, axes[statistic])
+            read = functools.partial(
+                _read_maps, snapshot, field, plane, axes[statistic]
+            )
         else:
             continue
-        units = "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
+        units = (
+            "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
+        )
         name = field["name"]
         read_lasting = snapshot.lasting(name + suffix, read)
         array = _LazyArray(tuple(sizes.values()), field["precision"], read_lasting)
-        variables[name + suffix] = array.variable(tuple(sizes), meaning.format(name), units)
+        variables[name + suffix] = array.variable(
+            tuple(sizes), meaning.format(name), units
+        )
     return variables
 
 
 def _read_extreme(
-    snapshot: Snapshot, field: dict[str, str], statistic: str, steps: Indices, cells: Indices
+    snapshot: Snapshot,
+    field: dict[str, str],
+    statistic: str,
+    steps: Indices,
+    cells: Indices,
 ) -> Any:
-    return _read_maps(snapshot, field, "estimate", [statistic], np.array([0]), steps, cells)[0]
+    return _read_maps(
+        snapshot, field, "estimate", [statistic], np.array([0]), steps, cells
+    )[0]
 
 
 def _positions(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
@@ -232,13 +292,19 @@ def _positions(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
 
 def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
     # A run that had failed may be running again by now, but will always have lost an attempt.
-    runs = snapshot.api.json("/v1/runs?state=committed,resubmitted")["runs"] if names else []
+    runs = (
+        snapshot.api.json("/v1/runs?state=committed,resubmitted")["runs"]
+        if names
+        else []
+    )
     rows = {run["run"]: run["parameters"] for run in runs}
     listed = snapshot.manifest + snapshot.failed
     require(all(rows.get(run, {}).keys() >= set(names) for run in listed), "/v1/runs")
     return {
         f"{prefix}parameter_{name}": xr.Variable(
-            f"{prefix}run", [rows[run][name] for run in ids], _labels(f"{name} of each {noun}")
+            f"{prefix}run",
+            [rows[run][name] for run in ids],
+            _labels(f"{name} of each {noun}"),
         )
         for prefix, noun, ids in [
             ("", "run", snapshot.manifest),
@@ -251,10 +317,18 @@ def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
 def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
     steps = np.arange(study["steps"])
     axes = {
-        "percentile": ("percentile", study["percentiles"], _labels("percentile", "percent")),
+        "percentile": (
+            "percentile",
+            study["percentiles"],
+            _labels("percentile", "percent"),
+        ),
         "step": ("step", steps, _labels("timestep")),
         "cell": ("cell", np.arange(study["cells"]), _labels("global cell id")),
-        "run": ("run", np.array(snapshot.manifest, np.int64), _labels("run id, in commit order")),
+        "run": (
+            "run",
+            np.array(snapshot.manifest, np.int64),
+            _labels("run id, in commit order"),
+        ),
         "failed_run": (
             "failed_run",
             np.array(snapshot.failed, np.int64),
@@ -262,7 +336,11 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
         ),
     }
     if thresholds := study["thresholds"]:
-        axes["threshold"] = ("threshold", thresholds, _labels("threshold, in the field's units"))
+        axes["threshold"] = (
+            "threshold",
+            thresholds,
+            _labels("threshold, in the field's units"),
+        )
     if time := study["time"]:
         times = time["start"] + steps * time["step"]
         axes["time"] = ("step", times, _labels("simulated time", time["units"]))
@@ -272,14 +350,20 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
 class LiveStudy(BackendEntrypoint):
     open_dataset_parameters = ("filename_or_obj", "drop_variables")
 
-    def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
+    def open_dataset(
+        self, filename_or_obj: Any, drop_variables: Any = None, **_: Any
+    ) -> Any:
         api: Api = filename_or_obj
         study = api.json("/v1/study")
         snapshot = Snapshot(api, study["study_id"])
         variables = _parameters(snapshot, study["parameters"])
         for field in study["fields"]:
             variables.update(_maps(snapshot, study, field))
-        labels = {"title": study["name"], "epoch": snapshot.epoch, "estimator": study["estimator"]}
+        labels = {
+            "title": study["name"],
+            "epoch": snapshot.epoch,
+            "estimator": study["estimator"],
+        }
         labels["planned_runs"] = snapshot.planned_runs
         if snapshot.failed:
             labels["warning"] = (

@@ -73,7 +73,7 @@ std::string ApiClient::get_bytes(const std::string& target) { return call(target
 
 nlohmann::json ApiClient::read(const std::string& target, const std::string& body) {
   nlohmann::json answer = decoded(target, body);
-  bookmark_ = std::max(bookmark_, answer.value("bookmark", ""));
+  note_bookmark(answer.value("bookmark", ""));
   return answer;
 }
 

@@ -52,6 +52,10 @@ class ApiClient {
   // For maps and meshes.
   std::string get_bytes(const std::string& target);
 
+  // Takes on a bookmark that another client has seen.
+  void note_bookmark(const std::string& bookmark) { bookmark_ = std::max(bookmark_, bookmark); }
+  const std::string& bookmark() const { return bookmark_; }
+
   // The coordinator that answered last.
   const std::string& url() const { return url_; }
 

@@ -12,6 +12,7 @@
 #include "api/client/access.h"
 #include "api/client/decoding.h"
 #include "api/export/map_file.h"
+#include "api/reader/map_reader.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -164,6 +165,39 @@ std::vector<Block> plan_blocks(const Contents& contents, size_t shard_cells) {
   return blocks;
 }
 
+// The ranks, or else the leader: it waits out longer faults, and may be all that can be reached.
+class BlockSource {
+ public:
+  BlockSource(const study::StudyDirectory& directory, const StudyInfo& study_info)
+      : leader(api_access(directory), kTimeout), ranks_(directory, study_info) {}
+
+  Buffer get(const std::string& target) {
+    std::string trouble;
+    if (failures_ < kMostFailures) try {
+        Buffer answer = ranks_.get(fmt::format("{}&bookmark={}", target, leader.bookmark()));
+        failures_ = 0;
+        return answer;
+      } catch (const ApiError& error) {
+        ++failures_;
+        trouble = error.what();
+      }
+    Buffer answer = Buffer::copy_of(bytes_of(leader.get_bytes(target)));
+    static std::atomic_flag warned;
+    if (failures_ == kMostFailures && !warned.test_and_set()) {
+      fmt::print(stderr, "warning: reading through a coordinator, which is slower: {}\n", trouble);
+    }
+    return answer;
+  }
+
+  ApiClient leader;
+
+ private:
+  static constexpr int kMostFailures = 2;  // in a row
+
+  MapReader ranks_;
+  int failures_ = 0;
+};
+
 // Fetches blocks on several threads, each from its own stretch of the mesh and so its own ranks.
 class BlockFetcher {
  public:
@@ -174,25 +208,28 @@ class BlockFetcher {
         file_(file),
         progress_(std::move(progress)) {}
 
-  void run(const ApiAccess& access) {
+  void run(const study::StudyDirectory& directory) {
+    const StudyInfo study_info(contents_.study, directory.layout(), directory);
     std::vector<std::jthread> fetchers;
     const size_t count = std::min(kFetchers, blocks_.size());
     for (size_t i = 0; i < count; ++i) {
-      fetchers.emplace_back(
-          [&, i] { fetch(access, i * blocks_.size() / count, (i + 1) * blocks_.size() / count); });
+      fetchers.emplace_back([&, i] {
+        fetch(directory, study_info, i * blocks_.size() / count, (i + 1) * blocks_.size() / count);
+      });
     }
     fetchers.clear();
     if (failure_) std::rethrow_exception(failure_);
   }
 
  private:
-  void fetch(const ApiAccess& access, size_t first, size_t end) try {
+  void fetch(const study::StudyDirectory& directory, const StudyInfo& study_info, size_t first,
+             size_t end) try {
     calm_hdf5();
-    ApiClient client(access, kTimeout);
+    BlockSource source(directory, study_info);
     Clock::time_point renewal = Clock::now();
     for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
-      if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(client) / 4;
-      const std::string answer = client.get_bytes(target_of(block));
+      if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(source.leader) / 4;
+      const Buffer answer = source.get(target_of(block));
       const std::lock_guard lock(mutex_);
       if (failure_) return;
       store(block, values_in(answer, block));
@@ -219,9 +256,9 @@ class BlockFetcher {
         block.first_cell + block.cells);
   }
 
-  ByteView values_in(const std::string& answer, const Block& block) const try {
+  ByteView values_in(const Buffer& answer, const Block& block) const try {
     const std::vector<std::string> statistics = statistics_of(contents_);
-    return read_map(bytes_of(answer),
+    return read_map(answer.view(),
                     {{"field", block.field.name},
                      {"epoch", contents_.epoch},
                      {"runs", contents_.manifest.size()},
@@ -307,7 +344,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const Draft draft(arrays);
   const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path(), contents);
   BlockFetcher(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
-      .run(access);
+      .run(directory);
   file->close();
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
   draft.move_into_place();

@@ -130,8 +130,9 @@ void RouteContext::after(Duration delay, const CallPtr& call, Task step) {
   coordinator_loop_.after(delay, lifetime_.guard([call, step] { call->run_or_fail(step); }));
 }
 
-void RouteContext::share_placement(const protocol::LedgerState& ledger) {
-  if (shared_placement_ == ledger.placement_version()) return;
+std::shared_ptr<const Placement> RouteContext::share_placement(
+    const protocol::LedgerState& ledger) {
+  if (placement_ && placement_->version == ledger.placement_version()) return placement_;
   auto placement = std::make_shared<Placement>(Placement{ledger.placement_version()});
   for (ShardId shard = 0; shard < study_info.layout.shards(); ++shard) {
     if (ledger.holders(shard).empty()) throw http::Error(503, "the study has no ranks yet.");
@@ -140,8 +141,8 @@ void RouteContext::share_placement(const protocol::LedgerState& ledger) {
       addresses.push_back(ledger.members().at(rank).card.address);
     }
   }
-  shared_placement_ = placement->version;
   loop_.after({}, [this, placement] { gatherer_.learn(placement); });
+  return placement_ = placement;
 }
 
 void RouteContext::refresh_placement() {

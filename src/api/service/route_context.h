@@ -36,6 +36,8 @@ class RouteContext {
   std::string bookmark(const protocol::LedgerState& ledger, Epoch epoch) const;
   // A snapshot of the epoch that the call names, or else of the newest. Pins that epoch.
   Snapshot snapshot(const Call& call, const protocol::LedgerState& ledger, Duration pin_lifetime);
+  // Also tells the gatherer.
+  std::shared_ptr<const Placement> share_placement(const protocol::LedgerState& ledger);
   // Answers the call by gathering from the ranks.
   void answer_query(const CallPtr& call, MakeQuery make);
 
@@ -58,13 +60,12 @@ class RouteContext {
  private:
   void gather(const CallPtr& call, MakeQuery make, Snapshot snapshot);
   coordinator::Coordinator::Reader reader(const CallPtr& call, LedgerStep step, Task otherwise);
-  void share_placement(const protocol::LedgerState& ledger);
   void refresh_placement();
 
   Loop& coordinator_loop_;
   coordinator::Coordinator& coordinator_;
   RunTally tally_;
-  std::optional<uint64_t> shared_placement_;  // its version
+  std::shared_ptr<const Placement> placement_;
   Lifetime lifetime_;
 
   OsLoop loop_;

@@ -13,6 +13,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
 
 // run_routes.cpp
 void get_snapshot(RouteContext& context, const CallPtr& call);
+void get_holders(RouteContext& context, const CallPtr& call);
 void get_epochs(RouteContext& context, const CallPtr& call);
 void get_runs(RouteContext& context, const CallPtr& call);
 void get_attempts(RouteContext& context, const CallPtr& call);

@@ -206,6 +206,28 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
   });
 }
 
+void get_holders(RouteContext& context, const CallPtr& call) {
+  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
+    const Snapshot snapshot = context.snapshot(*call, ledger, kBriefPin);
+    context.offload(call, [call, snapshot, placement = context.share_placement(ledger)] {
+      Json answer = snapshot.describe(true);
+      answer.update({{"proposal", snapshot.proposal},
+                     {"rounded_fields", snapshot.rounded_fields},
+                     {"placement_version", placement->version}});
+      std::map<Address, size_t> numbers;
+      for (const std::vector<Address>& holders : placement->holders) {
+        Json& listed = answer["holders"].emplace_back();
+        for (const Address& address : holders) {
+          const auto [rank, is_new] = numbers.try_emplace(address, numbers.size());
+          if (is_new) answer["ranks"].push_back(address);
+          listed.push_back(rank->second);
+        }
+      }
+      call->reply(answer);
+    });
+  });
+}
+
 void get_epochs(RouteContext& context, const CallPtr& call) {
   context.read(call, [&context, call](const protocol::LedgerState& ledger) {
     std::vector<uint32_t> runs;

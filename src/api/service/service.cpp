@@ -58,6 +58,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/metrics", {}, get_metrics},
     {"GET", "/metrics", {}, get_metrics},
     {"GET", "/v1/snapshot", {"epoch", "brief"}, get_snapshot},
+    {"GET", "/v1/holders", {"epoch"}, get_holders},
     {"GET", "/v1/epochs", {}, get_epochs},
     {"GET",
      "/v1/maps/",

@@ -1,0 +1,100 @@
+#include "api/reader/map_reader.h"
+
+#include <fmt/core.h>
+
+#include "api/client/access.h"
+#include "api/service/bookmark.h"
+#include "api/service/routes.h"
+
+namespace quorra::api {
+namespace {
+
+constexpr std::string_view kMapsPath = "/v1/maps/";
+constexpr std::chrono::milliseconds kLeaderTimeout = 3s;
+
+std::shared_ptr<const Placement> placement_in(const Json& answer, const study::Layout& layout) {
+  auto placement = std::make_shared<Placement>(Placement{answer.at("placement_version")});
+  for (const Json& holders : answer.at("holders")) {
+    std::vector<Address>& addresses = placement->holders.emplace_back();
+    for (const size_t rank : holders) addresses.push_back(answer.at("ranks").at(rank));
+  }
+  if (placement->holders.size() != layout.shards() ||
+      std::ranges::any_of(placement->holders, &std::vector<Address>::empty)) {
+    throw ApiError::bad_answer("/v1/holders", "it does not place every shard");
+  }
+  return placement;
+}
+
+}  // namespace
+
+MapReader::MapReader(const study::StudyDirectory& directory, const StudyInfo& study_info)
+    : study_info_(study_info),
+      leader_(api_access(directory), kLeaderTimeout),
+      refresher_(api_access(directory), kLeaderTimeout),
+      network_(loop_, directory.credentials()),
+      gatherer_(loop_, network_, [this] { refresh_placement(); }) {}
+
+MapReader::~MapReader() { loop_.finish_work(); }
+
+void MapReader::learn_of(Epoch epoch, const std::string& bookmark) {
+  leader_.note_bookmark(bookmark);
+  const Json answer = leader_.get(fmt::format("/v1/holders?epoch={}", epoch));
+  gatherer_.learn(placement_in(answer, study_info_.layout));
+  snapshot_ = {.epoch = epoch,
+               .proposal = answer.at("proposal"),
+               .manifest = answer.at("manifest"),
+               .rounded_fields = answer.at("rounded_fields")};
+}
+
+// Any placement will do, even a stale one, because a rank answers only from the state that is
+// named.
+void MapReader::refresh_placement() {
+  if (std::exchange(refreshing_, true)) return;
+  const auto placement = std::make_shared<std::shared_ptr<const Placement>>();
+  const auto ask = [this, placement,
+                    target = fmt::format("/v1/holders?epoch={}", snapshot_->epoch)] {
+    try {
+      *placement = placement_in(refresher_.get(target), study_info_.layout);
+    } catch (const std::exception&) {
+      return;  // the gatherer asks again while it is in trouble
+    }
+  };
+  loop_.offload(Lane::kQuery, ask, [this, placement] {
+    refreshing_ = false;
+    if (*placement) gatherer_.learn(*placement);
+  });
+}
+
+Buffer MapReader::get(const std::string& target) try {
+  http::Request request;
+  http::parse_target(target, request);
+  Call call(std::move(request), [](const http::Response&) {});
+  const std::optional<uint64_t> epoch = call.number("epoch", UINT32_MAX);
+  if (!call.request.path.starts_with(kMapsPath) || !epoch) {
+    throw http::Error(400, "only a map at a named epoch can be read from the ranks.");
+  }
+  call.argument = call.request.path.substr(kMapsPath.size());
+  if (!snapshot_ || snapshot_->epoch != *epoch) {
+    learn_of(*epoch, call.text(kBookmarkParameter).value_or(""));
+  }
+
+  const std::unique_ptr<Query> query = map_query(study_info_, call);
+  std::optional<http::Error> failure;
+  gatherer_.start({.epoch = snapshot_->epoch,
+                   .proposal = snapshot_->proposal,
+                   .parts = query->plan(*snapshot_),
+                   .take = std::bind_front(&Query::take, query.get()),
+                   .done = [&](std::optional<http::Error> error) {
+                     failure = std::move(error);
+                     loop_.stop();
+                   }});
+  loop_.run();
+  if (failure) throw ApiError(failure->status, failure->what());
+  return query->finish();
+} catch (const http::Error& error) {
+  throw ApiError(error.status, error.what());
+} catch (const Json::exception& error) {
+  throw ApiError::bad_answer("/v1/holders", error.what());
+}
+
+}  // namespace quorra::api
