@@ -90,4 +90,5 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [What is paid by the second](by-the-second.md): heartbeats, etcd and wake-ups, once the fold is cheap.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
+- [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, and reading from the ranks.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.

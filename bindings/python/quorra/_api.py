@@ -23,9 +23,7 @@ from quorra.errors import Expired, QuorraError, Unavailable
 _GREETING_TIMEOUT_S = 2.0
 _ANSWER_TIMEOUT_S = 15.0
 _MOST_ANSWER_BYTES = 1 << 34  # a mesh can be larger than any map
-_RESTART_S = (
-    3.0  # a link tells nothing of processes, so they have stopped if gone for this long
-)
+_RESTART_S = 3.0  # a link tells nothing of processes, so they have stopped if gone for this long
 
 
 class _Slow(Exception):
@@ -40,14 +38,10 @@ class Stopped(Unavailable):
     """The study's servers have stopped, so waiting would not help."""
 
 
-def _get(
-    connection: http.client.HTTPConnection, target: str, headers: dict[str, str]
-) -> bytes:
+def _get(connection: http.client.HTTPConnection, target: str, headers: dict[str, str]) -> bytes:
     connection.request("GET", target, headers=headers)
     response = connection.getresponse()
-    _answers.require(
-        response.length is not None and response.length <= _MOST_ANSWER_BYTES, target
-    )
+    _answers.require(response.length is not None and response.length <= _MOST_ANSWER_BYTES, target)
     body = response.read()  # raises if it is cut short
     if response.status == 200:
         return body
@@ -77,9 +71,7 @@ class Api:
         self._tunnel = tunnel
         self._last_url = ""
         self.directory: Path | None = None  # if it was opened by that
-        self._bookmark = (
-            ""  # the latest, so that no leader is followed who is behind it
-        )
+        self._bookmark = ""  # the latest, so that no leader is followed who is behind it
         self._failures_at_ranks = 0  # in a row; a firewall may hide them
 
     @classmethod
@@ -87,13 +79,8 @@ class Api:
         secret = (directory / "secret").read_text().strip()
 
         def urls() -> list[str]:
-            texts = [
-                file.read_text()
-                for file in sorted(directory.glob("coordinators/[!.]*"))
-            ]
-            return list(
-                dict.fromkeys(word for word in " ".join(texts).split() if "://" in word)
-            )
+            texts = [file.read_text() for file in sorted(directory.glob("coordinators/[!.]*"))]
+            return list(dict.fromkeys(word for word in " ".join(texts).split() if "://" in word))
 
         api = cls(
             urls,
@@ -105,9 +92,7 @@ class Api:
         return api
 
     @classmethod
-    def of_link(
-        cls, link: str, token: str | None, authority: Path | None, patience: float
-    ) -> Api:
+    def of_link(cls, link: str, token: str | None, authority: Path | None, patience: float) -> Api:
         url, _, rest = link.partition("/view/")
         credential = token or rest.split("/")[0]
         if not credential:
@@ -123,9 +108,7 @@ class Api:
             return _trust.from_token(urls[0], credential, _GREETING_TIMEOUT_S)
 
         api = cls(lambda: urls, credential, trust, patience, tunnel=urls[0])
-        urls += [
-            node["url"] for node in api.json("/v1/status")["nodes"] if "url" in node
-        ]
+        urls += [node["url"] for node in api.json("/v1/status")["nodes"] if "url" in node]
         return api
 
     def is_running(self) -> bool:
@@ -196,9 +179,7 @@ class Api:
         return has_stopped(self.directory) if self.directory else gone_for > _RESTART_S
 
     def _get_from_any(self, target: str) -> bytes:
-        trouble: Unavailable = _Gone(
-            "no coordinator is running. Start the study with `quorra up`."
-        )
+        trouble: Unavailable = _Gone("no coordinator is running. Start the study with `quorra up`.")
         for url in sorted(self._urls(), key=lambda url: url != self._last_url):
             try:
                 return self._get_from(url, target)
@@ -229,9 +210,7 @@ class Api:
         self, connection: http.client.HTTPConnection, url: str, headers: dict[str, str]
     ) -> None:
         try:
-            opinion = _answers.read_json(
-                "/v1/leader", _get(connection, "/v1/leader", headers)
-            )
+            opinion = _answers.read_json("/v1/leader", _get(connection, "/v1/leader", headers))
         except QuorraError as error:  # another may do better
             raise Unavailable(f"{url} refused: {error}") from None
         self._last_url = url if opinion["leading"] else ""

@@ -69,9 +69,7 @@ class Snapshot:
         self.close = weakref.finalize(self, closed.set)
         # Often enough that a new leader, which knows no pins, soon hears of it.
         period = min(answer["pin_seconds"] / 4, 5.0)
-        threading.Thread(
-            target=_renew, args=(api, self.epoch, period, closed), daemon=True
-        ).start()
+        threading.Thread(target=_renew, args=(api, self.epoch, period, closed), daemon=True).start()
 
     def lasting(self, name: str, read: Callable[..., Any]) -> Callable[..., Any]:
         """`read`, which turns to that variable of maps.nc once the servers have stopped."""
@@ -103,9 +101,7 @@ def _indices(key: Any, size: int) -> Indices:
 class _LazyArray(BackendArray):
     """`read` gets distinct ascending indices for each axis, none of them empty."""
 
-    def __init__(
-        self, shape: tuple[int, ...], dtype: str, read: Callable[..., Any]
-    ) -> None:
+    def __init__(self, shape: tuple[int, ...], dtype: str, read: Callable[..., Any]) -> None:
         self.shape = shape
         self.dtype = np.dtype(dtype)
         self._read = read
@@ -115,9 +111,7 @@ class _LazyArray(BackendArray):
 
     def __getitem__(self, key: Any) -> Any:
         if not isinstance(key, indexing.VectorizedIndexer):
-            return self._outer(
-                key.tuple
-            )  # xarray 2023.1's adapter gets reversed slices wrong
+            return self._outer(key.tuple)  # xarray 2023.1's adapter gets reversed slices wrong
         support = indexing.IndexingSupport.OUTER
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._outer)
 
@@ -127,21 +121,15 @@ class _LazyArray(BackendArray):
         if 0 in shape:
             return np.empty(shape, self.dtype)
         flat = [one.ravel() for one in wanted]
-        distinct = [
-            one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat
-        ]
+        distinct = [one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat]
         values = self._read(*distinct)
         for axis, (asked, read) in enumerate(zip(flat, distinct)):
             if asked is not read:
                 values = values.take(np.searchsorted(read, asked), axis)
         return np.asarray(values).reshape(shape)
 
-    def variable(
-        self, dimensions: tuple[str, ...], meaning: str, units: str
-    ) -> xr.Variable:
-        return xr.Variable(
-            dimensions, indexing.LazilyIndexedArray(self), _labels(meaning, units)
-        )
+    def variable(self, dimensions: tuple[str, ...], meaning: str, units: str) -> xr.Variable:
+        return xr.Variable(dimensions, indexing.LazilyIndexedArray(self), _labels(meaning, units))
 
 
 def _labels(meaning: str, units: str = "") -> dict[str, str]:
@@ -174,15 +162,11 @@ def _read_maps(
         f"/v1/maps/{field['name']}?epoch={snapshot.epoch}&manifest=false&planes={plane}"
         f"&statistics={','.join(statistics[i] for i in chosen)}"
     )
-    fill = functools.partial(
-        _fill, values, steps, cells, common, field["name"], snapshot.epoch
-    )
+    fill = functools.partial(_fill, values, steps, cells, common, field["name"], snapshot.epoch)
 
     def read_by_size(target: str, **expected: Any) -> NDArray[Any]:
         bulk = math.prod(expected["shape"]) * values.itemsize >= _BULK_BYTES
-        return (snapshot.api.maps_from_ranks if bulk else snapshot.api.maps)(
-            target, **expected
-        )
+        return (snapshot.api.maps_from_ranks if bulk else snapshot.api.maps)(target, **expected)
 
     if snapshot.api.directory and values.nbytes >= _BULK_BYTES:
         with contextlib.suppress(Unavailable):
@@ -203,9 +187,7 @@ def _fill(
     most = max(1, request_bytes // (len(values) * values.itemsize))
     for piece, cover in _covers(cells, most):
         whole = len(cover) == piece.stop - piece.start
-        picked: Any = (
-            slice(None) if whole else (cells[piece] - cover.start) // cover.step
-        )
+        picked: Any = slice(None) if whole else (cells[piece] - cover.start) // cover.step
         at_once = min(most // len(cover), _MOST_LISTED_STEPS)
         for first in range(0, steps.size, at_once):
             some = slice(first, first + at_once)
@@ -221,14 +203,10 @@ def _fill(
     return values
 
 
-def _maps(
-    snapshot: Snapshot, study: Any, field: dict[str, str]
-) -> dict[str, xr.Variable]:
+def _maps(snapshot: Snapshot, study: Any, field: dict[str, str]) -> dict[str, xr.Variable]:
     axes = {
         "percentile": [f"p{percentile}" for percentile in study["percentiles"]],
-        "threshold": [
-            quote(f"exceed:{threshold}") for threshold in study["thresholds"]
-        ],
+        "threshold": [quote(f"exceed:{threshold}") for threshold in study["thresholds"]],
     }
     variables = {}
     for suffix, statistic, plane, meaning in _VARIABLES:
@@ -237,20 +215,14 @@ def _maps(
             read = functools.partial(_read_extreme, snapshot, field, statistic)
         elif axes[statistic]:
             sizes = {statistic: len(axes[statistic]), **sizes}
-            read = functools.partial(
-                _read_maps, snapshot, field, plane, axes[statistic]
-            )
+            read = functools.partial(_read_maps, snapshot, field, plane, axes[statistic])
         else:
             continue
-        units = (
-            "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
-        )
+        units = "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
         name = field["name"]
         read_lasting = snapshot.lasting(name + suffix, read)
         array = _LazyArray(tuple(sizes.values()), field["precision"], read_lasting)
-        variables[name + suffix] = array.variable(
-            tuple(sizes), meaning.format(name), units
-        )
+        variables[name + suffix] = array.variable(tuple(sizes), meaning.format(name), units)
     return variables
 
 
@@ -261,9 +233,7 @@ def _read_extreme(
     steps: Indices,
     cells: Indices,
 ) -> Any:
-    return _read_maps(
-        snapshot, field, "estimate", [statistic], np.array([0]), steps, cells
-    )[0]
+    return _read_maps(snapshot, field, "estimate", [statistic], np.array([0]), steps, cells)[0]
 
 
 def _positions(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
@@ -292,11 +262,7 @@ def _positions(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
 
 def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
     # A run that had failed may be running again by now, but will always have lost an attempt.
-    runs = (
-        snapshot.api.json("/v1/runs?state=committed,resubmitted")["runs"]
-        if names
-        else []
-    )
+    runs = snapshot.api.json("/v1/runs?state=committed,resubmitted")["runs"] if names else []
     rows = {run["run"]: run["parameters"] for run in runs}
     listed = snapshot.manifest + snapshot.failed
     require(all(rows.get(run, {}).keys() >= set(names) for run in listed), "/v1/runs")
@@ -350,9 +316,7 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
 class LiveStudy(BackendEntrypoint):
     open_dataset_parameters = ("filename_or_obj", "drop_variables")
 
-    def open_dataset(
-        self, filename_or_obj: Any, drop_variables: Any = None, **_: Any
-    ) -> Any:
+    def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
         api: Api = filename_or_obj
         study = api.json("/v1/study")
         snapshot = Snapshot(api, study["study_id"])
