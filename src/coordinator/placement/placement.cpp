@@ -268,7 +268,9 @@ void Placement::watch_progress() {
   for (ShardId shard = 0; shard < context_.appended().shards(); ++shard) {
     const RankName& primary = context_.appended().holders(shard).front();
     const RankView& rank = sessions_.at(primary);
-    if (copies_.sufficient(rank, shard) && !rank.holding(shard)->loaded) {
+    // It loads a second time if a record reached its disk during the first.
+    if (copies_.sufficient(rank, shard) &&
+        rank.holding(shard)->loaded < rank.holding(shard)->stored) {
       work_[primary].push_back({shard, primary, true, true});
     }
   }

@@ -412,6 +412,19 @@ TEST(LateShards, PrimaryWhoseLogLagsItsMemoryWritesNoCheckpointForThat) {
     EXPECT_EQ(rank.stats.checkpoints, 0) << rank.card.name;
 }
 
+// They had begun to load for a drain, and each has an older epoch in memory than on its disk.
+TEST(LateShards, HeirsThatMustLoadAgainAreNotShedForIt) {
+  LateStudy study({.ranks = 12});
+  const ShedWatch watch(study);
+  for (RankMachine& rank : study.ranks) rank.node().background_delay = 2500ms;
+  study.submit({protocol::Drain{study.ranks[1].name()}});
+  study.keep_pace(4);
+  study.ranks[1].kill();
+  study.keep_pace(20);
+  EXPECT_THAT(watch.first_shed_at, IsEmpty());
+  study.expect_recovery();
+}
+
 TEST(LateShards, NewLeaderGoesOnHandingOff) {
   LateStudy study({.ranks = 4});
   study.slow_loads(30s);
