@@ -115,6 +115,7 @@ void CoordinatorMachine::call(std::function<void(coordinator::Coordinator&)> tas
 
 Cluster::Cluster(const Shape& study)
     : shape(study), layout(study.layout()), world(study.seed + seed_offset()) {
+  world.creep = 1ns;
   if (!shape.high_water_mark_rises) high_water_mark.ceiling = 1;
   while (coordinators.size() < shape.coordinators) {
     coordinators.emplace_back(*this, fmt::format("coordinator-{}", coordinators.size())).start();

@@ -2,7 +2,13 @@
 
 #include <fmt/core.h>
 
+#include "sim/trace.h"
+
 namespace quorra::simulated {
+
+SimulatedStudy::SimulatedStudy(const Shape& study) : Cluster(study) {
+  if (std::getenv("SCENARIO_TRACE")) trace_messages(fabric);
+}
 
 Solver& SimulatedStudy::launch(RunId run, Solver::Options options) {
   return solvers.emplace_back(*this, checker, run, options);

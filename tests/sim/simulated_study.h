@@ -14,7 +14,8 @@ struct Snapshot {
 
 class SimulatedStudy : public Cluster {
  public:
-  explicit SimulatedStudy(const Shape& study) : Cluster(study) {}
+  // With SCENARIO_TRACE in the environment, it logs every message.
+  explicit SimulatedStudy(const Shape& study);
 
   Solver& launch(RunId run, Solver::Options options = {});
   // Returns once the run has sent this many steps. It then waits for Solver::go_on().

@@ -32,7 +32,7 @@ Shape random_shape(uint64_t seed) {
   shape.checkpoint_log_ratio = dice.pick(ratios);
   shape.high_water_mark_rises = dice.chance(0.5);
   // Room for a few links or attempts. There is less, or none, once ranks join or inherit shards.
-  const size_t reserved = study::kReservedDescriptors + 2 * shape.ranks;
+  const size_t reserved = study::kReservedDescriptors + size_t{2} * shape.ranks;
   const size_t held = (shape.shards * shape.replicas + shape.ranks - 1) / shape.ranks;
   if (dice.chance(0.2)) {
     shape.rank_descriptors = reserved + held * study::kFilesPerShard + dice.between(0, 12);

@@ -44,11 +44,12 @@ class Node final : public Loop, public Network {
 
   // How long offloaded work typically waits to run, and then again to report.
   Duration work_time = 500us;
-  Duration background_delay{};  // added to the first of those waits
+  bool work_stalls = true;      // now and then a wait is twenty times as long as the usual longest
+  Duration background_delay{};  // added to the first of the two waits
   Duration compute_delay{};     // likewise
   Duration load_delay{};        // likewise
 
-  Time now() const override { return world().now() - time_lost_; }
+  Time now() const override { return world().read_clock() - time_lost_; }
   uint64_t random() override { return world().random(); }
   void after(Duration delay, Task task) override;
   void offload(Lane lane, Task work, Task done) override;

@@ -15,7 +15,7 @@ void World::run_for(Duration duration) {
 }
 
 bool World::run_until(const std::function<bool()>& condition, Duration limit) {
-  const Time deadline = now_ + limit;
+  const Time deadline = deadline_ = now_ + limit;
   while (!condition()) {
     if (events_.empty() || events_.front().due > deadline) {
       now_ = deadline;
@@ -24,7 +24,7 @@ bool World::run_until(const std::function<bool()>& condition, Duration limit) {
     std::pop_heap(events_.begin(), events_.end(), later);
     const Event event = std::move(events_.back());
     events_.pop_back();
-    now_ = event.due;
+    now_ = std::max(now_, event.due);
     mix_into_fingerprint(now_.time_since_epoch().count() + event.order);
     event.task();
   }

@@ -8,6 +8,7 @@
 //   world.run_until([&] { return done; }, 10s);
 #pragma once
 
+#include <algorithm>
 #include <iterator>
 #include <random>
 #include <vector>
@@ -20,7 +21,11 @@ class World {
  public:
   explicit World(uint64_t seed) : generator_(seed) {}
 
+  Duration creep{};  // of the clock, at each reading
+
   Time now() const { return now_; }
+  // What a program reads. Like a real clock it need never show the same time twice.
+  Time read_clock() { return now_ = std::min(now_ + creep, deadline_); }
   Duration elapsed() const { return now_ - kStart; }
   // Tasks due at the same time run in the order given.
   void after(Duration delay, Task task);
@@ -56,6 +61,7 @@ class World {
 
   std::mt19937_64 generator_;
   Time now_ = kStart;
+  Time deadline_ = kStart;  // of the last run_until()
   std::vector<Event> events_;  // a heap
   uint64_t scheduled_ = 0;
   uint64_t fingerprint_ = 0;

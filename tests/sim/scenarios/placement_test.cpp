@@ -29,14 +29,19 @@ TEST(Placement, BackupsAreSpreadAndShardsAreHomeAfterFaultUponFault) {
   });
 }
 
+// No job stalls, since a rank that stands still for seconds is rightly shed.
 TEST(Placement, NewcomerTakesItsShareOfASaturatedStudyAndNobodyIsShed) {
   SimulatedStudy study(
       {.runs = 2000, .shards = 8, .estimator = estimator::EstimatorKind::kCompact});
-  for (RankMachine& rank : study.ranks) rank.node().work_time = 50ms;
+  const auto slow_down = [](RankMachine& rank) {
+    rank.node().work_time = 70ms;
+    rank.node().work_stalls = false;
+  };
+  std::ranges::for_each(study.ranks, slow_down);
   const ShedWatch watch(study);
   const Workload workload(study, {.concurrency = 16, .step_time = 1ms, .claims = false});
   study.world.run_for(5s);
-  study.add_rank().node().work_time = 50ms;
+  slow_down(study.add_rank());
   study.await("its share", [&] { return study.leader()->health().ranks.back().primaries == 2; });
   EXPECT_LT(study.leader()->health().committed, 2000);
   EXPECT_THAT(watch.first_shed_at, IsEmpty());
