@@ -99,12 +99,8 @@ void Checker::started(Token token, RunId run, std::optional<MeshId> mesh) {
                       .run_counted_in = counted_in,
                       .mesh = mesh,
                       .mesh_was_counted = mesh && mesh == mesh_,
-                      .outcomes_before = told_.size()};
-}
-
-void Checker::admitted(Token token) {
-  attempts_.at(token).admitted = true;
-  attempts_.at(token).times_forgotten = cluster_.etcd.times_forgotten();
+                      .outcomes_before = told_.size(),
+                      .times_forgotten = cluster_.etcd.times_forgotten()};
 }
 
 // Until a mesh is counted, whichever is live keeps out the others, and only at their admission.

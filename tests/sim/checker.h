@@ -38,7 +38,7 @@ class Checker {
   void sealed(Token token) { attempts_.at(token).sealed = true; }
   // The attempt is unbuffered, or its own machine was at fault, so it may be fenced.
   void excuse(Token token) { attempts_.at(token).excused = true; }
-  void admitted(Token token);
+  void admitted(Token token) { attempts_.at(token).admitted = true; }
   void told(Token token, const wire::Outcome& outcome);
 
   Floor floor() const { return {index_, acknowledged_, told_.size()}; }
@@ -74,8 +74,9 @@ class Checker {
     std::optional<MeshId> mesh;
     bool mesh_was_counted = false;  // before this attempt started
     size_t outcomes_before = 0;     // how much of told_ there was when it started
+    size_t times_forgotten =
+        0;  // by etcd, by then. Its admission may be forgotten while on its way
     bool admitted = false;
-    size_t times_forgotten = 0;    // by etcd, when it was admitted
     bool admission_shown = false;  // in a published ledger
     bool sealed = false;
     bool excused = false;

@@ -3,7 +3,8 @@
 namespace quorra::simulated {
 namespace {
 
-constexpr Duration kPin = 8s;
+// Ranks keep only the few pins that end last, so it is as long as any viewer's.
+constexpr Duration kPin = 80s;
 
 }  // namespace
 
@@ -22,15 +23,13 @@ void Export::read(const protocol::LedgerState& ledger, coordinator::Coordinator&
     term_ = leader.health().term;
     times_harmed_ = study_.checker.times_harmed();
     gave_up_ = !study_.checker.harmed().empty();
-    pinned_until_ = Time::max();
   }
   const auto is_draining = [](const auto& member) { return member.second.draining; };
-  gave_up_ = gave_up_ || leader.health().term != term_ || study_.world.now() > pinned_until_ ||
+  gave_up_ = gave_up_ || leader.health().term != term_ ||
              study_.checker.times_harmed() != times_harmed_ ||
              std::ranges::any_of(ledger.members(), is_draining);
   if (ended()) return;
   leader.pin(view_->epoch, kPin);
-  pinned_until_ = study_.world.now() + kPin;
   ++rounds_;
   for (auto& [shard, holders] : unread_) {
     holders.insert(ledger.holders(shard).begin(), ledger.holders(shard).end());

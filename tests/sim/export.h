@@ -6,8 +6,8 @@ namespace quorra::simulated {
 
 // Reads every shard at one epoch, as `quorra export` does: it keeps that epoch pinned, and asks
 // each rank that it has seen hold a shard until one answers. However late the shards are, it must
-// get them all. It gives up only after what may cost a pin its files: a change of leader, a lapse
-// of the pin, a lost disk or a drain.
+// get them all. It gives up only after what may cost a pin its files: a change of leader,  a lost
+// disk or a drain.
 class Export {
  public:
   explicit Export(SimulatedStudy& study);
@@ -26,7 +26,6 @@ class Export {
   std::map<ShardId, std::set<RankName>> unread_;  // each with the holders that it has had
   Term term_ = 0;
   size_t times_harmed_ = 0;
-  Time pinned_until_;
   uint32_t rounds_ = 0;
   bool gave_up_ = false;
 };

@@ -89,8 +89,11 @@ void fail_one_node_for_good(SimulatedStudy& study) {
   if (hands_off) {
     study.await(
         "the last run to be computed", [&] { return solver.sealed(); }, kFailover);
-    study.await(
-        "a handoff", [&] { return solver.counted(); }, leader->health().hedge + kTransfer);
+    // An earlier fault may yet cost the leader its lease.
+    const coordinator::Health before = leader->health();
+    study.world.run_until([&] { return solver.counted(); }, before.hedge + kTransfer);
+    if (!solver.counted() && before.serving && leader->health().term == before.term)
+      throw Violation("progress", "a run waited for one rank. " + study.complaint());
   }
   study.await(
       "a failover", [&] { return solver.counted(); }, deadline - world.now());

@@ -19,6 +19,10 @@ std::vector<Solver*> Workload::running_solvers() {
   return running;
 }
 
+void Workload::begin_export() {
+  if (exports_.empty() || exports_.back().ended()) exports_.emplace_back(study_);
+}
+
 void Workload::await_end(Duration limit) {
   constexpr Duration kSlice = 100ms;
   const auto ended = [this] { return complete_; };

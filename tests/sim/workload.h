@@ -25,7 +25,8 @@ class Workload {
   // lost.
   void await_end(Duration limit);
   std::vector<Solver*> running_solvers();
-  void begin_export() { exports_.emplace_back(study_); }
+  // Unless one is under way.
+  void begin_export();
   const std::deque<Export>& exports() const { return exports_; }
 
  private:

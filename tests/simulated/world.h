@@ -61,7 +61,7 @@ class World {
 
   std::mt19937_64 generator_;
   Time now_ = kStart;
-  Time deadline_ = kStart;  // of the last run_until()
+  Time deadline_ = kStart;     // of the last run_until()
   std::vector<Event> events_;  // a heap
   uint64_t scheduled_ = 0;
   uint64_t fingerprint_ = 0;
