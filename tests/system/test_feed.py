@@ -118,6 +118,16 @@ def test_step_waits_for_the_next_and_for_its_file_to_be_closed(tmp_path: Path) -
     assert steps_now(series, "H", ended=True) == [200]
 
 
+def test_files_are_in_the_order_of_a_fortran_time_or_else_refused(tmp_path: Path) -> None:
+    for step, time in enumerate(["5.0E-01", "2.0E+00", "1.0D+01"]):
+        file_writer.with_meshio(f"{tmp_path}/t{time}.vtu", step)
+    series = Series(f"{tmp_path}/*.vtu", delete=False, ids="", since=0)
+    assert steps_now(series, "H", ended=True) == [0, 100, 200]
+    file_writer.with_meshio(f"{tmp_path}/t_initial.vtu", 0)
+    with pytest.raises(quorra.BadInput, match="differ in more than their numbers"):
+        steps_now(Series(series.pattern, delete=False, ids="", since=0), "H", ended=True)
+
+
 def test_growing_selafin_file_gives_each_frame_once_wherever_it_is_cut(tmp_path: Path) -> None:
     series = Series(f"{tmp_path}/T2DRES", delete=False, ids="", since=0)
     parts = file_writer.double_selafin_records()

@@ -1,6 +1,7 @@
 #include "platform/curl/client.h"
 
 #include <curl/curl.h>
+#include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -31,6 +32,8 @@ Client::Call::Call(Client& client, Request request, Done done)
     : client_(client), transfer_(client.tls_), done_(std::move(done)) {
   transfer_.prepare(std::move(request));
   curl_easy_setopt(transfer_.handle_, CURLOPT_PRIVATE, this);
+  curl_easy_setopt(transfer_.handle_, CURLOPT_CLOSESOCKETFUNCTION, on_close);
+  curl_easy_setopt(transfer_.handle_, CURLOPT_CLOSESOCKETDATA, &client_);
   QUORRA_CHECK(curl_multi_add_handle(client_.multi_, transfer_.handle_) == CURLM_OK);
 }
 
@@ -60,6 +63,13 @@ int Client::on_socket(void*, int socket, int wanted, void* self, void*) {
   client.await(socket, CURL_POLL_IN);
   client.await(socket, CURL_POLL_OUT);
   return 0;
+}
+
+// libcurl may close a cancelled call's socket before it says to stop watching that, by when another
+// thread may have been given its number.
+int Client::on_close(void* self, int socket) {
+  static_cast<Client*>(self)->watches_.erase(socket);
+  return ::close(socket);
 }
 
 int Client::on_timer(void*, long milliseconds, void* self) {

@@ -41,6 +41,7 @@ class Client {
   struct Watch;
 
   static int on_socket(void*, int socket, int wanted, void* self, void*);
+  static int on_close(void* self, int socket);
   static int on_timer(void*, long milliseconds, void* self);
   void await(int socket, int event);
   void act(int socket, int event);

@@ -21,13 +21,14 @@ from quorra.feed.array_files import Hdf5, Netcdf
 from quorra.feed.output import Output
 from quorra.feed.selafin import Selafin, is_selafin
 
-_NUMBER = re.compile(r"(\d+(?:\.\d+)?(?:e[-+]\d+)?)")
+_NUMBER = re.compile(r"(\d+(?:\.\d+)?(?:[eEdD][-+]\d+)?)")
 
 
 def _order(path: Path) -> list[Any]:
     """So that out-9.5.vtu comes before out-10.vtu."""
-    pieces = _NUMBER.split(str(path))
-    return [float(piece) if i % 2 else piece for i, piece in enumerate(pieces)]
+    pieces: list[Any] = _NUMBER.split(str(path))
+    pieces[1::2] = [float(number.lower().replace("d", "e")) for number in pieces[1::2]]
+    return pieces
 
 
 def _stamp(path: Path) -> tuple[int, int]:
@@ -89,6 +90,13 @@ class Series:
         # A listing may miss a file that is made meanwhile, but not one that was made before it.
         newest = [_order(path) for path in self.unread()[-1:]]
         paths = [path for path in self.unread() if [_order(path)] <= newest]
+        named = [*self._done[-1:], *paths]
+        for one, other in zip(named, named[1:]):
+            if _order(one)[::2] != _order(other)[::2]:
+                raise BadInput(
+                    f"the names {one} and {other} differ in more than their numbers, so their "
+                    f"order is not known.\n  Narrow the pattern {self.pattern}, as with [0-9]*."
+                )
         if paths and self._done and _order(paths[0]) < _order(self._done[-1]):
             raise BadInput(
                 f"{paths[0]} appeared after {self._done[-1]} had been sent.\n  The numbers in the "
