@@ -195,6 +195,27 @@ def test_a_host_that_is_cut_off_neither_says_that_the_study_has_stopped_nor_stop
     assert not study.processes()
 
 
+@pytest.mark.parametrize("found", ["stopped", "without power"])
+def test_a_reader_does_not_stop_a_study_that_is_meant_to_be_up(make_cluster, found):
+    """It starts its own host, and the other is started while it waits for that."""
+    net = private_network()
+    study, other = make_cluster().up("--host", net + "1"), make_cluster()
+    study.quorra("invite", study.home / "invitation")
+    other.quorra("server", "--invitation", study.home / "invitation", "--host", net + "2")
+    play(study, [0])
+    if found == "stopped":
+        study.down()
+    for host in study, other:
+        host.kill_everything()
+
+    with subprocess.Popen(other.command("export")) as reader:
+        wait_until(lambda: other.processes(f"rank-{net}2-0"), "the reader to start its host")
+        study.quorra("server" if found == "stopped" else "boot", "--host", net + "1")
+        assert reader.wait(TIMEOUT_S) == 0
+    assert study.processes() and other.processes()
+    play(study, [1])
+
+
 def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
     cluster = make_cluster().up()
     join = cluster.command("server", "--host", "127.0.0.2", "--foreground")

@@ -157,7 +157,11 @@ Decision decide(const Request& request, const Observation& seen) {
       runs_here |= host.runs_here;
     }
   }
-  decision.was_up = seen.mode.kind == Mode::kUp && !decision.running.empty();
+  // After a power cut, a reader's order to stop would keep every other host from booting.
+  const bool others_will_boot =
+      request.command == Command::kRead &&
+      any_other_host(seen, [](const HostState& host) { return !host.uses_this_directory; });
+  decision.was_up = seen.mode.kind == Mode::kUp && (!decision.running.empty() || others_will_boot);
   if (whole_study && runs_here && !own.runs_here && !request.host_config.host.empty()) {
     throw UserError(
         fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "

@@ -5,6 +5,7 @@
 #include "api/client/access.h"
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
+#include "cluster/roster/gossip.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
@@ -18,6 +19,13 @@ bool is_running(const study::StudyDirectory& directory) try {
   return true;
 } catch (const api::ApiError&) {
   return false;
+}
+
+// `quorra server` says so, if it is given while the study is being read.
+bool was_told_to_stay_up(const study::StudyDirectory& directory) {
+  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
+  if (roster.mode().reading) cluster::gossip_once(directory, roster);
+  return roster.mode().kind == cluster::ServerMode::Kind::kUp;
 }
 
 }  // namespace
@@ -60,7 +68,8 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
       assign_nodes(*directory_, roster, study_, host_options, host_config_, decision.running);
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
-    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host});
+    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host,
+                                   command == Request::Command::kRead});
   }
   supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell);
   supervisors_->keep();
@@ -71,7 +80,7 @@ StartedStudy::~StartedStudy() {
   supervisors_.reset();  // waits for any that a stop could not find yet
   if (directory_->is_replaced()) return;
   if (run_lock_) stop_launching(*directory_, *roster_);
-  if (stop_at_end_) bring_down(*directory_);
+  if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) bring_down(*directory_);
 }
 
 bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {

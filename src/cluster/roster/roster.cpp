@@ -24,7 +24,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ServerMode::Kind, {{ServerMode::Kind::kDown, "down"
                                                 {ServerMode::Kind::kRun, "run"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConfig, host, listen, base_port, data_dir)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerMode, kind, host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading)
 
 // Not by the macro, because on disk the host config is called "site".
 void to_json(nlohmann::json& json, const NodeSpec& spec) {

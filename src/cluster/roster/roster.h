@@ -53,6 +53,8 @@ struct ServerMode {
   enum class Kind : uint8_t { kDown, kUp, kRun };
   Kind kind = Kind::kDown;
   std::string host;  // for kRun: the host of that `quorra run`
+  bool reading =
+      false;  // for kRun: it is `view` or `export`, for which a stopped study was started
 };
 
 // A study file, and what a host needs of the files that it names.
