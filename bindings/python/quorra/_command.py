@@ -16,9 +16,7 @@ def find_program() -> str | None:
         _FROM_PIP.parent,
         *(folder / "bin" for folder in _PACKAGE.parents[1:4]),
     ]
-    return shutil.which(
-        "quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()])
-    )
+    return shutil.which("quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()]))
 
 
 def main() -> None:
