@@ -17,16 +17,22 @@ module quorra
     integer(c_int64_t) :: id = -1, attempt = 0, cells = 0, epoch = 0
     integer :: steps = 0
   contains
-    procedure, private :: attach_64, attach_32, send_64, send_32
+    procedure, private :: attach_64, attach_32, place_64, place_32, send_64, send_32
     generic :: attach => attach_64, attach_32
+    generic :: attach_place => place_64, place_32
     generic :: send => send_64, send_32
-    procedure :: finish, abandon, detach
+    procedure :: finish, abandon, detach, field_steps, field_cells
   end type
 
   abstract interface
     integer(c_int64_t) function c_getter(handle) bind(c)
       import
       type(c_ptr), value :: handle
+    end function
+    integer(c_int64_t) function c_field_getter(handle, field) bind(c)
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: field(*)
     end function
     integer(c_int) function c_sender(handle, field, step, values, count) bind(c)
       import
@@ -41,6 +47,8 @@ module quorra
   procedure(c_getter), bind(c, name="quorra_epoch") :: c_epoch
   procedure(c_getter), bind(c, name="quorra_cell_count") :: c_cell_count
   procedure(c_getter), bind(c, name="quorra_step_count") :: c_step_count
+  procedure(c_field_getter), bind(c, name="quorra_field_steps") :: c_field_steps
+  procedure(c_field_getter), bind(c, name="quorra_field_cells") :: c_field_cells
   procedure(c_sender), bind(c, name="quorra_send_f64") :: c_send_64
   procedure(c_sender), bind(c, name="quorra_send_f32") :: c_send_32
 
@@ -53,6 +61,14 @@ module quorra
       integer(c_int64_t), intent(in) :: cell_ids(*)
       integer(c_size_t), value :: count, axes
       type(c_ptr), intent(out) :: handle
+    end function
+    integer(c_int) function c_attach_place(handle, place, cell_ids, count, centres, axes) &
+      bind(c, name="quorra_attach_place")
+      import
+      type(c_ptr), value :: handle, centres
+      character(kind=c_char), intent(in) :: place(*)
+      integer(c_int64_t), intent(in) :: cell_ids(*)
+      integer(c_size_t), value :: count, axes
     end function
     integer(c_int) function c_finish(handle) bind(c, name="quorra_finish")
       import
@@ -103,16 +119,7 @@ contains
       dir_text = trim(dir)//c_null_char
       dir_pointer = c_loc(dir_text)
     end if
-    centres_pointer = c_null_ptr
-    axes = 0
-    if (present(centres)) then
-      coordinates = centres
-      axes = max(size(centres, 1), 1)
-      ! Otherwise the pointer stays null, for which every rank is refused.
-      if (size(centres, 2) == size(cell_ids) .and. size(centres) > 0) then
-        centres_pointer = c_loc(coordinates)
-      end if
-    end if
+    call lay_out(centres, size(cell_ids), coordinates, centres_pointer, axes)
     call settle(c_attach(comm_pointer, dir_pointer, self%id, cell_ids, &
                          size(cell_ids, kind=c_size_t), centres_pointer, axes, self%handle), status)
     if (.not. c_associated(self%handle)) return
@@ -132,6 +139,58 @@ contains
     real(c_double), intent(in), optional :: centres(:, :)
     call attach_64(self, int(cell_ids, c_int64_t), comm, dir, run, status, centres)
   end subroutine
+
+  subroutine place_64(self, place, cell_ids, status, centres)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: place
+    integer(c_int64_t), intent(in) :: cell_ids(:)
+    integer, intent(out), optional :: status
+    real(c_double), intent(in), optional :: centres(:, :)
+    real(c_double), allocatable, target :: coordinates(:, :)
+    type(c_ptr) :: centres_pointer
+    integer(c_size_t) :: axes
+
+    call lay_out(centres, size(cell_ids), coordinates, centres_pointer, axes)
+    call settle(c_attach_place(self%handle, trim(place)//c_null_char, cell_ids, &
+                               size(cell_ids, kind=c_size_t), centres_pointer, axes), status)
+  end subroutine
+
+  subroutine place_32(self, place, cell_ids, status, centres)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: place
+    integer(c_int32_t), intent(in) :: cell_ids(:)
+    integer, intent(out), optional :: status
+    real(c_double), intent(in), optional :: centres(:, :)
+    call place_64(self, place, int(cell_ids, c_int64_t), status, centres)
+  end subroutine
+
+  ! Makes a contiguous copy of the centres, if there are any, for C to read through `address`.
+  subroutine lay_out(centres, cells, coordinates, address, axes)
+    real(c_double), intent(in), optional :: centres(:, :)
+    integer, intent(in) :: cells
+    real(c_double), allocatable, target, intent(out) :: coordinates(:, :)
+    type(c_ptr), intent(out) :: address
+    integer(c_size_t), intent(out) :: axes
+    address = c_null_ptr
+    axes = 0
+    if (.not. present(centres)) return
+    coordinates = centres
+    axes = max(size(centres, 1), 1)
+    ! Otherwise the address stays null, for which every rank is refused.
+    if (size(centres, 2) == cells .and. size(centres) > 0) address = c_loc(coordinates)
+  end subroutine
+
+  integer function field_steps(self, field)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    field_steps = int(c_field_steps(self%handle, trim(field)//c_null_char))
+  end function
+
+  integer(c_int64_t) function field_cells(self, field)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    field_cells = c_field_cells(self%handle, trim(field)//c_null_char)
+  end function
 
   subroutine send_64(self, field, step, values, status)
     class(quorra_run), intent(in) :: self

@@ -48,11 +48,12 @@ void run_trial(Trial trial) {
   }
   for (int status; wait(&status) > 0;) QUORRA_CHECK(status == 0);
 
-  const double values = static_cast<double>(trial.layout.cells) * trial.layout.steps * trial.runs;
+  const double values =
+      static_cast<double>(trial.layout.places[0].cells) * trial.layout.fields[0].steps * trial.runs;
   fmt::print(
       "for each run: {} connections, {} frames a step, {:.1f} MB of indices on the servers, "
       "{:.2f} CPU-s to attach\nfor each value: {:.2f} ns to send, {:.2f} ns to receive; {:.1f} s\n",
-      tally.connections / trial.runs, tally.frames / trial.runs / trial.layout.steps,
+      tally.connections / trial.runs, tally.frames / trial.runs / trial.layout.fields[0].steps,
       1e-6 * static_cast<double>(tally.index_bytes) / trial.runs, tally.attach_cpu_s / trial.runs,
       1e9 * tally.send_cpu_s / values, 1e9 * tally.receive_cpu_s / values,
       synthetic::wall_clock() - began);
@@ -66,8 +67,8 @@ int main(int argc, char** argv) {
   CLI::App app("Measures one way to get a solver's values to the server ranks.");
   app.add_flag("--direct", trial.direct, "Send from every rank, with no shuffle");
   app.add_flag("--scattered", trial.scattered, "Scatter the cell ids over the solver's ranks");
-  app.add_option("--cells", trial.layout.cells);
-  app.add_option("--steps", trial.layout.steps);
+  app.add_option("--cells", trial.layout.places[0].cells);
+  app.add_option("--steps", trial.layout.fields[0].steps);
   app.add_option("--runs", trial.runs, "All at once");
   app.add_option("--servers", trial.servers);
   app.add_option("--solver-ranks", trial.solver_ranks);

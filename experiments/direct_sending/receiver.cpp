@@ -16,7 +16,7 @@ class Receiver {
         loop_(loop),
         first_cell_(trial.first_cell(server)),
         cells_(trial.first_cell(server + 1) - first_cell_),
-        slabs_left_(trial.runs * trial.layout.steps) {}
+        slabs_left_(trial.runs * trial.layout.fields[0].steps) {}
 
   void accept(std::unique_ptr<Link> link) {
     ++tally_.connections;

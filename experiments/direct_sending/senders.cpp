@@ -91,15 +91,15 @@ class Shuffled {
            std::span<const uint64_t> ids, Outlets& outlets)
       : group_(&rank.group),
         blocks_(trial.layout, group_.size()),
-        shuffle_(group_, trial.layout, blocks_,
+        shuffle_(group_, trial.layout, 0, blocks_,
                  {reinterpret_cast<const int64_t*>(ids.data()), ids.size()}) {
     const study::ShardRange block = blocks_.of(group_.rank());
-    cells_ = trial.layout.cells_in(block);
+    cells_ = trial.layout.places[0].cells_in(block);
     for (uint32_t server = 0; server < trial.servers; ++server) {
       const uint64_t first =
-          std::max(trial.layout.first_cell(block.first), trial.first_cell(server));
+          std::max(trial.layout.places[0].first_cell(block.first), trial.first_cell(server));
       const uint64_t end =
-          std::min(trial.layout.first_cell(block.end), trial.first_cell(server + 1));
+          std::min(trial.layout.places[0].first_cell(block.end), trial.first_cell(server + 1));
       const auto offset = static_cast<uint32_t>(first - trial.first_cell(server));
       if (first < end) outlets.open(server, {run, offset}, {}, end - first);
     }
@@ -123,7 +123,7 @@ template <class Design>
 void send_with(const Trial& trial, uint32_t run, const synthetic::Rank& rank, Tally& tally) {
   using synthetic::Partition;
   const std::vector<uint64_t> ids = synthetic::cells_of(
-      trial.scattered ? Partition::kScattered : Partition::kBlock, trial.layout.cells,
+      trial.scattered ? Partition::kScattered : Partition::kBlock, trial.layout.places[0].cells,
       synthetic::mix64(run), rank.group.rank, rank.group.size);
   std::vector<double> values(ids.size());
   std::ranges::transform(ids, values.begin(), value_at);
@@ -133,7 +133,7 @@ void send_with(const Trial& trial, uint32_t run, const synthetic::Rank& rank, Ta
   Design design(trial, run, rank, ids, outlets);
   outlets.flush();
   const double attached = thread_cpu_s();
-  for (uint32_t step = 0; step < trial.layout.steps; ++step) {
+  for (uint32_t step = 0; step < trial.layout.fields[0].steps; ++step) {
     rank.barrier();  // Either design needs one agreement a step, to share errors.
     outlets.send(design.pack(values));
   }

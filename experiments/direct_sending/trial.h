@@ -12,7 +12,7 @@
 namespace quorra::direct_sending {
 
 struct Trial {
-  study::Layout layout{.cells = 8'000'000, .steps = 20, .fields = {{"depth"}}};
+  study::Layout layout{.places = {{.cells = 8'000'000}}, .fields = {{.steps = 20}}};
   uint32_t servers = 48;
   uint32_t runs = 6;
   int solver_ranks = 64;
@@ -22,7 +22,7 @@ struct Trial {
   std::vector<std::string> addresses;
 
   uint64_t first_cell(uint32_t server) const {
-    return layout.first_cell(layout.block(server, servers).first);
+    return layout.places[0].first_cell(layout.block(server, servers).first);
   }
 };
 

@@ -22,16 +22,18 @@ struct Options {
 
 // That of scripts/bench throughput.
 study::Layout benchmark_layout(uint32_t runs) {
-  study::Layout layout{
-      .cells = 250'000, .steps = 20, .fields = {{}}, .estimator = {.planned_runs = runs}};
+  study::Layout layout{.places = {{.cells = 250'000}},
+                       .fields = {{.steps = 20}},
+                       .estimator = {.planned_runs = runs}};
   layout.cut_into_shards(4);
   return layout;
 }
 
 void send_run(const study::Layout& layout, const Share& share, uint32_t run, size_t index,
               Design& design) {
-  const synthetic::Ensemble ensemble{.steps = layout.steps, .cells = layout.cells};
-  std::vector<uint64_t> ids(layout.shard_cells);
+  const synthetic::Ensemble ensemble{.steps = layout.fields[0].steps,
+                                     .cells = layout.places[0].cells};
+  std::vector<uint64_t> ids(layout.places[0].shard_cells);
   std::vector<double> sent(ids.size());
   std::vector<float> values(ids.size());
   for (size_t slab = 0; slab < share.slabs.size(); ++slab) {

@@ -113,10 +113,18 @@ typedef struct quorra_options {
 QUORRA_API quorra_status quorra_attach(const quorra_options* options, const quorra_group* group,
                                        const int64_t* cell_ids, size_t count, quorra_run** run);
 
-/* Collective. Copies one step of one field, ordered like `cell_ids`, and returns without waiting
- * for any server (but see memory_bytes). Each field's steps go 0, 1, 2, ...; fields may interleave
- * in any way. Values must be finite. Either type suits a field of either precision. Success does
- * not mean that the run counts. */
+/* Collective. For a study with [places], such as a wall's faces or the mesh's nodes: gives this
+ * rank's ids on one of them, with the same rules as quorra_attach and its options. Call it before
+ * sending a field on that place. A run of one rank need not, if its values are in the order of
+ * their ids. `centres` may be NULL, with `axes` 0. */
+QUORRA_API quorra_status quorra_attach_place(quorra_run* run, const char* place,
+                                             const int64_t* cell_ids, size_t count,
+                                             const double* centres, size_t axes);
+
+/* Collective. Copies one step of one field, ordered like its place's `cell_ids`, and returns
+ * without waiting for any server (but see memory_bytes). Each field's steps go 0, 1, 2, ...; fields
+ * may interleave in any way. Values must be finite, unless the field says what NaN stands for.
+ * Either type suits a field of either precision. Success does not mean that the run counts. */
 QUORRA_API quorra_status quorra_send_f64(quorra_run* run, const char* field, int64_t step,
                                          const double* values, size_t count);
 /* quorra_send_f64, for floats. */
@@ -160,12 +168,22 @@ QUORRA_API int64_t quorra_run_id(const quorra_run* run);
 QUORRA_API int64_t quorra_attempt(const quorra_run* run);
 /* The epoch in which the run was counted; 0 until quorra_finish has succeeded. */
 QUORRA_API int64_t quorra_epoch(const quorra_run* run);
-/* How many cells the study has, over all ranks. */
+/* How many cells the study's own place has, over all ranks. */
 QUORRA_API int64_t quorra_cell_count(const quorra_run* run);
-/* How many steps of each field a run must send. */
+/* How many steps of each field a run must send; if the fields differ, the most. */
 QUORRA_API int64_t quorra_step_count(const quorra_run* run);
-/* The study's fields, from index 0; NULL beyond the last. Valid until quorra_detach. */
+/* The fields that a run must send, from index 0; NULL beyond the last. Derived fields are not among
+ * them. Valid until quorra_detach. */
 QUORRA_API const char* quorra_field_name(const quorra_run* run, size_t index);
+/* How many steps of that field a run must send. This and the next three give 0, or NULL, for a name
+ * that is not one of those. */
+QUORRA_API int64_t quorra_field_steps(const quorra_run* run, const char* field);
+/* How many values each of its steps has, over all ranks. */
+QUORRA_API int64_t quorra_field_cells(const quorra_run* run, const char* field);
+/* The name of its place, which is "mesh" for the study's own. Valid until quorra_detach. */
+QUORRA_API const char* quorra_field_place(const quorra_run* run, const char* field);
+/* 1 if the study says what NaN stands for in it, so that NaN may be sent. */
+QUORRA_API int quorra_field_takes_nan(const quorra_run* run, const char* field);
 
 #ifdef __cplusplus
 }

@@ -44,7 +44,15 @@ class Run {
     run_.reset(run);
   }
 
-  // Collective. Copies one step of one field, ordered like the cell ids.
+  // Collective. Gives this rank's ids on one of the study's [places], and perhaps `axes`
+  // coordinates for each of them.
+  void attach_place(const std::string& place, const std::vector<int64_t>& cell_ids,
+                    const double* centres = nullptr, size_t axes = 0) {
+    check(quorra_attach_place(run_.get(), place.c_str(), cell_ids.data(), cell_ids.size(), centres,
+                              axes));
+  }
+
+  // Collective. Copies one step of one field, ordered like the cell ids of its place.
   void send(const std::string& field, int64_t step, const double* values, size_t count) {
     check(quorra_send_f64(run_.get(), field.c_str(), step, values, count));
   }
@@ -74,7 +82,15 @@ class Run {
   int64_t cells() const { return quorra_cell_count(run_.get()); }
   // How many steps of each field a run must send.
   int64_t steps() const { return quorra_step_count(run_.get()); }
-  // The names of the study's fields.
+  // How many values each step of that field has, over all ranks.
+  int64_t cells(const std::string& field) const {
+    return quorra_field_cells(run_.get(), field.c_str());
+  }
+  // How many steps of that field a run must send.
+  int64_t steps(const std::string& field) const {
+    return quorra_field_steps(run_.get(), field.c_str());
+  }
+  // The names of the fields that a run must send.
   std::vector<std::string> fields() const {
     std::vector<std::string> names;
     while (const char* name = quorra_field_name(run_.get(), names.size())) names.push_back(name);

@@ -57,8 +57,9 @@ int feed(const std::string& path, const FeedOptions& options) {
                         {"delete", options.remove},
                         {"check_mesh", !options.any_mesh},
                         {"start_timeout", options.start_timeout}};
-  for (const study::Field& field : layout.fields) {
-    job["fields"][field.name] = {{"cells", layout.cells}, {"steps", layout.steps}};
+  for (const study::Source& field : layout.sources) {
+    job["fields"][field.name] = {{"cells", layout.places[field.place].cells},
+                                 {"steps", field.steps}};
   }
   launcher::announce_late_attach(directory.path());
   const std::string python = choose_python();

@@ -19,7 +19,7 @@ nlohmann::json accuracy_of(const study::StudyDirectory& directory,
                            const nlohmann::json& status) try {
   if (status["fully_replicated"] != true || status["committed"] == 0) return nullptr;
   const uint64_t stride =
-      1 + directory.layout().cells * directory.layout().slabs() / kSeriesExamined;
+      1 + directory.layout().run_values({0, directory.layout().shards()}) / kSeriesExamined;
   return api::ApiClient(api::api_access(directory), {})
       .get(fmt::format("/v1/accuracy?stride={}", stride));
 } catch (const api::ApiError&) {

@@ -17,9 +17,9 @@ struct AsyncTransport::Links {
         contacts(directory.path()) {}
 
   void take(std::vector<SlabValues> taken) {
-    slabs += static_cast<uint32_t>(taken.size());
+    for (const SlabValues& one : taken) sends += !layout.fields[layout.field_of(one.slab)].derived;
     if (sender) sender->add(std::move(taken));
-    if (attempt) attempt->advance(slabs);
+    if (attempt) attempt->advance(sends);
   }
 
   OsLoop& loop;
@@ -32,7 +32,7 @@ struct AsyncTransport::Links {
   std::optional<Ticker> trouble_ticker;
   std::optional<Sender> sender;
   std::optional<LeaderRequest<wire::Outcome>> abandon_request;
-  uint32_t slabs = 0;
+  uint32_t sends = 0;
   Outbox outbox{loop, std::bind_front(&Links::take, this)};
 };
 
@@ -76,6 +76,10 @@ void AsyncTransport::attach(const wire::Attach& attempt) {
 
 void AsyncTransport::seal(std::vector<uint32_t> rounded_fields) {
   post([this, rounded_fields] { links_->attempt.value().seal(rounded_fields); });
+}
+
+void AsyncTransport::note_unkept_send() {
+  post([this] { links_->attempt.value().advance(++links_->sends); });
 }
 
 std::optional<Directions> AsyncTransport::take_directions() {

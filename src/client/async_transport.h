@@ -29,6 +29,8 @@ class AsyncTransport {
   // For the run's first MPI rank. Attaching again does nothing.
   void attach(const wire::Attach& attempt);
   void seal(std::vector<uint32_t> rounded_fields);
+  // The run has made progress, although no slab shows it.
+  void note_unkept_send();
   // What the leader has said since the last call, which every sender must be told to follow.
   std::optional<Directions> take_directions();
 

@@ -51,6 +51,13 @@ quorra_status answer_about_directory(Call call) try {
   return QUORRA_BAD_INPUT;
 }
 
+const quorra::study::Source* source_of(const quorra_run* run, const char* field) {
+  for (const quorra::study::Source& source : run->layout().sources) {
+    if (field && source.name == field) return &source;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 quorra_status quorra_attach(const quorra_options* options, const quorra_group* group,
@@ -61,6 +68,11 @@ quorra_status quorra_attach(const quorra_options* options, const quorra_group* g
       answer(run ? made.get() : nullptr, [&] { return made->attach(cell_ids, count); });
   if (status == QUORRA_OK) *run = made.release();
   return status;
+}
+
+quorra_status quorra_attach_place(quorra_run* run, const char* place, const int64_t* cell_ids,
+                                  size_t count, const double* centres, size_t axes) {
+  return answer(run, [&] { return run->attach_place(place, cell_ids, count, centres, axes); });
 }
 
 quorra_status quorra_send_f64(quorra_run* run, const char* field, int64_t step,
@@ -116,10 +128,36 @@ const char* quorra_version(void) { return QUORRA_VERSION; }
 int64_t quorra_run_id(const quorra_run* run) { return run->run(); }
 int64_t quorra_attempt(const quorra_run* run) { return run->attempt(); }
 int64_t quorra_epoch(const quorra_run* run) { return run->epoch(); }
-int64_t quorra_cell_count(const quorra_run* run) { return run->layout().cells; }
-int64_t quorra_step_count(const quorra_run* run) { return run->layout().steps; }
+int64_t quorra_cell_count(const quorra_run* run) { return run->layout().places[0].cells; }
+
+int64_t quorra_step_count(const quorra_run* run) {
+  uint32_t most = 0;
+  for (const quorra::study::Source& source : run->layout().sources)
+    most = std::max(most, source.steps);
+  return most;
+}
 
 const char* quorra_field_name(const quorra_run* run, size_t index) {
-  const std::vector<quorra::study::Field>& fields = run->layout().fields;
-  return index < fields.size() ? fields[index].name.c_str() : nullptr;
+  const std::vector<quorra::study::Source>& sources = run->layout().sources;
+  return index < sources.size() ? sources[index].name.c_str() : nullptr;
+}
+
+int64_t quorra_field_steps(const quorra_run* run, const char* field) {
+  const auto* source = source_of(run, field);
+  return source ? source->steps : 0;
+}
+
+int64_t quorra_field_cells(const quorra_run* run, const char* field) {
+  const auto* source = source_of(run, field);
+  return source ? run->layout().places[source->place].cells : 0;
+}
+
+const char* quorra_field_place(const quorra_run* run, const char* field) {
+  const auto* source = source_of(run, field);
+  return source ? run->layout().places[source->place].name.c_str() : nullptr;
+}
+
+int quorra_field_takes_nan(const quorra_run* run, const char* field) {
+  const auto* source = source_of(run, field);
+  return source && source->missing;
 }

@@ -68,10 +68,10 @@ std::optional<study::MeshFingerprint> fingerprint_centres(SolverGroup& group,
   return mesh;
 }
 
-void check_against_study(const study::MeshFingerprint& mesh,
+void check_against_study(const study::MeshFingerprint& mesh, uint32_t place,
                          const study::StudyDirectory& directory) {
   const DefaultArithmetic arithmetic;
-  const std::optional<study::MeshFingerprint> studys = directory.mesh_fingerprint();
+  const std::optional<study::MeshFingerprint> studys = directory.mesh_fingerprints()[place];
   const std::optional<double> distance =
       studys ? study::mesh_mismatch(mesh, *studys) : std::nullopt;
   if (!distance) return;

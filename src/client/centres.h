@@ -14,8 +14,8 @@ std::optional<study::MeshFingerprint> fingerprint_centres(SolverGroup& group,
                                                           std::span<const int64_t> cell_ids,
                                                           uint64_t cells);
 
-// Throws UserError if the study has a [mesh], and it is another.
-void check_against_study(const study::MeshFingerprint& mesh,
+// Throws UserError if the place has a mesh, and it is another.
+void check_against_study(const study::MeshFingerprint& mesh, uint32_t place,
                          const study::StudyDirectory& directory);
 
 }  // namespace quorra::client

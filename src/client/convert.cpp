@@ -3,6 +3,7 @@
 #include <hwy/cache_control.h>
 
 #include <algorithm>
+#include <array>
 
 #include "platform/base/bytes.h"
 
@@ -128,6 +129,17 @@ bool convert(const double* in, double* out, size_t count, Stores stores) {
 bool convert(const float* in, double* out, size_t count, Stores stores) {
   return HWY_DYNAMIC_DISPATCH(f32_to_f64)(in, out, count, stores);
 }
+
+template <class Value>
+bool all_finite(const Value* values, size_t count) {
+  std::array<Value, 1024> ignored;
+  for (size_t i = 0; i < count; i += ignored.size()) {
+    if (!convert(values + i, ignored.data(), std::min(ignored.size(), count - i))) return false;
+  }
+  return true;
+}
+template bool all_finite(const double*, size_t);
+template bool all_finite(const float*, size_t);
 
 }  // namespace quorra::client
 #endif

@@ -27,6 +27,10 @@ bool convert(const float* in, float* out, size_t count, Stores stores = Stores::
 bool convert(const double* in, double* out, size_t count, Stores stores = Stores::kCached);
 bool convert(const float* in, double* out, size_t count, Stores stores = Stores::kCached);
 
+// Call this, too, under a DefaultArithmetic.
+template <class Value>
+bool all_finite(const Value* values, size_t count);
+
 // While it lives, this thread rounds to nearest, keeps subnormals and traps nothing. Many solvers
 // trap on NaN or flush to zero, and should get an error message and the same bits all the same.
 class DefaultArithmetic {

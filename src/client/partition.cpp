@@ -47,9 +47,9 @@ Blocks::Blocks(const study::Layout& layout, int ranks)
   }
 }
 
-std::vector<Stretch> cut_into_stretches(const study::Layout& layout, const Blocks& blocks, int rank,
+std::vector<Stretch> cut_into_stretches(const study::Place& place, const Blocks& blocks, int rank,
                                         std::span<const int64_t> cell_ids) {
-  if (std::max<uint64_t>(cell_ids.size(), layout.cells_in(blocks.of(rank))) > kMostCellsPerRank) {
+  if (std::max<uint64_t>(cell_ids.size(), place.cells_in(blocks.of(rank))) > kMostCellsPerRank) {
     throw UserError(fmt::format("rank {} would handle more than {} cells. Use more ranks", rank,
                                 kMostCellsPerRank));
   }
@@ -60,29 +60,29 @@ std::vector<Stretch> cut_into_stretches(const study::Layout& layout, const Block
       ++index;
       continue;
     }
-    if (static_cast<uint64_t>(id) >= layout.cells) {
+    if (static_cast<uint64_t>(id) >= place.cells) {
       throw UserError(
           fmt::format("rank {} claims cell {}, which is out of range: the study's cells are 0 to "
                       "{}. Count ids from 0, and check `cells` in the study file",
-                      rank, id, layout.cells - 1));
+                      rank, id, place.cells - 1));
     }
-    const int sender = blocks.rank_for(layout.shard_of(id));
+    const int sender = blocks.rank_for(place.shard_of(id));
     const study::ShardRange block = blocks.of(sender);
-    const size_t longest = std::min(cell_ids.size() - index, layout.first_cell(block.end) - id);
+    const size_t longest = std::min(cell_ids.size() - index, place.first_cell(block.end) - id);
     uint32_t count = 1;
     while (count < longest && cell_ids[index + count] == id + count) ++count;
-    const auto offset = static_cast<uint32_t>(id - layout.first_cell(block.first));
+    const auto offset = static_cast<uint32_t>(id - place.first_cell(block.first));
     stretches.push_back({static_cast<uint32_t>(index), sender, {offset, count}});
     index += count;
   }
   return stretches;
 }
 
-void check_cover(const study::Layout& layout, study::ShardRange block,
+void check_cover(const study::Place& place, study::ShardRange block,
                  std::span<const std::span<const Piece>> pieces_by_rank) {
-  if (covers_once(layout.cells_in(block), pieces_by_rank)) return;
+  if (covers_once(place.cells_in(block), pieces_by_rank)) return;
   enum : uint8_t { kUnclaimed, kClaimed, kDoubled };
-  std::vector<uint8_t> claims(layout.cells_in(block), kUnclaimed);
+  std::vector<uint8_t> claims(place.cells_in(block), kUnclaimed);
   for (const std::span<const Piece> pieces : pieces_by_rank) {
     for (const Piece& piece : pieces) {
       for (uint8_t& claim : std::span(claims).subspan(piece.offset, piece.count)) {
@@ -90,7 +90,7 @@ void check_cover(const study::Layout& layout, study::ShardRange block,
       }
     }
   }
-  const uint64_t first = layout.first_cell(block.first);
+  const uint64_t first = place.first_cell(block.first);
   const auto how_many = [&](uint8_t kind) {
     return fmt::format("{} of the cells {} to {}", std::ranges::count(claims, kind), first,
                        first + claims.size() - 1);

@@ -37,11 +37,11 @@ struct Stretch {
 };
 
 // Leaves ghost cells out. Throws UserError for an id beyond the mesh.
-std::vector<Stretch> cut_into_stretches(const study::Layout& layout, const Blocks& blocks, int rank,
+std::vector<Stretch> cut_into_stretches(const study::Place& place, const Blocks& blocks, int rank,
                                         std::span<const int64_t> cell_ids);
 
 // Throws UserError unless the ranks' pieces hold each cell of `block` exactly once.
-void check_cover(const study::Layout& layout, study::ShardRange block,
+void check_cover(const study::Place& place, study::ShardRange block,
                  std::span<const std::span<const Piece>> pieces_by_rank);
 
 }  // namespace quorra::client

@@ -2,19 +2,25 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "client/centres.h"
 #include "client/notify.h"
 
 namespace quorra::client {
 namespace {
 
-// In an agreement, a call to send is known by its slab.
+// In an agreement, a call to send is known by its source and step.
 constexpr int64_t kFinishCall = -1;
+constexpr int64_t kAttachPlaceCall = -2;  // less the place
+constexpr char kNoIds[] = "it gave no usable cell ids. Pass an array of integers";
 constexpr Duration kReportTimeout = 5s;
 constexpr Duration kRoomPoll = 50ms;
 constexpr size_t kLongestReason = 2000;
 constexpr char kInherited[] =
     "this process is a forked child of the one that attached. Send and finish in the parent";
+
+int64_t call_of(Send send) { return int64_t{send.source} << 32 | send.step; }
 
 }  // namespace
 
@@ -49,14 +55,14 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
     agree_on_config();
     blocks_.emplace(layout(), group_.size());
     step_order_.emplace(layout());
-    value_count_ = count;
+    for (const study::Source& source : layout().sources)
+      uses_.push_back({layout().kept_as(source)});
     group_.agree(failure_of([&] {
       if (sends()) transport_.emplace(study::StudyDirectory(config_.dir));
-      if (!cell_ids && count > 0)
-        throw UserError("it gave no usable cell ids. Pass an array of integers");
+      if (!cell_ids && count > 0) throw UserError(kNoIds);
     }));
-    shuffle_.emplace(group_, layout(), *blocks_, std::span(cell_ids, count));
-    check_mesh(std::span(cell_ids, count));
+    // The ledger compares it with the other runs' meshes, at admission.
+    config_.attempt.mesh = plan_shuffle(0, std::span(cell_ids, count), options_);
     get_admitted();
   });
 }
@@ -72,13 +78,61 @@ void RunWriter::agree_on_config() {
   group_.broadcast(config_);
 }
 
-// The ledger compares it with the other runs' meshes, at admission.
-void RunWriter::check_mesh(std::span<const int64_t> cell_ids) {
-  const auto mesh = fingerprint_centres(group_, options_, cell_ids, layout().cells);
+std::optional<study::MeshFingerprint> RunWriter::plan_shuffle(uint32_t place,
+                                                              std::span<const int64_t> cell_ids,
+                                                              const quorra_options& options) {
+  shuffles_.try_emplace(place, group_, layout(), place, *blocks_, cell_ids);
+  const auto mesh = fingerprint_centres(group_, options, cell_ids, layout().places[place].cells);
   group_.agree(failure_of([&] {
-    if (mesh) check_against_study(*mesh, study::StudyDirectory(config_.dir));
+    if (mesh) check_against_study(*mesh, place, study::StudyDirectory(config_.dir));
   }));
-  config_.attempt.mesh = mesh;
+  return mesh;
+}
+
+RunWriter::Result RunWriter::attach_place(const char* name, const int64_t* cell_ids, size_t count,
+                                          const double* centres, size_t axes) {
+  return guarded([&] {
+    wait_for_room();  // to keep in step with any rank that has strayed into send()
+    const std::vector<study::Place>& places = layout().places;
+    const std::string wanted = name ? name : "";
+    const auto place = static_cast<uint32_t>(
+        std::ranges::find(places, wanted, &study::Place::name) - places.begin());
+    const Result failure = failure_of([&] {
+      if (place == places.size()) {
+        throw UserError(fmt::format(
+            "it attached an unknown place, \"{}\". Name one of the study file's [places]", wanted));
+      }
+      if (shuffles_.contains(place)) {
+        throw UserError(fmt::format(
+            "the place \"{}\" has its ids already. Attach it once, before sending any field on it",
+            wanted));
+      }
+      if (!cell_ids && count > 0) throw UserError(kNoIds);
+    });
+    agree_on_call(failure, kAttachPlaceCall - place);
+    try {
+      plan_shuffle(place, std::span(cell_ids, count), {.centres = centres, .axes = axes});
+    } catch (SharedFailure& shared) {
+      shared.reason = fmt::format("on the place \"{}\", {}", wanted, shared.reason);
+      throw;
+    }
+  });
+}
+
+Shuffle& RunWriter::shuffle_for(const study::Source& source) {
+  if (const auto found = shuffles_.find(source.place); found != shuffles_.end())
+    return found->second;
+  const study::Place& place = layout().places[source.place];
+  if (group_.size() > 1) {
+    throw UserError(
+        fmt::format("it sent \"{}\" before saying which rank has which cells of its place. Call "
+                    "attach_place for \"{}\" first",
+                    source.name, place.name));
+  }
+  std::vector<int64_t> ids(place.cells);
+  std::iota(ids.begin(), ids.end(), 0);
+  plan_shuffle(source.place, ids, {});
+  return shuffles_.at(source.place);
 }
 
 void RunWriter::get_admitted() {
@@ -109,26 +163,55 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
                                   size_t count) {
   return guarded([&] {
     wait_for_room();
-    SlabIndex slab = 0;
-    Buffer block;
-    bool rounds = false;
-    const auto is_float = [&] { return layout().value_bytes_of(slab) == sizeof(float); };
-    const Result failure = failure_of([&] {
+    Send send;
+    std::optional<Packed> packed;
+    Result failure = failure_of([&] {
       if (transport_) check_not_refused(*transport_);
-      slab = step_order_->check_next(field ? field : "", step);
-      check_length(slab, values, count);
-      block = store_->take(layout().value_bytes_of(slab));
-      is_float() ? pack<float>(slab, values, block) : pack<double>(slab, values, block);
-      rounds = shuffle_->rounded() && !std::ranges::count(rounded_fields_, layout().field_of(slab));
+      send = step_order_->check_next(field ? field : "", step);
+      check_length(send, values, count);
+      const study::Source& source = layout().sources[send.source];
+      if (source.missing) fill_missing(source, std::span(values, count), filled_);
+      packed = source.missing ? take(send, filled_.data()) : take(send, values);
     });
-    if (!agree_on_call(failure, slab, !rounds)) rounded_fields_.push_back(layout().field_of(slab));
-    is_float() ? shuffle_->complete(values_in<float>(block))
-               : shuffle_->complete(values_in<double>(block));
-    step_order_->note_sent(slab);
-    // An unbuffered attempt has room for more only when this has been sent.
-    const bool urgent = config_.attempt.unbuffered || step_order_->complete();
-    if (sends()) transport_->add({slab, std::move(block)}, urgent);
+    hand_over(failure, call_of(send), std::move(packed));
+    step_order_->note_sent(send);
+    if (send.step + 1 < layout().sources[send.source].steps) return;
+    for (const Derived& derived : std::exchange(uses_[send.source].derived, {})) {
+      wait_for_room();
+      std::optional<Packed> result;
+      failure = failure_of([&] { result = pack(derived.field(), 0, derived.result()); });
+      hand_over(failure, call_of(send), std::move(result));
+    }
   });
+}
+
+template <class Value>
+std::optional<RunWriter::Packed> RunWriter::take(Send send, const Value* values) {
+  const Shuffle& shuffle = shuffle_for(layout().sources[send.source]);
+  auto& [kept_as, derived] = uses_[send.source];
+  for (uint32_t field = 0; send.step == 0 && field < layout().fields.size(); ++field) {
+    const std::optional<study::Derivation>& how = layout().fields[field].derived;
+    if (how && how->source == send.source)
+      derived.emplace_back(layout(), field, shuffle.value_count());
+  }
+  for (Derived& one : derived) one.add(send.step, values);
+  if (kept_as) return pack(*kept_as, send.step, values);
+  if (const auto bad = shuffle.check(values)) refuse_value(step_order_->describe(send), *bad);
+  return std::nullopt;
+}
+
+void RunWriter::hand_over(const Result& failure, int64_t call, std::optional<Packed> packed) {
+  const bool rounded = !agree_on_call(failure, call, !packed || !packed->newly_rounded);
+  if (!packed) return first() ? transport_->note_unkept_send() : void();
+  const uint32_t field = layout().field_of(packed->slab);
+  if (rounded) rounded_fields_.push_back(field);
+  Shuffle& shuffle = shuffles_.at(layout().fields[field].place);
+  layout().value_bytes_of(packed->slab) == sizeof(float)
+      ? shuffle.complete(values_in<float>(packed->values))
+      : shuffle.complete(values_in<double>(packed->values));
+  // An unbuffered attempt has room for more only when this has been sent.
+  const bool urgent = ++slabs_sent_ == layout().slabs() || config_.attempt.unbuffered;
+  if (sends()) transport_->add({packed->slab, std::move(packed->values)}, urgent);
 }
 
 template RunWriter::Result RunWriter::send(const char*, int64_t, const float*, size_t);
@@ -170,44 +253,60 @@ void RunWriter::wait_for_room() {
   }
 }
 
-void RunWriter::check_length(SlabIndex slab, const void* values, size_t count) const {
-  if (count == value_count_ && (values || count == 0)) return;
+void RunWriter::check_length(Send send, const void* values, size_t count) {
+  const size_t ids = shuffle_for(layout().sources[send.source]).value_count();
+  if (count == ids && (values || count == 0)) return;
   throw UserError(
       fmt::format("{} has the wrong length on rank {}: {} values for {} cell ids. Send one value "
                   "for each id given to attach, ghost cells included",
-                  step_order_->describe(slab), group_.rank(), values ? count : 0, value_count_));
+                  step_order_->describe(send), group_.rank(), values ? count : 0, ids));
 }
 
-template <class To, class From>
-void RunWriter::pack(SlabIndex slab, const From* values, const Buffer& block) {
-  const std::optional<Shuffle::BadValue> bad = shuffle_->pack(values, values_in<To>(block));
-  if (!bad) return;
+template <class Value>
+RunWriter::Packed RunWriter::pack(uint32_t field, uint32_t step, const Value* values) {
+  const study::Field& kept = layout().fields[field];
+  Shuffle& shuffle = shuffles_.at(kept.place);
+  const size_t width = estimator::value_bytes(kept.precision);
+  Buffer block = store_->take(shuffle.block_cells() * width);
+  const auto bad = width == sizeof(float) ? shuffle.pack(values, values_in<float>(block))
+                                          : shuffle.pack(values, values_in<double>(block));
+  if (bad) refuse_value(fmt::format("step {} of \"{}\"", step, kept.name), *bad);
+  return {{layout().slab_index(field, step), std::move(block)},
+          shuffle.rounded() && !std::ranges::count(rounded_fields_, field)};
+}
+
+void RunWriter::refuse_value(const std::string& what, Shuffle::BadValue bad) const {
   const DefaultArithmetic arithmetic;
-  const std::string where = fmt::format("{}, at cell {} on rank {},", step_order_->describe(slab),
-                                        bad->cell, group_.rank());
-  if (std::isfinite(bad->value)) {
+  const std::string where =
+      fmt::format("{}, at cell {} on rank {},", what, bad.cell, group_.rank());
+  if (std::isfinite(bad.value)) {
     throw UserError(
         fmt::format("{} is {}, which is beyond the field's precision, float32. If the solver has "
                     "not diverged, give the field precision = \"float64\"",
-                    where, bad->value));
+                    where, bad.value));
   }
   throw UserError(
-      fmt::format("{} is {}. Values must be finite: see whether the solver has diverged", where,
-                  std::isnan(bad->value) ? "NaN" : "infinite"));
+      fmt::format("{} is {}. Values must be finite: see whether the solver has diverged{}", where,
+                  std::isnan(bad.value) ? "NaN" : "infinite",
+                  std::isnan(bad.value) ? ". If NaN means dry, give the field missing = 0" : ""));
 }
 
 bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
   const SolverGroup::Agreement agreement = agree(failure, call, claim);
   if (agreement.lowest_call == agreement.highest_call) return agreement.ready;
-  const auto describe = [this](int64_t one) {
-    return one == kFinishCall ? "called finish"
-                              : "sent " + step_order_->describe(static_cast<SlabIndex>(one));
-  };
   throw SharedFailure{
       {QUORRA_BAD_INPUT,
        fmt::format("one rank {} while another {}. Make the same calls, in the same order, on "
                    "every rank",
-                   describe(agreement.lowest_call), describe(agreement.highest_call))}};
+                   describe_call(agreement.lowest_call), describe_call(agreement.highest_call))}};
+}
+
+std::string RunWriter::describe_call(int64_t call) const {
+  if (call == kFinishCall) return "called finish";
+  if (call < 0)
+    return fmt::format("attached \"{}\"", layout().places[kAttachPlaceCall - call].name);
+  return "sent " +
+         step_order_->describe({static_cast<uint32_t>(call >> 32), static_cast<uint32_t>(call)});
 }
 
 RunWriter::Result RunWriter::finish() {
@@ -280,7 +379,9 @@ void RunWriter::report(const std::string& reason, bool bad_input) {
 void RunWriter::end(const Failure& failure) {
   ended_ = failure;
   transport_.reset();
-  shuffle_.reset();
+  shuffles_.clear();
+  uses_.clear();
+  filled_ = std::vector<double>();
   store_.reset();
 }
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "client/derived.h"
 #include "client/shuffle.h"
 #include "client/slab_store.h"
 #include "client/step_order.h"
@@ -19,6 +20,8 @@ class RunWriter {
       : options_(complete_options(options)), group_(group) {}
 
   Result attach(const int64_t* cell_ids, size_t count);
+  Result attach_place(const char* name, const int64_t* cell_ids, size_t count,
+                      const double* centres, size_t axes);
   template <class Value>
   Result send(const char* field, int64_t step, const Value* values, size_t count);
   Result refuse_send(std::string_view reason);
@@ -37,13 +40,27 @@ class RunWriter {
  private:
   using Clock = std::chrono::steady_clock;
 
+  // A slab whose values have yet to be exchanged.
+  struct Packed : SlabValues {
+    bool newly_rounded = false;  // of its field's values, these are the first that were
+  };
+  // What becomes of one of the layout's sources.
+  struct Uses {
+    std::optional<uint32_t> kept_as;
+    std::vector<Derived> derived;  // from its first step to its last
+  };
+
   bool first() const { return group_.rank() == 0; }
   bool sends() const { return blocks_->of(group_.rank()) != study::ShardRange{}; }
 
   template <class Call>
   Result guarded(Call call);
   void agree_on_config();
-  void check_mesh(std::span<const int64_t> cell_ids);
+  // Returns the fingerprint of the centres in `options`, if any, on the first rank.
+  std::optional<study::MeshFingerprint> plan_shuffle(uint32_t place,
+                                                     std::span<const int64_t> cell_ids,
+                                                     const quorra_options& options);
+  Shuffle& shuffle_for(const study::Source& source);
   void get_admitted();
   // SolverGroup::agree, for an admitted attempt. It also passes the leader's directions on.
   SolverGroup::Agreement agree(const Result& failure, int64_t call, bool ready = true);
@@ -52,9 +69,16 @@ class RunWriter {
   Epoch wait_for_outcome();
   // Returns whether `claim` holds on every rank.
   bool agree_on_call(const Result& failure, int64_t call, bool claim = true);
-  template <class To, class From>
-  void pack(SlabIndex slab, const From* values, const Buffer& block);
-  void check_length(SlabIndex slab, const void* values, size_t count) const;
+  std::string describe_call(int64_t call) const;
+  // Nothing if the source is not kept.
+  template <class Value>
+  std::optional<Packed> take(Send send, const Value* values);
+  template <class Value>
+  Packed pack(uint32_t field, uint32_t step, const Value* values);
+  // Collective. Throws the `failure` of any rank.
+  void hand_over(const Result& failure, int64_t call, std::optional<Packed> packed);
+  void check_length(Send send, const void* values, size_t count);
+  [[noreturn]] void refuse_value(const std::string& what, Shuffle::BadValue bad) const;
   void report(const std::string& reason, bool bad_input = false);
   void end(const Failure& failure);
 
@@ -67,12 +91,14 @@ class RunWriter {
   AttachConfig config_;
   uint32_t attempt_ = 0;
   Epoch epoch_ = 0;
-  size_t value_count_ = 0;
+  uint32_t slabs_sent_ = 0;
   std::vector<uint32_t> rounded_fields_;  // as in wire::Progress
   Result ended_;
   std::optional<Blocks> blocks_;
   std::optional<StepOrder> step_order_;
-  std::optional<Shuffle> shuffle_;
+  std::map<uint32_t, Shuffle> shuffles_;  // by place
+  std::vector<Uses> uses_;                // by source
+  std::vector<double> filled_;            // a step, with its missing values filled in
   std::optional<SlabStore> store_;
   bool detoured_ = false;  // see Sender::Options; the transport's thread has it while that lasts
   std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one

@@ -24,10 +24,11 @@ Extents in_bytes(Extents extents, size_t item_bytes, int self) {
 
 }  // namespace
 
-Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, const Blocks& blocks,
-                 std::span<const int64_t> cell_ids)
+Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place,
+                 const Blocks& blocks, std::span<const int64_t> cell_ids)
     : group_(group),
       layout_(layout),
+      place_(layout.places[place]),
       blocks_(blocks),
       value_count_(cell_ids.size()),
       out_extents_(group.size()),
@@ -36,7 +37,7 @@ Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, const Blocks& 
   Extents piece_extents(group.size());
   std::vector<Piece> mine;
   const std::optional<Failure> failure = failure_of([&] {
-    stretches_ = cut_into_stretches(layout, blocks, self, cell_ids);
+    stretches_ = cut_into_stretches(place_, blocks, self, cell_ids);
     mine = plan_outgoing(piece_extents);
   });
   exchanges_ = !group.agree(failure, 0, out_.empty()).ready;
@@ -51,7 +52,7 @@ Shuffle::Shuffle(SolverGroup& group, const study::Layout& layout, const Blocks& 
                                           : std::span<const Piece>());
     }
     pieces_by_rank[self] = own;
-    check_cover(layout, blocks.of(self), pieces_by_rank);
+    check_cover(place_, blocks.of(self), pieces_by_rank);
     plan_incoming(pieces_by_rank);
     if (own_.scattered() + outgoing_.scattered() > value_count_ / 2) {
       converted_ = Buffer::allocate(value_count_ * layout.widest_value_bytes());
@@ -101,7 +102,7 @@ std::vector<Piece> Shuffle::exchange_pieces(const std::vector<Piece>& pieces,
 
 void Shuffle::plan_incoming(std::span<const std::span<const Piece>> pieces_by_rank) {
   const int self = group_.rank();
-  const size_t cells = layout_.cells_in(blocks_.of(self));
+  const size_t cells = block_cells();
   for (int rank = 0; rank < group_.size(); ++rank) {
     const std::span<const Piece> pieces = pieces_by_rank[rank];
     if (rank != self && pieces.size() > 1) in_place_ = false;

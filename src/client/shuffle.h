@@ -26,7 +26,7 @@ class Shuffle {
 
   // Collective. Throws SharedFailure unless each cell has exactly one owner.
   // `group`, `layout` and `blocks` must outlive this object.
-  Shuffle(SolverGroup& group, const study::Layout& layout, const Blocks& blocks,
+  Shuffle(SolverGroup& group, const study::Layout& layout, uint32_t place, const Blocks& blocks,
           std::span<const int64_t> cell_ids);
 
   // Begins a slab: takes this rank's values, and may fill some of its `block`.
@@ -44,6 +44,17 @@ class Shuffle {
     rounded_ = arithmetic.has_rounded();
     return std::nullopt;
   }
+
+  // For values that go no further. Returns one that is not finite, if any is.
+  template <class From>
+  std::optional<BadValue> check(const From* values) const {
+    const DefaultArithmetic arithmetic;
+    return all_finite(values, value_count_) ? std::nullopt : find_bad<double>(values);
+  }
+
+  // How many values this rank has, and how many its block has.
+  size_t value_count() const { return value_count_; }
+  size_t block_cells() const { return place_.cells_in(blocks_.of(group_.rank())); }
 
   // Whether the last pack() changed a value, which may have been a ghost cell's.
   bool rounded() const { return rounded_; }
@@ -70,14 +81,15 @@ class Shuffle {
   }
 
   template <class To, class From>
-  BadValue find_bad(const From* values) const {
+  std::optional<BadValue> find_bad(const From* values) const {
     for (const auto& [index, sender, piece] : stretches_) {
       for (uint32_t i = 0; i < piece.count; ++i) {
         if (fits<To>(values[index + i])) continue;
-        return {layout_.first_cell(blocks_.of(sender).first) + piece.offset + i, values[index + i]};
+        return BadValue{place_.first_cell(blocks_.of(sender).first) + piece.offset + i,
+                        values[index + i]};
       }
     }
-    return {};
+    return std::nullopt;
   }
 
   std::vector<Piece> plan_outgoing(Extents& piece_extents);
@@ -87,6 +99,7 @@ class Shuffle {
 
   SolverGroup& group_;
   const study::Layout& layout_;
+  const study::Place& place_;
   const Blocks& blocks_;
   const size_t value_count_;
   std::vector<Stretch> stretches_;

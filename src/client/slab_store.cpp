@@ -19,9 +19,14 @@ size_t round_up(size_t size, size_t grain) { return (size + grain - 1) / grain *
 
 SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
                      std::optional<uint64_t> budget)
-    : cells_(layout.cells_in(block)), still_to_come_(layout.run_bytes(block)) {
+    : still_to_come_(layout.run_bytes(block)) {
   if (!budget) return;
-  keep_bytes_ = *budget - std::min(*budget, cells_ * layout.widest_value_bytes());
+  uint64_t largest = 0;
+  for (const study::Field& field : layout.fields) {
+    largest = std::max(largest, layout.places[field.place].cells_in(block) *
+                                    estimator::value_bytes(field.precision));
+  }
+  keep_bytes_ = *budget - std::min(*budget, largest);
 }
 
 SlabStore::~SlabStore() {
@@ -37,8 +42,7 @@ SlabStore::~SlabStore() {
 }
 
 // Slabs that are kept to the end share large buffers, which the kernel fills with huge pages.
-Buffer SlabStore::take(size_t value_bytes) {
-  const size_t size = cells_ * value_bytes;
+Buffer SlabStore::take(size_t size) {
   taken_ += size;
   if (keep_bytes_ || size == 0) return Buffer::allocate(size);
   const size_t padded = round_up(size, kAlignment);

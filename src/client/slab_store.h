@@ -23,13 +23,12 @@ class SlabStore {
   std::optional<uint64_t> keep_bytes() const { return keep_bytes_; }
   bool has_room(uint64_t dropped_bytes) const { return taken_ - dropped_bytes <= *keep_bytes_; }
 
-  Buffer take(size_t value_bytes);
+  Buffer take(size_t size);
   // The attempt has been counted, and every rank has read all that it was sent. A late one would
   // otherwise take the next run's values for this one's.
   void allow_reuse() { shared_.clear(); }
 
  private:
-  uint64_t cells_;
   uint64_t still_to_come_;
   uint64_t taken_ = 0;
   std::optional<uint64_t> keep_bytes_;

@@ -6,22 +6,27 @@
 
 namespace quorra::client {
 
-// Which slabs a run has sent, and which it may send next.
+// One step of one of the layout's sources.
+struct Send {
+  uint32_t source = 0;
+  uint32_t step = 0;
+};
+
+// Which steps a run has sent, and which it may send next.
 class StepOrder {
  public:
   // `layout` must outlive this object.
   explicit StepOrder(const study::Layout& layout)
-      : layout_(layout), next_step_(layout.fields.size()) {}
+      : layout_(layout), next_step_(layout.sources.size()) {}
 
-  // Throws UserError unless this is the next step of a field of the study.
-  SlabIndex check_next(std::string_view field, int64_t step) const;
-  void note_sent(SlabIndex slab) { ++next_step_[layout_.field_of(slab)]; }
-  bool complete() const;
-  // Throws UserError unless every slab has been sent.
+  // Throws UserError unless this is the next step of a source of the study.
+  Send check_next(std::string_view field, int64_t step) const;
+  void note_sent(Send send) { ++next_step_[send.source]; }
+  // Throws UserError unless every step has been sent.
   void check_complete() const;
 
   // Such as: step 3 of "depth".
-  std::string describe(SlabIndex slab) const;
+  std::string describe(Send send) const;
 
  private:
   const study::Layout& layout_;

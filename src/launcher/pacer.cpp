@@ -27,7 +27,7 @@ size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity)
 }
 
 double expected_commit_capacity(const study::Layout& layout) {
-  const double values_per_run = static_cast<double>(layout.cells) * layout.slabs();
+  const auto values_per_run = static_cast<double>(layout.run_values({0, layout.shards()}));
   const bool stated = layout.estimator.kind == estimator::EstimatorKind::kStated;
   return (stated ? kStatedValuesPerRankSecond : kValuesPerRankSecond) *
          std::min(layout.home_ranks, layout.shards()) / values_per_run;

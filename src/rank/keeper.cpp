@@ -54,7 +54,7 @@ void Keeper::write(wire::HandoffId id, const std::shared_ptr<StagedRun>& run) {
     files_[id] = *file;
     arrivals_.erase(id);
     const study::Layout& layout = context_.config.layout;
-    context_.stats.values_kept += layout.cells_in({id.shard, id.shard + 1}) * layout.slabs();
+    context_.stats.values_kept += layout.run_values({id.shard, id.shard + 1});
   });
 }
 

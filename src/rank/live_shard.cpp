@@ -114,7 +114,7 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
   busy_ = true;
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const study::Layout& layout = arithmetic.layout();
-  const uint64_t values = runs.size() * layout.cells_in({id_, id_ + 1}) * layout.slabs();
+  const uint64_t values = runs.size() * layout.run_values({id_, id_ + 1});
   const auto after = std::make_shared<ShardState>(ShardState{next});
   after->slabs.resize(layout.slabs());
   const std::vector<SlabGroup> groups = arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));

@@ -68,8 +68,9 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
   const study::Layout& layout = context.config.layout;
   const protocol::LedgerState& ledger = context.appended();
   if (read.shard >= layout.shards() || read.field >= layout.fields.size() ||
-      read.rows > layout.shard_cells ||
-      std::ranges::any_of(read.steps, [&](uint32_t step) { return step >= layout.steps; })) {
+      read.rows > layout.place_of(read.field).shard_cells ||
+      std::ranges::any_of(read.steps,
+                          [&](uint32_t step) { return step >= layout.fields[read.field].steps; })) {
     return refuse(Status::kBadQuestion, "no such shard, field or step");
   }
   if (inbound.queued_bytes(reader) > kMostQueuedBytes) return inbound.dismiss(reader);

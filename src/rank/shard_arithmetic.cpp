@@ -41,7 +41,7 @@ Bytes& section_scratch() {
 
 ShardArithmetic::ShardArithmetic(const study::Layout& layout) : layout_(layout) {
   for (const study::Field& field : layout.fields) {
-    estimators_.push_back(estimator::make_estimator(layout.estimator, field.precision));
+    estimators_.push_back(estimator::make_estimator(layout.spec_of(field), field.precision));
   }
 }
 
@@ -54,8 +54,11 @@ uint64_t ShardArithmetic::state_bytes(ShardId shard, uint32_t runs) const {
 }
 
 std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard, size_t runs) const {
-  const auto size = static_cast<uint32_t>(
-      std::max<uint64_t>(1, kValuesPerGroup / runs / layout_.cells_in({shard, shard + 1})));
+  uint64_t cells = 1;
+  for (const study::Field& field : layout_.fields) {
+    cells = std::max(cells, layout_.places[field.place].cells_in({shard, shard + 1}));
+  }
+  const auto size = static_cast<uint32_t>(std::max<uint64_t>(1, kValuesPerGroup / runs / cells));
   std::vector<SlabGroup> groups;
   for (SlabIndex first = 0; first < layout_.slabs(); first += size) {
     groups.push_back({first, std::min(first + size, layout_.slabs())});

@@ -21,7 +21,7 @@ StagedRun::StagedRun(const StagedRun& former, std::vector<ShardId> shards)
     if (!std::ranges::binary_search(former.shards_, shards_[place])) continue;
     const size_t was = former.place_of(shards_[place]);
     for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
-      if (const ByteView part = former.part(was, slab); !part.empty()) keep(place, slab, part);
+      if (const ByteView part = former.part(was, slab); part.data()) keep(place, slab, part);
     }
   }
   std::ranges::copy_if(former.frames_, std::back_inserter(frames_), [this](const Frame& frame) {
@@ -45,20 +45,21 @@ void StagedRun::receive(const wire::Values& values, const Buffer& payload) {
   for (ShardId shard = range.first; shard < range.end; ++shard) {
     const ByteView part = rest.first(values.sizes[shard - range.first]);
     rest = rest.subspan(part.size());
-    protocol::check_part(part, layout_.cells_in({shard, shard + 1}),
+    protocol::check_part(part, layout_.slab(shard, values.slab).cells,
                          layout_.value_bytes_of(values.slab));
     const size_t place = place_of(shard);
     if (place == place_of(shard + 1) || held_[place] != values.sequence) continue;
-    if (!this->part(place, values.slab).empty()) throw CorruptData("a slab was sent twice");
+    if (this->part(place, values.slab).data()) throw CorruptData("a slab was sent twice");
     if (!std::exchange(kept, true)) frames_.push_back({range, payload});
     keep(place, values.slab, part);
   }
 }
 
 void StagedRun::keep(size_t place, SlabIndex slab, ByteView part) {
+  alignas(double) static constexpr std::byte kNoCells{};
   Part& kept = parts_[index(place, slab)];
   kept.size = static_cast<uint32_t>(part.size());
-  kept.start.store(part.data(), std::memory_order_release);
+  kept.start.store(part.empty() ? &kNoCells : part.data(), std::memory_order_release);
   whole_shards_ += ++held_[place] == layout_.slabs();
 }
 
@@ -70,8 +71,8 @@ ByteView StagedRun::part(size_t place, SlabIndex slab) const {
 
 const std::byte* StagedRun::values(size_t place, SlabIndex slab, Bytes& scratch) const {
   const ByteView sent = part(place, slab);
-  if (sent.empty()) return nullptr;
-  return protocol::values_of_part(sent, layout_.cells_in({shards_[place], shards_[place] + 1}),
+  if (!sent.data()) return nullptr;
+  return protocol::values_of_part(sent, layout_.slab(shards_[place], slab).cells,
                                   layout_.value_bytes_of(slab), scratch);
 }
 

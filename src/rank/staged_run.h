@@ -30,7 +30,7 @@ class StagedRun {
   uint32_t held(size_t place) const { return held_[place]; }
   bool whole() const { return whole_shards_ == shards_.size(); }
   bool whole(size_t place) const { return held_[place] == layout_.slabs(); }
-  // As it was sent (protocol/wire/sparse.h). Empty if it has not arrived.
+  // As it was sent (protocol/wire/sparse.h). Its data() is null if it has not arrived.
   ByteView part(size_t place, SlabIndex slab) const;
   // One for each cell, in `scratch` if the part is sparse. Null if it has not arrived.
   const std::byte* values(size_t place, SlabIndex slab, Bytes& scratch) const;

@@ -28,6 +28,9 @@ struct MeshFingerprint {
   QUORRA_FIELDS(axes)
 };
 
+// By place. A place with no mesh has none.
+using MeshFingerprints = std::vector<std::optional<MeshFingerprint>>;
+
 // Nothing if the meshes match, along the axes that both have. Otherwise about how far a cell is
 // from the other mesh's cell of the same id, as a root mean square.
 std::optional<double> mesh_mismatch(const MeshFingerprint& one, const MeshFingerprint& other);

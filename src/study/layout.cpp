@@ -1,5 +1,7 @@
 #include "study/layout.h"
 
+#include <utility>
+
 namespace quorra::study {
 namespace {
 
@@ -13,16 +15,39 @@ constexpr uint64_t kFewestShardsPerRank = 4;
 
 uint64_t divide_up(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 
+uint32_t cells_in_each(uint64_t cells, uint64_t shards) {
+  return static_cast<uint32_t>(divide_up(cells, shards * estimator::kTileCells) *
+                               estimator::kTileCells);
+}
+
+uint64_t most_cells(const Layout& layout) {
+  uint64_t most = 0;
+  for (const Field& field : layout.fields) most = std::max(most, layout.places[field.place].cells);
+  return most;
+}
+
 }  // namespace
 
 void Layout::cut_into_shards(uint32_t ranks) {
-  const uint64_t series_per_rank = divide_up(cells * slabs(), ranks);
+  uint64_t series = 0;
+  for (const Field& field : fields) series += places[field.place].cells * field.steps;
+  const uint64_t series_per_rank = divide_up(series, ranks);
   const uint64_t per_rank = std::max(
       divide_up(series_per_rank, kMostSeriesPerShard),
       std::clamp(series_per_rank / kFewestSeriesPerShard, kFewestShardsPerRank, kShardsPerRank));
-  shard_cells = static_cast<uint32_t>(divide_up(cells, per_rank * ranks * estimator::kTileCells) *
-                                      estimator::kTileCells);
+  cut(cells_in_each(most_cells(*this), per_rank * ranks), ranks);
+}
+
+void Layout::cut(uint32_t shard_cells, uint32_t ranks) {
+  const uint64_t most = most_cells(*this);
+  shard_count = static_cast<uint32_t>(divide_up(most, shard_cells));
   home_ranks = ranks;
+  for (Place& place : places) {
+    place.shard_cells = place.cells == most ? shard_cells : cells_in_each(place.cells, shard_count);
+  }
+  for (SlabIndex next = 0; Field & field : fields) {
+    field.first_slab = std::exchange(next, next + field.steps);
+  }
 }
 
 ShardRange Layout::block(uint32_t index, uint32_t parts) const {
@@ -42,10 +67,37 @@ size_t Layout::widest_value_bytes() const {
   return widest;
 }
 
+estimator::EstimatorSpec Layout::spec_of(const Field& field) const {
+  estimator::EstimatorSpec spec = estimator;
+  spec.gauges = field.gauges;
+  spec.thresholds = field.thresholds;
+  return spec;
+}
+
+std::optional<uint32_t> Layout::kept_as(const Source& source) const {
+  const auto found = std::ranges::find(fields, source.name, &Field::name);
+  return found == fields.end() ? std::nullopt : std::optional<uint32_t>(found - fields.begin());
+}
+
+uint64_t Layout::run_values(ShardRange range) const {
+  uint64_t values = 0;
+  for (const Field& field : fields) values += places[field.place].cells_in(range) * field.steps;
+  return values;
+}
+
 uint64_t Layout::run_bytes(ShardRange range) const {
-  uint64_t per_cell = 0;
-  for (const Field& field : fields) per_cell += estimator::value_bytes(field.precision) * steps;
-  return per_cell * cells_in(range);
+  uint64_t bytes = 0;
+  for (const Field& field : fields) {
+    bytes +=
+        places[field.place].cells_in(range) * field.steps * estimator::value_bytes(field.precision);
+  }
+  return bytes;
+}
+
+uint32_t Layout::sends() const {
+  uint32_t count = 0;
+  for (const Source& source : sources) count += source.steps;
+  return sources.empty() ? slabs() : count;
 }
 
 }  // namespace quorra::study

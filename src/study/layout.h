@@ -7,15 +7,10 @@
 
 #include "estimator/estimator.h"
 #include "platform/base/codec.h"
+#include "study/field.h"
 #include "study/ids.h"
 
 namespace quorra::study {
-
-struct Field {
-  std::string name;
-  estimator::Precision precision = estimator::Precision::kFloat32;
-  QUORRA_FIELDS(name, precision)
-};
 
 struct ShardRange {
   ShardId first = 0;
@@ -25,19 +20,14 @@ struct ShardRange {
   QUORRA_FIELDS(first, end)
 };
 
-struct Layout {
+// Where a field has its values: the mesh's cells, its nodes or a patch's faces. All of those are
+// called cells here. Every place is cut over all shards, so a small one leaves the last ones empty.
+struct Place {
+  std::string name;
   uint64_t cells = 0;
-  uint32_t steps = 0;
-  std::vector<Field> fields;
-  estimator::EstimatorSpec estimator;
-  uint32_t shard_cells = 0;  // a multiple of kTileCells; only the last shard may have fewer
-  uint32_t home_ranks = 0;   // the number of ranks when the study began
-  QUORRA_FIELDS(cells, steps, fields, estimator, shard_cells, home_ranks)
+  uint32_t shard_cells = 0;  // a multiple of kTileCells
+  QUORRA_FIELDS(name, cells, shard_cells)
 
-  // Sets shard_cells and home_ranks, from the members above them.
-  void cut_into_shards(uint32_t ranks);
-
-  uint32_t shards() const { return static_cast<uint32_t>((cells + shard_cells - 1) / shard_cells); }
   // Also accepts shards(), so that first_cell(range.end) ends a range's cells.
   uint64_t first_cell(ShardId shard) const {
     return std::min(cells, uint64_t{shard} * shard_cells);
@@ -46,6 +36,23 @@ struct Layout {
     return first_cell(range.end) - first_cell(range.first);
   }
   ShardId shard_of(uint64_t cell) const { return static_cast<ShardId>(cell / shard_cells); }
+};
+
+struct Layout {
+  std::vector<Place> places;  // the first is the study's own
+  std::vector<Field> fields;
+  std::vector<Source> sources;
+  estimator::EstimatorSpec estimator;  // see spec_of()
+  uint32_t shard_count = 0;
+  uint32_t home_ranks = 0;  // the number of ranks when the study began
+  QUORRA_FIELDS(places, fields, sources, estimator, shard_count, home_ranks)
+
+  // Either of these completes a layout whose first four members are set.
+  void cut_into_shards(uint32_t ranks);
+  // With so many cells of the largest field in each shard.
+  void cut(uint32_t shard_cells, uint32_t ranks);
+
+  uint32_t shards() const { return shard_count; }
 
   // The shards, cut into `parts` nearly equal ranges: this is the index-th. With home_ranks parts,
   // part r starts on server rank r.
@@ -54,19 +61,36 @@ struct Layout {
   // of the number of server ranks, so that no block straddles two of those.
   uint32_t senders(uint32_t solver_ranks) const;
 
-  uint32_t slabs() const { return static_cast<uint32_t>(fields.size()) * steps; }
-  SlabIndex slab_index(uint32_t field, uint32_t step) const { return field * steps + step; }
-  uint32_t field_of(SlabIndex slab) const { return slab / steps; }
+  // Every shard has the same slabs, although some of them may have no cells.
+  uint32_t slabs() const { return fields.back().first_slab + fields.back().steps; }
+  SlabIndex slab_index(uint32_t field, uint32_t step) const {
+    return fields[field].first_slab + step;
+  }
+  uint32_t field_of(SlabIndex slab) const {
+    return std::ranges::upper_bound(fields, slab, {}, &Field::first_slab) - fields.begin() - 1;
+  }
+  const Place& place_of(uint32_t field) const { return places[fields[field].place]; }
   size_t value_bytes_of(SlabIndex slab) const {
     return estimator::value_bytes(fields[field_of(slab)].precision);
   }
   size_t widest_value_bytes() const;
   estimator::Slab slab(ShardId shard, SlabIndex index) const {
-    return {first_cell(shard), static_cast<uint32_t>(cells_in({shard, shard + 1})), index % steps};
+    const uint32_t field = field_of(index);
+    const Place& place = place_of(field);
+    return {uint64_t{shard} * place.shard_cells,
+            static_cast<uint32_t>(place.cells_in({shard, shard + 1})),
+            index - fields[field].first_slab};
   }
+  // The study's estimator, with the field's own options.
+  estimator::EstimatorSpec spec_of(const Field& field) const;
+  // The field that is a source's own, if that is kept.
+  std::optional<uint32_t> kept_as(const Source& source) const;
 
-  // The size of one run's values in `range`, over all fields and steps.
+  // One run's values in `range`, over all fields and steps: how many, and their size.
+  uint64_t run_values(ShardRange range) const;
   uint64_t run_bytes(ShardRange range) const;
+  // How many times a run calls send, which measures its progress.
+  uint32_t sends() const;
 };
 
 }  // namespace quorra::study

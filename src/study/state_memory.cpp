@@ -10,7 +10,7 @@ constexpr double kMostEpochBytes = 650e6;
 
 EpochCap::EpochCap(const Layout& layout) : layout_(layout) {
   for (const Field& field : layout.fields) {
-    estimators_.push_back(estimator::make_estimator(layout.estimator, field.precision));
+    estimators_.push_back(estimator::make_estimator(layout.spec_of(field), field.precision));
   }
 }
 
@@ -27,9 +27,11 @@ size_t EpochCap::runs_until_too_much_doubles(uint32_t runs) const {
   const double shards = double(layout_.shards()) / layout_.home_ranks;
   std::vector<std::pair<uint32_t, double>> rounds;  // of a rank's slabs: when, and of what size
   double state = 0;
-  for (const auto& estimator : estimators_) {
-    const double bytes = shards * double(estimator->state_bytes(layout_.slab(0, 0), runs + 1));
-    for (uint32_t step = 0; step < layout_.steps; ++step, state += bytes) {
+  for (uint32_t field = 0; field < estimators_.size(); ++field) {
+    const auto& estimator = estimators_[field];
+    const estimator::Slab slab = layout_.slab(0, layout_.slab_index(field, 0));
+    const double bytes = shards * double(estimator->state_bytes(slab, runs + 1));
+    for (uint32_t step = 0; step < layout_.fields[field].steps; ++step, state += bytes) {
       rounds.emplace_back(estimator->next_round(step, runs), bytes);
     }
   }

@@ -16,12 +16,6 @@
 
 namespace quorra::study {
 
-struct FieldSpec {
-  std::string name;
-  std::string units;
-  estimator::Precision precision = estimator::Precision::kFloat32;
-};
-
 enum class SchedulerKind : uint8_t { kLocal, kSlurm, kPacked };
 
 struct SchedulerFacts {
@@ -113,36 +107,59 @@ struct MeshSpec {
   std::string units = "m";
   // The encoded MeshFingerprint that `file` must have, once a study's directory has recorded one.
   std::string fingerprint;
+  bool at_nodes = false;  // the values are those of its points, although `shape` counts its cells
 
   bool operator==(const MeshSpec&) const = default;
   bool is_grid() const { return !shape.empty(); }
-  // Of a grid's cell.
+  // How many values a grid has along each axis.
+  std::vector<uint64_t> value_shape() const;
+  // Of a grid's cell, or its node.
   double centre(uint64_t cell, size_t axis) const;
+};
+
+// [places.NAME], or the study's own cells and [mesh].
+struct PlaceSpec {
+  std::string name;
+  uint64_t cells = 0;
+  std::optional<MeshSpec> mesh;
 };
 
 // [time]
 struct TimeSpec {
   double start = 0;
   double step = 1;
+  std::vector<double> times;  // if they are uneven
   std::string units = "s";
 
-  double at(uint32_t index) const { return start + index * step; }
+  bool operator==(const TimeSpec&) const = default;
+  double at(uint32_t index) const { return times.empty() ? start + index * step : times[index]; }
+};
+
+// [fields.NAME], with what may be corrected after the study has begun.
+struct FieldSpec : Field {
+  std::string units;
+  std::optional<TimeSpec> time;
 };
 
 struct Study {
   std::string name;
-  std::filesystem::path home;  // absolute: the folder that the file's relative paths start from
-  std::string text;            // the file, as written
-  std::string table_text;      // the CSV file that design.table names, or empty
-  uint64_t cells = 0;
-  uint32_t steps = 0;
+  std::filesystem::path home;     // absolute: the folder that the file's relative paths start from
+  std::string text;               // the file, as written
+  std::string table_text;         // the CSV file that design.table names, or empty
+  std::vector<PlaceSpec> places;  // the study's own, and then the others by name
+  uint32_t steps = 0;             // with `time`, of the fields that have none of their own
+  std::optional<TimeSpec> time;
   std::vector<FieldSpec> fields;       // sorted by name, as in the Layout
+  std::vector<Source> sources;         // likewise
   estimator::EstimatorSpec estimator;  // its seed is the study's `seed`
   Design design;                       // its seed is the same
-  std::optional<MeshSpec> mesh;
-  std::optional<TimeSpec> time;
   RunsSpec runs;
   ServerSpec server;
+
+  const PlaceSpec& place_of(const Field& field) const { return places[field.place]; }
+  bool has_own_steps(const FieldSpec& field) const {
+    return field.derived || field.steps != steps || field.time != time;
+  }
 
   // The layout that the study would get if it began now. One that has begun keeps the layout in
   // its directory's Identity, whatever the run count and the number of ranks have become.

@@ -15,7 +15,7 @@ constexpr api::RouteContext::MakeQuery kQueries[] = {api::map_query, api::accura
                                                      api::gauge_query, api::convergence_query};
 const study::Layout& layout() { return small_study().layout; }
 
-float label(uint64_t cell, uint32_t step) { return cell * layout().steps + step; }
+float label(uint64_t cell, uint32_t step) { return cell * layout().fields[0].steps + step; }
 
 // What a rank would answer, if every map held its cells' labels.
 std::vector<float> labels(const wire::Read& read, uint32_t step) {
@@ -24,7 +24,7 @@ std::vector<float> labels(const wire::Read& read, uint32_t step) {
   for (uint64_t row = 0; row < read.rows; ++row) {
     for (size_t layer = 0; layer < map.statistics.size() * map.planes.size(); ++layer) {
       for (uint64_t cell = map.first_cell; cell < map.end_cell; cell += map.stride) {
-        QUORRA_CHECK(layout().shard_of(cell + row * read.row_pitch) == read.shard);
+        QUORRA_CHECK(layout().places[0].shard_of(cell + row * read.row_pitch) == read.shard);
         values.push_back(label(cell + row * read.row_pitch, step));
       }
     }
@@ -38,7 +38,7 @@ void check_labels(const api::Selection& selection, ByteView body) {
     for (const uint32_t step : selection.steps) {
       for (const api::Range& row : selection.rows) {
         for (uint64_t i = 0; i < row.count; ++i) {
-          QUORRA_CHECK(row.at(i) < layout().cells);
+          QUORRA_CHECK(row.at(i) < layout().places[0].cells);
           QUORRA_CHECK(values.next<float>() == label(row.at(i), step));
         }
       }
@@ -71,7 +71,7 @@ void fuzz(ByteView input) try {
   }
   const Buffer body = query->finish();
   if (query->content_type() == http::kFramedType) {
-    check_labels(api::parse_selection(small_study(), call), body.view());
+    check_labels(api::parse_selection(small_study(), layout().fields[0], call), body.view());
   }
 } catch (const http::Error&) {
 }

@@ -40,7 +40,8 @@ void Census::overhear(const Node& from, const Address& to, const wire::Message& 
             seen_.handoff_from_several_machines |= from.address().find("part") != Address::npos;
           },
           [&](const wire::Values& values) {
-            if (payload == layout.cells_in(values.shards) * layout.value_bytes_of(values.slab))
+            if (payload == layout.place_of(layout.field_of(values.slab)).cells_in(values.shards) *
+                               layout.value_bytes_of(values.slab))
               return;
             seen_.sparse_part = true;
             seen_.sparse_handoff |= handing_off_.contains({from.address(), to});

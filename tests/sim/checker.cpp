@@ -25,7 +25,7 @@ Bytes reference_answer(const Cluster& cluster, std::span<const std::pair<RunId, 
     std::vector<Real> values;
     for (const auto& [run, token] : attempts)
       values.push_back(static_cast<Real>(cluster.shape.value_of(run, token, slab, cell)));
-    cells.push_back(reference.read(slab % layout.steps, values, question.statistics));
+    cells.push_back(reference.read(layout.slab(0, slab).step, values, question.statistics));
   }
   Bytes answer;
   for (size_t statistic = 0; statistic < question.statistics.size(); ++statistic) {
@@ -193,11 +193,11 @@ std::vector<RunId> Checker::manifest() const {
   return runs;
 }
 
-estimator::MapQuestion Checker::question(ShardId shard) const {
+estimator::MapQuestion Checker::question(ShardId shard, uint32_t field) const {
   estimator::MapQuestion question{
       .planes = {estimator::Plane::kEstimate, estimator::Plane::kLower, estimator::Plane::kUpper},
-      .first_cell = cluster_.layout.first_cell(shard),
-      .end_cell = cluster_.layout.first_cell(shard + 1),
+      .first_cell = cluster_.layout.place_of(field).first_cell(shard),
+      .end_cell = cluster_.layout.place_of(field).first_cell(shard + 1),
       .stride = 3};
   for (double percentile : cluster_.layout.estimator.percentiles) {
     question.statistics.push_back({estimator::Statistic::Kind::kPercentile, percentile});
@@ -217,8 +217,10 @@ const Bytes& Checker::expected(Epoch epoch, ShardId shard, SlabIndex slab) {
     for (Token token : std::span(manifest_).first(epochs_.at(epoch).runs))
       attempts.emplace_back(attempts_.at(token).run, token);
     answer = layout.value_bytes_of(slab) == sizeof(float)
-                 ? reference_answer<float>(cluster_, attempts, slab, question(shard))
-                 : reference_answer<double>(cluster_, attempts, slab, question(shard));
+                 ? reference_answer<float>(cluster_, attempts, slab,
+                                           question(shard, layout.field_of(slab)))
+                 : reference_answer<double>(cluster_, attempts, slab,
+                                            question(shard, layout.field_of(slab)));
   }
   return answer;
 }
@@ -309,7 +311,8 @@ std::string Checker::untidiness() const {
                  ->state_bytes(layout.slab(0, slab), runs);
     // With a stated error, every value may have overflowed into a marker of its own.
     if (layout.estimator.kind == estimator::EstimatorKind::kStated) {
-      state += size_t{layout.shard_cells} * runs * (estimator::value_bytes(precision) + 4);
+      state +=
+          size_t{layout.places[0].shard_cells} * runs * (estimator::value_bytes(precision) + 4);
     }
   }
   // A checkpoint, the log that makes the next one due, and one file that straddles the two.

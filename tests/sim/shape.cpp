@@ -3,18 +3,19 @@
 namespace quorra::simulated {
 
 study::Layout Shape::layout() const {
-  study::Layout layout{.cells = uint64_t{shards} * shard_cells - 3,
-                       .steps = steps,
-                       .fields = {{"depth", estimator::Precision::kFloat32},
-                                  {"speed", estimator::Precision::kFloat64}},
-                       .estimator = {estimator, {5, 50, 95}, runs, seed},
-                       .shard_cells = shard_cells,
-                       .home_ranks = ranks};
+  const uint64_t cells = uint64_t{shards} * shard_cells - 3;
+  study::Layout layout{
+      .places = {{"mesh", cells}, {"wall", second_cells ? second_cells : cells}},
+      .fields = {{"depth", estimator::Precision::kFloat32, 0, steps},
+                 {"speed", estimator::Precision::kFloat64, 1, second_steps ? second_steps : steps}},
+      .estimator = {estimator, {5, 50, 95}, runs, seed}};
   layout.fields.resize(fields);
+  layout.cut(shard_cells, ranks);
   // So few slots that even a short study has rounds, full gaps and overflow.
   layout.estimator.stated = {
       .errors = {5, 10, 5}, .run_counts = {runs}, .window = window, .slots = 3};
   if (estimator == estimator::EstimatorKind::kStated) layout.estimator.thresholds = {kThreshold};
+  for (study::Field& field : layout.fields) field.thresholds = layout.estimator.thresholds;
   return layout;
 }
 

@@ -23,6 +23,9 @@ struct Shape {
   uint32_t shard_cells = estimator::kTileCells;  // too few for a sparse part, which needs 64
   uint32_t steps = 3;
   uint32_t fields = 1;  // the second is in float64
+  // Of the second field, if it has fewer than the first. Its steps are the run's last.
+  uint32_t second_cells = 0;
+  uint32_t second_steps = 0;
   estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
   uint32_t window = 0;       // of a stated error
   bool dry = false;          // most cells are 0 in most runs, and some in all

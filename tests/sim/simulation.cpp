@@ -56,6 +56,10 @@ Shape random_shape(uint64_t seed) {
   // The size of a dry study's records is hard to foresee, so ranks have to refuse some.
   if (dice.chance(shape.dry ? 0.6 : 0.1))
     shape.record_bytes = dice.between(1, 4) * held * shard_bytes;
+  if (shape.fields == 2 && dice.chance(0.6)) {
+    shape.second_cells = dice.between(1, shape.layout().places[0].cells);
+    shape.second_steps = dice.between(1, shape.steps);
+  }
   return shape;
 }
 

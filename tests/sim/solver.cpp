@@ -10,8 +10,8 @@ Buffer values_of(const Cluster& cluster, RunId run, Token token, SlabIndex slab,
   const study::Layout& layout = cluster.layout;
   Bytes bytes;
   Encoder encoder(bytes);
-  for (uint64_t cell = layout.first_cell(block.first); cell < layout.first_cell(block.end);
-       ++cell) {
+  const study::Place& place = layout.place_of(layout.field_of(slab));
+  for (uint64_t cell = place.first_cell(block.first); cell < place.first_cell(block.end); ++cell) {
     const double value = cluster.shape.value_of(run, token, slab, cell);
     layout.value_bytes_of(slab) == sizeof(float) ? encoder.put(static_cast<float>(value))
                                                  : encoder.put(value);
@@ -22,8 +22,8 @@ Buffer values_of(const Cluster& cluster, RunId run, Token token, SlabIndex slab,
 // The cells lie in a row. Each mesh begins its numbering one cell further along.
 study::MeshFingerprint fingerprint_of(const study::Layout& layout, MeshId mesh) {
   study::Fingerprinter fingerprinter;
-  for (uint64_t cell = 0; cell < layout.cells; ++cell) {
-    const double centre[] = {static_cast<double>((cell + mesh) % layout.cells)};
+  for (uint64_t cell = 0; cell < layout.places[0].cells; ++cell) {
+    const double centre[] = {static_cast<double>((cell + mesh) % layout.places[0].cells)};
     fingerprinter.add(cell, centre);
   }
   return fingerprinter.finish(1);
@@ -90,7 +90,7 @@ void Solver::go_on(std::optional<uint32_t> steps) {
 }
 
 void Solver::schedule_step() {
-  if (steps_sent_ >= std::min(options_.stop_after_steps, cluster_.layout.steps)) return;
+  if (steps_sent_ >= std::min(options_.stop_after_steps, cluster_.shape.steps)) return;
   if (std::exchange(computing_, true)) return;
   node_.after(options_.steady ? options_.step_time : cluster_.world.around(options_.step_time),
               [this] { send_step(); });
@@ -101,15 +101,18 @@ void Solver::send_step() {
   pass_directions_on();
   const study::Layout& layout = cluster_.layout;
   for (uint32_t field = 0; field < layout.fields.size(); ++field) {
-    const SlabIndex slab = layout.slab_index(field, steps_sent_);
+    const uint32_t first_step = cluster_.shape.steps - layout.fields[field].steps;
+    if (steps_sent_ < first_step) continue;
+    const SlabIndex slab = layout.slab_index(field, steps_sent_ - first_step);
+    ++slabs_sent_;
     for (uint32_t part = 0; part < options_.senders; ++part) {
       const Buffer values =
           values_of(cluster_, run_, token_, slab, layout.block(part, options_.senders));
       tell_sender(part, [=](client::Sender& sender) { sender.add({{slab, values}}); });
     }
   }
-  link_->advance(++steps_sent_ * static_cast<uint32_t>(layout.fields.size()));
-  if (steps_sent_ < layout.steps) return schedule_step();
+  link_->advance(slabs_sent_);
+  if (++steps_sent_ < cluster_.shape.steps) return schedule_step();
   checker_.sealed(token_);
   link_->seal();
 }

@@ -35,7 +35,7 @@ class Solver {
   Node& node() const { return node_; }
   // That one, and once it is admitted those of its other senders.
   const std::vector<Node*>& machines() const { return machines_; }
-  bool sealed() const { return steps_sent_ == cluster_.layout.steps; }
+  bool sealed() const { return steps_sent_ == cluster_.shape.steps; }
   bool admitted() const { return !senders_.empty(); }
   // It is at work on a step, which will end whatever the servers do.
   bool computing() const { return computing_ && node_.running() && !node_.paused(); }
@@ -63,6 +63,7 @@ class Solver {
   std::deque<client::Sender> senders_;
   std::optional<client::Directions> directions_;  // that the senders have yet to be told
   uint32_t steps_sent_ = 0;
+  uint32_t slabs_sent_ = 0;
   bool computing_ = false;
   std::optional<wire::Outcome> outcome_;
 };

@@ -2,11 +2,13 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -19,6 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, began, seconds)
 namespace {
 
 constexpr double kPoison = 1e30;
+constexpr char kOwnPlace[] = "mesh";
 
 double seconds_on(clockid_t clock) {
   timespec time;
@@ -35,9 +38,7 @@ class Attempt {
   Attempt(const Scenario& scenario, const Rank& rank, uint32_t run)
       : scenario_(scenario), rank_(rank), log_{.run = run} {
     log_.solver_cpu_s = -seconds_on(CLOCK_THREAD_CPUTIME_ID);
-    ids_ = cells_of(scenario.partition, scenario.ensemble.cells,
-                    hash_of({scenario.ensemble.seed, run}), rank.group.rank, rank.group.size);
-    values_.resize(ids_.size());
+    values_.resize(share_of(kOwnPlace, scenario.ensemble.cells).size());
   }
 
   AttemptLog play(const quorra_options& options) {
@@ -54,6 +55,21 @@ class Attempt {
   }
 
  private:
+  struct Field {
+    std::string name;
+    const std::vector<uint64_t>* ids;
+    uint32_t first_step;  // one that has fewer steps than the others has the run's last
+  };
+
+  const std::vector<uint64_t>& share_of(const std::string& place, uint64_t cells) {
+    return ids_[place] =
+               cells_of(scenario_.partition, cells, hash_of({scenario_.ensemble.seed, log_.run}),
+                        rank_.group.rank, rank_.group.size);
+  }
+  static const int64_t* as_signed(const std::vector<uint64_t>& ids) {
+    return reinterpret_cast<const int64_t*>(ids.data());
+  }
+
   bool timed(Call& call, auto quorra_call) {
     rank_.barrier();
     log_.solver_cpu_s += seconds_on(CLOCK_THREAD_CPUTIME_ID);
@@ -66,16 +82,34 @@ class Attempt {
   }
 
   bool attach(const quorra_options& options) {
-    const auto* ids = reinterpret_cast<const int64_t*>(ids_.data());
+    const std::vector<uint64_t>& ids = ids_.at(kOwnPlace);
     const auto call = [&] {
-      return quorra_attach(&options, &rank_.group, ids, ids_.size(), &handle_);
+      return quorra_attach(&options, &rank_.group, as_signed(ids), ids.size(), &handle_);
     };
     if (!timed(log_.attach, call)) return false;
     log_.attempt = quorra_attempt(handle_);
-    fields_ = scenario_.fields;
-    if (fields_.empty()) {
-      while (const char* name = quorra_field_name(handle_, fields_.size())) fields_.push_back(name);
+    std::vector<std::string> names = scenario_.fields;
+    if (names.empty()) {
+      while (const char* name = quorra_field_name(handle_, names.size())) names.push_back(name);
     }
+    return std::ranges::all_of(names, [this](const std::string& name) { return add_field(name); });
+  }
+
+  bool add_field(const std::string& name) {
+    const char* place = quorra_field_place(handle_, name.c_str());
+    if (!place) {  // sending it will fail
+      fields_.push_back({name, &ids_.at(kOwnPlace), 0});
+      return true;
+    }
+    if (!ids_.contains(place)) {
+      const auto& ids = share_of(place, quorra_field_cells(handle_, name.c_str()));
+      const auto call = [&] {
+        return quorra_attach_place(handle_, place, as_signed(ids), ids.size(), nullptr, 0);
+      };
+      if (Call untimed; !timed(untimed, call)) return false;
+    }
+    const int64_t fewer = quorra_step_count(handle_) - quorra_field_steps(handle_, name.c_str());
+    fields_.push_back({name, &ids_.at(place), static_cast<uint32_t>(fewer)});
     return true;
   }
 
@@ -85,11 +119,13 @@ class Attempt {
     for (uint32_t step = 0; step < scenario_.ensemble.steps; ++step) {
       const double ready_at = time_to_send(step);
       for (uint32_t field = 0; field < fields_.size(); ++field) {
-        compute(field, step);
+        const Field& sent = fields_[field];
+        if (step < sent.first_step) continue;
+        compute(field, step - sent.first_step, *sent.ids);
         if (rank_.group.rank == 0) sleep_until(ready_at);
         const auto call = [&] {
-          return quorra_send_f64(handle_, fields_[field].c_str(), step, values_.data(),
-                                 ids_.size());
+          return quorra_send_f64(handle_, sent.name.c_str(), step - sent.first_step, values_.data(),
+                                 values_.size());
         };
         if (!timed(log_.sends.emplace_back(), call)) return false;
       }
@@ -105,11 +141,12 @@ class Attempt {
     return step + 1 == steps ? std::max(time, scenario_.finish_at) : time;
   }
 
-  void compute(uint32_t field, uint32_t step) {
+  void compute(uint32_t field, uint32_t step, const std::vector<uint64_t>& ids) {
+    values_.resize(ids.size());
     if (!log_.poisoned) {
-      return scenario_.ensemble.generate(log_.run, field, step, ids_, values_.data());
+      return scenario_.ensemble.generate(log_.run, field, step, ids, values_.data());
     }
-    for (size_t i = 0; i < ids_.size(); ++i) values_[i] = ids_[i] % 2 ? kPoison : -kPoison;
+    for (size_t i = 0; i < ids.size(); ++i) values_[i] = ids[i] % 2 ? kPoison : -kPoison;
   }
 
   bool survive_fault() {
@@ -127,9 +164,9 @@ class Attempt {
   const Scenario& scenario_;
   const Rank& rank_;
   AttemptLog log_;
-  std::vector<uint64_t> ids_;
+  std::map<std::string, std::vector<uint64_t>> ids_;  // by place
   std::vector<double> values_;
-  std::vector<std::string> fields_;
+  std::vector<Field> fields_;
   quorra_run* handle_ = nullptr;
 };
 

@@ -50,23 +50,56 @@ def _object(**tests: Test) -> Test:
     )
 
 
-def _study(study: Any) -> bool:
+def value_shape(place: Any) -> list[int]:
+    """How many values a grid has along each axis; empty for any other mesh."""
+    return [cells + (place["at"] == "nodes") for cells in place["grid_shape"]]
+
+
+def _place(place: Any) -> bool:
     return _object(
-        name=_text,
-        study_id=_text,
         cells=_whole(1, _MOST_CELLS),
-        steps=_whole(1, _MOST_STEPS),
-        percentiles=_list(_real(0, 100)),
-        fields=_list(_object(name=_text, units=_text, precision=_one_of("float32", "float64"))),
-        estimator=_text,
-        thresholds=_list(_real()),
-        stated_error=_optional(_object(statement=_text)),
-        time=_optional(_object(start=_real(), step=_real(), units=_text)),
+        at=_one_of("cells", "nodes"),
         mesh=_one_of("grid", "unstructured", None),
-        parameters=_list(_text),
         grid_shape=_list(_whole(1, _MOST_CELLS)),
         mesh_units=_text,
-    )(study) and (not study["grid_shape"] or math.prod(study["grid_shape"]) == study["cells"])
+    )(place) and (not place["grid_shape"] or math.prod(value_shape(place)) == place["cells"])
+
+
+def _stepped(owner: Any) -> bool:
+    """The study, or a field."""
+    even = _object(start=_real(), step=_real(), units=_text)
+    uneven = _object(step=_one_of(None), times=_list(_real()), units=_text)
+    return _object(
+        steps=_whole(1, _MOST_STEPS),
+        time=_optional(
+            lambda time: even(time) or uneven(time) and len(time["times"]) == owner["steps"]
+        ),
+        thresholds=_list(_real()),
+    )(owner)
+
+
+def _study(study: Any) -> bool:
+    field = _object(
+        name=_text,
+        units=_text,
+        precision=_one_of("float32", "float64"),
+        place=lambda name: any(place["name"] == name for place in study["places"]),
+        derived=_optional(_object()),
+    )
+    return (
+        _object(
+            name=_text,
+            study_id=_text,
+            percentiles=_list(_real(0, 100)),
+            places=_list(lambda place: _place(place) and _text(place.get("name"))),
+            fields=_list(lambda one: field(one) and _stepped(one)),
+            estimator=_text,
+            stated_error=_optional(_object(statement=_text)),
+            parameters=_list(_text),
+        )(study)
+        and _place(study)
+        and _stepped(study)
+    )
 
 
 def _snapshot(snapshot: Any) -> bool:
@@ -138,10 +171,15 @@ def read_maps(body: bytes, expected: dict[str, Any]) -> NDArray[Any]:
     return np.frombuffer(values, dtype).reshape(expected["shape"])
 
 
-def read_mesh(body: bytes, study: Any) -> tuple[Any, memoryview]:
-    """The header and the arrays, if they place each of the study's cells."""
+def positions_of(place: Any) -> str:
+    """Which of an unstructured mesh's arrays says where the values are."""
+    return "points" if place["at"] == "nodes" else "centres"
+
+
+def read_mesh(body: bytes, place: Any) -> tuple[Any, memoryview]:
+    """The header and the arrays, if they locate each of the place's cells or nodes."""
     mesh, arrays = _unframe(body)
-    if shape := study["grid_shape"]:
+    if shape := place["grid_shape"]:
 
         def each_axis(values: Any) -> bool:
             return _list(_real())(values) and len(values) == len(shape)
@@ -153,12 +191,15 @@ def read_mesh(body: bytes, study: Any) -> tuple[Any, memoryview]:
             spacing=each_axis,
         )
     else:
-        count = 3 * study["cells"]
+        count = 3 * place["cells"]
         centres = _object(
             dtype=_one_of("float64"),
             count=_whole(count, count),
             offset=_whole(0, len(arrays) - 8 * count),
         )
-        test = _object(kind=_one_of("unstructured"), arrays=_object(centres=centres))
+        test = _object(
+            kind=_one_of("unstructured"),
+            arrays=_object(**{positions_of(place): centres}),
+        )
     require(test(mesh), "/v1/mesh")
     return mesh, arrays

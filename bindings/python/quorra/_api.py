@@ -149,8 +149,8 @@ class Api:
             raise Unavailable(done.stderr.decode(errors="replace"))
         return _answers.read_maps(done.stdout, expected)
 
-    def mesh(self, study: Any) -> tuple[Any, memoryview]:
-        return _answers.read_mesh(self._get("/v1/mesh"), study)
+    def mesh(self, place: Any) -> tuple[Any, memoryview]:
+        return _answers.read_mesh(self._get(f"/v1/mesh?place={place['name']}"), place)
 
     def _with_bookmark(self, target: str) -> str:
         joint = "&" if "?" in target else "?"

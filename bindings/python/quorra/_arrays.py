@@ -32,7 +32,7 @@ class Cells:
         self.ids: npt.NDArray[np.int64] = np.array(ids, np.int64, order="C")
         self._dims = tuple(getattr(cell_ids, "dims", ()))
 
-    def values(self, given: Any) -> npt.NDArray[Any]:
+    def values(self, given: Any, takes_nan: bool = False) -> npt.NDArray[Any]:
         """Contiguous float32 or float64. It leaves a wrong length for libquorra to explain."""
         # A plain array of floats, shaped like the ids or flat, has nothing for the checks to find.
         if type(given) is np.ndarray and given.dtype in _FLOATS:
@@ -46,12 +46,15 @@ class Cells:
         if array.size != self.ids.size:
             return floats
         self._check_order(array.shape, tuple(getattr(given, "dims", ())))
-        if cell := self._first_cell(missing):
+        if takes_nan:
+            floats = np.where(missing, floats.dtype.type(np.nan), floats)
+        elif cell := self._first_cell(missing):
             raise ValueError(
                 f"has no value at {cell}, which is masked or holds the fill value. Every cell "
-                "needs one: say what it is with filled(), such as a depth of 0 on dry land"
+                "needs one: say what it is with filled(), or with the field's `missing` in the "
+                "study file, such as a depth of 0 on dry land"
             )
-        if cell := self._first_cell(_rounded(array, floats)):
+        if cell := self._first_cell(_rounded(array, floats) & ~missing):
             raise ValueError(
                 f"holds {array.dtype}, and its value at {cell} does not fit a float64. If it may "
                 "be rounded, convert it with astype(float)"
@@ -108,7 +111,11 @@ def _unmasked(given: Any) -> tuple[npt.NDArray[Any], Any]:
     if isinstance(given, (np.ndarray, np.generic, int, float)):
         return array, missing
     # It comes from a file, and may not have been decoded.
-    fills = [_attribute(given, "_FillValue"), _attribute(given, "missing_value"), _NETCDF_FILL]
+    fills = [
+        _attribute(given, "_FillValue"),
+        _attribute(given, "missing_value"),
+        _NETCDF_FILL,
+    ]
     if not np.ma.isMaskedArray(masked):
         missing = np.isin(array, np.hstack([fill for fill in fills if fill is not None]))
     for name, neutral in ("scale_factor", 1), ("add_offset", 0):

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
-from quorra._answers import require
+from quorra._answers import positions_of, require, value_shape
 from quorra._api import Api, Stopped
 from quorra._stopped import read_saved
 from quorra.errors import QuorraError, Unavailable
@@ -203,61 +203,102 @@ def _fill(
     return values
 
 
-def _maps(snapshot: Snapshot, study: Any, field: dict[str, str]) -> dict[str, xr.Variable]:
+def _prefix(place: str) -> str:
+    """Of the names of a place's axis and positions."""
+    return "" if place == "mesh" else f"{place}_"
+
+
+def _steps(owner: Any, step: str, time: str) -> dict[str, Any]:
+    """The axis of the study or of a field, and its times, under these names."""
+    steps = np.arange(owner["steps"])
+    axes = {step: (step, steps, _labels("timestep"))}
+    if clock := owner["time"]:
+        uneven = clock["step"] is None
+        times = (
+            np.array(clock["times"], float) if uneven else clock["start"] + steps * clock["step"]
+        )
+        axes[time] = (step, times, _labels("simulated time", clock["units"]))
+    return axes
+
+
+def _thresholds(owner: Any, name: str) -> dict[str, Any]:
+    labels = _labels("threshold, in the field's units")
+    return {name: (name, owner["thresholds"], labels)} if owner["thresholds"] else {}
+
+
+def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], dict[str, Any]]:
+    """A field's variables, and the axes that it does not share with the study."""
+    name, own_axes = field["name"], {}
+    sizes = {"step": field["steps"]}
+    if field["derived"] or any(field[key] != study[key] for key in ("steps", "time")):
+        sizes = {f"{name}_steps": field["steps"]} if field["steps"] > 1 else {}
+        own_axes = _steps(field, f"{name}_steps", f"{name}_times") if sizes else {}
+    has_steps = bool(sizes)
+    place = next(one for one in study["places"] if one["name"] == field["place"])
+    sizes[_prefix(place["name"]) + "cell"] = place["cells"]
+    threshold = "threshold"
+    if field["thresholds"] != study["thresholds"]:
+        threshold = f"{name}_thresholds"
+        own_axes |= _thresholds(field, threshold)
     axes = {
-        "percentile": [f"p{percentile}" for percentile in study["percentiles"]],
-        "threshold": [quote(f"exceed:{threshold}") for threshold in study["thresholds"]],
+        "percentile": (
+            "percentile",
+            [f"p{percentile}" for percentile in study["percentiles"]],
+        ),
+        "threshold": (
+            threshold,
+            [quote(f"exceed:{value}") for value in field["thresholds"]],
+        ),
     }
+
+    def read(plane: str, statistics: list[str], has_axis: bool, *indices: Indices) -> Any:
+        only = np.array([0])
+        chosen, steps = (
+            indices[0] if has_axis else only,
+            indices[-2] if has_steps else only,
+        )
+        values = _read_maps(snapshot, field, plane, statistics, chosen, steps, indices[-1])
+        return values.reshape([one.size for one in indices])
+
     variables = {}
     for suffix, statistic, plane, meaning in _VARIABLES:
-        sizes = {"step": study["steps"], "cell": study["cells"]}
-        if statistic not in axes:
-            read = functools.partial(_read_extreme, snapshot, field, statistic)
-        elif axes[statistic]:
-            sizes = {statistic: len(axes[statistic]), **sizes}
-            read = functools.partial(_read_maps, snapshot, field, plane, axes[statistic])
-        else:
+        axis, statistics = axes.get(statistic, (None, [statistic]))
+        if not statistics:
             continue
+        shape = {axis: len(statistics), **sizes} if axis else sizes
         units = "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
-        name = field["name"]
-        read_lasting = snapshot.lasting(name + suffix, read)
-        array = _LazyArray(tuple(sizes.values()), field["precision"], read_lasting)
-        variables[name + suffix] = array.variable(tuple(sizes), meaning.format(name), units)
-    return variables
+        read_live = functools.partial(read, plane, statistics, bool(axis))
+        read_lasting = snapshot.lasting(name + suffix, read_live)
+        array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
+        variables[name + suffix] = array.variable(tuple(shape), meaning.format(name), units)
+    return variables, own_axes
 
 
-def _read_extreme(
-    snapshot: Snapshot,
-    field: dict[str, str],
-    statistic: str,
-    steps: Indices,
-    cells: Indices,
-) -> Any:
-    return _read_maps(snapshot, field, "estimate", [statistic], np.array([0]), steps, cells)[0]
-
-
-def _positions(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
-    if study["mesh"] is None:
-        return {}
-    fetch_mesh = functools.cache(lambda: snapshot.api.mesh(study))
+def _place_axes(snapshot: Snapshot, place: Any) -> dict[str, Any]:
+    cell, at_nodes = _prefix(place["name"]) + "cell", place["at"] == "nodes"
+    labels = _labels("global node id" if at_nodes else "global cell id")
+    axes = {cell: xr.Variable(cell, np.arange(place["cells"]), labels)}
+    if place["mesh"] is None:
+        return axes
+    fetch_mesh = functools.cache(lambda: snapshot.api.mesh(place))
 
     def read(axis: int, cells: Indices) -> Any:
         mesh, arrays = fetch_mesh()
         if mesh["kind"] == "grid":
-            index = np.unravel_index(cells, mesh["shape"], order="F")[axis]
-            return mesh["origin"][axis] + (index + 0.5) * mesh["spacing"][axis]
-        where = mesh["arrays"]["centres"]
+            index = np.unravel_index(cells, value_shape(place), order="F")[axis]
+            return mesh["origin"][axis] + (index + (0 if at_nodes else 0.5)) * mesh["spacing"][axis]
+        where = mesh["arrays"][positions_of(place)]
         centres = np.frombuffer(arrays, where["dtype"], where["count"], where["offset"])
         return centres.reshape(-1, 3)[cells, axis]
 
-    return {
-        f"cell_{name}": _LazyArray(
-            (study["cells"],),
-            "float64",
-            snapshot.lasting(f"cell_{name}", functools.partial(read, axis)),
-        ).variable(("cell",), f"{name} of the cell's centre", study["mesh_units"])
-        for axis, name in enumerate("xyz"[: len(study["grid_shape"]) or 3])
-    }
+    what = "node" if at_nodes else "cell's centre"
+    for axis, name in enumerate("xyz"[: len(place["grid_shape"]) or 3]):
+        read_lasting = snapshot.lasting(f"{cell}_{name}", functools.partial(read, axis))
+        array = _LazyArray((place["cells"],), "float64", read_lasting)
+        axes[f"{cell}_{name}"] = array.variable(
+            (cell,), f"{name} of the {what}", place["mesh_units"]
+        )
+    return axes
 
 
 def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
@@ -281,15 +322,12 @@ def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
 
 
 def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
-    steps = np.arange(study["steps"])
     axes = {
         "percentile": (
             "percentile",
             study["percentiles"],
             _labels("percentile", "percent"),
         ),
-        "step": ("step", steps, _labels("timestep")),
-        "cell": ("cell", np.arange(study["cells"]), _labels("global cell id")),
         "run": (
             "run",
             np.array(snapshot.manifest, np.int64),
@@ -301,16 +339,7 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
             _labels("id of a run that failed, and is not in the maps"),
         ),
     }
-    if thresholds := study["thresholds"]:
-        axes["threshold"] = (
-            "threshold",
-            thresholds,
-            _labels("threshold, in the field's units"),
-        )
-    if time := study["time"]:
-        times = time["start"] + steps * time["step"]
-        axes["time"] = ("step", times, _labels("simulated time", time["units"]))
-    return axes
+    return axes | _steps(study, "step", "time") | _thresholds(study, "threshold")
 
 
 class LiveStudy(BackendEntrypoint):
@@ -321,8 +350,11 @@ class LiveStudy(BackendEntrypoint):
         study = api.json("/v1/study")
         snapshot = Snapshot(api, study["study_id"])
         variables = _parameters(snapshot, study["parameters"])
+        axes = _axes(snapshot, study)
         for field in study["fields"]:
-            variables.update(_maps(snapshot, study, field))
+            maps, own_axes = _maps(snapshot, study, field)
+            variables |= maps
+            axes |= own_axes
         labels = {
             "title": study["name"],
             "epoch": snapshot.epoch,
@@ -337,10 +369,10 @@ class LiveStudy(BackendEntrypoint):
             )
         if study["stated_error"]:
             labels["stated_error"] = study["stated_error"]["statement"]
-        if study["grid_shape"]:
-            labels["grid_shape"] = np.array(study["grid_shape"])
-        dataset = xr.Dataset(
-            variables, _axes(snapshot, study) | _positions(snapshot, study), labels
-        )
+        for place in study["places"]:
+            axes |= _place_axes(snapshot, place)
+            if place["grid_shape"]:
+                labels[_prefix(place["name"]) + "grid_shape"] = np.array(value_shape(place))
+        dataset = xr.Dataset(variables, axes, labels)
         dataset.set_close(snapshot.close)
         return dataset.drop_vars(drop_variables) if drop_variables else dataset

@@ -2,12 +2,26 @@
 
 import ctypes
 import functools
-from ctypes import CFUNCTYPE, POINTER, c_char_p, c_double, c_int, c_int64, c_size_t, c_void_p
+from ctypes import (
+    CFUNCTYPE,
+    POINTER,
+    c_char_p,
+    c_double,
+    c_int,
+    c_int64,
+    c_size_t,
+    c_void_p,
+)
 from pathlib import Path
 
 from quorra.errors import Abandoned, BadInput, OutcomeUnknown, QuorraError, Refused
 
-ERRORS: dict[int, type[QuorraError]] = {1: BadInput, 2: Refused, 3: Abandoned, 4: OutcomeUnknown}
+ERRORS: dict[int, type[QuorraError]] = {
+    1: BadInput,
+    2: Refused,
+    3: Abandoned,
+    4: OutcomeUnknown,
+}
 
 Minimum = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_double)
 Broadcast = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_int)
@@ -45,7 +59,14 @@ class Options(ctypes.Structure):
 
 _SEND = (c_int, [c_void_p, c_char_p, c_int64, c_void_p, c_size_t])
 _SIGNATURES: dict[str, tuple[type | None, list]] = {
-    "attach": (c_int, [POINTER(Options), POINTER(Group), c_void_p, c_size_t, POINTER(c_void_p)]),
+    "attach": (
+        c_int,
+        [POINTER(Options), POINTER(Group), c_void_p, c_size_t, POINTER(c_void_p)],
+    ),
+    "attach_place": (
+        c_int,
+        [c_void_p, c_char_p, c_void_p, c_size_t, c_void_p, c_size_t],
+    ),
     "send_f32": _SEND,
     "send_f64": _SEND,
     "refuse_send": (c_int, [c_void_p, c_char_p]),
@@ -62,6 +83,10 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "cell_count": (c_int64, [c_void_p]),
     "step_count": (c_int64, [c_void_p]),
     "field_name": (c_char_p, [c_void_p, c_size_t]),
+    "field_steps": (c_int64, [c_void_p, c_char_p]),
+    "field_cells": (c_int64, [c_void_p, c_char_p]),
+    "field_place": (c_char_p, [c_void_p, c_char_p]),
+    "field_takes_nan": (c_int, [c_void_p, c_char_p]),
 }
 
 

@@ -1,6 +1,7 @@
 """The solver's side: streams one run into a study. docs/reference/api.md is the guide."""
 
 import ctypes
+import functools
 import itertools
 import operator
 import os
@@ -17,6 +18,17 @@ from quorra._callbacks import Relay
 from quorra.errors import BadInput, QuorraError
 
 
+class _Source:
+    """What the study says of a field that a run must send."""
+
+    def __init__(self, handle: ctypes.c_void_p, name: bytes) -> None:
+        library = _native.library()
+        self.steps: int = library.quorra_field_steps(handle, name)
+        self.cells: int = library.quorra_field_cells(handle, name)
+        self.place: str = library.quorra_field_place(handle, name).decode()
+        self.takes_nan = bool(library.quorra_field_takes_nan(handle, name))
+
+
 class Run:
     """One rank's handle on one attempt at a run, made by `attach`. Not thread-safe.
 
@@ -27,9 +39,9 @@ class Run:
     Attributes:
         id: the run's id, from 0.
         attempt: which attempt at the run this is: 1, 2, ...
-        cells: how many cells the study has, over all ranks.
-        steps: how many steps of each field a run must send.
-        fields: the names of the study's fields.
+        cells: how many cells the study's own place has, over all ranks.
+        steps: how many steps of each field a run must send; if the fields differ, the most.
+        fields: the names of the fields that a run must send, which leaves out derived ones.
         epoch: the epoch in which the run was counted; None until `finish` has returned.
     """
 
@@ -53,25 +65,23 @@ class Run:
         self._process = os.getpid()
         self._rank = 0 if comm is None else comm.Get_rank()
 
-        ids: tuple[Any, int]
+        self._places: dict[str, Cells] = {}
+
+        def begin(ids: Any, count: int, rows: int | None, axes: int) -> None:
+            options.centres, options.axes = rows, axes
+            self._call(
+                library.quorra_attach,
+                options,
+                callbacks,
+                ids,
+                count,
+                ctypes.byref(handle),
+            )
+
         try:
-            self._cells = Cells(cell_ids)
-            ids, mistake = (self._cells.ids.ctypes, self._cells.ids.size), ""
-        except ValueError as error:
-            # A null pointer makes libquorra refuse the run on every rank.
-            ids, mistake = (None, 1), f"On this rank, the cell ids {error}."
-        if centres is not None and not mistake:
-            try:
-                rows = self._cells.centres(centres)
-                options.centres, options.axes = rows.ctypes.data, rows.shape[1]
-            except ValueError as error:
-                options.axes, mistake = 1, f"On this rank, the centres {error}."
-        try:
-            self._call(library.quorra_attach, options, callbacks, *ids, ctypes.byref(handle))
-        except BaseException as error:
+            self._give_ids("mesh", cell_ids, centres, begin)
+        except BaseException:
             self._detach()
-            if mistake and isinstance(error, BadInput):
-                raise BadInput(f"{error}\n  {mistake}") from None
             raise
 
         self.id: int = library.quorra_run_id(handle)
@@ -81,6 +91,28 @@ class Run:
         names = (library.quorra_field_name(handle, index) for index in itertools.count())
         self.fields: list[str] = [name.decode() for name in itertools.takewhile(bool, names)]
         self.epoch: int | None = None
+        self._sources = {name: _Source(handle, name.encode()) for name in self.fields}
+
+    def attach_place(
+        self, place: str, cell_ids: npt.ArrayLike, centres: npt.ArrayLike | None = None
+    ) -> None:
+        """Gives this rank's ids on one of the study's [places], as `attach` does for its own.
+
+        Collective. A run of one rank need not call it, if its values are in the order of their ids.
+        """
+        name = place.replace("\0", "\\0").encode()
+        call = functools.partial(
+            self._call, self._library.quorra_attach_place, self._live_handle(), name
+        )
+        self._give_ids(place, cell_ids, centres, call)
+
+    def steps_of(self, field: str) -> int:
+        """How many steps of one of `fields` a run must send."""
+        return self._sources[field].steps
+
+    def cells_of(self, field: str) -> int:
+        """How many values each of those steps has, over all ranks."""
+        return self._sources[field].cells
 
     def send(self, field: str, step: int, values: npt.ArrayLike) -> None:
         """Copies one step of one field, ordered like the cell ids, without waiting for a server."""
@@ -88,7 +120,7 @@ class Run:
         try:
             if "\0" in field or abs(step) >= 2**63:  # C would see another
                 raise ValueError("is not in the study. Check the field's name and the step")
-            array = self._cells.values(values)
+            array = self._plain(field, values)
         except ValueError as mistake:
             reason = f'step {step} of "{field}", on rank {self._rank}, {mistake}'
             reason = reason.replace("\0", "\\0")
@@ -114,7 +146,10 @@ class Run:
         return self
 
     def __exit__(
-        self, kind: type | None, error: BaseException | None, _trace: TracebackType | None
+        self,
+        kind: type | None,
+        error: BaseException | None,
+        _trace: TracebackType | None,
     ) -> None:
         if kind:
             self.abandon(f"{kind.__name__}: {error}")
@@ -123,6 +158,35 @@ class Run:
                 self.finish()
             finally:
                 self._detach()
+
+    def _give_ids(self, place: str, cell_ids: Any, centres: Any, call: Callable[..., None]) -> None:
+        """`call` takes the ids, their count, the centres and their axes, as C does."""
+        # A null pointer makes libquorra refuse the run on every rank.
+        ids: tuple[Any, int] = (None, 1)
+        positions: tuple[int | None, int] = (None, 0)
+        what, mistake = "cell ids", ""
+        try:
+            cells = Cells(cell_ids)
+            ids = (cells.ids.ctypes, cells.ids.size)
+            if centres is not None:
+                what, positions = "centres", (None, 1)
+                rows = cells.centres(centres)
+                positions = (rows.ctypes.data, rows.shape[1])
+        except ValueError as error:
+            mistake = f"\n  On this rank, the {what} {error}."
+        try:
+            call(*ids, *positions)
+        except BadInput as error:
+            raise BadInput(f"{error}{mistake}") from None
+        self._places[place] = cells
+
+    def _plain(self, field: str, values: npt.ArrayLike) -> npt.NDArray[Any]:
+        source = self._sources.get(field)
+        if source is None:  # libquorra will say so
+            return np.empty(0)
+        if source.place not in self._places:
+            self._places[source.place] = Cells(np.arange(source.cells))
+        return self._places[source.place].values(values, source.takes_nan)
 
     def _live_handle(self) -> ctypes.c_void_p:
         if not self._handle:

@@ -83,16 +83,18 @@ std::vector<study::FieldSpec> choose_fields(const study::Study& study,
   return fields;
 }
 
-std::vector<double> ascending(const std::vector<double>& values) {
-  const std::set<double> distinct(values.begin(), values.end());
+std::vector<double> ascending(const std::vector<double>& values,
+                              const std::vector<double>& more = {}) {
+  std::set<double> distinct(values.begin(), values.end());
+  distinct.insert(more.begin(), more.end());
   return {distinct.begin(), distinct.end()};
 }
 
 // The API's names for what is fetched, in the order of their kinds.
-std::vector<std::string> statistics_of(const Contents& contents) {
+std::vector<std::string> statistics_of(const Contents& contents, const study::Field& field) {
   std::vector<std::string> names;
   for (const auto kind : estimator::kStatisticKinds) {
-    for (const double argument : contents.arguments(kind)) {
+    for (const double argument : contents.arguments(field, kind)) {
       names.emplace_back(about(kind).name);
       if (about(kind).argument) names.back() += fmt::to_string(argument);
     }
@@ -101,17 +103,19 @@ std::vector<std::string> statistics_of(const Contents& contents) {
 }
 
 // Where the statistics of this kind begin, in that list.
-size_t first_of(estimator::Statistic::Kind kind, const Contents& contents) {
+size_t first_of(estimator::Statistic::Kind kind, const Contents& contents,
+                const study::Field& field) {
   size_t first = 0;
   for (const auto earlier : estimator::kStatisticKinds)
-    first += earlier < kind ? contents.count(earlier) : 0;
+    first += earlier < kind ? contents.count(field, earlier) : 0;
   return first;
 }
 
 std::optional<study::Mesh> load_mesh(const study::StudyDirectory& directory,
-                                     const study::Study& study, bool needed) try {
-  if (!study.mesh || study.mesh->is_grid()) return std::nullopt;
-  return study::read_checked_mesh(directory.recorded_mesh(*study.mesh), study.cells);
+                                     const study::Study& study, uint32_t place, bool needed) try {
+  const auto& [name, cells, mesh] = study.places[place];
+  if (!mesh || mesh->is_grid()) return std::nullopt;
+  return study::read_checked_mesh(directory.recorded_mesh(*mesh, place), cells);
 } catch (const UserError& error) {
   if (needed) throw;
   fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
@@ -132,10 +136,11 @@ uint64_t map_bytes(const Contents& contents) {
   uint64_t bytes = 0;
   for (const study::FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      bytes += estimator::value_bytes(field.precision) * contents.count(variable.kind);
+      bytes += estimator::value_bytes(field.precision) * contents.count(field, variable.kind) *
+               contents.study.place_of(field).cells * field.steps;
     }
   }
-  return bytes * contents.study.cells * contents.study.steps;
+  return bytes;
 }
 
 void check_room(const fs::path& file, uint64_t bytes) {
@@ -146,19 +151,19 @@ void check_room(const fs::path& file, uint64_t bytes) {
 }
 
 // Blocks follow shards, because a rank rebuilds an epoch that has passed one shard at a time.
-std::vector<Block> plan_blocks(const Contents& contents, size_t shard_cells) {
-  const study::Study& study = contents.study;
+std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& layout) {
   std::vector<Block> blocks;
   for (const study::FieldSpec& field : contents.fields) {
-    const size_t layers = statistics_of(contents).size() * kPlanes;
+    const auto& [name, all_cells, shard_cells] = layout.places[field.place];
+    const size_t layers = statistics_of(contents, field).size() * kPlanes;
     const size_t series = kBlockBytes / (layers * estimator::value_bytes(field.precision));
-    const size_t shards = std::max<size_t>(1, series / (shard_cells * study.steps));
+    const size_t shards = std::max<size_t>(1, series / (size_t{shard_cells} * field.steps));
     const size_t cells = std::min(series, shards * shard_cells);
     const size_t steps = series / cells;
-    for (size_t cell = 0; cell < study.cells; cell += cells) {
-      for (size_t step = 0; step < study.steps; step += steps) {
-        blocks.push_back({field, step, std::min(steps, study.steps - step), cell,
-                          std::min(cells, study.cells - cell)});
+    for (size_t cell = 0; cell < all_cells; cell += cells) {
+      for (size_t step = 0; step < field.steps; step += steps) {
+        blocks.push_back({field, step, std::min(steps, field.steps - step), cell,
+                          std::min(cells, all_cells - cell)});
       }
     }
   }
@@ -251,13 +256,13 @@ class BlockFetcher {
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
         "&planes=estimate,lower,upper,rank_error&steps={}:{}&cells={}:{}",
-        block.field.name, contents_.epoch, fmt::join(statistics_of(contents_), ","),
+        block.field.name, contents_.epoch, fmt::join(statistics_of(contents_, block.field), ","),
         block.first_step, block.first_step + block.steps, block.first_cell,
         block.first_cell + block.cells);
   }
 
   ByteView values_in(const Buffer& answer, const Block& block) const try {
-    const std::vector<std::string> statistics = statistics_of(contents_);
+    const std::vector<std::string> statistics = statistics_of(contents_, block.field);
     return read_map(answer.view(),
                     {{"field", block.field.name},
                      {"epoch", contents_.epoch},
@@ -273,8 +278,8 @@ class BlockFetcher {
     const size_t layer_bytes =
         block.steps * block.cells * estimator::value_bytes(block.field.precision);
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < contents_.count(variable.kind); ++i) {
-        const size_t statistic = first_of(variable.kind, contents_) + i;
+      for (size_t i = 0; i < contents_.count(block.field, variable.kind); ++i) {
+        const size_t statistic = first_of(variable.kind, contents_, block.field) + i;
         const size_t layer = statistic * kPlanes + static_cast<size_t>(variable.plane);
         file_.write(block, variable, i, values.data() + layer * layer_bytes);
       }
@@ -293,26 +298,41 @@ class BlockFetcher {
 // Of all that decides what a full export holds, apart from the epoch.
 std::string digest_of_sources(const study::StudyDirectory& directory, const study::Study& study,
                               const RunSummary& summary) {
-  const bool has_file = study.mesh && !study.mesh->is_grid();
-  const study::MeshSpec mesh = has_file ? directory.recorded_mesh(*study.mesh) : study::MeshSpec();
   Bytes sources = encode(summary);
-  for (const std::string& text : {directory.id(), study.text, study.table_text, mesh.fingerprint}) {
+  for (const std::string& text : {directory.id(), study.text, study.table_text}) {
     Encoder(sources).put(text);
   }
-  Encoder(sources).put(checksum(bytes_of(read_file(mesh.file).value_or(""))));
+  for (uint32_t place = 0; place < study.places.size(); ++place) {
+    const std::optional<study::MeshSpec>& given = study.places[place].mesh;
+    if (!given || given->is_grid()) continue;
+    const study::MeshSpec mesh = directory.recorded_mesh(*given, place);
+    Encoder(sources).put(mesh.fingerprint);
+    Encoder(sources).put(checksum(bytes_of(read_file(mesh.file).value_or(""))));
+  }
   return fmt::format("{:016x}", checksum(sources));
 }
 
 Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options, bool as_xdmf) {
-  std::vector<double> thresholds = study.estimator.thresholds;
-  thresholds.insert(thresholds.end(), options.thresholds.begin(), options.thresholds.end());
   Contents contents = {.study = study,
                        .fields = choose_fields(study, options.fields),
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles
                                                                   : ascending(options.percentiles),
-                       .thresholds = ascending(thresholds),
-                       .mesh = load_mesh(directory, study, as_xdmf)};
+                       .thresholds = ascending(study.estimator.thresholds, options.thresholds)};
+  for (study::Field& field : contents.fields)
+    field.thresholds = ascending(field.thresholds, options.thresholds);
+  for (uint32_t place = 0; place < study.places.size(); ++place) {
+    contents.meshes.push_back(load_mesh(directory, study, place, as_xdmf));
+  }
+  if (as_xdmf) {
+    std::erase_if(contents.fields, [&](const study::FieldSpec& field) {
+      const std::optional<study::MeshSpec>& mesh = study.place_of(field).mesh;
+      if (field.place == 0 && !study.has_own_steps(field) && !(mesh && mesh->at_nodes))
+        return false;
+      fmt::print(stderr, "warning: {} is left out, since only NetCDF can hold it.\n", field.name);
+      return true;
+    });
+  }
   check_room(options.file, map_bytes(contents));
   const ApiAccess access = api_access(directory);
   const study::Layout& layout = directory.layout();
@@ -343,8 +363,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   calm_hdf5();
   const Draft draft(arrays);
   const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path(), contents);
-  BlockFetcher(contents, plan_blocks(contents, layout.shard_cells), *file, options.progress)
-      .run(directory);
+  BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);
   file->close();
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
   draft.move_into_place();

@@ -52,16 +52,16 @@ constexpr Variable kVariables[] = {
 // All that goes into a file, apart from the maps.
 struct Contents {
   const study::Study& study;
-  std::vector<study::FieldSpec> fields;
+  std::vector<study::FieldSpec> fields;  // their thresholds include those that were asked for
   std::vector<double> percentiles;
-  std::vector<double> thresholds;
+  std::vector<double> thresholds;  // of the fields that have none of their own
   Epoch epoch = 0;
   std::vector<RunId> manifest;
   study::ParameterTable parameters;  // with a row for each run in the manifest, in its order
   uint32_t planned_runs = 0;
   std::vector<RunId> failed;
-  study::ParameterTable failed_parameters;  // likewise
-  std::optional<study::Mesh> mesh;
+  study::ParameterTable failed_parameters;         // likewise
+  std::vector<std::optional<study::Mesh>> meshes;  // by place, for those that have a file
   std::string error_statement;
   Verdict verdict;
   // These are empty unless the file has all of the study's fields and percentiles.
@@ -70,7 +70,7 @@ struct Contents {
   std::string bookmark;   // of the entry that began the epoch
 
   // One for each map of this kind that a field has at each step.
-  std::vector<double> arguments(estimator::Statistic::Kind kind) const {
+  std::vector<double> arguments(const study::Field& field, estimator::Statistic::Kind kind) const {
     switch (kind) {
       case estimator::Statistic::Kind::kPercentile:
         return percentiles;
@@ -78,11 +78,13 @@ struct Contents {
       case estimator::Statistic::Kind::kMaximum:
         return {0};
       case estimator::Statistic::Kind::kExceedance:
-        return thresholds;
+        return field.thresholds;
     }
     __builtin_unreachable();
   }
-  size_t count(estimator::Statistic::Kind kind) const { return arguments(kind).size(); }
+  size_t count(const study::Field& field, estimator::Statistic::Kind kind) const {
+    return arguments(field, kind).size();
+  }
 };
 
 // For whoever has only the file. Empty if no run has failed, and no cell misses the stated error.

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netcdf.h>
 
 #include <cstring>
@@ -30,7 +30,7 @@ class NetcdfFile final : public MapFile {
     check(nc_set_fill(id_, NC_NOFILL, nullptr));
     put_identity(contents);
     put_axes(contents);
-    put_positions(contents);
+    for (uint32_t place = 0; place < contents.meshes.size(); ++place) put_place(contents, place);
     put_runs("", "run id, in commit order", "run", contents.manifest, contents.parameters);
     put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
              contents.failed, contents.failed_parameters);
@@ -39,11 +39,12 @@ class NetcdfFile final : public MapFile {
 
   void write(const Block& block, const Variable& variable, size_t index,
              const std::byte* values) override {
-    const size_t start[] = {index, block.first_step, block.first_cell};
-    const size_t count[] = {1, block.steps, block.cells};
-    const size_t skipped = variable.axis() ? 0 : 1;
-    check(nc_put_vara(id_, maps_.at(block.field.name + variable.suffix), start + skipped,
-                      count + skipped, values));
+    const auto [id, has_steps] = maps_.at(block.field.name + variable.suffix);
+    std::vector<size_t> start, count;
+    if (variable.axis()) start.push_back(index), count.push_back(1);
+    if (has_steps) start.push_back(block.first_step), count.push_back(block.steps);
+    start.push_back(block.first_cell), count.push_back(block.cells);
+    check(nc_put_vara(id_, id, start.data(), count.data(), values));
   }
 
   void close() override { check(nc_close(std::exchange(id_, -1))); }
@@ -105,44 +106,55 @@ class NetcdfFile final : public MapFile {
       check(nc_put_att_ulonglong(id_, NC_GLOBAL, "cells_outside_stated_error", NC_UINT64, 1,
                                  &outside));
     }
-    if (study.mesh && study.mesh->is_grid()) {
-      const std::vector<long long> shape(study.mesh->shape.begin(), study.mesh->shape.end());
-      check(
-          nc_put_att_longlong(id_, NC_GLOBAL, "grid_shape", NC_INT64, shape.size(), shape.data()));
-    }
   }
 
   void put_axes(const Contents& contents) {
     const study::Study& study = contents.study;
-    const auto index = [](size_t i) { return i; };
     const size_t percentiles = contents.percentiles.size();
     fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
          [&](size_t i) { return contents.percentiles[i]; });
-    if (const size_t count = contents.thresholds.size()) {
-      fill(define_axis("threshold", count, NC_DOUBLE, "threshold, in the field's units"), count,
-           [&](size_t i) { return contents.thresholds[i]; });
-    }
-    fill(define_axis("step", study.steps, NC_INT64, "timestep"), study.steps, index);
-    fill(define_axis("cell", study.cells, NC_INT64, "global cell id"), study.cells, index);
-    if (study.time) {
-      fill(define("time", NC_DOUBLE, {"step"}, "simulated time", study.time->units), study.steps,
-           [&](size_t step) { return study.time->at(step); });
-      coordinates_ = "time";
-    }
+    put_thresholds("threshold", contents.thresholds);
+    put_steps("step", "time", study.steps, study.time);
   }
 
-  void put_positions(const Contents& contents) {
-    const std::optional<study::MeshSpec>& spec = contents.study.mesh;
-    const size_t axes = contents.mesh ? 3 : spec ? spec->shape.size() : 0;
-    for (size_t axis = 0; axis < axes; ++axis) {
-      const std::string name = fmt::format("cell_{}", "xyz"[axis]);
-      const std::string meaning = fmt::format("{} of the cell's centre", "xyz"[axis]);
-      fill(define(name, NC_DOUBLE, {"cell"}, meaning, spec->units), contents.study.cells,
-           [&](size_t cell) {
-             return contents.mesh ? contents.mesh->centre(cell)[axis] : spec->centre(cell, axis);
+  void put_thresholds(const std::string& name, const std::vector<double>& thresholds) {
+    if (thresholds.empty()) return;
+    fill(define_axis(name, thresholds.size(), NC_DOUBLE, "threshold, in the field's units"),
+         thresholds.size(), [&](size_t i) { return thresholds[i]; });
+  }
+
+  void put_steps(const std::string& name, const std::string& time_name, uint32_t steps,
+                 const std::optional<study::TimeSpec>& time) {
+    fill(define_axis(name, steps, NC_INT64, "timestep"), steps, std::identity());
+    if (!time) return;
+    fill(define(time_name, NC_DOUBLE, {name}, "simulated time", time->units), steps,
+         [&](size_t step) { return time->at(step); });
+  }
+
+  void put_place(const Contents& contents, uint32_t index) {
+    const study::PlaceSpec& place = contents.study.places[index];
+    const std::optional<study::Mesh>& mesh = contents.meshes[index];
+    const study::MeshSpec spec = place.mesh.value_or(study::MeshSpec());
+    const std::string prefix = index == 0 ? "" : place.name + "_";
+    const std::string cell = prefix + "cell";
+    fill(define_axis(cell, place.cells, NC_INT64,
+                     spec.at_nodes ? "global node id" : "global cell id"),
+         place.cells, std::identity());
+    std::vector<std::string>& names = places_.emplace_back(1, cell);
+    for (size_t axis = 0; axis < (mesh ? 3 : spec.shape.size()); ++axis) {
+      names.push_back(fmt::format("{}_{}", cell, "xyz"[axis]));
+      const std::string meaning =
+          fmt::format("{} of the {}", "xyz"[axis], spec.at_nodes ? "node" : "cell's centre");
+      fill(define(names.back(), NC_DOUBLE, {cell}, meaning, spec.units), place.cells,
+           [&](size_t id) {
+             return mesh ? mesh->position(id, spec.at_nodes)[axis] : spec.centre(id, axis);
            });
-      coordinates_ += (coordinates_.empty() ? "" : " ") + name;
     }
+    if (!spec.is_grid()) return;
+    const std::vector<uint64_t> counts = spec.value_shape();
+    const std::vector<long long> shape(counts.begin(), counts.end());
+    check(nc_put_att_longlong(id_, NC_GLOBAL, (prefix + "grid_shape").c_str(), NC_INT64,
+                              shape.size(), shape.data()));
   }
 
   void put_runs(const std::string& prefix, const char* meaning, const char* noun,
@@ -165,26 +177,51 @@ class NetcdfFile final : public MapFile {
     }
   }
 
+  // A field shares the study's axes where it can. One step of its own needs no axis.
   void define_maps(const study::FieldSpec& field, const Contents& contents) {
+    const bool own_steps = contents.study.has_own_steps(field);
+    const bool has_steps = !own_steps || field.steps > 1;
+    const std::string step = own_steps ? field.name + "_steps" : "step";
+    const std::string time = own_steps ? field.name + "_times" : "time";
+    if (own_steps && has_steps) put_steps(step, time, field.steps, field.time);
+    const bool own_thresholds = field.thresholds != contents.thresholds;
+    if (own_thresholds) put_thresholds(field.name + "_thresholds", field.thresholds);
+    const std::vector<std::string>& place = places_[field.place];
+    std::vector<std::string> coordinates(place.begin() + 1, place.end());
+    if (has_steps && field.time) coordinates.insert(coordinates.begin(), time);
+
     const nc_type type = field.precision == estimator::Precision::kFloat64 ? NC_DOUBLE : NC_FLOAT;
     for (const Variable& variable : kVariables) {
-      if (contents.count(variable.kind) == 0) continue;
-      std::vector<std::string> dimensions = {"step", "cell"};
-      if (variable.axis()) dimensions.insert(dimensions.begin(), variable.axis());
+      if (contents.count(field, variable.kind) == 0) continue;
+      const bool by_threshold = variable.kind == estimator::Statistic::Kind::kExceedance;
+      std::vector<std::string> dimensions;
+      if (variable.axis())
+        dimensions.push_back(by_threshold && own_thresholds ? field.name + "_thresholds"
+                                                            : variable.axis());
+      if (has_steps) dimensions.push_back(step);
+      dimensions.push_back(place[0]);
       const std::string name = field.name + variable.suffix;
-      maps_[name] =
+      const int id =
           define(name, type, dimensions, fmt::format(fmt::runtime(variable.meaning), field.name),
                  variable.units(field));
-      check(nc_def_var_chunking(id_, maps_[name], NC_CONTIGUOUS, nullptr));
-      put_text(maps_[name], "coordinates", coordinates_);
+      maps_[name] = {id, has_steps};
+      check(nc_def_var_chunking(id_, id, NC_CONTIGUOUS, nullptr));
+      put_text(id, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
     }
-    put_text(maps_[field.name], "ancillary_variables",
+    const int estimate = maps_[field.name].id;
+    put_text(estimate, "ancillary_variables",
              fmt::format("{0}_lower {0}_upper {0}_rank_error", field.name));
+    if (field.never) put_text(estimate, "comment", "Infinity stands for never.");
   }
 
+  struct Map {
+    int id = 0;
+    bool has_steps = true;
+  };
+
   int id_ = -1;
-  std::string coordinates_;
-  std::map<std::string, int> maps_;
+  std::vector<std::vector<std::string>> places_;  // each one's dimension, and then its coordinates
+  std::map<std::string, Map> maps_;
 };
 
 }  // namespace

@@ -37,8 +37,8 @@ std::string map_name(const Contents& contents, const study::FieldSpec& field,
                      const Variable& variable, size_t index) {
   if (!variable.axis()) return field.name + variable.suffix;
   const char* prefix = variable.kind == estimator::Statistic::Kind::kPercentile ? "p" : "";
-  return fmt::format("{}_{}{}{}", field.name, prefix, contents.arguments(variable.kind)[index],
-                     variable.suffix);
+  return fmt::format("{}_{}{}{}", field.name, prefix,
+                     contents.arguments(field, variable.kind)[index], variable.suffix);
 }
 
 void for_each_map(const Contents& contents,
@@ -46,7 +46,7 @@ void for_each_map(const Contents& contents,
                                            const Variable&)>& visit) {
   for (const study::FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < contents.count(variable.kind); ++i) {
+      for (size_t i = 0; i < contents.count(field, variable.kind); ++i) {
         visit(map_name(contents, field, variable, i), field, variable);
       }
     }
@@ -56,13 +56,13 @@ void for_each_map(const Contents& contents,
 // Always three axes, z first. A flat grid is one cell thick, and a study with no mesh is a row.
 struct Grid {
   explicit Grid(const study::Study& study) {
-    cells[2] = study.cells;
-    if (!study.mesh || !study.mesh->is_grid()) return;
-    spacing.fill(std::ranges::min(study.mesh->spacing));
-    for (size_t axis = 0; axis < study.mesh->shape.size(); ++axis) {
-      cells[2 - axis] = study.mesh->shape[axis];
-      origin[2 - axis] = study.mesh->origin[axis];
-      spacing[2 - axis] = study.mesh->spacing[axis];
+    cells[2] = study.places[0].cells;
+    if (!study.places[0].mesh || !study.places[0].mesh->is_grid()) return;
+    spacing.fill(std::ranges::min(study.places[0].mesh->spacing));
+    for (size_t axis = 0; axis < study.places[0].mesh->shape.size(); ++axis) {
+      cells[2 - axis] = study.places[0].mesh->shape[axis];
+      origin[2 - axis] = study.places[0].mesh->origin[axis];
+      spacing[2 - axis] = study.places[0].mesh->spacing[axis];
     }
   }
 
@@ -72,7 +72,7 @@ struct Grid {
 };
 
 std::vector<hsize_t> map_shape(const Contents& contents) {
-  if (contents.mesh) return {contents.study.cells};
+  if (contents.meshes[0]) return {contents.study.places[0].cells};
   const Grid grid(contents.study);
   return {grid.cells.begin(), grid.cells.end()};
 }
@@ -129,7 +129,7 @@ class XdmfArrays final : public MapFile {
     put("planned_runs", H5T_NATIVE_UINT32, {}, &contents.planned_runs);
     put_runs("", contents.manifest, contents.parameters);
     put_runs("failed_", contents.failed, contents.failed_parameters);
-    if (const auto& mesh = contents.mesh) {
+    if (const auto& mesh = contents.meshes[0]) {
       const std::vector<int64_t> topology = topology_of(*mesh);
       put("mesh/topology", H5T_NATIVE_INT64, {topology.size()}, topology.data());
       put("mesh/points", H5T_NATIVE_DOUBLE, {mesh->points.size() / 3, 3}, mesh->points.data());
@@ -265,7 +265,8 @@ std::string xdmf_text(const Contents& contents, const std::string& arrays_file) 
 
   pugi::xml_document scratch;
   const pugi::xml_node bare = add(scratch, "Grid", {{"Name", study.name}, {"GridType", "Uniform"}});
-  contents.mesh ? add_mesh(bare, *contents.mesh, arrays_file) : add_grid(bare, Grid(study));
+  contents.meshes[0] ? add_mesh(bare, *contents.meshes[0], arrays_file)
+                     : add_grid(bare, Grid(study));
   for (uint32_t step = 0; step < study.steps; ++step) {
     const pugi::xml_node grid = series.append_copy(bare);
     add(grid, "Time", {{"Value", fmt::to_string(study.time.value_or(study::TimeSpec()).at(step))}});

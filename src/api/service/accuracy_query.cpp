@@ -82,10 +82,11 @@ class AccuracyQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     report_ = snapshot.describe(false);
     std::vector<wire::Read> parts;
-    const uint64_t series = layout_.shard_cells / stride_ + estimator::kTileCells;
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
       for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
-        const uint32_t step = slab % layout_.steps;
+        const auto [first_cell, cells, step] = layout_.slab(shard, slab);
+        if (cells == 0) continue;
+        const uint64_t series = cells / stride_ + estimator::kTileCells;
         if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {
           fields_.push_back(layout_.field_of(slab));
           const estimator::AccuracyQuestion question = {

@@ -66,19 +66,20 @@ class ConvergenceQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe(false);
     runs_ = snapshot.manifest.size();
-    const uint64_t width = std::min<uint64_t>(period_, layout_.shard_cells);
-    const uint64_t per_shard = layout_.shard_cells / width;
-    const uint64_t across = per_shard * layout_.shards();
+    const study::Place& place = layout_.place_of(field_);
+    const uint64_t width = std::min<uint64_t>(period_, place.shard_cells);
+    const uint64_t per_shard = place.shard_cells / width;
+    const uint64_t across = per_shard * (place.shard_of(place.cells - 1) + 1);
     const uint64_t count = std::min(kMostParts, wanted_ * period_ / width);
     std::set<std::pair<uint64_t, uint32_t>> windows;
     for (uint64_t i = 0; i < count; ++i) {
       const double golden = std::fmod((i + 0.5) * std::numbers::phi, 1.0);
-      windows.emplace((i + 0.5) / count * across, golden * layout_.steps);
+      windows.emplace((i + 0.5) / count * across, golden * layout_.fields[field_].steps);
     }
     std::vector<wire::Read> parts;
     for (const auto& [window, step] : windows) {
       const auto shard = static_cast<ShardId>(window / per_shard);
-      const uint64_t first = layout_.first_cell(shard) + window % per_shard * width;
+      const uint64_t first = place.first_cell(shard) + window % per_shard * width;
       parts.push_back({.shard = shard,
                        .field = field_,
                        .steps = {step},

@@ -16,10 +16,10 @@ class GaugeQuery final : public Query {
   GaugeQuery(const StudyInfo& study_info, const Call& call)
       : layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
-        cells_(layout_.estimator.gauges),
+        cells_(layout_.fields[field_].gauges),
         percentiles_(layout_.estimator.percentiles),
         with_values_(call.flag("values", false)) {
-    if (const auto cell = call.number("cell", layout_.cells - 1)) {
+    if (const auto cell = call.number("cell", layout_.place_of(field_).cells - 1)) {
       if (!std::ranges::binary_search(cells_, *cell)) {
         throw http::Error(404, fmt::format("cell {} is not one of the study's gauges.", *cell));
       }
@@ -32,7 +32,7 @@ class GaugeQuery final : public Query {
   }
 
   size_t memory(const Snapshot& snapshot) const override {
-    const size_t bytes = cells_.size() * layout_.steps *
+    const size_t bytes = cells_.size() * layout_.fields[field_].steps *
                          (percentiles_.size() * kBytesPerJsonValue +
                           snapshot.manifest.size() * (with_values_ ? kBytesPerJsonValue : 8));
     if (bytes > kMostAnswerBytes) throw http::Error(413, "that is too much. Ask for one cell.");
@@ -41,15 +41,15 @@ class GaugeQuery final : public Query {
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe(true);
-    values_.assign(cells_.size(), Series(layout_.steps));
+    values_.assign(cells_.size(), Series(layout_.fields[field_].steps));
     runs_ = snapshot.manifest.size();
     std::vector<wire::Read> parts;
     for (size_t gauge = 0; gauge < cells_.size() && runs_ > 0; ++gauge) {
       const uint64_t cell = cells_[gauge];
-      for (uint32_t step = 0; step < layout_.steps; ++step) {
+      for (uint32_t step = 0; step < layout_.fields[field_].steps; ++step) {
         if (step == 0 || parts.back().steps.size() * runs_ >= kValuesInPart) {
           targets_.emplace_back(gauge, step);
-          parts.push_back({.shard = layout_.shard_of(cell),
+          parts.push_back({.shard = layout_.place_of(field_).shard_of(cell),
                            .field = field_,
                            .question = estimator::KeptQuestion{cell, cell + 1}});
         }
@@ -63,6 +63,9 @@ class GaugeQuery final : public Query {
     auto kept = decode<std::vector<estimator::KeptSeries>>(answer);
     if (kept.size() != 1 || kept[0].values.size() != runs_) throw CorruptData("a gauge lacks runs");
     const auto [gauge, first_step] = targets_[part];
+    if (const std::optional<study::Never>& never = layout_.fields[field_].never) {
+      for (double& value : kept[0].values) value = never->shown(value);
+    }
     values_[gauge][first_step + step_index] = std::move(kept[0].values);
   }
 
@@ -70,12 +73,15 @@ class GaugeQuery final : public Query {
     answer_.update({{"percentiles", percentiles_}, {"gauges", Json::array()}});
     for (size_t gauge = 0; gauge < cells_.size(); ++gauge) {
       Json one = {{"cell", cells_[gauge]}};
-      if (with_values_) one["values"] = values_[gauge];
       for (std::vector<double>& values : values_[gauge]) {
+        if (with_values_) {
+          Json& row = one["values"].emplace_back(Json::array());
+          for (const double value : values) row.push_back(value_json(value));
+        }
         std::ranges::sort(values);
         for (size_t i = 0; i < percentiles_.size(); ++i) {
           one["quantiles"][i].push_back(
-              runs_ > 0 ? estimator::exact_quantile(values, percentiles_[i]) : NAN);
+              value_json(runs_ > 0 ? estimator::exact_quantile(values, percentiles_[i]) : NAN));
         }
       }
       answer_["gauges"].push_back(std::move(one));

@@ -40,7 +40,7 @@ class MapQuery final : public Query {
       : layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
-        selection_(parse_selection(study_info, call)),
+        selection_(parse_selection(study_info, layout_.fields[field_], call)),
         with_manifest_(call.flag("manifest", true)),
         as_json_(
             parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {
@@ -97,8 +97,11 @@ class MapQuery final : public Query {
     for (size_t row = 0; row < patch.rows; ++row) {
       for (size_t layer = 0; layer < selection_.layers(); ++layer, from += bytes) {
         const size_t map = layer * selection_.steps.size() + first_step + step_index;
-        std::memcpy(values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes,
-                    from, bytes);
+        std::byte* to =
+            values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes;
+        std::memcpy(to, from, bytes);
+        if (!may_be_never(layer)) continue;
+        width_ == sizeof(float) ? show_never<float>({to, bytes}) : show_never<double>({to, bytes});
       }
     }
   }
@@ -113,6 +116,23 @@ class MapQuery final : public Query {
  private:
   size_t cell_bytes() const { return selection_.layers() * width_; }
 
+  bool may_be_never(size_t layer) const {
+    const size_t planes = selection_.planes.size();
+    return layout_.fields[field_].never &&
+           !about(selection_.statistics[layer / planes].kind).is_share &&
+           selection_.planes[layer % planes] != estimator::Plane::kRankErrorBound;
+  }
+
+  template <class Real>
+  void show_never(std::span<std::byte> values) const {
+    for (size_t at = 0; at < values.size(); at += sizeof(Real)) {
+      Real value;
+      std::memcpy(&value, &values[at], sizeof value);
+      value = static_cast<Real>(layout_.fields[field_].never->shown(value));
+      std::memcpy(&values[at], &value, sizeof value);
+    }
+  }
+
   std::vector<Patch> cut_into_patches() const {
     const uint64_t most = kPartBytes / cell_bytes() + 1;
     std::vector<Patch> patches;
@@ -120,8 +140,9 @@ class MapQuery final : public Query {
     for (const Range& row : selection_.rows) {
       for (uint64_t done = 0, cells; done < row.count; done += cells, position += cells) {
         const uint64_t first = row.at(done);
-        const ShardId shard = layout_.shard_of(first);
-        const uint64_t in_shard = (layout_.first_cell(shard + 1) - first - 1) / row.stride + 1;
+        const ShardId shard = layout_.place_of(field_).shard_of(first);
+        const uint64_t in_shard =
+            (layout_.place_of(field_).first_cell(shard + 1) - first - 1) / row.stride + 1;
         cells = std::min({in_shard, row.count - done, most});
         const Patch patch = {shard, {first, cells, row.stride}, position};
         if (patches.empty() || patches.back().cells() >= most || !patches.back().absorb(patch)) {
@@ -158,7 +179,7 @@ class MapQuery final : public Query {
   Json nest(std::span<const size_t> shape, const std::byte*& next) const {
     if (shape.empty()) {
       Decoder value({std::exchange(next, next + width_), width_});
-      return width_ == sizeof(float) ? value.next<float>() : value.next<double>();
+      return value_json(width_ == sizeof(float) ? value.next<float>() : value.next<double>());
     }
     Json list = Json::array();
     while (list.size() < shape[0]) list.push_back(nest(shape.subspan(1), next));

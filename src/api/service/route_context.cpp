@@ -114,7 +114,9 @@ void RouteContext::gather(const CallPtr& call, MakeQuery make, Snapshot snapshot
   };
   std::string question = question_of(call->request);
   if (call->text("box")) {  // which means other cells once the grid has been corrected
-    question += Json(study_info.latest()->mesh.value_or(study::MeshSpec()).shape).dump();
+    for (const auto now = study_info.latest(); const study::PlaceSpec& place : now->places) {
+      question += Json(place.mesh.value_or(study::MeshSpec()).value_shape()).dump();
+    }
   }
   answer_cache_.get(question, std::move(snapshot), make(study_info, *call), receive, ask_again);
 }

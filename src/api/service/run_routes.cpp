@@ -28,7 +28,7 @@ Json run_json(const RunRecord& record, const StudyInfo& study_info, const Call& 
               const study::ParameterTable& parameters) {
   Json attempts = Json::array();
   for (const protocol::Attempt& attempt : record.attempts) {
-    attempts.push_back(attempt_json(attempt, call.health, study_info.layout.slabs()));
+    attempts.push_back(attempt_json(attempt, call.health, study_info.layout.sends()));
   }
   return {{"run", record.run},
           {"state", kRunStates[static_cast<size_t>(record.state)]},
@@ -145,7 +145,7 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
                {"runs", context.count_runs(ledger)},
                {"settings", settings_json(ledger.settings())},
                {"open", Json::array()}};
-  const uint32_t slabs = context.study_info.layout.slabs();
+  const uint32_t slabs = context.study_info.layout.sends();
   context.offload(call, [call, slabs, page, ended, open]() mutable {
     for (const protocol::Attempt& one : open)
       page["open"].push_back(attempt_json(one, call->health, slabs));

@@ -43,7 +43,7 @@ std::vector<uint32_t> parse_steps(std::string_view text, uint32_t size) {
   for (const std::string_view item : http::split(text, ',')) {
     const Range range = parse_range(item, "steps", size);
     for (uint64_t i = 0; i < range.count; ++i) steps.push_back(range.at(i));
-    if (steps.size() > size) throw http::Error(400, "steps lists more steps than the study has.");
+    if (steps.size() > size) throw http::Error(400, "steps lists more steps than the field has.");
   }
   return steps;
 }
@@ -53,10 +53,11 @@ std::vector<Range> parse_box(std::string_view text, const std::optional<study::M
   if (!mesh || words.size() != mesh->shape.size()) {
     throw http::Error(400, "box needs a study on a grid, and a range for each of its axes.");
   }
+  const std::vector<uint64_t> shape = mesh->value_shape();
   std::vector<Range> rows = {{0, 1}};
   uint64_t pitch = 1;
-  for (size_t axis = 0; axis < words.size(); pitch *= mesh->shape[axis++]) {
-    const Range along = parse_range(words[axis], "box", mesh->shape[axis]);
+  for (size_t axis = 0; axis < words.size(); pitch *= shape[axis++]) {
+    const Range along = parse_range(words[axis], "box", shape[axis]);
     if (along.count == 0) return {};
     const uint64_t jump = along.stride * pitch;
     const Range row = rows[0];
@@ -79,12 +80,12 @@ std::vector<Range> parse_box(std::string_view text, const std::optional<study::M
   return rows;
 }
 
-std::vector<Range> parse_cells(const StudyInfo& study_info, const Call& call) {
+std::vector<Range> parse_cells(const StudyInfo& study_info, uint32_t place, const Call& call) {
   const std::optional<std::string> cells = call.text("cells");
   const std::optional<std::string> box = call.text("box");
   if (cells && box) throw http::Error(400, "cells and box both choose cells. Give only one.");
-  if (box) return parse_box(*box, study_info.latest()->mesh);
-  const uint64_t size = study_info.layout.cells;
+  if (box) return parse_box(*box, study_info.latest()->places.at(place).mesh);
+  const uint64_t size = study_info.layout.places[place].cells;
   return {cells ? parse_range(*cells, "cells", size) : Range{0, size}};
 }
 
@@ -98,7 +99,8 @@ double parse_percentile(std::string_view text) {
                                      text));
 }
 
-Selection parse_selection(const StudyInfo& study_info, const Call& call) {
+Selection parse_selection(const StudyInfo& study_info, const study::Field& field,
+                          const Call& call) {
   const study::Layout& layout = study_info.layout;
   Selection selection;
   const std::string statistics =
@@ -107,6 +109,11 @@ Selection parse_selection(const StudyInfo& study_info, const Call& call) {
   for (const std::string_view name : http::split(statistics, ',')) {
     selection.statistic_names.emplace_back(name);
     selection.statistics.push_back(parse_statistic(name));
+    // "Never" is above every threshold.
+    estimator::Statistic& last = selection.statistics.back();
+    if (field.never && last.kind == estimator::Statistic::Kind::kExceedance) {
+      last.argument = std::min(last.argument, field.never->latest);
+    }
   }
   const std::string planes = call.text("planes").value_or("estimate");
   const std::vector<std::string> known_planes = {"estimate", "lower", "upper", "rank_error"};
@@ -121,8 +128,8 @@ Selection parse_selection(const StudyInfo& study_info, const Call& call) {
                       fmt::format("ask for {} statistics at most, and each plane once.", most));
   }
   selection.steps =
-      parse_steps(call.text("steps").value_or(fmt::format("0:{}", layout.steps)), layout.steps);
-  selection.rows = parse_cells(study_info, call);
+      parse_steps(call.text("steps").value_or(fmt::format("0:{}", field.steps)), field.steps);
+  selection.rows = parse_cells(study_info, field.place, call);
   return selection;
 }
 

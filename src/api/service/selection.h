@@ -26,7 +26,7 @@ struct Selection {
   uint64_t layers() const { return statistics.size() * planes.size(); }
 };
 
-Selection parse_selection(const StudyInfo& study_info, const Call& call);
+Selection parse_selection(const StudyInfo& study_info, const study::Field& field, const Call& call);
 double parse_percentile(std::string_view text);
 
 }  // namespace quorra::api

@@ -45,15 +45,15 @@ void get_study(RouteContext& context, const CallPtr& call) {
 
 void get_mesh(RouteContext& context, const CallPtr& call) {
   context.offload(call, [&context, call] {
-    call->reply(
-        http::Response{.content_type = http::kFramedType, .payload = context.study_info.mesh()});
+    call->reply(http::Response{.content_type = http::kFramedType,
+                               .payload = context.study_info.mesh(call->text("place"))});
   });
 }
 
 const std::vector<Route> kRoutes = {
     {"GET", "/v1/leader", {}, get_leader, false},
     {"GET", "/v1/study", {}, get_study, false},
-    {"GET", "/v1/mesh", {}, get_mesh, false},
+    {"GET", "/v1/mesh", {"place"}, get_mesh, false},
     {"GET", "/v1/status", {}, get_status},
     {"GET", "/v1/metrics", {}, get_metrics},
     {"GET", "/metrics", {}, get_metrics},

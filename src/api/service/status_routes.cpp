@@ -183,7 +183,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"fully_replicated", false},
           {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
-          {"slow_runs", slow_runs_json(health, study_info.layout.slabs())},
+          {"slow_runs", slow_runs_json(health, study_info.layout.sends())},
           {"nodes", nodes_json(health)}};
 }
 

@@ -11,16 +11,54 @@
 namespace quorra::api {
 namespace {
 
-Json grid_json(const study::MeshSpec& grid) {
-  return {{"kind", "grid"},
-          {"shape", grid.shape},
-          {"origin", grid.origin},
-          {"spacing", grid.spacing},
-          {"units", grid.units}};
+const char* at_of(const study::MeshSpec& mesh) { return mesh.at_nodes ? "nodes" : "cells"; }
+
+Json time_json(const std::optional<study::TimeSpec>& time) {
+  if (!time) return nullptr;
+  Json json = {{"start", time->start}, {"step", time->step}, {"units", time->units}};
+  if (!time->times.empty()) json.update({{"step", nullptr}, {"times", time->times}});
+  return json;
 }
 
-Bytes frame_mesh(const study::Mesh& mesh, const std::string& units) {
-  Json header = {{"kind", "unstructured"}, {"units", units}, {"bounds", mesh.bounds()}};
+Json place_json(const study::PlaceSpec& place) {
+  const study::MeshSpec mesh = place.mesh.value_or(study::MeshSpec());
+  return {{"cells", place.cells},
+          {"at", at_of(mesh)},
+          {"mesh", place.mesh ? Json(mesh.is_grid() ? "grid" : "unstructured") : Json()},
+          {"grid_shape", mesh.shape},
+          {"mesh_units", mesh.units}};
+}
+
+Json field_json(const study::Study& study, const study::FieldSpec& field) {
+  Json json = {{"name", field.name},
+               {"units", field.units},
+               {"precision", estimator::name_of(field.precision)},
+               {"place", study.place_of(field).name},
+               {"cells", study.place_of(field).cells},
+               {"steps", field.steps},
+               {"time", time_json(field.time)},
+               {"gauges", field.gauges},
+               {"thresholds", field.thresholds},
+               {"derived", nullptr},
+               {"never", field.never.has_value()}};
+  if (const auto& how = field.derived) {
+    json["derived"] = {{"kind", how->name()},
+                       {"from", study.sources[how->source].name},
+                       {"above", how->above ? Json(*how->above) : Json()}};
+  }
+  return json;
+}
+
+Json grid_json(const study::MeshSpec& grid) {
+  return {{"kind", "grid"},        {"at", at_of(grid)},       {"shape", grid.shape},
+          {"origin", grid.origin}, {"spacing", grid.spacing}, {"units", grid.units}};
+}
+
+Bytes frame_mesh(const study::Mesh& mesh, const study::MeshSpec& spec) {
+  Json header = {{"kind", "unstructured"},
+                 {"at", at_of(spec)},
+                 {"units", spec.units},
+                 {"bounds", mesh.bounds()}};
   Bytes arrays;
   const auto add = [&](const char* name, const char* dtype, const auto& values) {
     header["arrays"][name] = {
@@ -58,7 +96,9 @@ std::shared_ptr<const study::Study> StudyInfo::latest() const {
   const std::lock_guard lock(latest_mutex_);
   if (!directory_) return latest_;
   try {
-    std::string texts = directory_->study_text() + directory_->recorded_mesh({}).fingerprint;
+    std::string texts = directory_->study_text();
+    for (uint32_t place = 0; place < layout.places.size(); ++place)
+      texts += directory_->recorded_mesh({}, place).fingerprint;
     if (texts != latest_texts_)
       latest_ = std::make_shared<study::Study>(study::read_study(*directory_));
     latest_texts_ = std::move(texts);
@@ -72,19 +112,19 @@ Json StudyInfo::describe() const {
   const auto now = latest();
   Json description = {{"name", study.name},
                       {"study_id", directory_ ? directory_->id() : ""},
-                      {"cells", layout.cells},
-                      {"steps", layout.steps},
+                      {"steps", study.steps},
                       {"percentiles", layout.estimator.percentiles},
                       {"estimator", estimator::name_of(layout.estimator.kind)},
                       {"guaranteed", layout.estimator.kind != estimator::EstimatorKind::kCompact},
                       {"gauges", layout.estimator.gauges},
                       {"parameters", parameters(0)->names},
-                      {"time", nullptr},
-                      {"mesh", nullptr}};
+                      {"time", time_json(now->time)}};
+  description.update(place_json(now->places[0]));
+  for (const study::PlaceSpec& place : now->places) {
+    description["places"].emplace_back(place_json(place))["name"] = place.name;
+  }
   for (const study::FieldSpec& field : now->fields) {
-    description["fields"].push_back({{"name", field.name},
-                                     {"units", field.units},
-                                     {"precision", estimator::name_of(field.precision)}});
+    description["fields"].push_back(field_json(*now, field));
   }
   description["thresholds"] = layout.estimator.thresholds;
   description["stated_error"] = nullptr;
@@ -95,12 +135,6 @@ Json StudyInfo::describe() const {
                                    {"window", stated.window ? Json(stated.window) : Json()},
                                    {"statement", statement}};
   }
-  if (const auto& time = now->time) {
-    description["time"] = {{"start", time->start}, {"step", time->step}, {"units", time->units}};
-  }
-  const study::MeshSpec mesh = now->mesh.value_or(study::MeshSpec());
-  if (now->mesh) description["mesh"] = mesh.is_grid() ? "grid" : "unstructured";
-  description.update({{"grid_shape", mesh.shape}, {"mesh_units", mesh.units}});
   return description;
 }
 
@@ -121,17 +155,25 @@ std::shared_ptr<const std::vector<RunId>> StudyInfo::order(uint32_t runs) const 
   return order_;
 }
 
-std::shared_ptr<const Buffer> StudyInfo::mesh() const {
-  const std::optional<study::MeshSpec> spec = latest()->mesh;
+std::shared_ptr<const Buffer> StudyInfo::mesh(const std::optional<std::string>& name) const {
+  const auto now = latest();
+  const auto place =
+      std::ranges::find(now->places, name.value_or(now->places[0].name), &study::PlaceSpec::name);
+  if (place == now->places.end()) {
+    throw http::Error(404,
+                      fmt::format("the study has no place '{}'. /v1/study lists them.", *name));
+  }
+  const std::optional<study::MeshSpec>& spec = place->mesh;
   if (!spec) throw http::Error(404, "the study has no geometry. Give its file a [mesh] table.");
   const std::lock_guard lock(mesh_mutex_);
-  if (!mesh_ || mesh_spec_ != *spec) {
-    mesh_ = std::make_shared<Buffer>(Buffer::copy_of(
+  auto& [made_from, body] = meshes_[place->name];
+  if (!body || made_from != *spec) {
+    body = std::make_shared<Buffer>(Buffer::copy_of(
         spec->is_grid() ? http::frame_header(grid_json(*spec))
-                        : frame_mesh(study::read_checked_mesh(*spec, layout.cells), spec->units)));
-    mesh_spec_ = *spec;
+                        : frame_mesh(study::read_checked_mesh(*spec, place->cells), *spec)));
+    made_from = *spec;
   }
-  return mesh_;
+  return body;
 }
 
 Json parameters_json(const study::ParameterTable& table, RunId run) {

@@ -30,8 +30,8 @@ class StudyInfo {
   Json describe() const;
   // Has at least `runs` rows.
   std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs) const;
-  // The body of /v1/mesh.
-  std::shared_ptr<const Buffer> mesh() const;
+  // The body of /v1/mesh, for the place of this name, or else the study's own.
+  std::shared_ptr<const Buffer> mesh(const std::optional<std::string>& place = {}) const;
 
   const study::Study study;
   const study::Layout layout;
@@ -46,9 +46,12 @@ class StudyInfo {
   mutable std::mutex order_mutex_;
   mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;
-  mutable study::MeshSpec mesh_spec_;  // that mesh_ was made from
-  mutable std::shared_ptr<const Buffer> mesh_;
+  // By place, each with what it was made from.
+  mutable std::map<std::string, std::pair<study::MeshSpec, std::shared_ptr<const Buffer>>> meshes_;
 };
+
+// A field's value. JSON has no infinity, so that is "never"; NaN is null.
+inline Json value_json(double value) { return value == INFINITY ? Json("never") : Json(value); }
 
 // One run's row, as an object whose values are numbers wherever they can be.
 Json parameters_json(const study::ParameterTable& table, RunId run);

@@ -69,7 +69,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
           const protocol::Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
           if (attempt && attempt->open() && attempt->owner == claim.owner) {
             answer["granted"].push_back(
-                attempt_json(*attempt, call->health, study_info.layout.slabs()));
+                attempt_json(*attempt, call->health, study_info.layout.sends()));
             answer["granted"].back()["claim"] =
                 study::claim_for(context.credentials, claim.run, claim.attempt);
           } else {
@@ -125,7 +125,7 @@ void check_run_count(uint32_t count, const protocol::Settings& present,
   }
   for (const study::Field& field : study_info.layout.fields) {
     const uint32_t most =
-        estimator::make_estimator(study_info.layout.estimator, field.precision)->max_runs();
+        estimator::make_estimator(study_info.layout.spec_of(field), field.precision)->max_runs();
     if (count > most)
       throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
   }
@@ -179,7 +179,7 @@ void post_fences(RouteContext& context, const CallPtr& call) {
         throw http::Error(404, fmt::format("run {} has had no attempt {}. The others were ended.",
                                            fence.run, fence.attempt));
       }
-      attempts.push_back(attempt_json(*attempt, call->health, context.study_info.layout.slabs()));
+      attempts.push_back(attempt_json(*attempt, call->health, context.study_info.layout.sends()));
       attempts.back()["run_state"] = kRunStates[static_cast<size_t>(ledger.state_of(fence.run))];
     }
     call->reply(Json{{"attempts", attempts}});

@@ -83,7 +83,7 @@ void write_invitation(const study::StudyDirectory& directory, const fs::path& fi
   Invitation invitation{directory.secret(),
                         read_file(directory.path() / study::Entry::kIdentity).value_or(""),
                         {directory.study_text(), read_file(directory.table_file()).value_or(""),
-                         directory.mesh_fingerprint()}};
+                         directory.mesh_fingerprints()}};
   invitation.items = roster.map().list();
   invitation.earlier_timelines = directory.earlier_timelines();
   replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
@@ -112,7 +112,7 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
                     path.string(), file.string()));
   }
   if (!fs::exists(directory.study_file())) {
-    directory.store_mesh_fingerprint(invitation.texts.mesh);
+    directory.store_mesh_fingerprints(invitation.texts.meshes);
     directory.store_texts(invitation.texts.study, invitation.texts.table);
   }
   return invitation.items;

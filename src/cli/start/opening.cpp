@@ -29,16 +29,14 @@ study::Study last_started(const study::StudyDirectory& directory, const cluster:
 
 // A study that has begun must start without its mesh's file, which this host may not have.
 std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& directory,
-                                                const study::Study& study,
-                                                const cluster::Roster& roster) {
-  if (!study.mesh) return std::nullopt;
-  const std::optional<study::MeshFingerprint> last =
-      roster.study_texts().value_or(cluster::StudyTexts()).mesh;
+                                                const study::PlaceSpec& place,
+                                                const std::optional<study::MeshFingerprint>& last) {
+  if (!place.mesh) return std::nullopt;
   // A study that is resumed from its directory, as for an export, keeps its mesh.
-  if (last && !study.mesh->fingerprint.empty()) return last;
+  if (last && !place.mesh->fingerprint.empty()) return last;
   try {
-    const study::MeshFingerprint fingerprint = study::fingerprint_of(*study.mesh, study.cells);
-    if (!study.mesh->is_grid()) directory.store_mesh(study.mesh->file, fingerprint);
+    const study::MeshFingerprint fingerprint = study::fingerprint_of(*place.mesh, place.cells);
+    if (!place.mesh->is_grid()) directory.store_mesh(place.mesh->file, fingerprint);
     return fingerprint;
   } catch (const UserError& error) {
     spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
@@ -110,7 +108,9 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
     return directory;
   }
   check_vacant(path, study);
-  if (study.mesh && !study.mesh->is_grid()) study::read_mesh(study.mesh->file, study.cells);
+  for (const auto& [name, cells, mesh] : study.places) {
+    if (mesh && !mesh->is_grid()) study::read_mesh(mesh->file, cells, mesh->at_nodes);
+  }
   const study::Layout layout = study.fresh_layout();
   study::check_run_count(layout, study.runs.count);
   if (host_options.hosts.empty()) {
@@ -160,9 +160,13 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   }
   check_room(directory, roster, study, here, 0);
   directory.revise(study);
-  const std::optional<study::MeshFingerprint> mesh = take_mesh(directory, study, roster);
-  roster.set(cluster::StudyTexts{study.text, study.table_text, mesh});
-  directory.store_mesh_fingerprint(mesh);
+  study::MeshFingerprints meshes = roster.study_texts().value_or(cluster::StudyTexts()).meshes;
+  meshes.resize(study.places.size());
+  for (size_t place = 0; place < meshes.size(); ++place) {
+    meshes[place] = take_mesh(directory, study.places[place], meshes[place]);
+  }
+  roster.set(cluster::StudyTexts{study.text, study.table_text, meshes});
+  directory.store_mesh_fingerprints(meshes);
 
   std::erase_if(host_configs, [&](const cluster::HostConfig& host_config) {
     return host_config.host == here.host;

@@ -108,7 +108,7 @@ size_t RankStream::send_frame() {
            retention_.parts(sequence, {shards.first, shards.end + 1}).size() <= kFrameBytes);
   const Buffer parts = retention_.parts(sequence, shards);
   channel_->send(retention_.describe(sequence, shards), {parts});
-  return parts.size();
+  return std::max<size_t>(parts.size(), 1);  // shards with no cells of the field are told too
 }
 
 }  // namespace quorra::client

@@ -14,11 +14,11 @@ void Retention::add(SlabValues slab) {
   std::vector<size_t> starts{0};
   ByteView rest = slab.values.view();
   for (ShardId shard = block_.first; shard < block_.end; ++shard) {
-    const ByteView values = rest.first(layout_.cells_in({shard, shard + 1}) * width);
+    const ByteView values = rest.first(layout_.slab(shard, slab.slab).cells * width);
     rest = rest.subspan(values.size());
     const ByteView part = sparse ? protocol::make_sparse(values, width, scratch) : values;
     std::byte* const place = slab.values.data() + starts.back();
-    if (part.data() != place) std::memmove(place, part.data(), part.size());
+    if (!part.empty() && part.data() != place) std::memmove(place, part.data(), part.size());
     starts.push_back(starts.back() + part.size());
   }
   bytes_ += slab.values.size();

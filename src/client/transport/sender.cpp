@@ -20,9 +20,11 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       network_(network),
       contacts_(contacts),
       options_(std::move(options)),
-      fields_(layout.fields.size()),
+      layout_(layout),
+      steps_(std::ranges::max(layout.fields, {}, &study::Field::steps).steps),
+      longest_fields_(std::ranges::count(layout.fields, steps_, &study::Field::steps)),
       retention_(layout, options_.block),
-      forecast_(loop.now(), layout.steps, options_.keep_bytes ? 0 : options_.concurrency),
+      forecast_(loop.now(), steps_, options_.keep_bytes ? 0 : options_.concurrency),
       due_(forecast_.due(loop.now(), false)),
       flushed_(options_.block.end - options_.block.first),
       routes_version_(routes.version),
@@ -32,8 +34,11 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
 }
 
 void Sender::add(std::vector<SlabValues> slabs) {
-  for (SlabValues& slab : slabs) retention_.add(std::move(slab));
-  forecast_.advance(retention_.end() / fields_, loop_.now());
+  for (SlabValues& slab : slabs) {
+    their_slabs_ += layout_.fields[layout_.field_of(slab.slab)].steps == steps_;
+    retention_.add(std::move(slab));
+  }
+  forecast_.advance(their_slabs_ / longest_fields_, loop_.now());
   follow_forecast();
   const Duration remaining = forecast_.remaining(loop_.now());
   const Duration error = std::chrono::abs(loop_.now() + remaining - announced_finish_);

@@ -55,7 +55,11 @@ class Sender {
   Network& network_;
   Contacts& contacts_;
   const Options options_;
-  const uint32_t fields_;
+  const study::Layout& layout_;
+  // The fields with the most steps show how far the run has got.
+  const uint32_t steps_;
+  const uint32_t longest_fields_;
+  uint32_t their_slabs_ = 0;
   Retention retention_;
   Forecast forecast_;
   bool due_;

@@ -61,9 +61,9 @@ struct ServerMode {
 struct StudyTexts {
   std::string study;
   std::string table;
-  std::optional<study::MeshFingerprint> mesh;
+  study::MeshFingerprints meshes;
   bool operator==(const StudyTexts&) const = default;
-  QUORRA_FIELDS(study, table, mesh)
+  QUORRA_FIELDS(study, table, meshes)
 };
 
 // Not thread-safe. Setters throw UserError.

@@ -75,7 +75,7 @@ void Supervisor::tick() {
 
 void Supervisor::follow_roster() {
   const std::optional<StudyTexts> texts = roster_.study_texts();
-  if (texts) directory_.store_mesh_fingerprint(texts->mesh);
+  if (texts) directory_.store_mesh_fingerprints(texts->meshes);
   if (texts && (texts->study != study_.text || texts->table != study_.table_text)) {
     directory_.store_texts(texts->study, texts->table);
     study_ = study::read_study(directory_);

@@ -136,13 +136,13 @@ Duration Attempts::rest_for(Token token, const Watch& watch) const {
   const CoordinatorConfig& config = context_.config;
   const auto [began, first] = watch.first_progress.value();
   if (watches_.size() <= study::kRunsDue || watch.slabs_sent <= first ||
-      watch.slabs_sent >= config.layout.slabs() || watch.sealed_at || watch.fencing ||
+      watch.slabs_sent >= config.layout.sends() || watch.sealed_at || watch.fencing ||
       !heartbeat_ || context_.appended().find(token)->unbuffered) {
     return {};
   }
   const Time now = context_.now();
   const Duration to_last_slab = (watch.last_progress - began) / (watch.slabs_sent - first) *
-                                (config.layout.slabs() - watch.slabs_sent - 1);
+                                (config.layout.sends() - watch.slabs_sent - 1);
   const Duration to_timeout =
       std::min(config.silence_timeout, config.step_timeout - (now - watch.last_progress));
   const Duration longest = std::min(study::kLongestRest, std::min(to_last_slab, to_timeout) / 4);
@@ -375,13 +375,13 @@ void Attempts::fence_if_overdue(Token token, const Watch& watch) {
     // One that this leader has never heard may have died of the outage that brought it to power.
     fence(token,
           fmt::format("its solver was silent for {:g} s, after {} of {} sends",
-                      seconds(config.silence_timeout), watch.slabs_sent, config.layout.slabs()),
+                      seconds(config.silence_timeout), watch.slabs_sent, config.layout.sends()),
           watch.last_heard.has_value());
   } else if (watch.last_heard && context_.now() - watch.last_progress > stall) {
     fence(token,
           fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
                       "take that long, raise the step timeout",
-                      seconds(stall), watch.slabs_sent, config.layout.slabs()),
+                      seconds(stall), watch.slabs_sent, config.layout.sends()),
           true);
   }
 }

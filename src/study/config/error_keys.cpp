@@ -41,26 +41,27 @@ std::vector<double> read_errors(TomlTable& top, const std::vector<double>& perce
   return errors;
 }
 
-void read_thresholds(TomlTable& top, estimator::EstimatorSpec& spec) {
-  top.get("thresholds", spec.thresholds);
-  if (!std::ranges::all_of(spec.thresholds, [](double value) { return std::isfinite(value); })) {
-    top.refuse("thresholds", "must be finite numbers.");
+}  // namespace
+
+void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
+                     std::vector<double>& thresholds) {
+  table.get("thresholds", thresholds);
+  if (!std::ranges::all_of(thresholds, [](double value) { return std::isfinite(value); })) {
+    table.refuse("thresholds", "must be finite numbers.");
   }
-  const std::set<double> distinct(spec.thresholds.begin(), spec.thresholds.end());
-  spec.thresholds.assign(distinct.begin(), distinct.end());
+  const std::set<double> distinct(thresholds.begin(), thresholds.end());
+  thresholds.assign(distinct.begin(), distinct.end());
   if (distinct.size() > kMostThresholds) {
-    top.refuse("thresholds", fmt::format("may list at most {}.\n  Any others can still be read "
-                                         "afterwards, with bounds.",
-                                         kMostThresholds));
+    table.refuse("thresholds", fmt::format("may list at most {}.\n  Any others can still be read "
+                                           "afterwards, with bounds.",
+                                           kMostThresholds));
   }
-  if (!distinct.empty() && spec.kind != EstimatorKind::kStated) {
-    top.refuse("thresholds",
-               "are counted exactly only in a study that states its error.\n  Add "
-               "error = 2, or ask for them afterwards with `quorra export --exceed`.");
+  if (!distinct.empty() && kind != EstimatorKind::kStated) {
+    table.refuse("thresholds",
+                 "are counted exactly only in a study that states its error.\n  Add "
+                 "error = 2, or ask for them afterwards with `quorra export --exceed`.");
   }
 }
-
-}  // namespace
 
 void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {
   top.get("percentiles", spec.percentiles);
@@ -97,7 +98,7 @@ void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {
     spec.percentiles.push_back(percentile);
     if (spec.kind == EstimatorKind::kStated) spec.stated.errors.push_back(error);
   }
-  read_thresholds(top, spec);
+  read_thresholds(top, spec.kind, spec.thresholds);
 }
 
 void state_assumptions(TomlTable table, const RunsSpec& runs, estimator::EstimatorSpec& spec) {

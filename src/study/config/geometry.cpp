@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
 namespace quorra::study {
 namespace {
+
+constexpr int64_t kMostCells = int64_t{1} << 40;
+constexpr char kOwnPlace[] = "mesh";
 
 void check_grid(const TomlTable& table, const MeshSpec& grid, uint64_t cells) {
   const size_t axes = grid.shape.size();
@@ -15,9 +19,12 @@ void check_grid(const TomlTable& table, const MeshSpec& grid, uint64_t cells) {
                  "must list the cells along one, two or three axes, x first.\n"
                  "  For an unstructured mesh, give mesh.file instead.");
   }
-  if (std::reduce(grid.shape.begin(), grid.shape.end(), 1.0, std::multiplies<double>()) != cells) {
-    table.refuse("shape", fmt::format("is {}, which does not make the study's {} cells.",
-                                      fmt::join(grid.shape, " x "), cells));
+  const std::vector<uint64_t> counts = grid.value_shape();
+  if (std::reduce(counts.begin(), counts.end(), 1.0, std::multiplies<double>()) != cells) {
+    table.refuse(
+        "shape",
+        fmt::format("is {}, which does not make the study's {} {}.", fmt::join(grid.shape, " x "),
+                    cells, grid.at_nodes ? "nodes.\n  It counts the cells between them" : "cells"));
   }
   const auto finite = [](double x) { return std::isfinite(x); };
   const auto positive = [](double x) { return std::isfinite(x) && x > 0; };
@@ -29,10 +36,8 @@ void check_grid(const TomlTable& table, const MeshSpec& grid, uint64_t cells) {
   }
 }
 
-}  // namespace
-
-MeshSpec read_mesh_table(TomlTable table, const Study& study) {
-  MeshSpec mesh;
+MeshSpec read_mesh_table(TomlTable table, const Study& study, uint64_t cells, bool at_nodes) {
+  MeshSpec mesh{.at_nodes = at_nodes};
   table.get("units", mesh.units);
   if (table.has("file")) {
     std::string file;
@@ -47,18 +52,74 @@ MeshSpec read_mesh_table(TomlTable table, const Study& study) {
   table.get("origin", mesh.origin);
   table.get("spacing", mesh.spacing);
   table.finish();
-  check_grid(table, mesh, study.cells);
+  check_grid(table, mesh, cells);
   return mesh;
 }
 
-TimeSpec read_time_table(TomlTable table) {
+// Nodes with no mesh of their own are those of the study's.
+PlaceSpec read_place(const std::string& name, TomlTable& table, TomlTable& top,
+                     const Study& study) {
+  PlaceSpec place{name};
+  const bool at_nodes = table.has("nodes");
+  if (table.has("cells") && at_nodes) {
+    table.refuse("nodes",
+                 "cannot be given together with `cells`.\n  For values on both, put one of them "
+                 "under [places].");
+  }
+  table.get(at_nodes ? "nodes" : "cells", place.cells, 1, kMostCells);
+  TomlTable& owner = table.has("mesh") || !at_nodes ? table : top;
+  if (owner.has("mesh") && place.cells > 0) {
+    place.mesh = read_mesh_table(owner.subtable("mesh"), study, place.cells, at_nodes);
+  }
+  return place;
+}
+
+}  // namespace
+
+std::vector<PlaceSpec> read_places(TomlTable& top, const Study& study) {
+  std::vector<PlaceSpec> places = {read_place(kOwnPlace, top, top, study)};
+  TomlTable others = top.subtable("places");
+  for (const std::string& name : others.keys()) {
+    check_name(others, name);
+    if (name == kOwnPlace)
+      others.refuse(name, "is the name of the study's own place.\n  Choose another.");
+    TomlTable table = others.subtable(name);
+    places.push_back(read_place(name, table, top, study));
+    table.finish({table.has("nodes") ? "nodes" : "cells"});
+  }
+  return places;
+}
+
+TimeSpec read_time_table(TomlTable table, uint32_t steps) {
   TimeSpec time;
+  table.get("units", time.units);
+  if (table.has("times")) {
+    table.get("times", time.times);
+    table.finish();
+    if (time.times.size() != steps) {
+      table.refuse("times", fmt::format("lists {} times for {} steps.", time.times.size(), steps));
+    }
+    const auto finite = [](double x) { return std::isfinite(x); };
+    if (!std::ranges::all_of(time.times, finite) ||
+        std::ranges::adjacent_find(time.times, std::greater_equal()) != time.times.end()) {
+      table.refuse("times", "must be finite, and each later than the one before.");
+    }
+    time.start = time.times.front();
+    return time;
+  }
   table.get("start", time.start);
   table.get("step", time.step);
-  table.get("units", time.units);
   table.finish({"step"});
   if (time.step <= 0) table.refuse("step", "must be positive.");
   return time;
+}
+
+void check_name(const TomlTable& table, const std::string& name) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '_' || c == '.'; };
+  if (name.empty() || !std::isalpha(static_cast<unsigned char>(name[0])) ||
+      !std::ranges::all_of(name, allowed)) {
+    table.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits, _ or .");
+  }
 }
 
 }  // namespace quorra::study

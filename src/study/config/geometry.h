@@ -5,9 +5,12 @@
 
 namespace quorra::study {
 
-// The [mesh] table. Needs the study's cells and home.
-MeshSpec read_mesh_table(TomlTable table, const Study& study);
-// The [time] table.
-TimeSpec read_time_table(TomlTable table);
+// The study's own place, from the top of the file, and then those under [places]. Needs the study's
+// home.
+std::vector<PlaceSpec> read_places(TomlTable& top, const Study& study);
+// A [time] table, for so many steps.
+TimeSpec read_time_table(TomlTable table, uint32_t steps);
+// Whether a field or a place may be called this. If not, it is refused as a key of `table`.
+void check_name(const TomlTable& table, const std::string& name);
 
 }  // namespace quorra::study

@@ -7,7 +7,46 @@
 namespace quorra::study {
 namespace {
 
-std::map<std::string, std::string> fixed_facts(const Study& study) {
+using Facts = std::map<std::string, std::string>;
+
+std::string shown(const std::optional<double>& number) {
+  return number ? fmt::to_string(*number) : "unset";
+}
+
+// Only what a field does not simply take from the study, so that one edit is reported once.
+Facts facts_of_fields(const Study& study) {
+  Facts facts;
+  for (const PlaceSpec& place : std::span(study.places).subspan(1)) {
+    facts["the size of places." + place.name] = fmt::to_string(place.cells);
+  }
+  for (const Source& source : study.sources) {
+    const std::string key = "fields." + source.name;
+    if (source.place != 0) facts[key + ".place"] = study.places[source.place].name;
+    if (source.steps != study.steps) facts[key + ".steps"] = fmt::to_string(source.steps);
+    facts[key + ".missing"] = shown(source.missing);
+    facts[key + ".fill_value"] = shown(source.fill_value);
+    if (source.times.empty()) continue;
+    facts["the time of " + key] =
+        fmt::format("{} to {} (digest {:08x})", source.times.front(), source.times.back(),
+                    checksum(encode(source.times)) >> 32);
+  }
+  for (const Field& field : study.fields) {
+    const std::string key = "fields." + field.name;
+    if (field.gauges != study.estimator.gauges) {
+      facts[key + ".gauges"] = fmt::format("[{}]", fmt::join(field.gauges, ", "));
+    }
+    if (field.thresholds != study.estimator.thresholds) {
+      facts[key + ".thresholds"] = fmt::format("[{}]", fmt::join(field.thresholds, ", "));
+    }
+    if (!field.derived) continue;
+    facts[key + ".derive"] = field.derived->name();
+    facts[key + ".from"] = study.sources[field.derived->source].name;
+    facts[key + ".above"] = shown(field.derived->above);
+  }
+  return facts;
+}
+
+Facts fixed_facts(const Study& study) {
   std::vector<std::string> fields;
   for (const FieldSpec& field : study.fields) {
     fields.push_back(
@@ -15,22 +54,24 @@ std::map<std::string, std::string> fixed_facts(const Study& study) {
   }
   const estimator::EstimatorSpec& estimator = study.estimator;
   const RunsSpec& runs = study.runs;
-  return {{"name", fmt::format("\"{}\"", study.name)},
-          {"cells", fmt::to_string(study.cells)},
-          {"steps", fmt::to_string(study.steps)},
-          {"fields", fmt::format("{}", fmt::join(fields, ", "))},
-          {"percentiles", fmt::format("[{}]", fmt::join(estimator.percentiles, ", "))},
-          {"estimator", estimator::name_of(estimator.kind)},
-          {"error", fmt::format("[{}]", fmt::join(estimator.stated.errors, ", "))},
-          {"thresholds", fmt::format("[{}]", fmt::join(estimator.thresholds, ", "))},
-          {"runs.order", !runs.order                    ? "unset"
-                         : runs.order == RunOrder::kAny ? "any"
-                                                        : "shuffled"},
-          {"runs.window", runs.window ? fmt::to_string(runs.window) : "unset"},
-          {"runs.extensions", fmt::format("[{}]", fmt::join(runs.extensions, ", "))},
-          {"seed", fmt::to_string(estimator.seed)},
-          {"gauges", fmt::format("[{}]", fmt::join(estimator.gauges, ", "))},
-          {"server.tls", fmt::to_string(study.server.tls)}};
+  Facts facts = {{"name", fmt::format("\"{}\"", study.name)},
+                 {"cells", fmt::to_string(study.places[0].cells)},
+                 {"steps", fmt::to_string(study.steps)},
+                 {"fields", fmt::format("{}", fmt::join(fields, ", "))},
+                 {"percentiles", fmt::format("[{}]", fmt::join(estimator.percentiles, ", "))},
+                 {"estimator", estimator::name_of(estimator.kind)},
+                 {"error", fmt::format("[{}]", fmt::join(estimator.stated.errors, ", "))},
+                 {"thresholds", fmt::format("[{}]", fmt::join(estimator.thresholds, ", "))},
+                 {"runs.order", !runs.order                    ? "unset"
+                                : runs.order == RunOrder::kAny ? "any"
+                                                               : "shuffled"},
+                 {"runs.window", runs.window ? fmt::to_string(runs.window) : "unset"},
+                 {"runs.extensions", fmt::format("[{}]", fmt::join(runs.extensions, ", "))},
+                 {"seed", fmt::to_string(estimator.seed)},
+                 {"gauges", fmt::format("[{}]", fmt::join(estimator.gauges, ", "))},
+                 {"server.tls", fmt::to_string(study.server.tls)}};
+  facts.merge(facts_of_fields(study));
+  return facts;
 }
 
 }  // namespace
@@ -38,9 +79,10 @@ std::map<std::string, std::string> fixed_facts(const Study& study) {
 void check_revision(const Study& before, const Study& revised,
                     const std::filesystem::path& directory) {
   std::string differences;
-  const auto old_facts = fixed_facts(before);
-  for (const auto& [key, now] : fixed_facts(revised)) {
-    const std::string& was = old_facts.at(key);
+  Facts old_facts = fixed_facts(before), new_facts = fixed_facts(revised);
+  for (const auto& [key, was] : old_facts) new_facts.try_emplace(key, "unset");
+  for (const auto& [key, now] : new_facts) {
+    const std::string& was = old_facts.try_emplace(key, "unset").first->second;
     if (now != was) differences += fmt::format("  {} was {}, and is now {}.\n", key, was, now);
   }
   if (revised.runs.count < before.runs.count) {

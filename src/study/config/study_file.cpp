@@ -6,72 +6,18 @@
 #include <cstring>
 #include <thread>
 
-#include "estimator/kept_series.h"
 #include "platform/os/files.h"
 #include "study/config/design_keys.h"
 #include "study/config/error_keys.h"
+#include "study/config/field_keys.h"
 #include "study/config/geometry.h"
 #include "study/config/toml_table.h"
 
 namespace quorra::study {
 namespace {
 
-constexpr int64_t kMostCells = int64_t{1} << 40;
-constexpr int64_t kMostSteps = 1'000'000;
 constexpr int64_t kMostRuns = 100'000'000;
 constexpr int64_t kMostRanks = 4096;
-constexpr size_t kMostFields = 1000;
-constexpr double kMostSeries = 1e13;
-// The maps name their variables after the fields, beside these.
-const std::set<std::string> kReservedNames = {"cell",       "cell_x",     "cell_y", "cell_z",
-                                              "failed_run", "percentile", "run",    "step",
-                                              "threshold",  "time"};
-const std::set<std::string> kReservedPrefixes = {"parameter_", "failed_parameter_"};
-const std::set<std::string> kReservedSuffixes = {
-    "_lower", "_upper",      "_rank_error",       "_min",
-    "_max",   "_exceedance", "_exceedance_lower", "_exceedance_upper"};
-
-bool is_field_name(const std::string& name) {
-  const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '_' || c == '.'; };
-  return !name.empty() && std::isalpha(static_cast<unsigned char>(name[0])) &&
-         std::ranges::all_of(name, allowed);
-}
-
-std::vector<FieldSpec> read_fields(TomlTable table) {
-  std::vector<FieldSpec> fields;
-  const std::vector<std::string> names = table.keys();
-  for (const std::string& name : names) {
-    const auto names_a_bound_of = [&](const std::string& other) {
-      return name.starts_with(other) && kReservedSuffixes.contains(name.substr(other.size()));
-    };
-    if (!is_field_name(name)) {
-      table.refuse(name, "is not a usable name.\n  Use a letter, then letters, digits, _ or .");
-    }
-    if (kReservedNames.contains(name) || std::ranges::any_of(names, names_a_bound_of)) {
-      table.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
-    }
-    for (const std::string& prefix : kReservedPrefixes) {
-      if (!name.starts_with(prefix)) continue;
-      table.refuse(name, fmt::format("could clash with a parameter in the maps, whose names "
-                                     "begin with {}.\n  Rename the field.",
-                                     prefix));
-    }
-    TomlTable entry = table.subtable(name);
-    FieldSpec& field = fields.emplace_back(FieldSpec{.name = name});
-    entry.get("units", field.units);
-    entry.get_choice("precision", field.precision, {"float32", "float64"});
-    entry.finish();
-  }
-  return fields;
-}
-
-void read_estimator(TomlTable& top, estimator::EstimatorSpec& estimator) {
-  read_accuracy_keys(top, estimator);
-  top.get("seed", estimator.seed, 0, INT64_MAX);
-  top.get("gauges", estimator.gauges);
-  const std::set<uint64_t> gauges(estimator.gauges.begin(), estimator.gauges.end());
-  estimator.gauges.assign(gauges.begin(), gauges.end());
-}
 
 SlurmSpec read_slurm(TomlTable table) {
   SlurmSpec slurm;
@@ -163,30 +109,6 @@ ServerSpec read_server(TomlTable table) {
   return server;
 }
 
-void check_sizes(const TomlTable& top, const Study& study) {
-  if (study.fields.empty() || study.fields.size() > kMostFields) {
-    top.refuse("fields",
-               fmt::format("must hold from 1 to {} tables, such as [fields.depth].", kMostFields));
-  }
-  const double series = static_cast<double>(study.cells) * study.steps * study.fields.size();
-  if (series > kMostSeries) {
-    top.refuse("cells", fmt::format("x steps x fields is {:.3g}, more than any cluster could hold."
-                                    "\n  Check them, or send fewer steps.",
-                                    series));
-  }
-  const std::vector<uint64_t>& gauges = study.estimator.gauges;
-  if (!gauges.empty() && gauges.back() >= study.cells) {
-    top.refuse("gauges", fmt::format("names cell {}, but cell ids run from 0 to {}.", gauges.back(),
-                                     study.cells - 1));
-  }
-  if (const uint64_t most = estimator::most_gauges(study.estimator, study.cells);
-      gauges.size() > most) {
-    top.refuse("gauges", fmt::format("names {} cells, and each keeps all of its values.\n"
-                                     "  Name at most {}, to stay within 1% of the state.",
-                                     gauges.size(), most));
-  }
-}
-
 toml::table parse_toml(const std::string& text, const std::string& file) {
   try {
     return toml::parse(text, file);
@@ -204,28 +126,28 @@ Study parse_study(const std::string& text, const std::string& file,
   TomlTable top(table, file);
   Study study{.home = home, .text = text};
   top.get("name", study.name);
-  top.get("cells", study.cells, 1, kMostCells);
+  study.places = read_places(top, study);
   top.get("steps", study.steps, 1, kMostSteps);
-  read_estimator(top, study.estimator);
-  const TomlTable mesh = top.subtable("mesh");
+  read_accuracy_keys(top, study.estimator);
+  top.get("seed", study.estimator.seed, 0, INT64_MAX);
+  top.get("gauges", study.estimator.gauges);
   const TomlTable time = top.subtable("time");
-  const TomlTable fields = top.subtable("fields");
+  top.has("fields");
   const TomlTable runs = top.subtable("runs");
   const TomlTable design = top.subtable("design");
   const TomlTable parameters = top.subtable("parameters");
   const TomlTable server = top.subtable("server");
-  top.finish({"name", "cells", "steps"});
+  top.finish({"name", top.has("nodes") ? "nodes" : "cells", "steps"});
 
-  study.fields = read_fields(fields);
-  if (top.has("mesh")) study.mesh = read_mesh_table(mesh, study);
-  if (top.has("time")) study.time = read_time_table(time);
+  if (top.has("time")) study.time = read_time_table(time, study.steps);
   study.runs = read_runs(runs);
   state_assumptions(runs, study.runs, study.estimator);
   read_design(design, parameters, table_copy, study);
   check_placeholders(runs, study);
   study.server = read_server(server);
   study.estimator.planned_runs = study.runs.count;
-  check_sizes(top, study);
+  read_gauges(top, study.estimator, study.places[0].cells, study.estimator.gauges);
+  read_fields(top, study);
   return study;
 }
 
@@ -251,7 +173,10 @@ Study read_study(const std::filesystem::path& file) {
 Study read_study(const StudyDirectory& directory) {
   Study study = parse_study(directory.study_text(), directory.study_file(),
                             directory.identity().home, directory.table_file());
-  if (study.mesh && !study.mesh->is_grid()) study.mesh = directory.recorded_mesh(*study.mesh);
+  for (uint32_t place = 0; place < study.places.size(); ++place) {
+    std::optional<MeshSpec>& mesh = study.places[place].mesh;
+    if (mesh && !mesh->is_grid()) mesh = directory.recorded_mesh(*mesh, place);
+  }
   return study;
 }
 

@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 3\n";
+constexpr std::string_view kIdentityHeading = "quorra identity, format 4\n";
 constexpr size_t kShortestSecret = 32;
 
 template <class T>
@@ -152,18 +152,21 @@ void StudyDirectory::store_texts(const std::string& study, const std::string& ta
   if (read_file(study_file()) != study) replace_file(study_file(), study);
 }
 
-void StudyDirectory::store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const {
+void StudyDirectory::store_mesh_fingerprints(const MeshFingerprints& meshes) const {
   const fs::path file = path_ / Entry::kFingerprint;
-  const std::string contents(mesh ? text_of(encode(*mesh)) : "");
+  const bool any = std::ranges::any_of(meshes, [](const auto& mesh) { return mesh.has_value(); });
+  const std::string contents(any ? text_of(encode(meshes)) : "");
   if (read_file(file).value_or("") != contents) replace_file(file, contents);
 }
 
-std::optional<MeshFingerprint> StudyDirectory::mesh_fingerprint() const {
+MeshFingerprints StudyDirectory::mesh_fingerprints() const {
   const fs::path file = path_ / Entry::kFingerprint;
   const std::string contents = read_if_there(file);
-  if (contents.empty()) return std::nullopt;
+  if (contents.empty()) return MeshFingerprints(layout().places.size());
   try {
-    return decode<MeshFingerprint>(bytes_of(contents));
+    auto meshes = decode<MeshFingerprints>(bytes_of(contents));
+    if (meshes.size() != layout().places.size()) throw CorruptData("it is for other places");
+    return meshes;
   } catch (const CorruptData&) {
     throw UserError(fmt::format(
         "{} is damaged, so no run's mesh can be checked. Start the study again, which rewrites it.",
@@ -178,8 +181,14 @@ void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fin
   if (read_file(copy) != contents) replace_file(copy, contents);
 }
 
-MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh) const {
-  mesh.fingerprint = read_if_there(path_ / Entry::kFingerprint);
+MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {
+  try {
+    const MeshFingerprints meshes = mesh_fingerprints();
+    mesh.fingerprint =
+        place < meshes.size() && meshes[place] ? text_of(encode(*meshes[place])) : "";
+  } catch (const UserError&) {
+    mesh.fingerprint = "unknown";  // no file matches it, but the study can still be started
+  }
   const fs::path copy = mesh_copy(path_, bytes_of(mesh.fingerprint));
   if (std::error_code error; fs::exists(copy, error)) mesh.file = copy;
   return mesh;

@@ -48,7 +48,7 @@ class StudyDirectory {
   void revise(const Study& study);
   // The part of that which a host with a copy of the directory needs.
   void store_texts(const std::string& study, const std::string& table) const;
-  void store_mesh_fingerprint(const std::optional<MeshFingerprint>& mesh) const;
+  void store_mesh_fingerprints(const MeshFingerprints& meshes) const;
   // Keeps a copy of a mesh's file, which has this fingerprint.
   void store_mesh(const std::filesystem::path& file, const MeshFingerprint& fingerprint) const;
 
@@ -81,10 +81,11 @@ class StudyDirectory {
   std::filesystem::path study_file() const { return path_ / Entry::kStudyFile; }
   std::filesystem::path table_file() const { return path_ / Entry::kTable; }
   std::string study_text() const;
-  std::optional<MeshFingerprint> mesh_fingerprint() const;
+  // Has an entry for each place.
+  MeshFingerprints mesh_fingerprints() const;
   // `mesh`, with the fingerprint that the study was last started with, and with this directory's
   // copy of that file. On a host that has no copy, it still names the original file.
-  MeshSpec recorded_mesh(MeshSpec mesh) const;
+  MeshSpec recorded_mesh(MeshSpec mesh, uint32_t place) const;
   std::filesystem::path log_file(const std::string& node) const {
     return path_ / Entry::kLogs / (node + ".log");
   }

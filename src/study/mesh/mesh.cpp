@@ -158,12 +158,13 @@ std::array<std::array<double, 3>, 2> Mesh::bounds() const {
   return {low, high};
 }
 
-Mesh read_mesh(const std::filesystem::path& file, uint64_t cells) try {
+Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes) try {
   std::optional<std::string> contents = read_file(file);
   if (!contents) throw CorruptData(std::strerror(errno));
   Mesh mesh = parse_mesh(VtuFile(std::move(*contents)));
-  if (mesh.types.size() != cells) {
-    throw CorruptData(fmt::format("it has {} cells, and the study {}", mesh.types.size(), cells));
+  if (const size_t found = at_nodes ? mesh.points.size() / 3 : mesh.types.size(); found != cells) {
+    throw CorruptData(
+        fmt::format("it has {} {}, and the study {}", found, at_nodes ? "nodes" : "cells", cells));
   }
   return mesh;
 } catch (const CorruptData& error) {

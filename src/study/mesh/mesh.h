@@ -37,13 +37,18 @@ struct Mesh {
   }
   // The mean of its points.
   std::array<double, 3> centre(size_t id) const;
-  // How far its points reach along each axis.
+  // Where value `id` belongs: at a cell's centre, or at a point.
+  std::array<double, 3> position(size_t id, bool at_nodes) const {
+    return at_nodes ? std::array{points[3 * id], points[3 * id + 1], points[3 * id + 2]}
+                    : centre(id);
+  }
+  // How far a cell's points reach along each axis.
   std::array<double, 3> widths(size_t id) const;
   // The lowest corner, and the highest.
   std::array<std::array<double, 3>, 2> bounds() const;
 };
 
-// Reads a VTK unstructured grid (.vtu) that must have `cells` cells. Throws UserError.
-Mesh read_mesh(const std::filesystem::path& file, uint64_t cells);
+// Reads a VTK unstructured grid (.vtu) that must have so many cells, or nodes. Throws UserError.
+Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes = false);
 
 }  // namespace quorra::study

@@ -12,15 +12,16 @@ MeshFingerprint fingerprint_of_grid(const MeshSpec& grid, uint64_t cells) {
   std::vector<double> centre(grid.shape.size());
   for (uint64_t id = 0; id < cells; ++id) {
     for (size_t axis = 0; axis < centre.size(); ++axis) centre[axis] = grid.centre(id, axis);
-    fingerprinter.add(id, centre, grid.spacing);
+    fingerprinter.add(id, centre, grid.at_nodes ? std::span<const double>() : grid.spacing);
   }
   return fingerprinter.finish(centre.size());
 }
 
-MeshFingerprint fingerprint_of_mesh(const Mesh& mesh) {
+MeshFingerprint fingerprint_of_mesh(const Mesh& mesh, uint64_t cells, bool at_nodes) {
   Fingerprinter fingerprinter;
-  for (size_t id = 0; id < mesh.types.size(); ++id) {
-    fingerprinter.add(id, mesh.centre(id), mesh.widths(id));
+  for (size_t id = 0; id < cells; ++id) {
+    fingerprinter.add(id, mesh.position(id, at_nodes),
+                      at_nodes ? std::array<double, 3>() : mesh.widths(id));
   }
   // A flat mesh says nothing of z, where a solver may have a layer of cells, or the bed.
   const auto [low, high] = mesh.bounds();
@@ -31,12 +32,14 @@ MeshFingerprint fingerprint_of_mesh(const Mesh& mesh) {
 
 MeshFingerprint fingerprint_of(const MeshSpec& spec, uint64_t cells) {
   return spec.is_grid() ? fingerprint_of_grid(spec, cells)
-                        : fingerprint_of_mesh(read_mesh(spec.file, cells));
+                        : fingerprint_of_mesh(read_mesh(spec.file, cells, spec.at_nodes), cells,
+                                              spec.at_nodes);
 }
 
 Mesh read_checked_mesh(const MeshSpec& spec, uint64_t cells) {
-  Mesh mesh = read_mesh(spec.file, cells);
-  if (spec.fingerprint.empty() || spec.fingerprint == text_of(encode(fingerprint_of_mesh(mesh)))) {
+  Mesh mesh = read_mesh(spec.file, cells, spec.at_nodes);
+  if (spec.fingerprint.empty() ||
+      spec.fingerprint == text_of(encode(fingerprint_of_mesh(mesh, cells, spec.at_nodes)))) {
     return mesh;
   }
   throw UserError(fmt::format(

@@ -58,13 +58,13 @@ std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
 }
 
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
-  const auto estimator = estimator::make_estimator(layout.estimator, field.precision);
-  const estimator::Slab sample{
-      .cells = static_cast<uint32_t>(std::min<uint64_t>(layout.cells, 1 << 16))};
+  const auto estimator = estimator::make_estimator(layout.spec_of(field), field.precision);
+  const uint64_t cells = layout.places[field.place].cells;
+  const estimator::Slab sample{.cells = static_cast<uint32_t>(std::min<uint64_t>(cells, 1 << 16))};
   const size_t bytes =
       std::max(estimator->state_bytes(sample, std::min(runs, kWarmUpRuns)),
                estimator->state_bytes(sample, std::min(runs, estimator->max_runs())));
-  return static_cast<double>(bytes) / sample.cells * layout.cells * layout.steps;
+  return static_cast<double>(bytes) / sample.cells * cells * field.steps;
 }
 
 }  // namespace
@@ -78,8 +78,8 @@ Needs needs_of(const Study& study, const Layout& layout) {
   needs.memory = needs.held + needs.run;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
   const auto [warm_up, code_bytes] = log_of(layout.estimator);
-  const double whole_log =
-      needs.run * std::min(runs, warm_up) + code_bytes * layout.cells * layout.slabs() * runs;
+  const double whole_log = needs.run * std::min(runs, warm_up) +
+                           code_bytes * layout.run_values({0, layout.shards()}) * runs;
   const double longest_log = study.server.checkpoint_log_ratio * needs.state;
   needs.disk =
       study.server.replicas * (whole_log < longest_log ? whole_log : needs.state + longest_log);
@@ -245,7 +245,8 @@ void check_disk(const Needs& needs, const Machine& machine, Share share) {
 
 void check_run_count(const Layout& layout, uint32_t runs) {
   for (const Field& field : layout.fields) {
-    const uint32_t most = estimator::make_estimator(layout.estimator, field.precision)->max_runs();
+    const uint32_t most =
+        estimator::make_estimator(layout.spec_of(field), field.precision)->max_runs();
     if (runs <= most) continue;
     throw UserError(fmt::format(
         "runs.count is {}, but this study's estimator can count only {} runs.\n  Nothing was "

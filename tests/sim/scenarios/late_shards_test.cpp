@@ -254,7 +254,7 @@ TEST(LateShards, RankThatPausedInASaturatedStudyCatchesUp) {
       study.world.after(1s, [&] { paused.resume(); });
   });
   saturate(study);
-  const uint64_t values_of_a_run = study.layout.cells * study.layout.slabs();
+  const uint64_t values_of_a_run = study.layout.run_values({0, study.layout.shards()});
   EXPECT_GT(values_kept(study), 0);
   EXPECT_LT(values_kept(study), 12 * values_of_a_run);  // each run that misses it adds 3/8
 }
@@ -275,7 +275,7 @@ TEST(LateShards, HealthyShardsAnswerAtOnceAndLateOnesOnceTheyHaveTheEpoch) {
 
 TEST(LateShards, RunThatIsTooBigToKeepWaitsAndHoldsUpNoOther) {
   LateStudy study({.ranks = 4, .rank_timeout = 20s});
-  Solver& big = study.start_run(study.next_run_++, study.layout.steps - 1, {.unbuffered = true});
+  Solver& big = study.start_run(study.next_run_++, study.shape.steps - 1, {.unbuffered = true});
   study.ranks[1].node().work_time = 4s;
   big.go_on();
   study.keep_pace(3);

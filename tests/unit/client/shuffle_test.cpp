@@ -13,8 +13,8 @@ namespace {
 using Partition = std::vector<std::vector<int64_t>>;
 
 study::Layout layout_of(uint64_t cells, uint32_t servers) {
-  study::Layout layout{
-      .cells = cells, .steps = 1, .fields = {{"a"}, {"b", estimator::Precision::kFloat64}}};
+  study::Layout layout{.places = {{.cells = cells}},
+                       .fields = {{"a"}, {"b", estimator::Precision::kFloat64}}};
   layout.cut_into_shards(servers);
   return layout;
 }
@@ -54,11 +54,13 @@ void expect_shuffled(const study::Layout& layout, const Partition& partition, bo
     const Blocks blocks(layout, group.size());
     const study::ShardRange block = blocks.of(group.rank());
     const std::vector<int64_t>& ids = partition[group.rank()];
-    Shuffle shuffle(group, layout, blocks, ids);
-    const uint64_t first = layout.first_cell(block.first);
+    Shuffle shuffle(group, layout, 0, blocks, ids);
+    const uint64_t first = layout.places[0].first_cell(block.first);
     for (const float ghost : {-1.f, NAN, -1.f}) {
-      expect_block_in_order<double, float>(shuffle, ids, first, layout.cells_in(block), ghost);
-      expect_block_in_order<float, double>(shuffle, ids, first, layout.cells_in(block), ghost);
+      expect_block_in_order<double, float>(shuffle, ids, first, layout.places[0].cells_in(block),
+                                           ghost);
+      expect_block_in_order<float, double>(shuffle, ids, first, layout.places[0].cells_in(block),
+                                           ghost);
     }
   });
 }
@@ -69,16 +71,16 @@ TEST(Shuffle, AnyPartitionBecomesBlocksInCellOrder) {
     std::mt19937 random(seed);
     const study::Layout layout = layout_of(1 + random() % (seed % 2 ? 5000 : 50), 1 + random() % 5);
     const int ranks = 1 + random() % 9;
-    expect_shuffled(layout, random_partition(random, layout.cells, ranks, 1 << random() % 13),
-                    true);
+    expect_shuffled(
+        layout, random_partition(random, layout.places[0].cells, ranks, 1 << random() % 13), true);
   }
 }
 
 TEST(Shuffle, RanksThatHoldTheirBlocksExchangeNothing) {
   const study::Layout layout = layout_of(5000, 2);
   Partition partition(4);
-  for (int64_t cell = layout.cells - 1; cell >= 0; --cell) {
-    partition[Blocks(layout, 4).rank_for(layout.shard_of(cell))].push_back(cell);
+  for (int64_t cell = layout.places[0].cells - 1; cell >= 0; --cell) {
+    partition[Blocks(layout, 4).rank_for(layout.places[0].shard_of(cell))].push_back(cell);
   }
   expect_shuffled(layout, partition, false);
 }

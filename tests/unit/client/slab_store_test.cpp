@@ -13,7 +13,7 @@ namespace {
 
 // Lends the end of a run's last slab to a pipe, ends the run, plays another, and reads the pipe.
 std::string read_after_next_run(uint64_t cells, bool counted) {
-  study::Layout layout{.cells = cells, .steps = 3, .fields = {{"depth"}}};
+  study::Layout layout{.places = {{.cells = cells}}, .fields = {{.steps = 3}}};
   layout.cut_into_shards(1);
   int ends[2];
   EXPECT_EQ(pipe(ends), 0);
@@ -22,8 +22,8 @@ std::string read_after_next_run(uint64_t cells, bool counted) {
   for (const char run : {'a', 'b'}) {
     SlabStore store(layout, {0, layout.shards()}, std::nullopt);
     Buffer slab;
-    for (uint32_t step = 0; step < layout.steps; ++step) {
-      slab = store.take(sizeof(float));
+    for (uint32_t step = 0; step < layout.slabs(); ++step) {
+      slab = store.take(cells * sizeof(float));
       std::memset(slab.data(), run, slab.size());
     }
     const iovec tail{slab.data() + slab.size() - lent.size(), lent.size()};

@@ -286,7 +286,7 @@ TEST(Pacing, RunsOfEqualLengthDoNotFinishInAWave) {
 }
 
 TEST(Pacing, ASmallStudyIsNotSlowedByItsLowMeasuredRate) {
-  study::Layout layout = {.cells = 10'000, .steps = 10, .fields = {{"depth"}}};
+  study::Layout layout = {.places = {{.cells = 10'000}}, .fields = {{.steps = 10}}};
   layout.cut_into_shards(2);
   EXPECT_GT(Pacer(expected_commit_capacity(layout)).allowance(LauncherClock::now(), 5), 1000);
 }

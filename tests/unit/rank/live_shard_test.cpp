@@ -23,13 +23,14 @@ const std::vector<estimator::Statistic> kStatistics = estimator::percentile_stat
 class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
  protected:
   static study::Layout make_layout() {
-    estimator::EstimatorSpec spec{.kind = GetParam(), .planned_runs = kRuns, .gauges = {7}};
-    if (spec.kind == estimator::EstimatorKind::kStated) estimator::state_error(spec, 4, 20);
-    return {.cells = kCells,
-            .steps = 3,
-            .fields = {{"depth", Precision::kFloat32}, {"pressure", Precision::kFloat64}},
-            .estimator = spec,
-            .shard_cells = 160};
+    study::Layout layout{.places = {{.cells = kCells}},
+                         .fields = {{.steps = 3, .gauges = {7}},
+                                    {.precision = Precision::kFloat64, .steps = 3, .gauges = {7}}},
+                         .estimator = {.kind = GetParam(), .planned_runs = kRuns}};
+    if (GetParam() == estimator::EstimatorKind::kStated)
+      estimator::state_error(layout.estimator, 4, 20);
+    layout.cut(160, 1);
+    return layout;
   }
 
   // Of which only the first `slabs` have arrived.
@@ -38,8 +39,9 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
     for (SlabIndex slab = 0; slab < slabs; ++slab) {
       const std::vector<float>& floats = values[token];
       const std::vector<double> doubles(floats.begin(), floats.end());
-      const Buffer part = Buffer::copy_of(slab < layout.steps ? std::as_bytes(std::span(floats))
-                                                              : std::as_bytes(std::span(doubles)));
+      const Buffer part =
+          Buffer::copy_of(slab < layout.fields[0].steps ? std::as_bytes(std::span(floats))
+                                                        : std::as_bytes(std::span(doubles)));
       run->receive({{0, 1}, slab, slab, {uint32_t(part.size())}}, part);
     }
     return {run, 0};
@@ -118,7 +120,8 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
     for (const estimator::Statistic& statistic : kStatistics) {
       for (size_t cell = 0; cell < kCells; ++cell) {
         const auto series = estimator::series_of<Real>(values, cell, state.label.runs);
-        Encoder(expected).put(reference.read(slab % layout.steps, series, {{statistic}})[0][0]);
+        Encoder(expected).put(
+            reference.read(slab % layout.fields[0].steps, series, {{statistic}})[0][0]);
       }
     }
     EXPECT_TRUE(map == expected) << "slab " << slab << " after " << state.label.runs << " runs";

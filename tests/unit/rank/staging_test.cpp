@@ -12,7 +12,7 @@ class StagingTest : public testing::Test {
   void send(Token token, uint32_t sequence, study::ShardRange shards = {0, 2}) {
     staging.receive(
         token, {shards, sequence, sequence, std::vector<uint32_t>(shards.end - shards.first, 64)},
-        Buffer::allocate(4 * layout.cells_in(shards)));
+        Buffer::allocate(4 * layout.places[0].cells_in(shards)));
   }
   std::vector<Token> with_slots() const {
     std::vector<Token> tokens;
@@ -22,7 +22,8 @@ class StagingTest : public testing::Test {
     return tokens;
   }
 
-  const study::Layout layout{.cells = 64, .steps = 2, .fields = {{"depth"}}, .shard_cells = 16};
+  const study::Layout layout{
+      .places = {{.cells = 64, .shard_cells = 16}}, .fields = {{.steps = 2}}, .shard_count = 4};
   Staging staging{layout, 4 * layout.run_bytes({0, 2})};
 };
 
@@ -36,7 +37,7 @@ TEST_F(StagingTest, RunningAttemptsLeaveRoomForOneThatSeals) {
 TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEviction) {
   staging.allot({1, 2}, {.sealed = {1}});
   for (uint32_t slab = 0; slab < 2; ++slab) {
-    const Buffer payload = Buffer::allocate(4 * layout.cells);
+    const Buffer payload = Buffer::allocate(4 * layout.places[0].cells);
     for (size_t i = 0; i < payload.size(); ++i) payload.data()[i] = std::byte(10 * slab + i / 64);
     staging.receive(1, {{0, 4}, slab, slab, {64, 64, 64, 64}}, payload);
   }

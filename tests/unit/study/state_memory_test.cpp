@@ -6,7 +6,7 @@ namespace quorra::study {
 namespace {
 
 Layout layout_of(uint64_t cells, uint32_t steps, uint32_t ranks) {
-  Layout layout{.cells = cells, .steps = steps, .fields = {{"depth"}}};
+  Layout layout{.places = {{.cells = cells}}, .fields = {{.steps = steps}}};
   layout.estimator.planned_runs = 4000;
   layout.cut_into_shards(ranks);
   return layout;

@@ -59,10 +59,9 @@ struct Sending : testing::Test {
   simulated::Node solver{fabric, "solver"};
   FakeServer left{fabric, "left"}, right{fabric, "right"}, leader{fabric, "leader"};
   simulated::SimulatedContacts contacts{{"leader"}};
-  study::Layout layout{.cells = 8 * kShardBytes / 4,
-                       .steps = 9,
-                       .fields = {{"depth"}},
-                       .shard_cells = kShardBytes / 4};
+  study::Layout layout{.places = {{.cells = 8 * kShardBytes / 4, .shard_cells = kShardBytes / 4}},
+                       .fields = {{.steps = 9}},
+                       .shard_count = 8};
   std::optional<Sender> sender;
   size_t dropped = 0;
 };

@@ -29,7 +29,7 @@ class RosterTest : public ::testing::Test {
   }
 
   ScratchDirectory scratch_;
-  study::Study study_{.name = "dam", .cells = 100, .steps = 3, .fields = {{"depth"}}};
+  study::Study study_{.name = "dam", .places = {{.cells = 100}}, .fields = {{{.steps = 3}}}};
   Roster roster_{study::StudyDirectory::create(scratch_.path / "study", study_)};
 };
 

@@ -40,6 +40,51 @@ TEST(StudyFile, DefaultsAreTheDocumentedOnes) {
   EXPECT_EQ(Text{.server = "ranks = 1"}.parse().server.replicas, 1);
 }
 
+TEST(StudyFile, ASourceThatIsNotKeptTakesNoRoomAndASmallPlaceNoMoreThanItsOwn) {
+  const Layout layout = Text{.fields = R"(
+      places.wall.cells = 20
+      fields.depth.keep = false
+      fields.p = {place = "wall", steps = 2}
+      fields.peak = {derive = "peak", from = "depth"})"}
+                            .parse()
+                            .fresh_layout();
+  EXPECT_EQ(layout.run_values({0, layout.shards()}), 2 * 20 + 1000);
+  EXPECT_EQ(layout.sends(), 4 + 2);
+  EXPECT_EQ(layout.slab(1, layout.slab_index(0, 1)).cells, 4);
+  EXPECT_EQ(layout.slab(2, layout.slab_index(0, 1)).cells, 0);
+}
+
+TEST(StudyFile, MistakesInFieldsAndPlacesAreExplained) {
+  const auto with = [](const std::string& more) {
+    return Text{.fields = "fields.depth = {}\n" + more};
+  };
+  EXPECT_THAT(with("fields.a = {keep = false}"), IsRefusedWith("fields.a is not kept"));
+  EXPECT_THAT(with("fields.a = {fill_value = -1}"), IsRefusedWith("needs `missing`"));
+  EXPECT_THAT(with("fields.a = {place = 'wall'}"), IsRefusedWith("fields.a.place cannot be"));
+  EXPECT_THAT(with("fields.a = {derive = 'peak'}"), IsRefusedWith("needs `from`"));
+  EXPECT_THAT(with("fields.a = {derive = 'peak', from = 'a'}"), IsRefusedWith("from cannot be"));
+  EXPECT_THAT(with("fields.a = {derive = 'time_above', from = 'depth'}"), IsRefusedWith("`above`"));
+  EXPECT_THAT(with("fields.a = {derive = 'time_of_peak', from = 'depth'}"),
+              IsRefusedWith("[time]"));
+  EXPECT_THAT(with("time.times = [0, 1, 2]"), IsRefusedWith("lists 3 times for 4 steps"));
+  EXPECT_THAT(with("time.times = [0, 1, 1, 2]"), IsRefusedWith("each later than"));
+  EXPECT_THAT(with("places.wall = {}"), IsRefusedWith("places.wall.cells is missing"));
+  EXPECT_THAT(with("mesh.shape = [1000]\nplaces.p1.nodes = 1000"), IsRefusedWith("1000 nodes"));
+  EXPECT_THAT(with("places.wall.cells = 5\nfields.wall_cell = {}"), IsRefusedWith("would clash"));
+}
+
+TEST(Never, IsToldFromTheLastTimeHoweverThatIsRounded) {
+  for (const std::vector<double>& times :
+       {std::vector{0.0}, {-5.0, -0.1}, {0.0, 0.7}, {1.7e9, 1.7e9 + 1}}) {
+    const Never never = Never::after(times);
+    EXPECT_GE(never.latest, times.back());
+    EXPECT_EQ(never.shown(float(times.back())), float(times.back()));
+    EXPECT_EQ(never.shown((never.latest + never.stored) / 2), never.latest);
+    EXPECT_EQ(never.shown(never.stored), INFINITY);
+    EXPECT_TRUE(std::isnan(never.shown(NAN)));
+  }
+}
+
 estimator::StatedError stated(const std::string& top, const std::string& runs = "count = 10") {
   return Text{.top = "cells = 1000\nsteps = 4\n" + top, .runs = runs}.parse().estimator.stated;
 }

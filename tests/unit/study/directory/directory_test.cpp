@@ -25,7 +25,7 @@ class Directory : public ::testing::Test {
 
   ScratchDirectory scratch_;
   fs::path path_ = scratch_.path / "study";
-  Study study_{.name = "dam", .cells = 100'000, .steps = 3, .fields = {{"depth"}}};
+  Study study_{.name = "dam", .places = {{.cells = 100'000}}, .fields = {{{.steps = 3}}}};
   StudyDirectory created_ = StudyDirectory::create(path_, study_);
 };
 

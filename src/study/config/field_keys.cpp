@@ -1,0 +1,204 @@
+#include "study/config/field_keys.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "estimator/kept_series.h"
+#include "study/config/error_keys.h"
+#include "study/config/geometry.h"
+
+namespace quorra::study {
+namespace {
+
+using Kind = Derivation::Kind;
+
+constexpr size_t kMostFields = 1000;
+constexpr double kMostSeries = 1e13;
+constexpr double kLatestTime = 1e30;
+// The maps name their variables after the fields and the places, beside these.
+const std::set<std::string> kReservedNames = {"cell",       "cell_x",     "cell_y", "cell_z",
+                                              "failed_run", "percentile", "run",    "step",
+                                              "threshold",  "time"};
+const std::set<std::string> kReservedPrefixes = {"parameter_", "failed_parameter_"};
+const std::set<std::string> kFieldSuffixes = {
+    "_lower", "_upper",      "_rank_error",       "_min",
+    "_max",   "_exceedance", "_exceedance_lower", "_exceedance_upper",
+    "_steps", "_times",      "_thresholds"};
+const std::set<std::string> kPlaceSuffixes = {"_cell", "_cell_x", "_cell_y", "_cell_z"};
+
+void check_no_clash(const TomlTable& table, const std::string& name, const Study& study) {
+  const auto extends = [&](const std::string& stem, const std::set<std::string>& suffixes) {
+    return name.starts_with(stem) && suffixes.contains(name.substr(stem.size()));
+  };
+  bool clashes = kReservedNames.contains(name);
+  for (const Field& field : study.fields) clashes |= extends(field.name, kFieldSuffixes);
+  for (const PlaceSpec& place : study.places) clashes |= extends(place.name, kPlaceSuffixes);
+  if (clashes) {
+    table.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
+  }
+  for (const std::string& prefix : kReservedPrefixes) {
+    if (!name.starts_with(prefix)) continue;
+    table.refuse(name, fmt::format("could clash with a parameter in the maps, whose names "
+                                   "begin with {}.\n  Rename the field.",
+                                   prefix));
+  }
+}
+
+std::optional<double> read_number(TomlTable& table, const std::string& key) {
+  std::optional<double> number;
+  if (table.has(key)) table.get(key, number.emplace());
+  return number;
+}
+
+std::vector<std::string> names_of(const auto& items) {
+  std::vector<std::string> names;
+  for (const auto& item : items) names.push_back(item.name);
+  return names;
+}
+
+// The keys that any field may have. `field` holds their defaults.
+void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
+  table.get("units", field.units);
+  table.get_choice("precision", field.precision, {"float32", "float64"});
+  read_gauges(table, study.estimator, study.place_of(field).cells, field.gauges);
+  read_thresholds(table, study.estimator.kind, field.thresholds);
+  table.finish();
+  if (field.never && !field.thresholds.empty() && field.thresholds.back() > field.never->latest) {
+    table.refuse("thresholds",
+                 fmt::format("go beyond the last step, at {:g}.\n  With that time, you get the "
+                             "share of the runs in which it never happens.",
+                             field.never->latest));
+  }
+}
+
+// Adds it to the study's sources, and to its fields if it is kept.
+FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
+  FieldSpec field{{.name = name, .steps = study.steps, .thresholds = study.estimator.thresholds}};
+  table.get_choice("place", field.place, names_of(study.places));
+  if (field.place == 0) field.gauges = study.estimator.gauges;
+  table.get("steps", field.steps, 1, kMostSteps);
+  if (field.steps == study.steps) field.time = study.time;
+  if (table.has("time")) field.time = read_time_table(table.subtable("time"), field.steps);
+  const Source source{name, field.place, field.steps, read_number(table, "missing"),
+                      read_number(table, "fill_value")};
+  bool keep = true;
+  table.get("keep", keep);
+  read_options(table, study, field);
+  if (source.fill_value && !source.missing) {
+    table.refuse("fill_value", "needs `missing`, to say what it stands for, such as 0 for dry.");
+  }
+  study.sources.push_back(source);
+  if (keep) study.fields.push_back(field);
+  return field;
+}
+
+void note_times(const TomlTable& table, const FieldSpec& from, Source& source) {
+  if (!from.time && from.steps > 1) {
+    table.refuse(
+        "derive",
+        fmt::format(
+            "needs the times of {}'s steps.\n  Give the study, or that field, a [time] table.",
+            from.name));
+  }
+  source.times.resize(from.steps);
+  for (uint32_t step = 0; step < from.steps; ++step)
+    source.times[step] = from.time.value_or(TimeSpec()).at(step);
+  if (!(std::max(-source.times.front(), source.times.back()) < kLatestTime)) {
+    table.refuse("derive", fmt::format("cannot use times beyond {:g}.", kLatestTime));
+  }
+}
+
+// `sent` has an entry for each of the study's sources.
+FieldSpec read_derived(const std::string& name, TomlTable table, const std::vector<FieldSpec>& sent,
+                       Study& study) {
+  Derivation how;
+  table.get_choice("derive", how.kind,
+                   {std::begin(Derivation::kNames), std::end(Derivation::kNames)});
+  if (!table.has("from") || sent.empty()) {
+    table.refuse("derive", "needs `from`, to name a field that the solver sends.");
+  }
+  table.get_choice("from", how.source, names_of(sent));
+  if (how.is_time()) how.above = read_number(table, "above");
+  if (!how.above && (how.kind == Kind::kArrivalTime || how.kind == Kind::kTimeAbove)) {
+    table.refuse("derive", "needs `above`, such as 0.1 for a depth that counts as wet.");
+  }
+  const FieldSpec& from = sent[how.source];
+  FieldSpec field{{.name = name, .place = from.place, .derived = how, .gauges = from.gauges}};
+  if (how.is_time()) {
+    Source& source = study.sources[how.source];
+    note_times(table, from, source);
+    field.units = from.time.value_or(TimeSpec()).units;
+    if (how.above && how.kind != Kind::kTimeAbove) field.never = Never::after(source.times);
+  } else {
+    field.units = from.units;
+    field.precision = from.precision;
+    field.thresholds = from.thresholds;
+  }
+  read_options(table, study, field);
+  return field;
+}
+
+void check_all_used(const TomlTable& table, const Study& study) {
+  for (uint32_t index = 0; index < study.sources.size(); ++index) {
+    const std::string& name = study.sources[index].name;
+    const auto uses = [&](const Field& field) {
+      return field.derived ? field.derived->source == index : field.name == name;
+    };
+    if (std::ranges::any_of(study.fields, uses)) continue;
+    table.refuse(name, "is not kept, and no field is derived from it.\n  Remove it, or keep it.");
+  }
+}
+
+}  // namespace
+
+void read_gauges(TomlTable& table, const estimator::EstimatorSpec& spec, uint64_t cells,
+                 std::vector<uint64_t>& gauges) {
+  table.get("gauges", gauges);
+  const std::set<uint64_t> distinct(gauges.begin(), gauges.end());
+  gauges.assign(distinct.begin(), distinct.end());
+  if (!gauges.empty() && gauges.back() >= cells) {
+    table.refuse("gauges", fmt::format("names cell {}, but cell ids run from 0 to {}.",
+                                       gauges.back(), cells - 1));
+  }
+  if (gauges.empty()) return;
+  if (const uint64_t most = estimator::most_gauges(spec, cells); gauges.size() > most) {
+    table.refuse("gauges", fmt::format("names {} cells, and each keeps all of its values.\n"
+                                       "  Name at most {}, to stay within 1% of the state.",
+                                       gauges.size(), most));
+  }
+}
+
+void read_fields(TomlTable& top, Study& study) {
+  TomlTable table = top.subtable("fields");
+  const std::vector<std::string> names = table.keys();
+  if (names.empty() || names.size() > kMostFields) {
+    top.refuse("fields",
+               fmt::format("must hold from 1 to {} tables, such as [fields.depth].", kMostFields));
+  }
+  std::vector<FieldSpec> sent;
+  std::vector<std::string> derived;
+  for (const std::string& name : names) {
+    check_name(table, name);
+    TomlTable entry = table.subtable(name);
+    entry.has("derive") ? derived.push_back(name) : sent.push_back(read_sent(name, entry, study));
+  }
+  for (const std::string& name : derived) {
+    study.fields.push_back(read_derived(name, table.subtable(name), sent, study));
+  }
+  std::ranges::sort(study.fields, {}, &Field::name);
+  check_all_used(table, study);
+
+  double series = 0;
+  for (const Field& field : study.fields) {
+    check_no_clash(table, field.name, study);
+    series += static_cast<double>(study.place_of(field).cells) * field.steps;
+  }
+  if (series > kMostSeries) {
+    top.refuse("cells", fmt::format("x steps x fields is {:.3g}, more than any cluster could hold."
+                                    "\n  Check them, or send fewer steps.",
+                                    series));
+  }
+}
+
+}  // namespace quorra::study

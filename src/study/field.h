@@ -1,0 +1,74 @@
+// What a solver sends, and what a study keeps of it. Fixed for the life of a study.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "estimator/estimator.h"
+#include "platform/base/codec.h"
+#include "study/ids.h"
+
+namespace quorra::study {
+
+// A field as the solver sends it. It is kept if the study has a Field of the same name.
+struct Source {
+  std::string name;
+  uint32_t place = 0;
+  uint32_t steps = 1;
+  std::optional<double> missing;     // what NaN stands for; without it, NaN is refused
+  std::optional<double> fill_value;  // stands for the same
+  std::vector<double> times;         // of its steps, if a field that is a time is derived from it
+  QUORRA_FIELDS(name, place, steps, missing, fill_value, times)
+};
+
+// How the solver's library makes one value for each cell from all the steps of a source.
+struct Derivation {
+  enum class Kind : uint8_t { kPeak, kLowest, kTimeOfPeak, kArrivalTime, kTimeAbove };
+  static constexpr const char* kNames[] = {"peak", "lowest", "time_of_peak", "arrival_time",
+                                           "time_above"};
+
+  Kind kind = Kind::kPeak;
+  uint32_t source = 0;
+  std::optional<double> above;
+  QUORRA_FIELDS(kind, source, above)
+
+  const char* name() const { return kNames[static_cast<size_t>(kind)]; }
+  bool is_time() const { return kind != Kind::kPeak && kind != Kind::kLowest; }
+};
+
+// The time of something that may not happen. The estimators need finite values, so they are given
+// `stored` for "never", which is later than any real time, and readers are shown infinity.
+struct Never {
+  double latest = 0;  // no real time is later, even when it is rounded
+  double stored = 0;
+  QUORRA_FIELDS(latest, stored)
+
+  // Both members are exact in float32.
+  static Never after(std::span<const double> times);
+
+  // For an estimate or a bound, which may lie between the two, or a rounding below `stored`. It
+  // keeps their order, and so whatever was promised of them.
+  double shown(double value) const {
+    return value >= std::nextafter(float(stored), -INFINITY) ? INFINITY : std::min(value, latest);
+  }
+};
+
+// A field whose percentiles the study keeps.
+struct Field {
+  std::string name;
+  estimator::Precision precision = estimator::Precision::kFloat32;
+  uint32_t place = 0;
+  uint32_t steps = 1;
+  std::optional<Derivation> derived;
+  std::optional<Never> never;
+  std::vector<uint64_t> gauges;    // as in EstimatorSpec
+  std::vector<double> thresholds;  // likewise
+  SlabIndex first_slab = 0;        // set when its Layout is cut
+  QUORRA_FIELDS(name, precision, place, steps, derived, never, gauges, thresholds, first_slab)
+};
+
+}  // namespace quorra::study
