@@ -20,8 +20,9 @@ class Intake {
   void receive(protocol::ChannelId channel_id, const wire::OpenStream& opening);
   void receive(protocol::ChannelId channel_id, const wire::Values& values, const Buffer& payload);
   void forget(protocol::ChannelId channel_id);
-  // `folded`: every primary shard has folded the present proposal.
-  void reconcile(bool folded, size_t most_senders);
+  // `folded`: every primary shard has folded the present proposal. `loading`: the primary shards,
+  // in order, that are not in memory yet.
+  void reconcile(bool folded, std::vector<ShardId> loading, size_t most_senders);
   void heartbeat();
 
   const Staging& staging() const { return staging_; }
@@ -32,7 +33,7 @@ class Intake {
     Time finishes_at;
     // What its last Grant was based on.
     uint64_t slot_id = 0;
-    uint64_t placement_version = 0;
+    std::pair<uint64_t, uint64_t> versions;  // of the placement, and of loading_
     std::vector<ShardId> granted;
   };
 
@@ -48,6 +49,8 @@ class Intake {
   protocol::Head followed_;  // the ledger from which these two come
   std::vector<Token> live_;  // sorted
   std::vector<Token> unbuffered_;
+  std::vector<ShardId> loading_;
+  uint64_t loading_version_ = 0;
 };
 
 }  // namespace quorra::rank

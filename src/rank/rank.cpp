@@ -173,7 +173,7 @@ class RankNode : public Rank {
     if (problem_.empty()) {
       take_up_and_drop_shards();
       for (auto& [id, shard] : shards_) shard.reconcile();
-      intake_.reconcile(has_folded(), most_senders());
+      intake_.reconcile(has_folded(), loading(), most_senders());
       for (auto& [id, shard] : shards_) shard.foresee(intake_.staging());
       prepare();
       keeper_.reconcile(is_caught_up());
@@ -235,6 +235,23 @@ class RankNode : public Rank {
   size_t most_keeper_senders() const {
     return study::kKeeperDescriptors +
            study::descriptors_left(most_senders(), context_.stats.senders);
+  }
+
+  std::vector<ShardId> loading() const {
+    std::vector<ShardId> ids;
+    for (const auto& [id, shard] : shards_) {
+      if (context_.is_primary(id) && !shard.loaded_epoch()) ids.push_back(id);
+    }
+    return ids;
+  }
+
+  // A shard that is behind must be handed off anyway, so the others need not wait for its values.
+  bool has_staged(Token token) const {
+    return intake_.staging().whole(token) || std::ranges::all_of(shards_, [&](const auto& entry) {
+             const auto& [id, shard] = entry;
+             return !context_.is_primary(id) || intake_.staging().whole(token, id) ||
+                    shard.loaded_epoch() < context_.appended().epoch();
+           });
   }
 
   bool has_folded() const {
@@ -333,8 +350,7 @@ class RankNode : public Rank {
     const std::vector<Token> folded =
         has_folded() ? context_.proposal()->tokens : std::vector<Token>{};
     for (Token token : directive.sealed) {
-      if (intake_.staging().whole(token) || std::ranges::count(folded, token) > 0)
-        report.whole.push_back(token);
+      if (has_staged(token) || std::ranges::count(folded, token) > 0) report.whole.push_back(token);
     }
     std::ranges::sort(report.whole);
     if (const protocol::Commit* proposal = context_.proposal())

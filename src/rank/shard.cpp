@@ -177,11 +177,15 @@ void Shard::truncate() {
       lifetime_.guard([this](bool) { --deletions_; }));
 }
 
-wire::Holding Shard::holding() const {
+std::optional<Epoch> Shard::loaded_epoch() const {
   const std::optional<Label> label = loaded(context_.appended());
+  return label ? std::optional(label->epoch) : std::nullopt;
+}
+
+wire::Holding Shard::holding() const {
   return {.shard = id_,
           .stored = stored_,
-          .loaded = label ? std::optional(label->epoch) : std::nullopt,
+          .loaded = loaded_epoch(),
           .rebuilt = live_.slabs_loaded(),
           .unchecked =
               !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0)};

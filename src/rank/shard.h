@@ -57,6 +57,8 @@ class Shard {
   const std::shared_ptr<ShardStore>& store() const { return store_; }
   // The last appended epoch that the files can rebuild, as of the last reconcile().
   Epoch stored() const { return stored_; }
+  // The last appended epoch that is in memory.
+  std::optional<Epoch> loaded_epoch() const;
   wire::Holding holding() const;
   Epoch checkpoint_epoch() const;
   // The state in memory for this proposal, or null.

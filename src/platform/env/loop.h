@@ -25,7 +25,7 @@ constexpr uint32_t whole_milliseconds(Duration span) {
 // Work in one lane never waits for work in another.
 enum class Lane {
   kCompute,     // folding: one thread for each core
-  kLoad,        // rebuilding a shard that is needed now, beside the folds of the others: likewise
+  kLoad,        // rebuilding a shard that is needed now: one fewer, to leave the loop a core
   kCommitDisk,  // small synced writes that an acknowledgment waits for: several threads
   kBackground,  // checkpoints, copies and scrubbing: a few threads
   kQuery,       // answering viewers: a few threads

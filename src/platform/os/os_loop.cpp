@@ -30,7 +30,8 @@ unsigned usable_cores() {
 struct OsLoop::Parts {
   explicit Parts(LaneSizes sizes)
       : lanes{{"compute", sizes.compute ? sizes.compute : usable_cores()},
-              {"load", sizes.compute ? sizes.compute : usable_cores(), kLowPriority},
+              {"load", std::max(2u, sizes.compute ? sizes.compute : usable_cores()) - 1,
+               kLowPriority},
               {"commit-disk", sizes.commit_disk},
               {"background", sizes.background, kLowPriority},
               {"query", sizes.query, kLowPriority}} {}

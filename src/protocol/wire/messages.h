@@ -326,7 +326,8 @@ struct Report {
   Head persisted;                   // its ledger on disk
   bool caught_up = false;  // this process has persisted a published ledger that registers it
   std::vector<Holding> holdings;
-  // The sealed attempts that all its primary shards have staged whole, or have folded; ascending.
+  // The sealed attempts that all its primary shards have staged whole, or have folded, leaving out
+  // any shards that are behind the ledger; ascending.
   std::vector<Token> whole;
   std::vector<HandoffId> handoffs;  // synced; ascending
   bool handoffs_shut = false;       // its budget was full, and the late shards have yet to catch up

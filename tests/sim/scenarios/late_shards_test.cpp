@@ -212,6 +212,26 @@ TEST(LateShards, ThreeReplicasAreKeptInHandoffsToo) {
 }
 
 // Neither can be done without, but each can keep what it is not yet ready to fold.
+TEST(LateShards, HeirIsSentNoValuesForAShardThatItIsStillLoading) {
+  LateStudy study({.ranks = 4});
+  const auto bytes_for_a_run = [&study] {
+    const auto received = [&study] {
+      double bytes = 0;
+      for (const auto& rank : study.leader()->health().ranks) bytes += rank.stats.bytes_received;
+      return bytes;
+    };
+    const double before = received();
+    study.keep_pace(1);
+    study.longest_wait();
+    return received() - before;
+  };
+  const double calm = bytes_for_a_run();
+  study.ranks[1].cut_power();
+  study.world.run_for(4s);
+  // A quarter of the shards are loading, and go to two keepers instead.
+  EXPECT_LE(bytes_for_a_run(), 1.3 * calm);
+}
+
 TEST(LateShards, TwoRanksGoOnWhileOneOfThemLoads) {
   LateStudy study({.ranks = 2});
   study.ranks[1].start();
