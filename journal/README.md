@@ -51,6 +51,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [A run on another mesh](mesh-fingerprint.md): a fingerprint that tells renumbering from round-off.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
 - [Solvers that only write files](feed.md): how `quorra feed` knows that a step is whole.
+- [Files for a GIS](gis-files.md): why `maps.nc` stays as it is, and GeoTIFF is written without a library.
 
 ## Running a study
 

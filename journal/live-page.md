@@ -36,6 +36,10 @@ Our first figure for a grid's timestep was 75 ms, and wrong. The study has four 
 page's own memory. The benchmark now counts only the steps that it sees fetched; the middle column is from
 before that, and is flattered.
 
+Slices in any plane, and curved surfaces, came later and needed no WebGL either. The worker turns the mesh's points into the plane's
+coordinates and cuts as before; for a surface, each pixel keeps the nearest face. There is no shading, which would change the colours that are to be
+read. Values at nodes are not interpolated: between a node that floods and one that never does there is nothing to interpolate.
+
 ## One epoch, without naming it
 
 The map, a finer patch, the colour bar's sample and the cell's series are separate requests. The obvious way

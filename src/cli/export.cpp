@@ -40,9 +40,14 @@ Command::Action define(CLI::App& app) {
   const auto directory = add_directory_option(app);
   const auto options = std::make_shared<api::ExportOptions>();
   const auto if_stale = std::make_shared<bool>();
+  CLI::Option* const file = app.add_option("file", options->file,
+                                           "NAME.nc for NetCDF, NAME.tif for GeoTIFF, or NAME.xmf "
+                                           "for ParaView (default: the study's maps.nc)");
   CLI::Option* const choices[] = {
-      app.add_option("file", options->file,
-                     "NAME.nc for NetCDF, or NAME.xmf for ParaView (default: the study's maps.nc)"),
+      file,
+      app.add_flag("--gis", options->for_gis, "Lay NAME.nc out for a GIS: as a raster, or as UGRID")
+          ->needs(file),
+      app.add_option("--step", options->step, "Only this step, counting from 0")->needs(file),
       app.add_option("--field", options->fields, "Only these fields")
           ->delimiter(',')
           ->allow_extra_args(false),

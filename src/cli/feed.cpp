@@ -57,9 +57,11 @@ int feed(const std::string& path, const FeedOptions& options) {
                         {"delete", options.remove},
                         {"check_mesh", !options.any_mesh},
                         {"start_timeout", options.start_timeout}};
+  job["own_place"] = {{"name", layout.places[0].name}, {"cells", layout.places[0].cells}};
   for (const study::Source& field : layout.sources) {
     job["fields"][field.name] = {{"cells", layout.places[field.place].cells},
-                                 {"steps", field.steps}};
+                                 {"steps", field.steps},
+                                 {"place", layout.places[field.place].name}};
   }
   launcher::announce_late_attach(directory.path());
   const std::string python = choose_python();

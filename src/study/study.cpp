@@ -1,11 +1,22 @@
 #include "study/study.h"
 
+#include <charconv>
+
 namespace quorra::study {
 
 std::vector<uint64_t> MeshSpec::value_shape() const {
   std::vector<uint64_t> counts = shape;
   for (uint64_t& count : counts) count += at_nodes;
   return counts;
+}
+
+std::optional<uint16_t> MeshSpec::epsg_code() const {
+  constexpr std::string_view kPrefix = "EPSG:";
+  if (!crs.starts_with(kPrefix)) return std::nullopt;
+  uint16_t code = 0;
+  const char* const end = crs.data() + crs.size();
+  const bool whole = std::from_chars(crs.data() + kPrefix.size(), end, code).ptr == end;
+  return whole && code >= 1024 && code <= 32766 ? std::optional(code) : std::nullopt;
 }
 
 double MeshSpec::centre(uint64_t cell, size_t axis) const {

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -139,6 +140,32 @@ def test_growing_selafin_file_gives_each_frame_once_wherever_it_is_cut(tmp_path:
             seen += steps_now(series, "WATER DEPTH")
             assert len(seen) == np.sum(frame_ends < file.tell())
     assert seen + steps_now(series, "WATER DEPTH", ended=True) == [0, 100, 200]
+
+
+def test_steady_field_on_a_place_of_its_own_takes_the_last_step(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    places = {"copy": {"cells": 20, "mesh": {"shape": [5, 4]}}}
+    fields = {"depth": {}, "final": {"place": "copy", "steps": 1}}
+    cluster = make_cluster(STUDY | {"places": places, "fields": fields}).up()
+    sources = ["--field=final=out-*.vtk:H@last", VTU]
+    run, done = feed(cluster, tmp_path, f"{WRITE} vtk; sleep 1; {WRITE} vtu", *sources, "--delete")
+    assert done.returncode == 0, done.stderr
+    np.testing.assert_array_equal(quorra.open(cluster.dir).final_max, file_writer.values(run, 2))
+
+    misordered = "--field=depth=out-*.pvtu:H"
+    script = f"{WRITE} vtk; sleep 1; {WRITE} pvtu"
+    done = feed(cluster, tmp_path, script, "--field=final=out-*.vtk:H@0:1", misordered)[1]
+    assert done.returncode == 2 and "was refused" in done.stderr, done.stderr
+
+
+def test_solver_and_its_children_end_with_the_feed(cluster: Cluster, tmp_path: Path) -> None:
+    command = [*cluster.command("feed", VTU), "--", "sh", "-c", "sleep 999 & echo begun; wait"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as running:
+        assert running.stdout and running.stdout.readline() == b"begun\n"
+        running.terminate()
+        running.communicate(timeout=TIMEOUT_S)  # which needs all who have the pipe to have gone
+    assert running.returncode == -signal.SIGTERM
 
 
 def test_solver_may_be_silent_for_longer_than_the_step_timeout_before_its_first_output(

@@ -437,6 +437,43 @@ def test_gauge_is_exact_and_the_dry_cutoff_can_be_set(
     assert reading_at(page, 0.7, 0.7).colour == DRY_COLOUR and "dry up to 4 m" in page.caption
 
 
+def test_each_field_is_drawn_on_its_own_place_with_its_own_steps(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    corners = np.array([(0, 0, 0), (4, 0, 0), (4, 3, 0), (0, 3, 0)], float)
+    places = {
+        "corners": {"nodes": 51 * 21},
+        "plate": {"nodes": 4, "mesh": {"file": "plate.vtu"}},
+    }
+    fields = {
+        "depth": {"units": "m"},
+        "arrival": {"derive": "arrival_time", "from": "depth", "above": 2},
+        "head": {"place": "corners", "steps": 1},
+        "p": {"place": "plate", "steps": 3, "time": {"times": [0, 10, 45]}},
+    }
+    cluster = make_cluster(GRID | {"time": {"step": 5}, "places": places, "fields": fields})
+    mixed_mesh.write(cluster.home / "plate.vtu", [mixed_mesh.Cell(9, corners)])
+    with quorra.attach(np.arange(1000), dir=cluster.up().dir, run=0) as run:
+        for step in range(4):
+            run.send("depth", step, step * (np.arange(1000) % 50 < 25))
+        for step in range(3):
+            run.send("p", step, 100.0 * step + np.arange(4))
+        run.send("head", 0, np.arange(51 * 21) + 1.0)
+
+    page.open(page_link(cluster) + "#field=arrival")
+    assert "t =" not in page.caption and "step" not in page.caption
+    assert 10 <= reading_at(page, 0.25, 0.5).value <= 15
+    assert reading_at(page, 0.75, 0.5).text.startswith("never\n")
+    page.click(0.75, 0.5)
+    assert page.rows("cell-body")[0][1] == "never"
+    page.select("field", "head")
+    check_map(page, np.arange(51 * 21).reshape(21, 51) + 1, 51, 21)
+    page.select("field", "p")
+    page.enter("step", 2)
+    assert "t = 45 s" in page.caption
+    assert [reading_at(page, x, 0.8).text for x in (0.2, 0.8)] == ["203\nnode 3", "202\nnode 2"]
+
+
 def test_study_without_geometry_shows_every_cell_against_time(
     make_cluster: MakeCluster, page: Browser
 ) -> None:

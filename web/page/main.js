@@ -88,18 +88,6 @@ class Page {
 
   async #openStudy() {
     const study = (this.study = await this.#api.json("study"));
-    Object.assign(study, {
-      places: [{ name: "mesh", at: "cells", cells: study.cells, mesh: study.mesh }],
-      ...study,
-    });
-    study.fields = study.fields.map((f) => ({
-      place: "mesh",
-      cells: study.cells,
-      steps: study.steps,
-      time: study.time,
-      gauges: study.gauges,
-      ...f,
-    }));
     document.title = `${study.name} · Quorra`;
     byId("name").textContent = study.name;
     const size = counted(study.cells, study.places[0].at.slice(0, -1));
@@ -108,13 +96,7 @@ class Page {
     const unhurried = new AbortController().signal; // a large mesh may take minutes to arrive
     for (const place of study.places) {
       if (!study.fields.some((field) => field.place === place.name)) continue;
-      const mesh =
-        place.mesh &&
-        (await this.#api.bytes(
-          "mesh",
-          place.name === "mesh" ? {} : { place: place.name },
-          unhurried,
-        ));
+      const mesh = place.mesh && (await this.#api.bytes("mesh", { place: place.name }, unhurried));
       this.surfaces.set(place.name, await openSurface(place, mesh));
     }
   }

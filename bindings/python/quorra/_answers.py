@@ -85,6 +85,7 @@ def _study(study: Any) -> bool:
         precision=_one_of("float32", "float64"),
         place=lambda name: any(place["name"] == name for place in study["places"]),
         derived=_optional(_object()),
+        gauges=_list(_whole(0, _MOST_CELLS)),
     )
     return (
         _object(
@@ -93,6 +94,7 @@ def _study(study: Any) -> bool:
             percentiles=_list(_real(0, 100)),
             places=_list(lambda place: _place(place) and _text(place.get("name"))),
             fields=_list(lambda one: field(one) and _stepped(one)),
+            gauges=_list(_whole(0, _MOST_CELLS)),
             estimator=_text,
             stated_error=_optional(_object(statement=_text)),
             parameters=_list(_text),
@@ -155,6 +157,19 @@ def read_json(target: str, body: bytes) -> Any:
     answer = parse(body)
     require(_ROUTES.get(target.partition("?")[0], bool)(answer), target)
     return answer
+
+
+def read_gauge(answer: Any, epoch: int, cell: int, shape: tuple[int, int]) -> NDArray[Any]:
+    """The exact percentiles of one gauge, as [percentile, step]."""
+
+    def sized(length: int, test: Test) -> Test:
+        return lambda value: _list(test)(value) and len(value) == length
+
+    row = sized(shape[1], lambda value: value in (None, "never") or _real()(value))
+    gauge = _object(cell=_one_of(cell), quantiles=sized(shape[0], row))
+    require(_object(epoch=_one_of(epoch), gauges=sized(1, gauge))(answer), "/v1/gauges")
+    rows = answer["gauges"][0]["quantiles"]
+    return np.array([[math.inf if one == "never" else one for one in row] for row in rows], float)
 
 
 def _unframe(body: bytes) -> tuple[dict[str, Any], memoryview]:

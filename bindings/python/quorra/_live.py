@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
-from quorra._answers import positions_of, require, value_shape
+from quorra._answers import positions_of, read_gauge, require, value_shape
 from quorra._api import Api, Stopped
 from quorra._stopped import read_saved
 from quorra.errors import QuorraError, Unavailable
@@ -26,6 +26,7 @@ _REQUEST_BYTES = 128 << 20
 _BULK_BYTES = 16 << 20
 _BULK_REQUEST_BYTES = 2 << 30
 _MOST_LISTED_STEPS = 2000  # a request's address has to hold them
+_GAUGE_VALUES = 1 << 21  # that a coordinator gathers for one answer
 _WORTHWHILE_GAP = 4096  # cells that cost as much as one more request
 
 # The suffix, the statistic (or the axis that has one at each place), the plane and the meaning.
@@ -271,7 +272,37 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         read_lasting = snapshot.lasting(name + suffix, read_live)
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
         variables[name + suffix] = array.variable(tuple(shape), meaning.format(name), units)
+    if field["gauges"]:
+        shared = field["place"] == "mesh" and field["gauges"] == study["gauges"]
+        gauge = "gauge" if shared else f"{name}_gauges"
+        own_axes[gauge] = (gauge, field["gauges"], _labels("id of the gauge's cell or node"))
+        shape = {"percentile": len(study["percentiles"]), **dict(list(sizes.items())[:-1])}
+        shape[gauge] = len(field["gauges"])
+        read_lasting = snapshot.lasting(
+            f"{name}_at_gauges", functools.partial(_read_gauges, snapshot, study, field)
+        )
+        array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
+        meaning = f"exact percentile of {name} over the runs"
+        variables[f"{name}_at_gauges"] = array.variable(tuple(shape), meaning, field["units"])
     return variables, own_axes
+
+
+def _read_gauges(snapshot: Snapshot, study: Any, field: Any, *indices: Indices) -> Any:
+    """The indices are of percentiles, of steps if the field has that axis, and of gauges."""
+    percentiles, gauges = indices[0], indices[-1]
+    steps = indices[1] if len(indices) == 3 else np.array([0])
+    values = np.empty((percentiles.size, steps.size, gauges.size), field["precision"])
+    at_once = max(1, _GAUGE_VALUES // (len(snapshot.manifest) + 10 * len(study["percentiles"])))
+    for piece, cover in _covers(steps, at_once):
+        for column, cell in enumerate(field["gauges"][gauge] for gauge in gauges):
+            answer = snapshot.api.json(
+                f"/v1/gauges/{field['name']}?epoch={snapshot.epoch}&cell={cell}"
+                f"&steps={cover.start}:{cover.stop}:{cover.step}"
+            )
+            read = read_gauge(answer, snapshot.epoch, cell, (len(study["percentiles"]), len(cover)))
+            picked = (steps[piece] - cover.start) // cover.step
+            values[:, piece, column] = read[np.ix_(percentiles, picked)]
+    return values.reshape([one.size for one in indices])
 
 
 def _place_axes(snapshot: Snapshot, place: Any) -> dict[str, Any]:
@@ -371,6 +402,8 @@ class LiveStudy(BackendEntrypoint):
             labels["stated_error"] = study["stated_error"]["statement"]
         for place in study["places"]:
             axes |= _place_axes(snapshot, place)
+            if place.get("crs"):
+                labels[_prefix(place["name"]) + "crs"] = place["crs"]
             if place["grid_shape"]:
                 labels[_prefix(place["name"]) + "grid_shape"] = np.array(value_shape(place))
         dataset = xr.Dataset(variables, axes, labels)

@@ -11,7 +11,8 @@
 
 #include "api/client/access.h"
 #include "api/client/decoding.h"
-#include "api/export/map_file.h"
+#include "api/export/flat_maps.h"
+#include "api/export/gauges.h"
 #include "api/reader/map_reader.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
@@ -68,6 +69,34 @@ class Draft {
   const fs::path final_;
   const Descriptor file_;
 };
+
+struct Format {
+  decltype(&create_netcdf) create;
+  bool flat = true;  // see flat_maps.h
+
+  bool is_xdmf() const { return create == create_xdmf_arrays; }
+};
+
+Format format_of(const ExportOptions& options) {
+  const fs::path type = options.file.extension();
+  if (type == ".nc") return {options.for_gis ? create_gis_netcdf : create_netcdf, options.for_gis};
+  if (type == ".tif" || type == ".tiff") return {create_geotiff};
+  if (type == ".xmf" || type == ".xdmf") return {create_xdmf_arrays};
+  throw UserError(
+      fmt::format("cannot tell which format {} should have.\n  End its name in .nc for NetCDF, "
+                  "in .tif for GeoTIFF, or in .xmf for ParaView.",
+                  options.file.string()));
+}
+
+void cut_down_to_step(study::FieldSpec& field, uint32_t step) {
+  if (field.steps == 1) return;
+  if (step >= field.steps) {
+    throw UserError(fmt::format("the steps of {} are 0 to {}, so nothing was exported.", field.name,
+                                field.steps - 1));
+  }
+  field.steps = 1;
+  if (field.time) field.time = {.start = field.time->at(step), .units = field.time->units};
+}
 
 std::vector<study::FieldSpec> choose_fields(const study::Study& study,
                                             const std::vector<std::string>& names) {
@@ -253,12 +282,12 @@ class BlockFetcher {
   }
 
   std::string target_of(const Block& block) const {
+    const size_t step = contents_.steps_skipped(block.field) + block.first_step;
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
         "&planes=estimate,lower,upper,rank_error&steps={}:{}&cells={}:{}",
         block.field.name, contents_.epoch, fmt::join(statistics_of(contents_, block.field), ","),
-        block.first_step, block.first_step + block.steps, block.first_cell,
-        block.first_cell + block.cells);
+        step, step + block.steps, block.first_cell, block.first_cell + block.cells);
   }
 
   ByteView values_in(const Buffer& answer, const Block& block) const try {
@@ -312,27 +341,35 @@ std::string digest_of_sources(const study::StudyDirectory& directory, const stud
   return fmt::format("{:016x}", checksum(sources));
 }
 
-Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
-                     const ExportOptions& options, bool as_xdmf) {
+// All that does not depend on the epoch.
+Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
+                       const ExportOptions& options, const Format& format) {
   Contents contents = {.study = study,
                        .fields = choose_fields(study, options.fields),
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles
                                                                   : ascending(options.percentiles),
-                       .thresholds = ascending(study.estimator.thresholds, options.thresholds)};
-  for (study::Field& field : contents.fields)
+                       .thresholds = ascending(study.estimator.thresholds, options.thresholds),
+                       .only_step = options.step};
+  for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
+    if (options.step) cut_down_to_step(field, *options.step);
+  }
+  if (format.flat) keep_fields_that_share_axes(contents, !options.fields.empty());
+  contents.meshes.resize(study.places.size());
   for (uint32_t place = 0; place < study.places.size(); ++place) {
-    contents.meshes.push_back(load_mesh(directory, study, place, as_xdmf));
+    if (format.flat && place != contents.fields.front().place) continue;
+    std::optional<study::Mesh>& mesh = contents.meshes[place];
+    mesh = load_mesh(directory, study, place, format.flat);
+    if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
   }
-  if (as_xdmf) {
-    std::erase_if(contents.fields, [&](const study::FieldSpec& field) {
-      const std::optional<study::MeshSpec>& mesh = study.place_of(field).mesh;
-      if (field.place == 0 && !study.has_own_steps(field) && !(mesh && mesh->at_nodes))
-        return false;
-      fmt::print(stderr, "warning: {} is left out, since only NetCDF can hold it.\n", field.name);
-      return true;
-    });
-  }
+  return contents;
+}
+
+Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
+                     const ExportOptions& options) {
+  const Format format = format_of(options);
+  const bool as_xdmf = format.is_xdmf();
+  Contents contents = plan_contents(directory, study, options, format);
   check_room(options.file, map_bytes(contents));
   const ApiAccess access = api_access(directory);
   const study::Layout& layout = directory.layout();
@@ -351,7 +388,11 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     const bool ended = contents.manifest.size() + contents.failed.size() == contents.planned_runs;
     contents.verdict = judge_stated_error(layout.estimator, accuracy, ended);
   }
-  if (options.fields.empty() && options.percentiles.empty()) {
+  ApiClient client(access, kTimeout);
+  for (const study::FieldSpec& field : contents.fields) {
+    contents.at_gauges[field.name] = fetch_gauges(client, contents, field);
+  }
+  if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat) {
     contents.study_id = directory.id();
     contents.made_from =
         digest_of_sources(directory, study, {contents.planned_runs, contents.failed});
@@ -362,7 +403,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   disable_hdf5_locks();
   calm_hdf5();
   const Draft draft(arrays);
-  const auto file = (as_xdmf ? create_xdmf_arrays : create_netcdf)(draft.path(), contents);
+  const auto file = format.create(draft.path(), contents);
   BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);
   file->close();
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
@@ -376,14 +417,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
 
 Exported export_maps(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options) try {
-  const fs::path type = options.file.extension();
-  if (type != ".nc" && type != ".xmf" && type != ".xdmf") {
-    throw UserError(
-        fmt::format("cannot tell which format {} should have.\n  End its name in .nc "
-                    "for NetCDF, or in .xmf for ParaView.",
-                    options.file.string()));
-  }
-  return write_files(directory, study, options, type != ".nc");
+  return write_files(directory, study, options);
 } catch (const UserError&) {
   throw;
 } catch (const std::runtime_error& error) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 
 #include "api/export/verdict.h"
 #include "study/directory/directory.h"
@@ -10,8 +11,10 @@
 namespace quorra::api {
 
 struct ExportOptions {
-  // NetCDF-4 if it ends in .nc. XDMF, with an .h5 file beside it, if it ends in .xmf or .xdmf.
+  // Its ending gives the format. XDMF has an .h5 file beside it.
   std::filesystem::path file;
+  bool for_gis = false;             // lays a NetCDF file out as a raster, or as UGRID
+  std::optional<uint32_t> step;     // empty: all
   std::vector<std::string> fields;  // empty: all
   std::vector<double> percentiles;  // empty: the study's
   std::vector<double>

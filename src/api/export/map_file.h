@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -61,7 +62,10 @@ struct Contents {
   uint32_t planned_runs = 0;
   std::vector<RunId> failed;
   study::ParameterTable failed_parameters;         // likewise
-  std::vector<std::optional<study::Mesh>> meshes;  // by place, for those that have a file
+  std::vector<std::optional<study::Mesh>> meshes;  // by place, for those that have a file;
+                                                   // and in XDMF, for any
+  std::optional<uint32_t> only_step;  // of the fields that have several, which are cut down to it
+  std::map<std::string, std::vector<double>> at_gauges;  // by field: [percentile][step][gauge]
   std::string error_statement;
   Verdict verdict;
   // These are empty unless the file has all of the study's fields and percentiles.
@@ -85,6 +89,11 @@ struct Contents {
   size_t count(const study::Field& field, estimator::Statistic::Kind kind) const {
     return arguments(field, kind).size();
   }
+  // How many of the field's steps in the study come before its first in the file.
+  uint32_t steps_skipped(const study::Field& field) const {
+    const auto whole = std::ranges::find(study.fields, field.name, &study::Field::name);
+    return whole->steps > 1 ? only_step.value_or(0) : 0;
+  }
 };
 
 // For whoever has only the file. Empty if no run has failed, and no cell misses the stated error.
@@ -95,6 +104,19 @@ inline std::string warning_about(const Contents& contents) {
       "{}{}{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases "
       "the percentiles if failure depends on the parameters.",
       warning, warning.empty() ? "" : " ", contents.failed.size(), contents.planned_runs);
+}
+
+// For the formats that take only names and texts.
+inline std::vector<std::pair<const char*, std::string>> facts_about(const Contents& contents) {
+  std::vector<std::pair<const char*, std::string>> facts = {
+      {"epoch", std::to_string(contents.epoch)},
+      {"runs", std::to_string(contents.manifest.size())},
+      {"planned_runs", std::to_string(contents.planned_runs)},
+      {"warning", warning_about(contents)},
+      {"stated_error", contents.error_statement},
+      {"stated_error_verdict", contents.verdict.text}};
+  std::erase_if(facts, [](const auto& fact) { return fact.second.empty(); });
+  return facts;
 }
 
 // Some steps of some cells of one field.
@@ -120,9 +142,17 @@ class MapFile {
 std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);
 // Empty if the file is missing, or was made from something else.
 std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from);
+// The rest need contents as flat_maps.h prepares them. The first two throw UserError if the mesh
+// does not suit them.
+std::unique_ptr<MapFile> create_geotiff(const std::filesystem::path& path,
+                                        const Contents& contents);
+std::unique_ptr<MapFile> create_gis_netcdf(const std::filesystem::path& path,
+                                           const Contents& contents);
 // The arrays of an XDMF time series; and its text, given their file's name.
 std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);
+// The cells of a grid, one by one, which is the only way that meshio reads. No mesh makes a row.
+study::Mesh mesh_for_xdmf(const study::PlaceSpec& place);
 std::string xdmf_text(const Contents& contents, const std::string& arrays_file);
 
 }  // namespace quorra::api

@@ -7,7 +7,8 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "api/export/map_file.h"
+#include "api/export/flat_maps.h"
+#include "platform/base/errors.h"
 
 namespace quorra::api {
 namespace {
@@ -32,49 +33,22 @@ class Handle {
   hid_t id_;
 };
 
-// Such as depth_p95_lower, or depth_2.5_exceedance.
-std::string map_name(const Contents& contents, const study::FieldSpec& field,
-                     const Variable& variable, size_t index) {
-  if (!variable.axis()) return field.name + variable.suffix;
-  const char* prefix = variable.kind == estimator::Statistic::Kind::kPercentile ? "p" : "";
-  return fmt::format("{}_{}{}{}", field.name, prefix,
-                     contents.arguments(field, variable.kind)[index], variable.suffix);
+const study::Mesh& mesh_in(const Contents& contents) {
+  return *contents.meshes[contents.fields.front().place];
 }
 
-void for_each_map(const Contents& contents,
-                  const std::function<void(const std::string&, const study::FieldSpec&,
-                                           const Variable&)>& visit) {
-  for (const study::FieldSpec& field : contents.fields) {
-    for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < contents.count(field, variable.kind); ++i) {
-        visit(map_name(contents, field, variable, i), field, variable);
-      }
-    }
-  }
-}
-
-// Always three axes, z first. A flat grid is one cell thick, and a study with no mesh is a row.
-struct Grid {
-  explicit Grid(const study::Study& study) {
-    cells[2] = study.places[0].cells;
-    if (!study.places[0].mesh || !study.places[0].mesh->is_grid()) return;
-    spacing.fill(std::ranges::min(study.places[0].mesh->spacing));
-    for (size_t axis = 0; axis < study.places[0].mesh->shape.size(); ++axis) {
-      cells[2 - axis] = study.places[0].mesh->shape[axis];
-      origin[2 - axis] = study.places[0].mesh->origin[axis];
-      spacing[2 - axis] = study.places[0].mesh->spacing[axis];
-    }
-  }
-
-  std::array<hsize_t, 3> cells = {1, 1, 1};
-  std::array<double, 3> origin = {0, 0, 0};
-  std::array<double, 3> spacing = {1, 1, 1};
-};
-
-std::vector<hsize_t> map_shape(const Contents& contents) {
-  if (contents.meshes[0]) return {contents.study.places[0].cells};
-  const Grid grid(contents.study);
-  return {grid.cells.begin(), grid.cells.end()};
+// XDMF's name for the mesh's cells, if all have the same type and size; or null.
+const char* uniform_type(const study::Mesh& mesh) {
+  static const std::map<study::CellType, const char*> kNames = {
+      {study::kLine, "Polyline"},
+      {study::kTriangle, "Triangle"},
+      {study::kQuad, "Quadrilateral"},
+      {study::kTetrahedron, "Tetrahedron"},
+      {study::kHexahedron, "Hexahedron"}};
+  const auto name = kNames.find(mesh.types.front());
+  const bool alike =
+      std::ranges::adjacent_find(mesh.types, std::not_equal_to()) == mesh.types.end();
+  return alike && name != kNames.end() ? name->second : nullptr;
 }
 
 // XDMF's "Mixed" topology.
@@ -99,56 +73,34 @@ hid_t type_of(const study::FieldSpec& field) {
   return field.precision == estimator::Precision::kFloat64 ? H5T_NATIVE_DOUBLE : H5T_NATIVE_FLOAT;
 }
 
-// Adds consecutive cells to the selection in a space of any shape, as a few boxes.
-void select_cells(hid_t space, const std::vector<hsize_t>& shape, hsize_t first, hsize_t end) {
-  Handle::check(H5Sselect_none(space));
-  while (first < end) {
-    std::vector<hsize_t> start(shape.size());
-    std::vector<hsize_t> count(shape.size(), 1);
-    hsize_t taken = 1;
-    hsize_t pitch = 1;
-    for (size_t axis = shape.size(); axis-- > 0; pitch *= shape[axis]) {
-      start[axis] = first / pitch % shape[axis];
-      if (taken < pitch || end - first < pitch) continue;
-      count[axis] = std::min(shape[axis] - start[axis], (end - first) / pitch);
-      taken = count[axis] * pitch;
-    }
-    Handle::check(
-        H5Sselect_hyperslab(space, H5S_SELECT_OR, start.data(), nullptr, count.data(), nullptr));
-    first += taken;
-  }
-}
-
 class XdmfArrays final : public MapFile {
  public:
   XdmfArrays(const std::filesystem::path& path, const Contents& contents)
       : contents_(contents),
-        shape_(map_shape(contents)),
+        cells_(place_in(contents).cells),
         file_(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT)) {
     Handle::check(H5Pset_create_intermediate_group(with_groups_, true));
     put("planned_runs", H5T_NATIVE_UINT32, {}, &contents.planned_runs);
+    put("percentile", H5T_NATIVE_DOUBLE, {contents.percentiles.size()},
+        contents.percentiles.data());
     put_runs("", contents.manifest, contents.parameters);
     put_runs("failed_", contents.failed, contents.failed_parameters);
-    if (const auto& mesh = contents.meshes[0]) {
-      const std::vector<int64_t> topology = topology_of(*mesh);
-      put("mesh/topology", H5T_NATIVE_INT64, {topology.size()}, topology.data());
-      put("mesh/points", H5T_NATIVE_DOUBLE, {mesh->points.size() / 3, 3}, mesh->points.data());
+    put_mesh(mesh_in(contents));
+    for (const FlatMap& map : flat_maps(contents)) {
+      for (uint32_t step = 0; step < map.field.steps; ++step) {
+        put(fmt::format("maps/{}/{}", map.name, step), type_of(map.field), {cells_}, nullptr);
+      }
     }
-    for_each_map(contents,
-                 [&](const std::string& name, const study::FieldSpec& field, const Variable&) {
-                   for (uint32_t step = 0; step < contents.study.steps; ++step) {
-                     put(fmt::format("maps/{}/{}", name, step), type_of(field), shape_, nullptr);
-                   }
-                 });
+    for (const study::FieldSpec& field : contents.fields) put_gauges(field);
   }
 
   void write(const Block& block, const Variable& variable, size_t index,
              const std::byte* values) override {
-    const std::string name = map_name(contents_, block.field, variable, index);
-    const hsize_t cells = block.cells;
+    const std::string name = flat_name(contents_, block.field, variable, index);
+    const hsize_t first = block.first_cell, cells = block.cells;
     const Handle in_memory = H5Screate_simple(1, &cells, nullptr);
-    const Handle in_file = H5Screate_simple(shape_.size(), shape_.data(), nullptr);
-    select_cells(in_file, shape_, block.first_cell, block.first_cell + cells);
+    const Handle in_file = H5Screate_simple(1, &cells_, nullptr);
+    Handle::check(H5Sselect_hyperslab(in_file, H5S_SELECT_SET, &first, nullptr, &cells, nullptr));
     for (size_t i = 0; i < block.steps; ++i) {
       const std::string path = fmt::format("maps/{}/{}", name, block.first_step + i);
       Handle dataset = H5Dopen2(file_, path.c_str(), H5P_DEFAULT);
@@ -170,6 +122,24 @@ class XdmfArrays final : public MapFile {
     Handle::check(H5Dclose(dataset.release()));
   }
 
+  void put_mesh(const study::Mesh& mesh) {
+    put("mesh/points", H5T_NATIVE_DOUBLE, {mesh.points.size() / 3, 3}, mesh.points.data());
+    if (uniform_type(mesh)) {
+      return put("mesh/topology", H5T_NATIVE_UINT32, {mesh.types.size(), mesh.cell(0).size()},
+                 mesh.connectivity.data());
+    }
+    const std::vector<int64_t> topology = topology_of(mesh);
+    put("mesh/topology", H5T_NATIVE_INT64, {topology.size()}, topology.data());
+  }
+
+  void put_gauges(const study::FieldSpec& field) {
+    if (field.gauges.empty()) return;
+    put(field.name + "_gauges", H5T_NATIVE_UINT64, {field.gauges.size()}, field.gauges.data());
+    put(field.name + "_at_gauges", H5T_NATIVE_DOUBLE,
+        {contents_.percentiles.size(), field.steps, field.gauges.size()},
+        contents_.at_gauges.at(field.name).data());
+  }
+
   void put_runs(const std::string& prefix, const std::vector<RunId>& ids,
                 const study::ParameterTable& table) {
     put(prefix + "run", H5T_NATIVE_UINT32, {ids.size()}, ids.data());
@@ -188,7 +158,7 @@ class XdmfArrays final : public MapFile {
   }
 
   const Contents& contents_;
-  const std::vector<hsize_t> shape_;
+  const hsize_t cells_;
   Handle file_;
   const Handle with_groups_ = H5Pcreate(H5P_LINK_CREATE);
 };
@@ -215,24 +185,32 @@ void add_array(pugi::xml_node parent, const std::string& source, const std::vect
 }
 
 void add_mesh(pugi::xml_node grid, const study::Mesh& mesh, const std::string& file) {
-  add_array(
+  const char* const type = uniform_type(mesh);
+  const size_t cells = mesh.types.size(), corners = mesh.cell(0).size();
+  pugi::xml_node topology =
       add(grid, "Topology",
-          {{"TopologyType", "Mixed"}, {"NumberOfElements", std::to_string(mesh.types.size())}}),
-      file + ":/mesh/topology", {topology_of(mesh).size()}, "Int", 8);
+          {{"TopologyType", type ? type : "Mixed"}, {"NumberOfElements", std::to_string(cells)}});
+  if (type) {
+    topology.append_attribute("NodesPerElement") = corners;
+    add_array(topology, file + ":/mesh/topology", {cells, corners}, "UInt", 4);
+  } else {
+    add_array(topology, file + ":/mesh/topology", {topology_of(mesh).size()}, "Int", 8);
+  }
   add_array(add(grid, "Geometry", {{"GeometryType", "XYZ"}}), file + ":/mesh/points",
             {mesh.points.size() / 3, 3}, "Float", 8);
 }
 
-void add_grid(pugi::xml_node node, const Grid& grid) {
-  const auto [nz, ny, nx] = grid.cells;
-  add(node, "Topology",
-      {{"TopologyType", "3DCoRectMesh"},
-       {"Dimensions", spaced(std::array{nz + 1, ny + 1, nx + 1})}});
-  const pugi::xml_node geometry = add(node, "Geometry", {{"GeometryType", "ORIGIN_DXDYDZ"}});
-  for (const auto& numbers : {grid.origin, grid.spacing}) {
-    add(geometry, "DataItem",
-        {{"Format", "XML"}, {"Dimensions", "3"}, {"NumberType", "Float"}, {"Precision", "8"}},
-        spaced(numbers));
+// A field with one step shows at every time.
+void add_maps(pugi::xml_node grid, const Contents& contents, uint32_t step,
+              const std::string& file) {
+  const study::PlaceSpec& place = place_in(contents);
+  const char* const centre = place.mesh && place.mesh->at_nodes ? "Node" : "Cell";
+  for (const FlatMap& map : flat_maps(contents)) {
+    add_array(
+        add(grid, "Attribute",
+            {{"Name", map.name}, {"Center", centre}, {"Units", map.variable.units(map.field)}}),
+        fmt::format("{}:/maps/{}/{}", file, map.name, map.field.steps > 1 ? step : 0),
+        {place.cells}, "Float", estimator::value_bytes(map.field.precision));
   }
 }
 
@@ -243,40 +221,58 @@ std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
   return std::make_unique<XdmfArrays>(path, contents);
 }
 
-std::string xdmf_text(const Contents& contents, const std::string& arrays_file) {
-  const study::Study& study = contents.study;
-  pugi::xml_document document;
-  const pugi::xml_node domain = add(add(document, "Xdmf", {{"Version", "3.0"}}), "Domain", {});
-  const auto inform = [&](const char* name, const auto& value) {
-    add(domain, "Information", {{"Name", name}, {"Value", fmt::to_string(value)}});
-  };
-  inform("epoch", contents.epoch);
-  inform("runs", contents.manifest.size());
-  inform("planned_runs", contents.planned_runs);
-  if (const std::string warning = warning_about(contents); !warning.empty())
-    inform("warning", warning);
-  if (!contents.error_statement.empty()) {
-    inform("stated_error", contents.error_statement);
-    inform("stated_error_verdict", contents.verdict.text);
+study::Mesh mesh_for_xdmf(const study::PlaceSpec& place) {
+  const study::MeshSpec grid =
+      place.mesh.value_or(study::MeshSpec{.shape = {place.cells}, .origin = {0}, .spacing = {1}});
+  const size_t axes = grid.shape.size();
+  if (place.cells << axes > UINT32_MAX) {
+    throw UserError("the grid has too many cells for XDMF.\n  Nothing was exported. Use NetCDF.");
   }
-  pugi::xml_node series =
-      add(domain, "Grid",
-          {{"Name", study.name}, {"GridType", "Collection"}, {"CollectionType", "Temporal"}});
+  std::array<size_t, 3> cells = {1, 1, 1}, nodes = {1, 1, 1};
+  for (size_t axis = 0; axis < axes; ++axis) nodes[axis] = 1 + (cells[axis] = grid.shape[axis]);
+  const size_t row = nodes[0], layer = row * nodes[1];
+  study::Mesh mesh;
+  for (size_t node = 0; node < layer * nodes[2]; ++node) {
+    const size_t index[] = {node % row, node % layer / row, node / layer};
+    for (size_t axis = 0; axis < 3; ++axis) {
+      mesh.points.push_back(axis < axes ? grid.origin[axis] + index[axis] * grid.spacing[axis] : 0);
+    }
+    if (index[0] == cells[0] || index[1] == cells[1] || index[2] == cells[2]) continue;
+    const size_t corners[] = {0, 1, row + 1, row, layer, layer + 1, layer + row + 1, layer + row};
+    for (const size_t corner : std::span(corners, size_t{1} << axes))
+      mesh.connectivity.push_back(node + corner);
+    mesh.offsets.push_back(mesh.connectivity.size());
+    mesh.types.push_back(std::array{study::kLine, study::kQuad, study::kHexahedron}[axes - 1]);
+  }
+  return mesh;
+}
 
+// meshio reads a file of one step only if its domain holds nothing but the grid.
+std::string xdmf_text(const Contents& contents, const std::string& arrays_file) {
+  const study::FieldSpec& longest = longest_field(contents);
+  const bool is_series = longest.steps > 1;
+  const std::string& name = contents.study.name;
+  pugi::xml_document document;
+  pugi::xml_node parent = add(add(document, "Xdmf", {{"Version", "3.0"}}), "Domain", {});
+  for (const auto& [fact, text] : facts_about(contents)) {
+    if (is_series) {
+      add(parent, "Information", {{"Name", fact}, {"Value", text}});
+    } else {
+      parent.append_child(pugi::node_comment).set_value(fmt::format("{}: {}", fact, text).c_str());
+    }
+  }
+  if (is_series) {
+    parent = add(parent, "Grid",
+                 {{"Name", name}, {"GridType", "Collection"}, {"CollectionType", "Temporal"}});
+  }
   pugi::xml_document scratch;
-  const pugi::xml_node bare = add(scratch, "Grid", {{"Name", study.name}, {"GridType", "Uniform"}});
-  contents.meshes[0] ? add_mesh(bare, *contents.meshes[0], arrays_file)
-                     : add_grid(bare, Grid(study));
-  for (uint32_t step = 0; step < study.steps; ++step) {
-    const pugi::xml_node grid = series.append_copy(bare);
-    add(grid, "Time", {{"Value", fmt::to_string(study.time.value_or(study::TimeSpec()).at(step))}});
-    for_each_map(contents, [&](const std::string& name, const study::FieldSpec& field,
-                               const Variable& variable) {
-      const pugi::xml_node map = add(grid, "Attribute", {{"Name", name}, {"Center", "Cell"}});
-      add_array(map, fmt::format("{}:/maps/{}/{}", arrays_file, name, step), map_shape(contents),
-                "Float", estimator::value_bytes(field.precision));
-      add(map, "Information", {{"Name", "units"}, {"Value", variable.units(field)}});
-    });
+  const pugi::xml_node bare = add(scratch, "Grid", {{"Name", name}, {"GridType", "Uniform"}});
+  add_mesh(bare, mesh_in(contents), arrays_file);
+  const study::TimeSpec time = longest.time.value_or(study::TimeSpec());
+  for (uint32_t step = 0; step < longest.steps; ++step) {
+    const pugi::xml_node grid = parent.append_copy(bare);
+    if (is_series) add(grid, "Time", {{"Value", fmt::to_string(time.at(step))}});
+    add_maps(grid, contents, step, arrays_file);
   }
   std::ostringstream text;
   document.save(text, " ");

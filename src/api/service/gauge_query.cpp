@@ -17,8 +17,15 @@ class GaugeQuery final : public Query {
       : layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
         cells_(layout_.fields[field_].gauges),
+        steps_{0, layout_.fields[field_].steps},
         percentiles_(layout_.estimator.percentiles),
         with_values_(call.flag("values", false)) {
+    if (const auto text = call.text("steps")) steps_ = parse_range(*text, "steps", steps_.count);
+    if (const auto text = call.text("gauges"); text && !cells_.empty()) {
+      const Range chosen = parse_range(*text, "gauges", cells_.size());
+      for (size_t i = 0; i < chosen.count; ++i) cells_[i] = cells_[chosen.at(i)];
+      cells_.resize(chosen.count);
+    }
     if (const auto cell = call.number("cell", layout_.place_of(field_).cells - 1)) {
       if (!std::ranges::binary_search(cells_, *cell)) {
         throw http::Error(404, fmt::format("cell {} is not one of the study's gauges.", *cell));
@@ -32,7 +39,7 @@ class GaugeQuery final : public Query {
   }
 
   size_t memory(const Snapshot& snapshot) const override {
-    const size_t bytes = cells_.size() * layout_.fields[field_].steps *
+    const size_t bytes = cells_.size() * steps_.count *
                          (percentiles_.size() * kBytesPerJsonValue +
                           snapshot.manifest.size() * (with_values_ ? kBytesPerJsonValue : 8));
     if (bytes > kMostAnswerBytes) throw http::Error(413, "that is too much. Ask for one cell.");
@@ -41,19 +48,19 @@ class GaugeQuery final : public Query {
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe(true);
-    values_.assign(cells_.size(), Series(layout_.fields[field_].steps));
+    values_.assign(cells_.size(), Series(steps_.count));
     runs_ = snapshot.manifest.size();
     std::vector<wire::Read> parts;
     for (size_t gauge = 0; gauge < cells_.size() && runs_ > 0; ++gauge) {
       const uint64_t cell = cells_[gauge];
-      for (uint32_t step = 0; step < layout_.fields[field_].steps; ++step) {
+      for (uint32_t step = 0; step < steps_.count; ++step) {
         if (step == 0 || parts.back().steps.size() * runs_ >= kValuesInPart) {
           targets_.emplace_back(gauge, step);
           parts.push_back({.shard = layout_.place_of(field_).shard_of(cell),
                            .field = field_,
                            .question = estimator::KeptQuestion{cell, cell + 1}});
         }
-        parts.back().steps.push_back(step);
+        parts.back().steps.push_back(steps_.at(step));
       }
     }
     return parts;
@@ -95,6 +102,7 @@ class GaugeQuery final : public Query {
   const study::Layout& layout_;
   const uint32_t field_;
   std::vector<uint64_t> cells_;
+  Range steps_;
   std::vector<double> percentiles_;
   const bool with_values_;
   size_t runs_ = 0;

@@ -10,21 +10,6 @@ namespace {
 constexpr uint64_t kMostRows = 1 << 18;
 constexpr uint64_t kMostStatistics = 128;
 
-// Of the numbers below `size`.
-Range parse_range(std::string_view text, std::string_view what, uint64_t size) {
-  const std::vector<std::string_view> words = http::split(text, ':');
-  if (words.size() == 1) return {parse_whole(text, what, size - 1), 1};
-  const uint64_t first = parse_whole(words[0], what, size);
-  const uint64_t end = parse_whole(words[1], what, size);
-  const uint64_t stride = words.size() > 2 ? parse_whole(words[2], what, UINT32_MAX) : 1;
-  if (words.size() > 3 || end < first || stride == 0) {
-    throw http::Error(400, fmt::format("{} has '{}', but a range is first:end or first:end:stride, "
-                                       "ascending.",
-                                       what, text));
-  }
-  return {first, (end - first + stride - 1) / stride, stride};
-}
-
 estimator::Statistic parse_statistic(std::string_view name) {
   for (const auto kind : estimator::kStatisticKinds) {
     const estimator::KindOfStatistic known = about(kind);
@@ -90,6 +75,20 @@ std::vector<Range> parse_cells(const StudyInfo& study_info, uint32_t place, cons
 }
 
 }  // namespace
+
+Range parse_range(std::string_view text, std::string_view what, uint64_t size) {
+  const std::vector<std::string_view> words = http::split(text, ':');
+  if (words.size() == 1) return {parse_whole(text, what, size - 1), 1};
+  const uint64_t first = parse_whole(words[0], what, size);
+  const uint64_t end = parse_whole(words[1], what, size);
+  const uint64_t stride = words.size() > 2 ? parse_whole(words[2], what, UINT32_MAX) : 1;
+  if (words.size() > 3 || end < first || stride == 0) {
+    throw http::Error(400, fmt::format("{} has '{}', but a range is first:end or first:end:stride, "
+                                       "ascending.",
+                                       what, text));
+  }
+  return {first, (end - first + stride - 1) / stride, stride};
+}
 
 double parse_percentile(std::string_view text) {
   const double percentile = parse_real(text, "a percentile");

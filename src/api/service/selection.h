@@ -27,6 +27,8 @@ struct Selection {
 };
 
 Selection parse_selection(const StudyInfo& study_info, const study::Field& field, const Call& call);
+// Of the numbers below `size`.
+Range parse_range(std::string_view text, std::string_view what, uint64_t size);
 double parse_percentile(std::string_view text);
 
 }  // namespace quorra::api

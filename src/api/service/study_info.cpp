@@ -26,7 +26,8 @@ Json place_json(const study::PlaceSpec& place) {
           {"at", at_of(mesh)},
           {"mesh", place.mesh ? Json(mesh.is_grid() ? "grid" : "unstructured") : Json()},
           {"grid_shape", mesh.shape},
-          {"mesh_units", mesh.units}};
+          {"mesh_units", mesh.units},
+          {"crs", mesh.crs}};
 }
 
 Json field_json(const study::Study& study, const study::FieldSpec& field) {

@@ -17,14 +17,15 @@ constexpr size_t kMostFields = 1000;
 constexpr double kMostSeries = 1e13;
 constexpr double kLatestTime = 1e30;
 // The maps name their variables after the fields and the places, beside these.
-const std::set<std::string> kReservedNames = {"cell",       "cell_x",     "cell_y", "cell_z",
-                                              "failed_run", "percentile", "run",    "step",
-                                              "threshold",  "time"};
+const std::set<std::string> kReservedNames = {"cell",       "cell_x",    "cell_y",     "cell_z",
+                                              "failed_run", "gauge",     "percentile", "run",
+                                              "step",       "threshold", "time"};
 const std::set<std::string> kReservedPrefixes = {"parameter_", "failed_parameter_"};
 const std::set<std::string> kFieldSuffixes = {
-    "_lower", "_upper",      "_rank_error",       "_min",
-    "_max",   "_exceedance", "_exceedance_lower", "_exceedance_upper",
-    "_steps", "_times",      "_thresholds"};
+    "_lower",    "_upper",      "_rank_error",       "_min",
+    "_max",      "_exceedance", "_exceedance_lower", "_exceedance_upper",
+    "_steps",    "_times",      "_thresholds",       "_gauges",
+    "_at_gauges"};
 const std::set<std::string> kPlaceSuffixes = {"_cell", "_cell_x", "_cell_y", "_cell_z"};
 
 void check_no_clash(const TomlTable& table, const std::string& name, const Study& study) {

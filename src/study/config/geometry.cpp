@@ -10,6 +10,7 @@ namespace quorra::study {
 namespace {
 
 constexpr int64_t kMostCells = int64_t{1} << 40;
+constexpr size_t kLongestWkt = 30'000;  // that a GeoTIFF is sure to hold
 constexpr char kOwnPlace[] = "mesh";
 
 void check_grid(const TomlTable& table, const MeshSpec& grid, uint64_t cells) {
@@ -39,6 +40,12 @@ void check_grid(const TomlTable& table, const MeshSpec& grid, uint64_t cells) {
 MeshSpec read_mesh_table(TomlTable table, const Study& study, uint64_t cells, bool at_nodes) {
   MeshSpec mesh{.at_nodes = at_nodes};
   table.get("units", mesh.units);
+  table.get("crs", mesh.crs);
+  const bool is_wkt = mesh.crs.find('[') != mesh.crs.npos && mesh.crs.size() < kLongestWkt;
+  if (!mesh.crs.empty() && !mesh.epsg_code() && !is_wkt) {
+    table.refuse("crs",
+                 "must be a code like \"EPSG:27700\", or the well-known text of a .prj file.");
+  }
   if (table.has("file")) {
     std::string file;
     table.get("file", file);

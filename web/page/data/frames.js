@@ -39,7 +39,11 @@ export class Frames {
     const rescaling = purpose !== this.#automatic.purpose || this.#automatic.runs === 0;
     if (rescaling) maps.push(ask(this.#sample(field)));
 
-    const { now, earlier, series } = await this.#read(maps, choice, newest, signal);
+    const isGauge = field.gauges.includes(choice.cell);
+    const [{ now, earlier, series }] = await Promise.all([
+      this.#read(maps, choice, newest, signal),
+      isGauge && held === null && this.#exactAt(choice, newest.epoch, {}, signal),
+    ]);
     const { epoch, runs, manifest } = now[0];
     const readings = maps.map((_, i) => {
       const layers = [...now[i].layers, ...(earlier[i]?.layers ?? [])];
@@ -69,19 +73,19 @@ export class Frames {
     };
     const title = quantity.title(choice, units, earlier[0]);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
-    const isGauge = runs > 0 && field.gauges.includes(choice.cell);
-    const exact = isGauge ? await this.#exactAt(choice, epoch, signal) : null;
+    const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
     const about = { choice, field, noun: nounOf(field, this.#study), units, plane, title };
     return { ...about, epoch, runs, manifest, scale, pictures, series, exact };
   }
 
-  // A gauge's percentiles, as [percentile][step].
-  async #exactAt({ field, cell }, epoch, signal) {
-    const purpose = String([field, cell, epoch]);
-    if (purpose !== this.#gauge.purpose) {
-      const { gauges } = await this.#api.json(`gauges/${field}`, { cell, epoch }, signal);
+  // A gauge's percentiles, as [percentile][step]. As with maps, the `parameters` name an epoch only
+  // if a commit overtook the answer for the newest.
+  async #exactAt({ field, cell }, epoch, parameters, signal) {
+    if (String([field, cell, epoch]) !== this.#gauge.purpose) {
+      const answer = await this.#api.json(`gauges/${field}`, { cell, ...parameters }, signal);
       const asNumber = (value) => (value === "never" ? Infinity : value);
-      this.#gauge = { purpose, exact: gauges[0].quantiles.map((steps) => steps.map(asNumber)) };
+      const exact = answer.gauges[0].quantiles.map((steps) => steps.map(asNumber));
+      this.#gauge = { purpose: String([field, cell, answer.epoch]), exact };
     }
     return this.#gauge.exact;
   }

@@ -47,6 +47,9 @@ function bands(percentiles, time, step, label) {
   return chart.element;
 }
 
+const interval = (low, high) =>
+  low === Infinity ? "never" : `${figure(low, 5)} to ${figure(high, 5)}`;
+
 function figures(percentiles, field, step) {
   const rows = percentiles
     .toReversed()
@@ -54,7 +57,7 @@ function figures(percentiles, field, step) {
       name,
       ...(exact ? [figure(exact[step], 5)] : []),
       figure(estimate[step], 5),
-      lower ? `${figure(lower[step], 5)} to ${figure(upper[step], 5)}` : "none",
+      lower ? interval(lower[step], upper[step]) : "none",
     ]);
   const values = percentiles[0].exact ? ["Exact", "Estimate"] : ["Estimate"];
   values[0] = axisLabel(values[0], field.units);

@@ -3,6 +3,8 @@ import { unframe } from "../data/api.js";
 import { areaVector, isFlat, isSolid } from "./cell_shapes.js";
 import { Section } from "./section.js";
 
+const SAMPLED_CELLS = 100_000;
+
 let mesh;
 let atNodes;
 let turned = {}; // the mesh, in the coordinates of one basis
@@ -20,9 +22,11 @@ function isOneLayer([lows, highs], axis) {
 // Those along which some flat cells are not seen edge on, from the one that shows the most.
 function axesThatShowFaces() {
   const areas = [0, 0, 0];
-  mesh.types.forEach((type, cell) => {
-    if (isFlat(type)) areaVector(mesh, cell).forEach((area, i) => (areas[i] += Math.abs(area)));
-  });
+  const stride = Math.ceil(mesh.types.length / SAMPLED_CELLS);
+  for (let cell = 0; cell < mesh.types.length; cell += stride) {
+    if (!isFlat(mesh.types[cell])) continue;
+    areaVector(mesh, cell).forEach((area, i) => (areas[i] += Math.abs(area)));
+  }
   const axes = [2, 1, 0].filter((axis) => areas[axis] > 1e-6 * Math.max(...areas));
   return axes.sort((a, b) => areas[b] - areas[a]);
 }
@@ -69,9 +73,8 @@ const methods = {
     if (!section || section.level !== level) section = new Section(turned, level);
     const { cells, cellsDrawn } = section.rasterise(raster);
     const ids = atNodes ? section.nearestNodes(raster, cells) : cells;
-    let [first, last] = [Infinity, 0];
-    for (const id of ids) if (id >= 0) [first, last] = [Math.min(first, id), Math.max(last, id)];
-    first = Math.min(first, last);
+    const last = ids.reduce((most, id) => Math.max(most, id), 0);
+    const first = ids.reduce((least, id) => (id < 0 ? least : Math.min(least, id)), last);
     const positions = ids.map((id) => (id < 0 ? -1 : id - first));
     return { positions, outlines: cells, first, end: last + 1, cellsDrawn };
   },

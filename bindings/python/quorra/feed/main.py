@@ -33,6 +33,7 @@ class Sender:
     def __init__(self, job: dict[str, Any]) -> None:
         self.run: quorra.Run | None = None
         self._job = job
+        self._places: set[str] = set()
         self._sent = dict.fromkeys(job["fields"], 0)
 
     def send(self, source: Source, step: Step) -> None:
@@ -41,11 +42,23 @@ class Sender:
                 f"{source.files} holds more than the {source.steps} steps of '{source.field}'.\n"
                 "  Correct the study's steps, or choose some: @1: leaves out the first."
             )
-        if not self.run:
-            centres = step.centres() if self._job["check_mesh"] else None
-            self.run = quorra.attach(np.arange(source.cells), dir=self._job["dir"], centres=centres)
+        if source.place not in self._places:
+            self._attach(source, step.centres() if self._job["check_mesh"] else None)
+        assert self.run
         self.run.send(source.field, self._sent[source.field], step.values)
         self._sent[source.field] += 1
+
+    def is_on_own_place(self, source: Source) -> bool:
+        return source.place == self._job["own_place"]["name"]
+
+    def _attach(self, source: Source, centres: Any) -> None:
+        is_own = self.is_on_own_place(source)
+        if not self.run:
+            ids = np.arange(self._job["own_place"]["cells"])
+            self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres if is_own else None)
+        if not is_own:
+            self.run.attach_place(source.place, np.arange(source.cells), centres)
+        self._places.add(source.place)
 
     def finish(self, sources: list[Source]) -> None:
         for source in sources:
@@ -59,7 +72,9 @@ class Sender:
 
 
 def _read_sources(job: dict[str, Any]) -> list[Source]:
+    """Those on the study's own place come first, since its mesh is checked only on attaching."""
     sources = [Source(text, job["fields"]) for text in job["sources"]]
+    sources.sort(key=lambda source: source.place != job["own_place"]["name"])
     for field in job["fields"]:
         if sum(source.field == field for source in sources) != 1:
             raise BadInput(f"'{field}' needs exactly one --field {field}=FILES:ARRAY.")
@@ -69,9 +84,12 @@ def _read_sources(job: dict[str, Any]) -> list[Source]:
 def _send_whole(series: Series, sources: list[Source], sender: Sender, ended: bool) -> None:
     try:
         for output in series.whole_outputs(ended):
-            for source in (one for one in sources if one.files == series.pattern):
+            for source in sources:
                 for step in source.steps_in(output):
                     sender.send(source, step)
+        for source in sources if series.exhausted else []:
+            for step in source.steps_at_end():
+                sender.send(source, step)
     except QuorraError:
         raise
     except ImportError as error:
@@ -105,8 +123,11 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
             pause = float(np.clip(age / 50, *_PAUSES_S))
             time.sleep(pause * ended)
             ended = child.has_ended(pause)
-            for series in all_series:
-                _send_whole(series, sources, sender, ended)
+            for series in (one for one in all_series if not one.exhausted):
+                its_sources = [source for source in sources if source.files == series.pattern]
+                _send_whole(series, its_sources, sender, ended)
+                if not (sender.run or series.exhausted) and sender.is_on_own_place(its_sources[0]):
+                    break  # or the next would attach without that place's centres
     except BadInput:
         child.has_ended()  # if it has failed, that is the cause
         raise
@@ -114,9 +135,6 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         child.end()
     for series in all_series:
         series.check_unchanged()
-    for source in sources:
-        for step in source.steps_at_end():
-            sender.send(source, step)
     sender.finish(sources)
 
 

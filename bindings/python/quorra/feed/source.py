@@ -30,6 +30,7 @@ class Source:
         if self.field not in fields:
             raise BadInput(f"'{self.field}' is not a field to send. Use: {', '.join(fields)}.")
         self.cells: int = fields[self.field]["cells"]
+        self.place: str = fields[self.field]["place"]
         self.steps: int = fields[self.field]["steps"]
         self._norm = bool(parts["norm"])
         self._component = int(parts["component"]) if parts["component"] else None

@@ -1,0 +1,54 @@
+// What the formats that are drawn on one mesh have in common: XDMF, GeoTIFF, and NetCDF for GIS.
+// Their readers know no axis but time, so each percentile and threshold is a map with its own name.
+#pragma once
+
+#include "api/export/map_file.h"
+
+namespace quorra::api {
+
+struct FlatMap {
+  std::string name;
+  std::string meaning;
+  const study::FieldSpec& field;
+  const Variable& variable;
+};
+
+// Such as depth_p95_lower, or depth_2.5_exceedance.
+std::string flat_name(const Contents& contents, const study::FieldSpec& field,
+                      const Variable& variable, size_t index);
+std::vector<FlatMap> flat_maps(const Contents& contents);
+
+// Leaves only the fields that can share a file with the first one on the study's own place, or else
+// with the first: those on its place, with either one step or the same steps. If the fields were
+// `named` by the user, it throws UserError rather than leave one out.
+void keep_fields_that_share_axes(Contents& contents, bool named);
+
+// The rest are for contents that have been through that.
+
+inline const study::PlaceSpec& place_in(const Contents& contents) {
+  return contents.study.place_of(contents.fields.front());
+}
+// One that has the file's steps.
+const study::FieldSpec& longest_field(const Contents& contents);
+
+// A grid of two axes, as pixels. A node is at the middle of its pixel.
+struct Raster {
+  // Nothing for any other place.
+  static std::optional<Raster> of(const study::PlaceSpec& place);
+
+  // Calls `visit` with each part of the block that lies in one row at one step.
+  struct Stretch {
+    size_t step, row, column, count;
+    size_t offset;  // in the block's values
+  };
+  void for_each_stretch(const Block& block, const std::function<void(Stretch)>& visit) const;
+
+  std::array<size_t, 2> size;    // x first
+  std::array<double, 2> corner;  // the lowest
+  std::array<double, 2> spacing;
+};
+
+// The block's values, with NaN for never, because a GIS cannot choose colours for infinity.
+std::vector<double> values_for_gis(const Block& block, const std::byte* values);
+
+}  // namespace quorra::api

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "api/client/api_client.h"
+#include "api/export/map_file.h"
+
+namespace quorra::api {
+
+// The exact percentiles at a field's gauges, in the contents' epoch: [percentile][step][gauge].
+std::vector<double> fetch_gauges(ApiClient& client, const Contents& contents,
+                                 const study::FieldSpec& field);
+
+}  // namespace quorra::api

@@ -1,0 +1,205 @@
+// NetCDF as a GIS reads it: a CF raster for a grid, and UGRID for a mesh of flat cells. The names
+// of the time axis and of the reference system are those that QGIS's mesh reader, MDAL, looks for.
+#include <fmt/format.h>
+
+#include <map>
+
+#include "api/export/flat_maps.h"
+#include "api/export/netcdf_writer.h"
+#include "platform/base/errors.h"
+
+namespace quorra::api {
+namespace {
+
+constexpr char kCrs[] = "projected_coordinate_system";
+constexpr size_t kFacesAtOnce = 1 << 16;
+
+// CF knows no time without a date, and MDAL would take a bare "s" for hours.
+std::string dated(const std::string& units) {
+  static const std::map<std::string, std::string> kLongNames = {
+      {"s", "seconds"}, {"min", "minutes"}, {"h", "hours"}, {"d", "days"}};
+  for (const auto& [symbol, name] : kLongNames) {
+    if (units == symbol || units == name) return name + " since 1970-01-01 00:00:00";
+  }
+  return units;
+}
+
+bool is_flat(study::CellType type) {
+  return type == study::kTriangle || type == study::kQuad || type == study::kPolygon;
+}
+
+// Seen from above.
+bool is_clockwise(const study::Mesh& mesh, std::span<const uint32_t> face) {
+  const auto along = [&](size_t corner, size_t axis) {
+    return mesh.points[size_t{3} * face[corner] + axis] - mesh.points[size_t{3} * face[0] + axis];
+  };
+  double area = 0;
+  for (size_t i = 2; i < face.size(); ++i)
+    area += along(i - 1, 0) * along(i, 1) - along(i - 1, 1) * along(i, 0);
+  return area < 0;
+}
+
+class GisFile final : public NetcdfWriter {
+ public:
+  GisFile(const std::filesystem::path& path, const Contents& contents)
+      : NetcdfWriter(path),
+        contents_(contents),
+        spec_(*place_in(contents).mesh),
+        raster_(Raster::of(place_in(contents))) {}
+
+  void describe() {
+    put_provenance(contents_, raster_ ? "CF-1.9" : "CF-1.9 UGRID-1.0");
+    put_crs();
+    raster_ ? put_raster() : put_mesh(*contents_.meshes[contents_.fields.front().place]);
+    if (const study::FieldSpec& field = longest_field(contents_); field.steps > 1) {
+      const study::TimeSpec time = field.time.value_or(study::TimeSpec());
+      const int axis = define_axis("time", field.steps, NC_DOUBLE,
+                                   field.time ? "simulated time" : "timestep", dated(time.units));
+      put_text(axis, "standard_name", "time");
+      fill(axis, field.steps, [&](size_t step) { return time.at(step); });
+    }
+    for (const FlatMap& map : flat_maps(contents_)) define_map(map);
+    for (const study::FieldSpec& field : contents_.fields) {
+      put_gauges(contents_, field, field.steps > 1 ? "time" : "");
+    }
+  }
+
+  void write(const Block& block, const Variable& variable, size_t index,
+             const std::byte* values) override {
+    const int map = maps_.at(flat_name(contents_, block.field, variable, index));
+    const std::vector<double> numbers = values_for_gis(block, values);
+    const size_t untimed = block.field.steps == 1;
+    if (!raster_) {
+      const size_t start[] = {block.first_step, block.first_cell};
+      const size_t count[] = {block.steps, block.cells};
+      return check(nc_put_vara_double(id(), map, start + untimed, count + untimed, numbers.data()));
+    }
+    raster_->for_each_stretch(block, [&](Raster::Stretch part) {
+      const size_t start[] = {part.step, part.row, part.column};
+      const size_t count[] = {1, 1, part.count};
+      check(nc_put_vara_double(id(), map, start + untimed, count + untimed, &numbers[part.offset]));
+    });
+  }
+
+ private:
+  void put_crs() {
+    if (spec_.crs.empty()) return;
+    const int crs = define(kCrs, NC_INT, {}, "coordinate reference system");
+    const int code = spec_.epsg_code().value_or(0);
+    check(nc_put_var_int(id(), crs, &code));
+    if (code) check(nc_put_att_int(id(), crs, "epsg", NC_INT, 1, &code));
+    for (const char* name : code ? std::array{"EPSG_code", "srid"} : std::array{"crs_wkt", "wkt"})
+      put_text(crs, name, spec_.crs);
+  }
+
+  int define_coordinate(const std::string& name, const std::string& dimension, size_t axis) {
+    constexpr const char* kInDegrees[][2] = {{"longitude", "degrees_east"},
+                                             {"latitude", "degrees_north"}};
+    const std::string letter(1, "xy"[axis]);
+    const bool degrees = spec_.in_degrees();
+    const int variable =
+        define(name, NC_DOUBLE, {dimension}, letter, degrees ? kInDegrees[axis][1] : spec_.units);
+    put_text(variable, "standard_name",
+             degrees ? kInDegrees[axis][0] : "projection_" + letter + "_coordinate");
+    return variable;
+  }
+
+  void put_raster() {
+    for (const size_t axis : {1, 0}) {
+      const std::string name(1, "xy"[axis]);
+      define_dimension(name, raster_->size[axis]);
+      fill(define_coordinate(name, name, axis), raster_->size[axis],
+           [&](size_t i) { return raster_->corner[axis] + (i + 0.5) * raster_->spacing[axis]; });
+      dimensions_.push_back(name);
+    }
+  }
+
+  void put_mesh(const study::Mesh& mesh) {
+    const int topology = define("mesh2d", NC_INT, {}, "topology of the mesh");
+    const int two = 2;
+    check(nc_put_var_int(id(), topology, &two));
+    check(nc_put_att_int(id(), topology, "topology_dimension", NC_INT, 1, &two));
+    put_text(topology, "cf_role", "mesh_topology");
+    put_text(topology, "node_coordinates", "mesh2d_node_x mesh2d_node_y");
+    put_text(topology, "face_node_connectivity", "mesh2d_face_nodes");
+    put_text(topology, "face_dimension", "face");
+
+    const size_t nodes = mesh.points.size() / 3;
+    define_dimension("node", nodes);
+    for (const size_t axis : {0, 1, 2}) {
+      const std::string name = fmt::format("mesh2d_node_{}", "xyz"[axis]);
+      const int variable =
+          axis < 2 ? define_coordinate(name, "node", axis) : define(name, NC_DOUBLE, {"node"}, "z");
+      if (axis < 2 && !spec_.crs.empty()) put_text(variable, "grid_mapping", kCrs);
+      fill(variable, nodes, [&](size_t node) { return mesh.points[3 * node + axis]; });
+    }
+    put_faces(mesh);
+    dimensions_ = {spec_.at_nodes ? "node" : "face"};
+  }
+
+  void put_faces(const study::Mesh& mesh) {
+    const size_t faces = mesh.types.size();
+    size_t corners = 0;
+    for (size_t face = 0; face < faces; ++face) corners = std::max(corners, mesh.cell(face).size());
+    define_dimension("face", faces);
+    define_dimension("corner", corners);
+    const int variable =
+        define("mesh2d_face_nodes", NC_INT, {"face", "corner"}, "each face's nodes, anticlockwise");
+    const int none = -1, zero = 0;
+    put_text(variable, "cf_role", "face_node_connectivity");
+    check(nc_put_att_int(id(), variable, "_FillValue", NC_INT, 1, &none));
+    check(nc_put_att_int(id(), variable, "start_index", NC_INT, 1, &zero));
+    for (size_t first = 0; first < faces; first += kFacesAtOnce) {
+      const size_t start[] = {first, 0}, count[] = {std::min(kFacesAtOnce, faces - first), corners};
+      std::vector<int> rows(count[0] * corners, none);
+      for (size_t i = 0; i < count[0]; ++i) {
+        const std::span<const uint32_t> face = mesh.cell(first + i);
+        const auto end = std::ranges::copy(face, rows.begin() + i * corners).out;
+        if (is_clockwise(mesh, face)) std::reverse(end - face.size(), end);
+      }
+      check(nc_put_vara_int(id(), variable, start, count, rows.data()));
+    }
+  }
+
+  // MDAL shows the long name, and merges the variables that share one.
+  void define_map(const FlatMap& map) {
+    std::vector<std::string> dimensions = dimensions_;
+    if (map.field.steps > 1) dimensions.insert(dimensions.begin(), "time");
+    const nc_type type = type_of(map.field);
+    const int variable = maps_[map.name] =
+        define(map.name, type, dimensions, map.name, map.variable.units(map.field));
+    const double no_data = NAN;
+    check(nc_def_var_chunking(id(), variable, NC_CONTIGUOUS, nullptr));
+    check(nc_put_att_double(id(), variable, "_FillValue", type, 1, &no_data));
+    put_text(variable, "comment", map.meaning + (map.field.never ? "; no data means never" : ""));
+    if (!spec_.crs.empty()) put_text(variable, "grid_mapping", kCrs);
+    if (raster_) return;
+    put_text(variable, "mesh", "mesh2d");
+    put_text(variable, "location", dimensions_[0]);
+  }
+
+  const Contents& contents_;
+  const study::MeshSpec& spec_;
+  const std::optional<Raster> raster_;
+  std::vector<std::string> dimensions_;  // of one map
+  std::map<std::string, int> maps_;
+};
+
+}  // namespace
+
+std::unique_ptr<MapFile> create_gis_netcdf(const std::filesystem::path& path,
+                                           const Contents& contents) {
+  const study::FieldSpec& field = contents.fields.front();
+  const std::optional<study::Mesh>& mesh = contents.meshes[field.place];
+  if (!Raster::of(place_in(contents)) && !(mesh && std::ranges::all_of(mesh->types, is_flat))) {
+    throw UserError(fmt::format(
+        "a GIS needs a grid of two axes or a mesh of flat cells, and {} is on neither.\n  Nothing "
+        "was exported. Give the study a [mesh] if it has none, or export NAME.xmf for ParaView.",
+        field.name));
+  }
+  auto file = std::make_unique<GisFile>(path, contents);
+  file->describe();
+  return file;
+}
+
+}  // namespace quorra::api

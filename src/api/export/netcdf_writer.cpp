@@ -1,0 +1,138 @@
+#include "api/export/netcdf_writer.h"
+
+#include <cstring>
+
+namespace quorra::api {
+
+constexpr size_t kCoordinatesAtOnce = 1 << 20;
+
+NetcdfWriter::NetcdfWriter(const std::filesystem::path& path) {
+  check(nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_));
+}
+
+NetcdfWriter::~NetcdfWriter() {
+  if (id_ >= 0) nc_close(id_);
+}
+
+void NetcdfWriter::close() { check(nc_close(std::exchange(id_, -1))); }
+
+void NetcdfWriter::check(int status) {
+  if (status == NC_NOERR) return;
+  throw std::runtime_error(status == NC_EHDFERR && errno ? std::strerror(errno)
+                                                         : nc_strerror(status));
+}
+
+void NetcdfWriter::define_dimension(const std::string& name, size_t size) {
+  check(nc_def_dim(id_, name.c_str(), size, nullptr));
+}
+
+void NetcdfWriter::put_text(int variable, const char* name, const std::string& text) {
+  if (!text.empty()) check(nc_put_att_text(id_, variable, name, text.size(), text.data()));
+}
+
+int NetcdfWriter::define(const std::string& name, nc_type type,
+                         const std::vector<std::string>& dimensions, const std::string& meaning,
+                         const std::string& units) {
+  std::vector<int> ids;
+  for (const std::string& dimension : dimensions) {
+    check(nc_inq_dimid(id_, dimension.c_str(), &ids.emplace_back()));
+  }
+  int variable = 0;
+  check(nc_def_var(id_, name.c_str(), type, ids.size(), ids.data(), &variable));
+  put_text(variable, "long_name", meaning);
+  put_text(variable, "units", units);
+  return variable;
+}
+
+int NetcdfWriter::define_axis(const std::string& name, size_t size, nc_type type,
+                              const std::string& meaning, const std::string& units) {
+  define_dimension(name, size);
+  return define(name, type, {name}, meaning, units);
+}
+
+void NetcdfWriter::fill(int variable, size_t size, const std::function<double(size_t)>& value_at) {
+  for (size_t first = 0; first < size; first += kCoordinatesAtOnce) {
+    const size_t count = std::min(kCoordinatesAtOnce, size - first);
+    std::vector<double> values;
+    while (values.size() < count) values.push_back(value_at(first + values.size()));
+    check(nc_put_vara_double(id_, variable, &first, &count, values.data()));
+  }
+}
+
+void NetcdfWriter::put_provenance(const Contents& contents, const char* conventions) {
+  check(nc_set_fill(id_, NC_NOFILL, nullptr));
+  put_identity(contents);
+  put_text(NC_GLOBAL, "Conventions", conventions);
+  const size_t percentiles = contents.percentiles.size();
+  fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
+       [&](size_t i) { return contents.percentiles[i]; });
+  put_runs("", "run id, in commit order", "run", contents.manifest, contents.parameters);
+  put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
+           contents.failed, contents.failed_parameters);
+}
+
+void NetcdfWriter::put_gauges(const Contents& contents, const study::FieldSpec& field,
+                              const std::string& steps) {
+  if (field.gauges.empty()) return;
+  const bool shared = field.place == 0 && field.gauges == contents.study.estimator.gauges;
+  const std::string axis = shared ? "gauge" : field.name + "_gauges";
+  if (nc_inq_dimid(id_, axis.c_str(), nullptr) != NC_NOERR) {
+    fill(define_axis(axis, field.gauges.size(), NC_INT64, "id of the gauge's cell or node"),
+         field.gauges.size(), [&](size_t i) { return field.gauges[i]; });
+  }
+  std::vector<std::string> dimensions = {"percentile", steps, axis};
+  std::erase(dimensions, "");
+  const int variable = define(field.name + "_at_gauges", type_of(field), dimensions,
+                              "exact percentile of " + field.name + " over the runs", field.units);
+  const std::vector<double>& doubles = contents.at_gauges.at(field.name);
+  const std::vector<float> floats(doubles.begin(), doubles.end());  // NetCDF won't narrow infinity
+  check(type_of(field) == NC_FLOAT ? nc_put_var_float(id_, variable, floats.data())
+                                   : nc_put_var_double(id_, variable, doubles.data()));
+}
+
+void NetcdfWriter::put_identity(const Contents& contents) {
+  const study::Study& study = contents.study;
+  const long long epoch = contents.epoch, planned_runs = contents.planned_runs;
+  put_text(NC_GLOBAL, "warning", warning_about(contents));
+  put_text(NC_GLOBAL, "title", study.name);
+  put_text(NC_GLOBAL, "source", "Quorra");
+  put_text(NC_GLOBAL, "study_id", contents.study_id);
+  put_text(NC_GLOBAL, "made_from", contents.made_from);
+  put_text(NC_GLOBAL, "bookmark", contents.bookmark);
+  put_text(NC_GLOBAL, "estimator", estimator::name_of(study.estimator.kind));
+  put_text(NC_GLOBAL, "comment",
+           study.estimator.kind == estimator::EstimatorKind::kCompact
+               ? "The compact estimator has no guarantee: its bounds are only the extremes."
+               : "The exact percentile p of n runs, their ceil(p n / 100)-th smallest value, is "
+                 "guaranteed to lie between the lower and upper bounds.");
+  check(nc_put_att_longlong(id_, NC_GLOBAL, "epoch", NC_INT64, 1, &epoch));
+  check(nc_put_att_longlong(id_, NC_GLOBAL, "planned_runs", NC_INT64, 1, &planned_runs));
+  put_text(NC_GLOBAL, "stated_error", contents.error_statement);
+  put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
+  if (const unsigned long long outside = contents.verdict.outside; contents.verdict.judged) {
+    check(
+        nc_put_att_ulonglong(id_, NC_GLOBAL, "cells_outside_stated_error", NC_UINT64, 1, &outside));
+  }
+}
+
+void NetcdfWriter::put_runs(const std::string& prefix, const char* meaning, const char* noun,
+                            const std::vector<RunId>& ids, const study::ParameterTable& table) {
+  const size_t runs = ids.size();
+  fill(define_axis(prefix + "run", runs, NC_INT64, meaning), runs,
+       [&](size_t i) { return ids[i]; });
+  for (size_t column = 0; column < table.names.size(); ++column) {
+    const auto numbers = table.numbers(column);
+    const int variable =
+        define(prefix + "parameter_" + table.names[column], numbers ? NC_DOUBLE : NC_STRING,
+               {prefix + "run"}, table.names[column] + " of each " + noun);
+    if (numbers) {
+      fill(variable, runs, [&](size_t i) { return (*numbers)[i]; });
+    } else {
+      std::vector<const char*> texts;
+      for (const auto& row : table.rows) texts.push_back(row[column].c_str());
+      check(nc_put_var_string(id_, variable, texts.data()));
+    }
+  }
+}
+
+}  // namespace quorra::api

@@ -1,0 +1,48 @@
+// What both kinds of NetCDF file have: maps.nc, and the one for a GIS.
+#pragma once
+
+#include <netcdf.h>
+
+#include "api/export/map_file.h"
+
+namespace quorra::api {
+
+class NetcdfWriter : public MapFile {
+ public:
+  ~NetcdfWriter() override;
+  void close() override;
+
+ protected:
+  explicit NetcdfWriter(const std::filesystem::path& path);
+
+  static void check(int status);
+  static nc_type type_of(const study::FieldSpec& field) {
+    return field.precision == estimator::Precision::kFloat64 ? NC_DOUBLE : NC_FLOAT;
+  }
+  int id() const { return id_; }
+
+  // Does nothing if the text is empty.
+  void put_text(int variable, const char* name, const std::string& text);
+  void define_dimension(const std::string& name, size_t size);
+  int define(const std::string& name, nc_type type, const std::vector<std::string>& dimensions,
+             const std::string& meaning, const std::string& units = {});
+  // A dimension, and a variable of the same name.
+  int define_axis(const std::string& name, size_t size, nc_type type, const std::string& meaning,
+                  const std::string& units = {});
+  void fill(int variable, size_t size, const std::function<double(size_t)>& value_at);
+
+  // The global attributes, the percentiles, and the runs with their parameters.
+  void put_provenance(const Contents& contents, const char* conventions);
+  // `steps` names the field's dimension, or is empty if it has none.
+  void put_gauges(const Contents& contents, const study::FieldSpec& field,
+                  const std::string& steps);
+
+ private:
+  void put_identity(const Contents& contents);
+  void put_runs(const std::string& prefix, const char* meaning, const char* noun,
+                const std::vector<RunId>& ids, const study::ParameterTable& table);
+
+  int id_ = -1;
+};
+
+}  // namespace quorra::api
