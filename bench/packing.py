@@ -2,6 +2,8 @@
 
 import json
 import re
+import signal
+import time
 from dataclasses import dataclass
 from statistics import fmean
 
@@ -9,7 +11,7 @@ from harness import Figures, Study, Workload, note, percentile, run_benchmark
 from harness.attempts import Attempt
 from harness.hosts import SOLVER, solver_arguments
 from harness.workload import WrongAnswer
-from support.cluster import wait_until
+from support.cluster import send_signal, wait_until
 from support.slurm import MPI_VARIABLES, Slurm
 
 NODES = [f"127.0.0.{number}" for number in range(1, 5)]
@@ -20,6 +22,7 @@ class Packing(Workload):
     seconds: float = 15  # of the median run
     tail_index: float = 4
     node_cores: int = 16  # as Slurm is told; the solvers mostly sleep
+    freeze_s: float = 0  # the leader is silent for this long before it is killed
     one_job_each: bool = False  # scheduler = "slurm", for comparison
 
 
@@ -68,7 +71,10 @@ def run_under_faults(study: Study, workload: Packing, slurm: Slurm) -> None:
     cluster.kill(cluster.nodes("rank")[1]["name"])
     study.wait_for_acknowledged(workload.runs * 3 // 5)
     note("Killing the leader")
-    cluster.kill(cluster.leader()["name"])
+    leader = cluster.leader()["pid"]
+    send_signal(leader, signal.SIGSTOP)
+    time.sleep(workload.freeze_s)
+    send_signal(leader, signal.SIGKILL)
     study.wait_for_acknowledged(workload.runs)
     wait_until(lambda: not slurm.jobs(), "the allocations to end")
 

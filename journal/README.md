@@ -67,6 +67,8 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.
 - [Pacing](pacing.md): spacing out starts, so that runs do not all finish together.
 - [Overlap](overlap.md): starting the next run before the last is acknowledged.
+- [Packing](packing.md): many runs in one batch job, and a launcher in each.
+- [A deferred shuffle](deferred-shuffle.md): why `send` still makes a run's ranks meet.
 - [Stopping early](stopping-early.md): telling a broken solver from a hard study.
 
 ## Reading the maps

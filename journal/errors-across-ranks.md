@@ -14,7 +14,7 @@ different calls still meet, and can name both calls. Values are checked and conv
 and exchanged after it. On a failure the lowest such rank broadcasts its message, the first rank
 tells the leader, and nobody returns until it has: the first rank to return usually aborts them all.
 
-We considered two cheaper ways, and built neither.
+We considered two cheaper ways. The second was [built and measured](deferred-shuffle.md) later.
 
 - **A status word in the all-to-all** saves the reduction, but ranks that name fields of different
   precisions would already disagree about the exchange's sizes. It would also make a sparse or

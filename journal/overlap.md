@@ -9,7 +9,7 @@ look came every 10 s. None of this time computes anything, and a slow acknowledg
 |---|---|
 | Ask the leader more often | Each answer lists every open attempt. The launcher had only just been made to ask less, to keep the coordinators cheap. |
 | A file in the work directory | Hundreds must be polled, and NFS remembers for many seconds that a file was missing. |
-| A datagram from the solver, its *notice* | It can be lost, and a restarted launcher misses those of the jobs it adopts. The run then keeps its cores until it exits, as before. |
+| A datagram from the solver, its *notice* | It can be lost. The run then keeps its cores until it exits, as before. |
 
 The launcher sleeps on that socket and on SIGCHLD, so it acts at once, and takes no more steps while nothing happens.
 

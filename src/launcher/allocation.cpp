@@ -56,7 +56,7 @@ std::vector<NodeCores> nodes_in_file(const std::string& path) {
 
 // The node file is written as the job starts.
 std::optional<Time> after_start(const std::string& node_file, const std::string& limit) {
-  const std::optional<std::chrono::seconds> length = read_time_limit(limit);
+  const std::optional<std::chrono::seconds> length = read_duration(limit);
   struct stat facts = {};
   if (!length || ::stat(node_file.c_str(), &facts) != 0) return std::nullopt;
   return std::chrono::system_clock::from_time_t(facts.st_mtime) + *length;
@@ -64,7 +64,7 @@ std::optional<Time> after_start(const std::string& node_file, const std::string&
 
 std::optional<Time> end_in_slurm(const std::string& /*nodes*/, const std::string& id) {
   const auto asked = std::chrono::system_clock::now();
-  const auto left = read_time_limit(ask({"squeue", "-h", "-j", id, "-o", "left=%L"}, "left=(.*)"));
+  const auto left = read_duration(ask({"squeue", "-h", "-j", id, "-o", "left=%L"}, "left=(.*)"));
   return left ? std::optional(asked + *left) : std::nullopt;
 }
 
@@ -232,7 +232,7 @@ std::vector<uint32_t> read_slurm_counts(const std::string& text) {
   return counts;
 }
 
-std::optional<std::chrono::seconds> read_time_limit(const std::string& text) {
+std::optional<std::chrono::seconds> read_duration(const std::string& text) {
   static const std::regex kLimit(R"((?:(?:(?:(\d{1,4})-)?(\d{1,5}):)?(\d{1,7}):)?(\d{1,9}))");
   std::smatch match;
   if (!std::regex_match(text, match, kLimit)) return std::nullopt;

@@ -54,6 +54,6 @@ std::vector<NodeCores> read_node_file(const std::string& text);
 // Slurm's "72(x2),36" is 72, 72 and 36.
 std::vector<uint32_t> read_slurm_counts(const std::string& text);
 // "[[[days-]hours:]minutes:]seconds"; nothing for any other text, such as "UNLIMITED".
-std::optional<std::chrono::seconds> read_time_limit(const std::string& text);
+std::optional<std::chrono::seconds> read_duration(const std::string& text);
 
 }  // namespace quorra::launcher

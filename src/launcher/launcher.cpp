@@ -28,7 +28,6 @@ constexpr auto kTimeForLastWords = 2s;
 constexpr LauncherClock::duration kShortestBackoff = 1s;
 constexpr LauncherClock::duration kLongestBackoff = 2min;
 constexpr char kAllocationEnded[] = "its allocation ended";
-constexpr char kOutOfTime[] = "No other run would finish before the allocation ends.";
 constexpr size_t kRunLengthsKept = 20;
 constexpr size_t kLogLinesInReason = 4;
 constexpr size_t kLogLinesInEnding = 25;
@@ -47,7 +46,7 @@ Launcher::Launcher(LauncherConfig config, Servers& servers, Scheduler& scheduler
       inherited_(config_.predecessor.jobs) {}
 
 std::optional<Ending> Launcher::step(TimePoint now) {
-  if (now_ != TimePoint{}) {
+  if (now_ != TimePoint{} && !scheduler_.queues()) {
     core_time_.pass(now - now_, scheduler_.slots().value_or(book_.settings().concurrency));
   }
   now_ = now;
@@ -288,13 +287,10 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
     if (book_.open_attempt(id) || (seen.ended && !seen.explained)) {
       ++entry;
     } else if (seen.ended) {
-      const auto held = seen.gave_way.value_or(now_) - seen.known;
+      account_for(seen, jobs.at(id), book_.committed(id));
       if (book_.committed(id)) {
-        core_time_.add_counted(held, seen.finish);
-        note_length(seen);
         workspace_.release(id);
       } else {
-        core_time_.add_lost(held);
         spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
       }
       scheduler_.forget(id);
@@ -337,8 +333,22 @@ size_t Launcher::places_taken() const {
          std::ranges::count_if(book_.open(), holds_a_place);
 }
 
-void Launcher::note_length(const Watch& seen) {
-  if (seen.adopted) return;
+void Launcher::account_for(const Watch& seen, const JobStatus& status, bool counted) {
+  LauncherClock::duration held = seen.gave_way.value_or(now_) - seen.known;
+  std::optional<CoreTime::Finish> finish = seen.finish;
+  if (scheduler_.queues()) {
+    // We know how many whole seconds it had its cores, but not since when, so we count back.
+    held = status.ran_for;
+    if (finish) {
+      const auto finishing = seen.attempt_ended.value_or(now_) - (seen.known + finish->after);
+      finish->after =
+          std::max<LauncherClock::duration>(held - finishing, finish->notice.attached_ms * 1ms);
+      held = std::max(held, finish->after);
+    }
+    core_time_.pass(held, 1);
+  }
+  counted ? core_time_.add_counted(held, finish) : core_time_.add_lost(held);
+  if (!counted || seen.adopted) return;
   run_lengths_.push_back(seen.finish ? seen.finish->after
                                      : seen.attempt_ended.value_or(now_) - seen.known);
   if (run_lengths_.size() > kRunLengthsKept) run_lengths_.pop_front();
@@ -346,11 +356,21 @@ void Launcher::note_length(const Watch& seen) {
 
 // Unless the study file says how long a run may take, we allow a tenth more than the longest of
 // late.
-bool Launcher::too_late_for(std::optional<TimePoint> end) const {
-  if (!end || now_ == TimePoint{}) return false;
+LauncherClock::duration Launcher::time_for_a_run() const {
   LauncherClock::duration longest = peers_.run_length;
   for (const auto length : run_lengths_) longest = std::max(longest, length);
-  return now_ + config_.runs.packed.duration.value_or(longest + longest / 10) > *end;
+  return config_.runs.packed.duration.value_or(longest + longest / 10);
+}
+
+bool Launcher::too_late_for(std::optional<TimePoint> end) const {
+  return end && now_ != TimePoint{} && now_ + time_for_a_run() > *end;
+}
+
+Ending Launcher::out_of_time() const {
+  return {Ending::Outcome::kOutOfTime,
+          fmt::format("No other run would finish before the allocation ends. Each is allowed "
+                      "{:.0f} s, which runs.packed.duration can change.",
+                      seconds(time_for_a_run()))};
 }
 
 // A run that has failed gives up its place in the window. But if it fell with its node or its
@@ -456,7 +476,7 @@ std::optional<Ending> Launcher::ending() {
     return give_up_on_the_solver();
   }
   if (!finished && too_late_for(config_.end)) {
-    return Ending{Ending::Outcome::kOutOfTime, kOutOfTime};
+    return out_of_time();
   }
   if (!finished) return std::nullopt;
   if (book_.failed_runs() == 0) return Ending{};
@@ -470,7 +490,7 @@ std::optional<Ending> Launcher::ending_of_further() {
   if (book_.waiting().empty())
     return Ending{.message = "No run is waiting, so this allocation is no longer needed."};
   if (!too_late_for(config_.end)) return std::nullopt;
-  return Ending{Ending::Outcome::kOutOfTime, kOutOfTime};
+  return out_of_time();
 }
 
 // The fault is the solver's and not the runs', so they keep their attempts for when it is mended.

@@ -84,8 +84,10 @@ class Launcher {
   void end_jobs_without_attempts(const Jobs& jobs);
   void let_finishing_jobs_give_way();
   size_t places_taken() const;
-  void note_length(const Watch& seen);
+  void account_for(const Watch& seen, const JobStatus& status, bool counted);
+  LauncherClock::duration time_for_a_run() const;
   bool too_late_for(std::optional<TimePoint> end) const;
+  Ending out_of_time() const;
   void settle_failures();
   void start_runs();
   std::vector<protocol::Claim> choose_runs();

@@ -31,8 +31,7 @@ class Shift {
                    directory.layout().estimator.planned_runs),
         scheduler_(make_scheduler(study.runs, site.allocation)),
         peers_(directory.path(), further ? site.allocation.name : "", study.runs.silence_timeout),
-        doorbell_(scheduler_->queues() ? "" : site.host,
-                  site.listen.empty() ? site.host : site.listen, peers_.own().notify),
+        doorbell_(site.host, site.listen.empty() ? site.host : site.listen, peers_.own().notify),
         launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {}
 
   // Returns nothing, and ends every job, if it is stopped or `goes_on` says no. That is asked

@@ -48,6 +48,7 @@ Peers::Peers(const std::filesystem::path& study_dir, const std::string& allocati
       name_(allocation.empty() ? kFirstName : allocation),
       silence_(silence),
       own_(parse(read_file(folder_ / name_).value_or("")).value_or(Post{})) {
+  run_length_s_ = own_.run_length_s;
   own_.owner = std::string(kFirstOwner) + (allocation.empty() ? "" : " in " + allocation);
 }
 
@@ -57,7 +58,7 @@ void Peers::post(Post post, TimePoint now) {
   post.beat = own_.beat + 1;
   post.slots_by_owner = slots_by_owner_;
   post.slots_by_owner[post.owner] = post.slots;
-  if (post.run_length_s == 0) post.run_length_s = std::max(run_length_s_, own_.run_length_s);
+  if (post.run_length_s == 0) post.run_length_s = run_length_s_;
   own_ = std::move(post);
   write(name_, own_);
 }
@@ -114,7 +115,7 @@ PeerNews Peers::news_for_first(TimePoint now) {
   }
   std::ranges::sort(run_lengths);
   if (!run_lengths.empty()) run_length_s_ = run_lengths[run_lengths.size() / 2];
-  news.run_length = span_of(std::max(run_length_s_, own_.run_length_s));
+  news.run_length = span_of(run_length_s_);
   return news;
 }
 

@@ -81,7 +81,7 @@ class Peers {
   Post own_;
   std::map<std::string, Heard> heard_;  // by the file's name
   std::map<std::string, size_t> slots_by_owner_;
-  double run_length_s_ = 0;  // of the others
+  double run_length_s_ = 0;  // of the others, or else of our predecessor
   TimePoint next_post_;
   TimePoint next_read_;
 };

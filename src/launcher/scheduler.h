@@ -35,8 +35,9 @@ struct JobStatus {
   enum class State : uint8_t { kQueued, kRunning, kEnded };
 
   State state = State::kQueued;
-  std::string how;         // when ended; follows "the solver", as in "exited with code 3"
-  bool blameless = false;  // the machine or the scheduler ended it, not the solver
+  std::string how;                 // when ended; follows "the solver", as in "exited with code 3"
+  bool blameless = false;          // the machine or the scheduler ended it, not the solver
+  std::chrono::seconds ran_for{};  // from a scheduler that queues
 };
 
 // A job was not started. If `lasting`, trying again will not help until the user acts.

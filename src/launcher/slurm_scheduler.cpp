@@ -8,6 +8,8 @@
 #include <sstream>
 #include <thread>
 
+#include "launcher/allocation.h"
+
 namespace quorra::launcher {
 namespace {
 
@@ -45,8 +47,10 @@ std::vector<ListedJob> read_squeue(const std::string& output) {
   std::istringstream lines(output);
   for (std::string line; std::getline(lines, line);) {
     ListedJob job;
-    std::string comment;
-    std::istringstream(line) >> job.slurm_id >> job.state >> job.wait_status >> comment;
+    std::string comment, time_used;
+    std::istringstream(line) >> job.slurm_id >> job.state >> job.wait_status >> comment >>
+        time_used;
+    job.ran_for = read_duration(time_used).value_or(0s);
     std::smatch match;
     if (!std::regex_match(comment, match, kComment)) continue;
     if (job.slurm_id[0] < '0' || job.slurm_id[0] > '9') continue;
@@ -160,7 +164,7 @@ void SlurmScheduler::send_cancellations() {
 void SlurmScheduler::list_jobs() {
   const ToolResult result =
       run_tool({"squeue", "--me", "--all", "--noheader", "--states=all", "--name=" + job_name_,
-                "--Format=JobID:24,State:24,exit_code:12,Comment:48"},
+                "--Format=JobID:24,State:24,exit_code:12,Comment:48,TimeUsed:16"},
                environment_, kToolLimit);
   if (!result.succeeded) {
     spdlog::warn("cannot list the jobs, and will ask again: {}", result.output);
@@ -168,8 +172,9 @@ void SlurmScheduler::list_jobs() {
   }
   listed_ = true;
   std::set<JobId> seen;
-  for (const auto& [id, slurm_id, state, wait_status] : read_squeue(result.output)) {
+  for (const auto& [id, slurm_id, state, wait_status, ran_for] : read_squeue(result.output)) {
     JobStatus status = slurm_job_status(slurm_id, state, wait_status);
+    status.ran_for = ran_for;
     if (cancelled_.contains(id)) status.blameless = false;  // its attempt had failed already
     // Slurm lists ended jobs for some minutes: those that we do not know are history.
     if (status.state == State::kEnded && !jobs_.contains(id)) continue;
@@ -180,7 +185,8 @@ void SlurmScheduler::list_jobs() {
   }
   for (auto& [id, status] : jobs_) {
     if (seen.contains(id) || status.state == State::kEnded) continue;
-    status = {State::kEnded, fmt::format("ended (Slurm job {})", slurm_ids_[id])};
+    status = {State::kEnded, fmt::format("ended (Slurm job {})", slurm_ids_[id]), false,
+              status.ran_for};
   }
 }
 

@@ -45,6 +45,7 @@ struct ListedJob {
   std::string slurm_id;
   std::string state;
   int wait_status = 0;
+  std::chrono::seconds ran_for{};
 };
 
 // Leaves out the lines that are not of one of our jobs, such as warnings.

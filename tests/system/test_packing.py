@@ -49,7 +49,8 @@ with quorra.attach(cells, comm=comm) as writer:
 
 
 @pytest.fixture
-def slurm() -> Iterator[Slurm]:
+def slurm(tmp_path: Path) -> Iterator[Slurm]:
+    """It comes after `tmp_path`, which decides who the user is."""
     with Slurm() as running:
         yield running
 
@@ -96,6 +97,7 @@ def retried(cluster: Cluster) -> list[int]:
     return [run for run, attempt in attempts_started(cluster) if attempt > 1]
 
 
+@pytest.mark.ordinary
 def test_mpi_runs_fill_the_cores_that_the_servers_leave_in_a_slurm_job(
     slurm: Slurm, make_study: MakeStudy
 ) -> None:
@@ -119,6 +121,7 @@ def test_mpi_runs_fill_the_cores_that_the_servers_leave_in_a_slurm_job(
     assert "of their time computing" in " ".join((cluster.dir / "report.txt").read_text().split())
 
 
+@pytest.mark.ordinary
 def test_allocations_join_and_end_in_any_way_at_no_cost_to_their_runs(
     slurm: Slurm, make_study: MakeStudy
 ) -> None:

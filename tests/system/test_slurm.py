@@ -141,4 +141,5 @@ def test_servers_spread_over_an_allocation_and_the_study_resumes_in_the_next(
     wait_until(lambda: not slurm.jobs(), "the study to end")
     assert second in [job.id for job in slurm.jobs("completed")]
     assert manifest_of(cluster) == [0, 1, 2, 3]
+    assert "of their time computing" in " ".join((cluster.dir / "report.txt").read_text().split())
     assert attempts_started(cluster) == [(0, 1), (1, 1), (2, 1), (2, 2), (3, 1), (3, 2)]

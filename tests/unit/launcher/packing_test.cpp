@@ -19,12 +19,12 @@ TEST(Allocation, ReadsEachBatchSystemsListOfNodes) {
   EXPECT_THAT(read_slurm_counts("72(x2),36"), ElementsAre(72, 72, 36));
 }
 
-TEST(Allocation, ReadsTimeLimits) {
-  EXPECT_EQ(read_time_limit("2-03:04:05"), 51h + 4min + 5s);
-  EXPECT_EQ(read_time_limit("100:00:00"), 100h);
-  EXPECT_EQ(read_time_limit("8:59"), 8min + 59s);
-  EXPECT_EQ(read_time_limit("3600"), 1h);
-  for (const char* text : {"UNLIMITED", "", ":00"}) EXPECT_EQ(read_time_limit(text), std::nullopt);
+TEST(Allocation, ReadsDurations) {
+  EXPECT_EQ(read_duration("2-03:04:05"), 51h + 4min + 5s);
+  EXPECT_EQ(read_duration("100:00:00"), 100h);
+  EXPECT_EQ(read_duration("8:59"), 8min + 59s);
+  EXPECT_EQ(read_duration("3600"), 1h);
+  for (const char* text : {"UNLIMITED", "", ":00"}) EXPECT_EQ(read_duration(text), std::nullopt);
 }
 
 TEST(NodePool, ARunSpansNodesOnlyWhenNoneHasRoomForIt) {
