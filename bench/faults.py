@@ -24,6 +24,7 @@ from support.cluster import BUILD
 from support.users import can_become_ordinary, ordinary_user
 
 LEAST_FAULTS = 30
+SUSPECT_S = 20  # a slower failover breaks no promise, but its logs are worth reading
 
 
 def mixed_faults(options: argparse.Namespace, names: list[str]) -> Iterator[Fault]:
@@ -107,7 +108,8 @@ def main() -> None:
         play(options, home)
     history = History(read_folder(home / "records"))
     figures = {"seed": options.seed, **report(history), **failover_figures(history)}
-    if figures["violations"] or options.keep:
+    slowest = max(map(max, figures["failover_s"].values()), default=0)
+    if figures["violations"] or slowest > SUSPECT_S or options.keep:
         note(f"The study, its logs and the record are kept in {home}")
     else:
         shutil.rmtree(home)
