@@ -108,7 +108,7 @@ def main() -> None:
         play(options, home)
     history = History(read_folder(home / "records"))
     figures = {"seed": options.seed, **report(history), **failover_figures(history)}
-    slowest = max(map(max, figures["failover_s"].values()), default=0)
+    slowest = max((each for kind in figures["failover_s"].values() for each in kind), default=0)
     if figures["violations"] or slowest > SUSPECT_S or options.keep:
         note(f"The study, its logs and the record are kept in {home}")
     else:

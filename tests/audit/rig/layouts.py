@@ -79,7 +79,7 @@ STATED = {
     "thresholds": [0],
     "runs": {
         "count": 120,
-        "extensions": [160, 200, 250, *range(300, 1000, 100), *range(1000, 3001, 250)],
+        "extensions": [160, 200, 250, *range(300, 1000, 100), *range(1000, 6001, 250)],
     },
 }
 SHUFFLED = {"runs": {"order": "shuffled", "window": 64}}

@@ -14,7 +14,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Sequence
 
 from audit.checker.history import History
 from audit.recorder.events import Event, Log, parse, read_folder
-from audit.recorder.solver import RANK_COUNTS
+from audit.recorder.solver import RANK_COUNTS, SOUND
 from audit.rig.disk import why_no_disks
 from audit.rig.host import Host, Target
 from audit.rig.network import Network, why_no_namespaces
@@ -30,6 +30,7 @@ STUDY: dict[str, Any] = {
     # Frequent checkpoints, so that faults strike them.
     "server": {"ranks": 6, "replicas": 2, "coordinators": 1, "checkpoint_log_ratio": 0.2},
 }
+ALWAYS_ANSWERED = set(SOUND) - {"dies-finishing"}
 
 
 def why_not_isolated() -> str:
@@ -62,7 +63,7 @@ class Rig:
         self._recorder: Optional[subprocess.Popen[bytes]] = None
         self._launcher: Optional[subprocess.Popen[str]] = None  # `quorra run`, if it is used
         self._read_to: dict[Path, int] = {}
-        self._under_way: set[str] = set()  # the processes of honest attempts
+        self._under_way: set[str] = set()  # the processes that are owed an outcome
         self._host_count = 0
         self.hosts: list[Host] = []
 
@@ -137,7 +138,7 @@ class Rig:
         self._await(attached, "a run of many ranks")
 
     def await_runs_under_way(self) -> None:
-        """Every honest one, since a fault may hold up some runs and let the others through."""
+        """To its outcome, since a fault may hold up some runs and let the others through."""
         self._news()
         awaited = set(self._under_way)
         self._await(lambda *_: not awaited & self._under_way, "every run that was under way")
@@ -222,7 +223,7 @@ class Rig:
                 # One that is still being written is read again.
                 self._read_to[file] = stream.tell() - (0 if parse(last_line) else len(last_line))
         for event in events:
-            if event["kind"] == "attached" and event["plan"] == "honest":
+            if event["kind"] == "started" and event["plan"] in ALWAYS_ANSWERED:
                 self._under_way.add(event["process"])
             elif event["kind"] == "outcome":
                 self._under_way.discard(event["process"])
