@@ -112,6 +112,10 @@ def test_runs_that_call_no_rank_until_they_are_due_keep_every_promise(tmp_path: 
     audit(tmp_path, ["rank_down"], layout="crowd")
 
 
+def test_fields_of_every_size_and_kind_keep_every_promise(tmp_path: Path) -> None:
+    audit(tmp_path, ["study_stopped_and_exported_while_shards_are_late"], layout="fields")
+
+
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:
     audit(tmp_path, ["as_many_disks_lost_as_allowed"] * 3, {"server": {"replicas": 3}})
 

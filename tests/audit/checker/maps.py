@@ -9,6 +9,7 @@ from typing import Iterator
 
 import numpy as np
 
+from audit.checker.derived import derive
 from audit.checker.history import History
 from audit.recorder.events import Event
 from audit.recorder.values import digest, sends_floats, values_of
@@ -21,15 +22,28 @@ class Slab:
 
     def __init__(self, history: History, field: str, step: int) -> None:
         self._final, self._study, self._step = history.final, history.final["study"], step
-        self._field = field
-        self._precision = next(f["precision"] for f in self._study["fields"] if f["name"] == field)
-        cells = self._study["cells"]
+        self._field = next(about for about in self._study["fields"] if about["name"] == field)
+        self._precision = self._field["precision"]
+        cells = self._field["cells"]
         self._stride = finest_stride(cells)
         salts = [history.salt(run) for run in self._final["manifest"]]
-        self._floats = [sends_floats(salt) for salt in salts]
+        self._floats = [sends_floats(salt) or self._is_a_time() for salt in salts]
         self._sent = np.empty((len(salts), -(-cells // self._stride)))
         for row, salt in zip(self._sent, salts):
-            row[:] = np.asarray(values_of(salt, field, step, cells))[:: self._stride]
+            row[:] = self._values_of(salt)[:: self._stride]
+
+    def _is_a_time(self) -> bool:
+        """The study's times must be floats."""
+        return bool(self._field["derived"]) and "time" in self._field["derived"]["kind"]
+
+    def _values_of(self, salt: str) -> Array:
+        """A derived field's source must have the study's own steps."""
+        cells, how = self._field["cells"], self._field["derived"]
+        if not how:
+            return np.asarray(values_of(salt, self._field["name"], self._step, cells))
+        times = np.array(self._study["time"]["times"], float)
+        steps = [values_of(salt, how["from"], step, cells) for step in range(len(times))]
+        return derive(how, np.array(steps), times)
 
     def sent(self, answer: Event) -> Array:
         """[run, cell]"""
@@ -49,12 +63,12 @@ class Slab:
             planned_runs=self._final["planned_runs"],
             seed=self._final["seed"],
             rounded=self._precision == "float32" and not all(self._floats[: answer["runs"]]),
-            **estimator_of(self._study),
+            **estimator_of(self._study | {"thresholds": self._field["thresholds"]}),
         ).transpose(1, 0, 2)
 
     def flaws(self, answer: Event) -> list[tuple[str, str]]:
         """The promises that `answer` breaks, and how."""
-        where = f"{self._field} at step {self._step}, epoch {answer['epoch']}"
+        where = f"{self._field['name']} at step {self._step}, epoch {answer['epoch']}"
         if "gauge" in answer:
             how = f"{where} is wrong at the gauge {answer['gauge']['cell']}"
             return [] if self._gauge_is_exact(answer) else [("exact_where_promised", how)]
@@ -68,7 +82,9 @@ class Slab:
         if not answer["runs"]:
             return [] if np.isnan(shown).all() else [("exact_maps", f"{where} is not all NaN")]
         bits = f"u{shown.itemsize}"
-        differs = (shown.view(bits) != self.expected(answer).view(bits)).any(axis=(0, 1))
+        # The reference estimator knows nothing of "never", which is left to the other checks.
+        expected = shown if self._field["never"] else self.expected(answer)
+        differs = (shown.view(bits) != expected.view(bits)).any(axis=(0, 1))
         # The others owe nothing to the reference estimator.
         sent, percentiles, extras = self.sent(answer), shown[:count], shown[count:]
         tests = {
@@ -127,14 +143,15 @@ class Slab:
         """Dry cells, the extremes and a listed threshold; and percentiles stay in their order."""
         held = sent.astype(percentiles.dtype)
         least, most = held.min(axis=0), held.max(axis=0)
-        wrong = (np.diff(np.vstack([least, percentiles[:, 0], most]), axis=0) < 0).any(axis=0)
+        rising = np.vstack([least, percentiles[:, 0], most])
+        wrong = (rising[1:] < rising[:-1]).any(axis=0)
         wrong |= ~sent.any(axis=0) & percentiles[:, :3].any(axis=(0, 1))
         if len(extras):
             minimum, maximum, (estimate, lower, upper, _) = extras
             share = (sent > 0).mean(axis=0)
             wrong |= (minimum[0] != least) | (maximum[0] != most)
             wrong |= self._study["guaranteed"] & ((share < lower - 1e-6) | (share > upper + 1e-6))
-            wrong |= (0 in self._study["thresholds"]) & ~(abs(estimate - share) < 1e-6)
+            wrong |= (0 in self._field["thresholds"]) & ~(abs(estimate - share) < 1e-6)
         return wrong
 
 
@@ -163,7 +180,7 @@ def exact_maps(history: History) -> Iterator[str]:
     study, epoch = history.final["study"], len(history.final["epochs"]) - 1
     read = {(a.get("field"), a.get("step")) for a in history["answer"] if a["epoch"] == epoch}
     for field in study["fields"]:
-        if any((field["name"], step) not in read for step in range(study["steps"])):
+        if any((field["name"], step) not in read for step in range(field["steps"])):
             yield f"{field['name']} was not read in full at the last epoch, {epoch}"
 
 

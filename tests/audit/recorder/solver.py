@@ -20,6 +20,7 @@ from audit.recorder.values import POISON, salt_of, values_of
 STATUSES = ("counted", "bad-input", "refused", "abandoned", "unknown", "failed")
 # With twelve, most of them send to a single server rank, and hear nothing from any other.
 RANK_COUNTS = (1, 2, 12)
+NAN = float("nan")
 
 # These must never count, and send poison.
 POISONED = {
@@ -57,9 +58,10 @@ def load_library() -> ctypes.CDLL:
     build = Path(os.environ.get("QUORRA_BUILD", Path(__file__).resolve().parents[3] / "build"))
     built = build / "lib" / "libquorra.so"
     library = ctypes.CDLL(str(built) if built.exists() else "libquorra.so.0")
-    for name in ("attempt", "epoch", "cell_count", "step_count"):
+    for name in ("attempt", "epoch", "step_count", "field_steps", "field_cells"):
         getattr(library, f"quorra_{name}").restype = c_int64
-    library.quorra_error.restype = library.quorra_field_name.restype = c_char_p
+    for name in ("error", "field_name", "field_place"):
+        getattr(library, f"quorra_{name}").restype = c_char_p
     library.quorra_abandon.restype = None
     return library
 
@@ -133,19 +135,41 @@ class Attempt:
             self._library.quorra_field_name(self._handle, c_size_t(i)) for i in itertools.count()
         )
         fields = list(itertools.takewhile(bool, names))
+        if status := self._attach_places(fields):
+            return status
         fatal_step = random.randrange(steps)
         for step, pause in enumerate(pauses(seconds, steps)):
             time.sleep(pause)
             for field in fields:
-                values = self._values(field.decode(), step)
+                if step >= self._library.quorra_field_steps(self._handle, field):
+                    continue
+                values = self._values(field, step)
                 if self._plan == "sends-nan" and step == steps - 1:
                     # Another cell each time: the same bad input twice rightly ends a run.
-                    values[-self._who["attempt"]] = float("nan")
+                    values[-self._who["attempt"] % len(values)] = NAN
                 if status := self._send(field, step, values):
                     return status
             if step == fatal_step and self._misbehave():
                 return STATUSES.index("abandoned")
         return 0
+
+    def _attach_places(self, fields: list[bytes]) -> int:
+        library, first = self._library, self._handle
+        places = {
+            library.quorra_field_place(first, f): library.quorra_field_cells(first, f)
+            for f in fields
+        }
+        del places[b"mesh"]
+
+        def attach(rank: int) -> int:
+            for place, cells in places.items():
+                ids = array("q", range(rank, cells, self._ranks.size))
+                handle, no_centres = self._handles[rank], (None, c_size_t(0))
+                if status := library.quorra_attach_place(handle, place, *span(ids), *no_centres):
+                    return status
+            return 0
+
+        return self._ranks.each(attach)
 
     def _send(self, field: bytes, step: int, values: "array[float]") -> int:
         call = getattr(self._library, f"quorra_send_f{8 * values.itemsize}")
@@ -156,10 +180,15 @@ class Attempt:
 
         return self._ranks.each(send)
 
-    def _values(self, field: str, step: int) -> "array[float]":
+    def _values(self, field: bytes, step: int) -> "array[float]":
+        """If NaN stands for something in the field, that must be 0."""
+        cells = self._library.quorra_field_cells(self._handle, field)
         if self._plan in POISONED:
-            return array("d", [random.choice((POISON, -POISON))]) * self._cells
-        return values_of(self._who["salt"], field, step, self._cells)
+            return array("d", [random.choice((POISON, -POISON))]) * cells
+        values = values_of(self._who["salt"], field.decode(), step, cells)
+        if self._library.quorra_field_takes_nan(self._handle, field):
+            return array(values.typecode, (value or NAN for value in values))
+        return values
 
     def _misbehave(self) -> bool:
         """Returns whether the attempt was abandoned."""

@@ -34,7 +34,7 @@ def some_cells(cells: int) -> tuple[int, int, int]:
 class Viewer:
     def __init__(self, api: Api, log: Log) -> None:
         self._api, self._log = api, log
-        self._cells = api.study["cells"]
+        self._fields = {field["name"]: field for field in api.json("study")["fields"]}
         percentiles = api.study.get("percentiles", (1, 5, 50, 95, 99))
         self._statistics = ",".join([*(f"p{percentile}" for percentile in percentiles), *EXTRAS])
 
@@ -55,10 +55,9 @@ class Viewer:
                 self._reread(snapshot["epoch"], stop)
 
     def watch_gauges(self, stop: threading.Event) -> None:
-        while (gauges := self._api.study.get("gauges")) and not stop.wait(1):
+        while (gauges := self._gauges()) and not stop.wait(1):
             with contextlib.suppress(NoAnswer):
-                field = random.choice(list(self._api.study["fields"]))
-                self._read_gauge(self._api.ask, field, random.choice(gauges))
+                self._read_gauge(self._api.ask, *random.choice(gauges))
 
     def watch_status(self, stop: threading.Event) -> None:
         while not stop.wait(0.5):
@@ -83,23 +82,27 @@ class Viewer:
             self._log.write("pin-lost", epoch=epoch, term_before=term, term_after=self._term())
 
     def read_everything(self, epoch: Optional[int] = None) -> None:
-        for field in self._api.study["fields"]:
-            for step in range(self._api.study["steps"]):
-                cells = (0, self._cells, finest_stride(self._cells))
+        for field, about in self._fields.items():
+            for step in range(about["steps"]):
+                cells = (0, about["cells"], finest_stride(about["cells"]))
                 asked = time.time()
                 answer = self._api.insist(self._route(field, step, cells, epoch), timeout=60)
                 self._record_maps(answer, field, step, cells, asked=asked, pinned=epoch)
 
     def read_every_gauge(self) -> None:
-        for field in self._api.study["fields"]:
-            for cell in self._api.study.get("gauges", ()):
-                self._read_gauge(self._api.insist, field, cell)
+        for gauge in self._gauges():
+            self._read_gauge(self._api.insist, *gauge)
+
+    def _gauges(self) -> list[tuple[str, int]]:
+        return [(field, cell) for field, about in self._fields.items() for cell in about["gauges"]]
 
     def _read_gauge(self, ask: Callable[[str], bytes], field: str, cell: int) -> None:
         """Its values are too many to record, so each step has their digest."""
         asked = time.time()
-        answer = json.loads(ask(f"gauges/{field}?cell={cell}&values=true"))
-        kind = "d" if self._api.study["fields"][field].get("precision") == "float64" else "f"
+        answer = json.loads(
+            ask(f"gauges/{field}?cell={cell}&values=true").replace(b'"never"', b"Infinity")
+        )
+        kind = "d" if self._fields[field]["precision"] == "float64" else "f"
         (gauge,) = answer["gauges"]
         digests = [digest(array(kind, values)) for values in gauge["values"]]
         reading = {"field": field, "cell": cell, "digests": digests, "shown": gauge["quantiles"]}
@@ -129,9 +132,8 @@ class Viewer:
             pass
 
     def _glance(self, url: str, epoch: Optional[int] = None) -> None:
-        field = random.choice(list(self._api.study["fields"]))
-        step = random.randrange(self._api.study["steps"])
-        cells = some_cells(self._cells)
+        field, about = random.choice(list(self._fields.items()))
+        step, cells = random.randrange(about["steps"]), some_cells(about["cells"])
         asked = time.time()
         answer = self._api.ask(self._route(field, step, cells, epoch), url=url)
         self._record_maps(answer, field, step, cells, asked=asked, pinned=epoch, url=url)

@@ -20,14 +20,16 @@ PLANES = ("", "_lower", "_upper", "_rank_error")
 
 
 def record(rig: Rig, file: Path, asked: float, heard: float) -> None:
-    with xarray.open_dataset(file) as maps:
+    with xarray.open_dataset(file, decode_timedelta=False) as maps:
         manifest = [int(run) for run in maps["run"].values]
         header = {"epoch": int(maps.attrs["epoch"]), "runs": len(manifest), "url": "an export"}
         header |= {"manifest": digest(manifest), "asked": asked, "at": heard, "pinned": None}
-        for field in rig.clients.study["fields"]:
-            step, cells = random.randrange(maps.sizes["step"]), some_cells(maps.sizes["cell"])
-            planes = [maps[field + plane].values[:, step, slice(*cells)] for plane in PLANES]
-            values = base64.b64encode(np.stack(planes, axis=1).tobytes()).decode()
+        fields = rig.clients.study["fields"]
+        for field in (name for name in fields if fields[name].get("keep", True)):
+            planes = np.stack([maps[field + plane].values for plane in PLANES], axis=1)
+            planes = planes if planes.ndim == 4 else planes[:, :, None]  # it has a single step
+            step, cells = random.randrange(planes.shape[2]), some_cells(planes.shape[3])
+            values = base64.b64encode(planes[:, :, step, slice(*cells)].tobytes()).decode()
             rig.log.write("answer", **header, field=field, step=step, cells=cells, values=values)
     file.unlink()
 

@@ -85,6 +85,24 @@ STATED = {
 SHUFFLED = {"runs": {"order": "shuffled", "window": 64}}
 # The recorder then starts the runs in the order of their ids.
 SWEPT = {"runs": {"order": "any"}, "fields": {SWEPT_FIELD: {}, "speed": {"precision": "float64"}}}
+# The wall is so small that most shards have none of it.
+FIELDS = {
+    "cells": 4001,
+    "time": {"times": [0, 0.5, 4]},
+    "places": {"wall": {"cells": 37}, "bed": {"cells": 9001}},
+    "fields": {
+        "depth": {"keep": False, "missing": 0},
+        "speed": {"precision": "float64"},
+        "pressure": {"place": "wall", "steps": 5, "gauges": [36]},
+        "scour": {"place": "bed", "steps": 1},
+        "peak": {"derive": "peak", "from": "depth"},
+        "slowest": {"derive": "lowest", "from": "speed"},
+        "crest": {"derive": "time_of_peak", "from": "speed"},
+        "arrival": {"derive": "arrival_time", "from": "depth", "above": 0},
+        "duration": {"derive": "time_above", "from": "depth", "above": 0},
+    },
+    "server": PATIENT,
+}
 
 LAYOUTS = {
     "six": Layout({}, 2, GENERAL),
@@ -92,6 +110,8 @@ LAYOUTS = {
     "late-triple": Layout({"server": {"replicas": 3, **PATIENT}}, 2, WHILE_LATE),
     "stated": Layout(merged(STATED, SHUFFLED) | {"server": PATIENT}, 2, [*OF_STATED, *WHILE_LATE]),
     "sweep": Layout(merged(STATED, SWEPT) | {"server": PATIENT}, 2, [*WHILE_LATE, *OF_DISKS]),
+    "fields": Layout(FIELDS, 2, [*WHILE_LATE, *OF_DISKS, "storm_while_shards_move"]),
+    "stated-fields": Layout(merged(STATED, SHUFFLED) | FIELDS, 2, [*WHILE_LATE, *OF_DISKS]),
     "launched": Layout(
         merged(STATED, {"runs": {"concurrency": 8, "window": 12}}),
         2,
