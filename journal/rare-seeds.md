@@ -35,3 +35,36 @@ not 12, because ranks were being shed.
 | Commits never wait | not run | 7.5, on 2 |
 
 Three ranks could no longer tell the first two rows apart, so the scenario now runs both, and allows two ranks 1.6.
+
+Three more failed now and then once late shards had landed.
+
+| Scenario | Failed | Whose fault | What happened, and the mend |
+|---|---|---|---|
+| `NoRankIsShedWhenAllTakeTurns…` | 2 of 100 | Quorra's | A rank's excuse ended with its checkpoint, but it counted as passed over for two hedges more. Those moments added up. The excuse now lasts as long, and 400 variations pass. |
+| `LosesItsShardsWithinSeconds…/Slow` | 1 of 82 | Quorra's | A record reached an heir's disk while it loaded, so it loaded again, and only a first load was excused. A scenario written for this shed 4 healthy ranks of 12. |
+| `NewcomerTakesItsShare…` | 14 of 200 | The test's | One job in fifty was drawn up to twenty times as long, which is 40 s in the background. A rank that stands still is rightly shed. Its jobs now have the same mean, and no such tail. |
+
+**Wrong guess: that the third showed commits running away from slow checkpoints.** A shard that waits for its checkpoint is handed
+off, so nothing seemed to hold the study back. We tried counting that wait as work, which costs each run a hedge, and waiting without
+limit while most ranks have such a shard. Of 100 variations, 6 failed with neither, 6 and 5 with one, and 4 with both. With every
+checkpoint delayed by 15 s, the keepers never had more than 18 runs' worth, with or without them. Neither was kept.
+
+## What the seeds never reached
+
+30,000 fresh seeds passed at c08e0e7, with late shards. Reading the simulation against the list of what must work showed why that
+meant less than it seemed to.
+
+| Never happened | Because |
+|---|---|
+| A sparse part | Shards had 16 cells, and a sparse part needs 64. No value was ever repeated. |
+| A resting solver | That takes more than 32 runs at once, and there were at most 17. |
+| A cut between one sender and one rank | All the senders of a run shared a machine. |
+| A stop, an export, a spent budget for records or for overflow | Nothing drew them. |
+| A cut or a pause that never ends | Only a killed or wholly isolated node stayed so. |
+| Two readings of the clock that differ | It stood still within a callback. That hid [a defect in shedding](shedding.md) that real machines found. |
+
+Seeds now draw all of these, and a census counts the studies that really get into each situation, so that a test fails when
+one is no longer reached. A seed costs nearly twice as much as it did. Its profile is flat, with `memcmp` at the top with 7%.
+
+The lasting faults showed one limit. If a rank is alone on one of only two hosts, runs wait until it is called down or shed (3 to 5 s),
+because a handoff may not put both copies on the other host before then. We left that: it is the price of never losing a run with one host.

@@ -117,6 +117,9 @@ Tally Census::tally() const {
          round && seen_.handoff_fetched);
   }
   note("with a handoff from a run on several machines", seen_.handoff_from_several_machines);
+  note("with fields of differing steps, an empty slab and a fetched handoff",
+       seen_.handoff_fetched && shape.second_steps % shape.steps != 0 &&
+           study_.layout.places[1].cells_in({shape.shards - 1, shape.shards}) == 0);
   note("with sparse parts", seen_.sparse_part);
   note("with sparse parts in a handoff", seen_.sparse_handoff);
   note("with resting solvers", seen_.rest);

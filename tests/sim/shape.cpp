@@ -10,6 +10,7 @@ study::Layout Shape::layout() const {
                  {"speed", estimator::Precision::kFloat64, 1, second_steps ? second_steps : steps}},
       .estimator = {estimator, {5, 50, 95}, runs, seed}};
   layout.fields.resize(fields);
+  if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);
   // So few slots that even a short study has rounds, full gaps and overflow.
   layout.estimator.stated = {

@@ -26,6 +26,7 @@ struct Shape {
   // Of the second field, if it has fewer than the first. Its steps are the run's last.
   uint32_t second_cells = 0;
   uint32_t second_steps = 0;
+  bool fields_swapped = false;  // so that a shard's first slabs are the ones that may be empty
   estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
   uint32_t window = 0;       // of a stated error
   bool dry = false;          // most cells are 0 in most runs, and some in all

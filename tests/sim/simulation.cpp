@@ -59,6 +59,7 @@ Shape random_shape(uint64_t seed) {
   if (shape.fields == 2 && dice.chance(0.6)) {
     shape.second_cells = dice.between(1, shape.layout().places[0].cells);
     shape.second_steps = dice.between(1, shape.steps);
+    shape.fields_swapped = dice.chance(0.5);
   }
   return shape;
 }
