@@ -139,7 +139,7 @@ BUGS_FOR_TESTS = {
         "Amnesia.*",
         Bug(
             "coordinator/log/takeover.cpp",
-            "not_caught_up += !found->second.report.caught_up;",
+            "not_caught_up += !sessions_.at(name).report.caught_up;",
             "",
             "FAILED  ] Amnesia.StudyWaitsForTheOnlyRankThatRemembers",
         ),
