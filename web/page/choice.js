@@ -29,7 +29,8 @@ export function firstChoice(study, surfaces) {
   const below = (end) => (value) => Number.isInteger(value) && value >= 0 && value < end;
   const statistics = statisticsOf(study);
   const within = (low, high) => (value) => value >= low && value <= high;
-  const field = fieldNamed(study, given.get("field")) ?? study.fields[0];
+  const plain = study.fields.find(({ place, derived }) => place === "mesh" && !derived);
+  const field = fieldNamed(study, given.get("field")) ?? plain ?? study.fields[0];
   const view = firstView(field, surfaces);
   return {
     field: field.name,
