@@ -36,13 +36,14 @@ not 12, because ranks were being shed.
 
 Three ranks could no longer tell the first two rows apart, so the scenario now runs both, and allows two ranks 1.6.
 
-Three more failed now and then once late shards had landed.
+Four more failed now and then once late shards had landed.
 
 | Scenario | Failed | Whose fault | What happened, and the mend |
 |---|---|---|---|
 | `NoRankIsShedWhenAllTakeTurns…` | 2 of 100 | Quorra's | A rank's excuse ended with its checkpoint, but it counted as passed over for two hedges more. Those moments added up. The excuse now lasts as long, and 400 variations pass. |
 | `LosesItsShardsWithinSeconds…/Slow` | 1 of 82 | Quorra's | A record reached an heir's disk while it loaded, so it loaded again, and only a first load was excused. A scenario written for this shed 4 healthy ranks of 12. |
 | `NewcomerTakesItsShare…` | 14 of 200 | The test's | One job in fifty was drawn up to twenty times as long, which is 40 s in the background. A rank that stands still is rightly shed. Its jobs now have the same mean, and no such tail. |
+| `HideNoLivelock` | 1 of 100 | The test's | A last step of under 100 ms let one run past the saboteur. The checker rightly left out its time, and the test had not allowed for that. |
 
 **Wrong guess: that the third showed commits running away from slow checkpoints.** A shard that waits for its checkpoint is handed
 off, so nothing seemed to hold the study back. We tried counting that wait as work, which costs each run a hedge, and waiting without

@@ -268,7 +268,10 @@ TEST_P(SolversThatQueue, HideNoLivelock) {
     }
   });
   expect_overrun(workload);
-  EXPECT_LT(study.world.elapsed(), 241s + longest);
+  // A last step may be so short that its run gets past the saboteur, and that work was not lost.
+  Duration useful{};
+  for (const auto& [solver, time] : computed) useful += solver->counted() ? time : Duration{};
+  EXPECT_LT(study.world.elapsed() - useful, 241s + longest);
 }
 
 INSTANTIATE_TEST_SUITE_P(, SolversThatQueue, testing::ValuesIn(kQueues),
