@@ -89,6 +89,10 @@ Post Launcher::post() const {
     post.slots = *slots;
     for (const auto& [id, seen] : watched_) post.jobs.insert(id);
   }
+  for (const auto& [id, seen] : watched_) {
+    if (!scheduler_.queues())
+      post.in_flight_s += seconds(seen.gave_way.value_or(now_) - seen.known);
+  }
   std::vector lengths(run_lengths_.begin(), run_lengths_.end());
   std::ranges::sort(lengths);
   if (!lengths.empty()) post.run_length_s = seconds(lengths[lengths.size() / 2]);

@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobId, run, attempt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoreTime, total_s, computing_s, starting_s, in_calls_s,
                                    finishing_s, lost_s, unreported_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Post, owner, left, slots, jobs, run_length_s, time_left_s,
-                                   core_time, notify, slots_by_owner, beat)
+                                   core_time, in_flight_s, notify, slots_by_owner, beat)
 
 namespace {
 
@@ -33,6 +33,11 @@ std::optional<Post> parse(const std::string& text) try {
   return nlohmann::json::parse(text.substr(0, text.find('\n'))).get<Post>();
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
+}
+
+void mark_left(Post& post) {
+  post.left = true;
+  post.core_time.lost_s += std::exchange(post.in_flight_s, 0);
 }
 
 LauncherClock::duration span_of(double seconds) {
@@ -59,6 +64,7 @@ void Peers::post(Post post, TimePoint now) {
   post.slots_by_owner = slots_by_owner_;
   post.slots_by_owner[post.owner] = post.slots;
   if (post.run_length_s == 0) post.run_length_s = run_length_s_;
+  if (post.left) mark_left(post);
   own_ = std::move(post);
   write(name_, own_);
 }
@@ -101,7 +107,7 @@ PeerNews Peers::news_for_first(TimePoint now) {
     Post& post = heard.post;
     if (!post.left && now - heard.changed > silence_) {
       spdlog::warn("the allocation {} has fallen silent, and is taken to have ended", name);
-      post.left = true;
+      mark_left(post);
       write(name, post);  // for our successor; if it is alive after all, it writes over this
     }
     news.core_time += post.core_time;

@@ -23,7 +23,8 @@ struct Post {
   double run_length_s = 0;  // the median of late; 0 if unknown
   double time_left_s = -1;  // of its allocation; negative if unknown
   CoreTime core_time;
-  std::string notify;  // its Doorbell's target
+  double in_flight_s = 0;  // that its jobs have used so far, and that are lost if it leaves
+  std::string notify;      // its Doorbell's target
   // From the first launcher, so that a further one need read no other post.
   std::map<std::string, size_t> slots_by_owner;
   uint64_t beat = 0;

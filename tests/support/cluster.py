@@ -242,7 +242,14 @@ class Cluster:
 
     def processes(self, name: Optional[str] = None) -> list[int]:
         """The `quorra node` processes of this directory, found without asking Quorra."""
-        wanted = {b"node", bytes(self.dir.resolve())} | ({name.encode()} if name else set())
+        return self._processes_with({b"node"} | ({name.encode()} if name else set()))
+
+    def further_launchers(self) -> list[int]:
+        """Those that `quorra launch` has started."""
+        return self._processes_with({b"launch", b"--as-child"})
+
+    def _processes_with(self, words: set[bytes]) -> list[int]:
+        wanted = words | {bytes(self.dir.resolve())}
         found = []
         for command_line in proc_entries("cmdline"):
             with contextlib.suppress(OSError):

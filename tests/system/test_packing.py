@@ -12,7 +12,7 @@ from typing import Any, Callable, Iterator
 import pytest
 
 from support import grid_engine
-from support.cluster import TIMEOUT_S, Cluster, MakeCluster, proc_entries, send_signal, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, send_signal, wait_until
 from support.launched import (
     attempts_started,
     manifest_of,
@@ -81,18 +81,6 @@ def join(slurm: Slurm, cluster: Cluster, *options: str) -> str:
     return slurm.submit(cluster, cluster.command("launch"), *options, log="further")
 
 
-def further_launchers(cluster: Cluster) -> list[int]:
-    wanted = {b"--as-child", bytes(cluster.dir)}
-    found = []
-    for command_line in proc_entries("cmdline"):
-        try:
-            if wanted <= set(command_line.read_bytes().split(b"\0")):
-                found.append(int(command_line.parent.name))
-        except OSError:
-            continue
-    return found
-
-
 def retried(cluster: Cluster) -> list[int]:
     return [run for run, attempt in attempts_started(cluster) if attempt > 1]
 
@@ -141,6 +129,7 @@ def test_allocations_join_and_end_in_any_way_at_no_cost_to_their_runs(
     last = join(slurm, cluster, "--ntasks=4")
     assert running.wait(TIMEOUT_S) == 0
     assert manifest_of(cluster) == list(range(12)) and len(retried(cluster)) == 5
+    assert "lost attempts (0.0%)" not in " ".join((cluster.dir / "report.txt").read_text().split())
     needless = join(slurm, cluster)
     wait_until(lambda: not slurm.jobs(), "the allocations to be given back")
     assert {last, needless} <= {job.id for job in slurm.jobs("completed")}
@@ -177,7 +166,7 @@ def test_killed_launchers_and_a_killed_leader_neither_lose_nor_double_a_run(
     slurm.submit(cluster, command, "--ntasks=4", f"--nodelist={NODES[0]}")
     join(slurm, cluster, "--ntasks=3", f"--nodelist={NODES[1]}")
     wait_until_holding(cluster, 5)
-    before = [cluster.node("launcher")["pid"], *further_launchers(cluster)]
+    before = [cluster.node("launcher")["pid"], *cluster.further_launchers()]
     for pid in [*before, cluster.leader()["pid"]]:
         send_signal(pid, signal.SIGKILL)
 
@@ -187,7 +176,7 @@ def test_killed_launchers_and_a_killed_leader_neither_lose_nor_double_a_run(
 
     cluster.leader()
     beats = sum(post["beat"] for post in posts())
-    wait_until(lambda: set(further_launchers(cluster)) - set(before), "another launcher")
+    wait_until(lambda: set(cluster.further_launchers()) - set(before), "another launcher")
     wait_until(lambda: sum(post["beat"] for post in posts()) > beats + 8, "both to have looked")
     assert len(attempts_started(cluster)) == 5  # the adopted jobs still hold their cores
     release(cluster)
