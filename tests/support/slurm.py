@@ -90,6 +90,8 @@ class Slurm:
             self._start("slurmctld", "-D", "-i")
             wait_until(lambda: "UP" in self.call("scontrol", "ping", check=False), "slurmctld")
             for node in self.nodes:
+                # Without it slurmd cannot cache the machine's layout, and each step looks again.
+                (self.root / f"spool-{node}").mkdir()
                 self._start("slurmd", "-D", "-N", node)
             idle = ["idle"] * len(self.nodes)
             wait_until(lambda: self.call("sinfo", "-hNpbatch", "-o%T").split() == idle, "the nodes")
