@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cmath>
 #include <iostream>
+#include <map>
 #include <numeric>
 #include <optional>
 #include <quorra/quorra.hpp>
@@ -33,22 +34,40 @@ struct Mistake : std::runtime_error {
 struct Source {
   std::string study_field;
   word solver_field;
-  word part;  // of a vector: x, y, z or mag
+  word part;                   // of a vector: x, y, z or mag
+  std::optional<label> patch;  // if its place is not the cells
+  int64_t every = 1;           // it has a step at every so many output times
 };
 
-std::vector<int64_t> global_cell_ids(const fvMesh& mesh) {
-  std::vector<int64_t> ids(mesh.nCells());
-  std::iota(ids.begin(), ids.end(), 0);
-  if (!Pstream::parRun()) return ids;
-  const labelIOList addressing(IOobject("cellProcAddressing", mesh.facesInstance(),
-                                        polyMesh::meshSubDir, mesh, IOobject::MUST_READ,
-                                        IOobject::NO_WRITE, false));
-  return {addressing.begin(), addressing.end()};
+labelList read_addressing(const fvMesh& mesh, const word& name) {
+  return labelIOList(IOobject(name, mesh.facesInstance(), polyMesh::meshSubDir, mesh,
+                              IOobject::MUST_READ, IOobject::NO_WRITE, false));
 }
 
-std::vector<double> cell_centres(const fvMesh& mesh) {
+std::vector<int64_t> global_cell_ids(const fvMesh& mesh) {
+  const labelList ids =
+      Pstream::parRun() ? read_addressing(mesh, "cellProcAddressing") : identity(mesh.nCells());
+  return {ids.begin(), ids.end()};
+}
+
+// A patch's faces are consecutive in the whole mesh, and its ids count from the first of them.
+std::vector<int64_t> global_face_ids(const fvMesh& mesh, const polyPatch& patch) {
+  const labelList faces =
+      Pstream::parRun() ? read_addressing(mesh, "faceProcAddressing") : identity(mesh.nFaces());
+  std::vector<int64_t> ids;
+  label first = labelMax;
+  for (const label face : patch.patchSlice(faces)) {
+    ids.push_back(std::abs(face));  // the sign says which way it is turned
+    first = std::min(first, std::abs(face));
+  }
+  reduce(first, minOp<label>());
+  for (int64_t& id : ids) id -= first;
+  return ids;
+}
+
+std::vector<double> coordinates_of(const UList<vector>& centres) {
   std::vector<double> coordinates;
-  for (const vector& centre : mesh.cellCentres()) {
+  for (const vector& centre : centres) {
     coordinates.insert(coordinates.end(), {centre.x(), centre.y(), centre.z()});
   }
   return coordinates;
@@ -76,7 +95,7 @@ double read_interval(const dictionary& dict) {
   if (interval > 0 && (control.find("adjustable") == 0 || control == "runTime")) return interval;
   throw Mistake(
       "the function object has no output times. Give it writeControl adjustableRunTime, and a "
-      "writeInterval");
+      "writeInterval. For a steady run, add: steady yes;");
 }
 
 // Collective, as are the checks that use it.
@@ -99,8 +118,8 @@ void check_lives_in_cells(const VolField<Type>& field) {
   }
   if (!on_any_rank(on_boundary)) return;
   throw Mistake(field.name() +
-                " has values only on the boundary, and Quorra takes those of cells, so its maps "
-                "would be all zeros. Send a field that has values in the cells next to the wall");
+                " has values only on the boundary, so its maps of the cells would be all zeros. In "
+                "the study file, give the field a `place` that is named after a patch");
 }
 
 // The registry numbers each change to a field, as an event. This is the first of the last changes
@@ -122,21 +141,17 @@ class QuorraStream : public fvMeshFunctionObject {
   TypeName("quorra");
 
   QuorraStream(const word& name, const Time& time, const dictionary& dict)
-      : fvMeshFunctionObject(name, time, dict) {
+      : fvMeshFunctionObject(name, time, dict), settings_(dict) {
     or_stop([&] {
-      const std::vector<int64_t> ids = global_cell_ids(mesh_);
-      const std::vector<double> centres = cell_centres(mesh_);
-      quorra_options options = QUORRA_OPTIONS_INIT;
-      if (dict.lookupOrDefault("compareMesh", true)) {
-        options.centres = centres.data();
-        options.axes = vector::nComponents;
-      }
-      Pstream::parRun() ? run_.emplace(ids, quorra_mpi_group(MPI_COMM_WORLD), &options)
-                        : run_.emplace(ids, &options);
-      sources_ = read_sources(dict);
+      // A steady run attaches only when it has something to send, however long that takes.
+      if (steady_) return void(read_sources(dict));
+      attach();
       interval_ = read_interval(dict);
+      times_ = dict.lookupOrDefault("times", scalarList());
+      if (times_.empty() || times_.size() == run_->steps()) return;
+      throw Mistake("controlDict lists " + Foam::name(times_.size()) +
+                    " times, and the study has " + Foam::name(run_->steps()) + " steps");
     });
-    Info << "Quorra: run " << run_->id() << ", attempt " << run_->attempt() << endl;
   }
 
   bool execute() override {
@@ -146,9 +161,10 @@ class QuorraStream : public fvMeshFunctionObject {
 
   bool write() override {
     if (!run_ || time_.timeIndex() == time_.startTimeIndex()) return true;
+    if (time_.value() < due_time() - kTimeTolerance * interval_ && !times_.empty()) return true;
     or_stop([this] {
       check_time();
-      for (const Source& source : sources_) send(source);
+      send_all();
     });
     last_sent_ = mesh_.getEvent();
     if (++step_ == run_->steps()) finish();
@@ -156,7 +172,15 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   bool end() override {
-    if (run_) finish();  // too early, which Quorra explains
+    if (steady_ && step_ == 0) {
+      or_stop([this] {
+        attach();
+        check_converged();
+        send_all();
+      });
+      ++step_;
+    }
+    if (run_) finish();  // if it is too early, Quorra explains
     return true;
   }
 
@@ -180,23 +204,82 @@ class QuorraStream : public fvMeshFunctionObject {
     }
   }
 
+  void attach() {
+    const bool compare = settings_.lookupOrDefault("compareMesh", true);
+    const std::vector<int64_t> ids = global_cell_ids(mesh_);
+    const std::vector<double> centres = coordinates_of(mesh_.cellCentres());
+    quorra_options options = QUORRA_OPTIONS_INIT;
+    if (compare) {
+      options.centres = centres.data();
+      options.axes = vector::nComponents;
+    }
+    Pstream::parRun() ? run_.emplace(ids, quorra_mpi_group(MPI_COMM_WORLD), &options)
+                      : run_.emplace(ids, &options);
+    Info << "Quorra: run " << run_->id() << ", attempt " << run_->attempt() << endl;
+
+    sources_ = read_sources(settings_);
+    std::map<std::string, label> patches;  // by place
+    for (Source& source : sources_) {
+      const std::string place = run_->place(source.study_field);
+      if (place.empty()) continue;  // sending it will fail
+      if (run_->steps() % run_->steps(source.study_field) != 0) {
+        throw Mistake("the steps of " + source.study_field +
+                      " do not divide the study's output times evenly. Change its `steps`");
+      }
+      source.every = run_->steps() / run_->steps(source.study_field);
+      if (place == "mesh") continue;
+      if (patches.count(place) == 0) patches[place] = attach_patch(place, compare);
+      source.patch = patches[place];
+    }
+  }
+
+  label attach_patch(const word& place, bool compare) {
+    const word name = settings_.subOrEmptyDict("patches").lookupOrDefault(place, place);
+    const label index = mesh_.boundaryMesh().findPatchID(name);
+    if (index < 0) {
+      throw Mistake("the mesh has no patch called " + name +
+                    ". Name the study's place after a patch, or add to controlDict: patches { " +
+                    place + " PATCH; }");
+    }
+    const polyPatch& patch = mesh_.boundaryMesh()[index];
+    const std::vector<double> centres = coordinates_of(patch.faceCentres());
+    run_->attach_place(place, global_face_ids(mesh_, patch), compare ? centres.data() : nullptr,
+                       compare ? vector::nComponents : 0);
+    return index;
+  }
+
+  // A solver that converges brings its endTime forward.
+  void check_converged() const {
+    if (!settings_.lookupOrDefault("mustConverge", false) || time_.endTime().value() < end_time_)
+      return;
+    throw Mistake("it had not converged by its endTime, " + time_.timeName() +
+                  ". Raise that, or loosen residualControl");
+  }
+
+  double due_time() const {
+    return times_.empty() ? time_.startTime().value() + (step_ + 1) * interval_ : times_[step_];
+  }
+
   void check_time() const {
-    const double wanted = time_.startTime().value() + (step_ + 1) * interval_;
+    const double wanted = due_time();
     if (std::abs(time_.value() - wanted) <= kTimeTolerance * interval_) return;
     throw Mistake("step " + Foam::name(step_) + " is due at time " + Foam::name(wanted) +
                   ", but the solver is at " + time_.timeName() +
                   ". Use writeControl adjustableRunTime, or a deltaT that divides writeInterval");
   }
 
-  void send(const Source& source) {
-    const tmp<scalarField> values = values_of(source);
-    run_->send(source.study_field, step_, values().cdata(), values().size());
+  void send_all() {
+    for (const Source& source : sources_) {
+      if ((step_ + 1) % source.every != 0) continue;
+      const tmp<scalarField> values = values_of(source);
+      run_->send(source.study_field, step_ / source.every, values().cdata(), values().size());
+    }
   }
 
   tmp<scalarField> values_of(const Source& source) const {
     const word& name = source.solver_field;
     if (foundObject<volScalarField>(name)) {
-      if (source.part.empty()) return cell_values<scalar>(name);
+      if (source.part.empty()) return own_values<scalar>(source);
       throw Mistake(name + " is a scalar. Remove the " + source.part + " after it in controlDict");
     }
     if (!foundObject<volVectorField>(name) && foundObject<regIOobject>(name)) {
@@ -208,7 +291,7 @@ class QuorraStream : public fvMeshFunctionObject {
       throw Mistake("the solver has no scalar or vector field called " + name +
                     ". Correct `fields` in controlDict");
     }
-    const vectorField& vectors = cell_values<vector>(name);
+    const vectorField& vectors = own_values<vector>(source);
     if (source.part == "mag") return mag(vectors);
     for (direction axis = 0; axis < vector::nComponents; ++axis) {
       if (source.part == vector::componentNames[axis]) return vectors.component(axis);
@@ -217,10 +300,11 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   template <class Type>
-  const Field<Type>& cell_values(const word& name) const {
-    const auto& field = lookupObject<VolField<Type>>(name);
-    check_lives_in_cells(field);
+  const Field<Type>& own_values(const Source& source) const {
+    const auto& field = lookupObject<VolField<Type>>(source.solver_field);
+    if (!source.patch) check_lives_in_cells(field);
     check_up_to_date(field);
+    if (source.patch) return field.boundaryField()[*source.patch];
     return field.primitiveField();
   }
 
@@ -244,9 +328,13 @@ class QuorraStream : public fvMeshFunctionObject {
     run_.reset();
   }
 
+  const dictionary settings_;
+  const bool steady_ = settings_.lookupOrDefault("steady", false);
+  const double end_time_ = time_.endTime().value();
   std::optional<quorra::Run> run_;  // until it counts
   std::vector<Source> sources_;
   double interval_ = 0;
+  scalarList times_;  // the output times to send, unless all are
   int64_t step_ = 0;
   std::optional<label> first_turn_;  // this and the next are events: see solvers_first_change
   label last_sent_ = mesh_.getEvent();

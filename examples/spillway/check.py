@@ -12,36 +12,80 @@ from support.reference import exact_quantiles
 from support.synthetic import Ensemble
 
 SAMPLED_SERIES = 20_000
+SAMPLED_CELLS = 2000
+ARRIVED_M = 0.5  # as in study.toml
 STATED_POINTS = [0.4, 1, 2, 1, 0.4]
 
 
+def misses(maps: xarray.Dataset, field: str, sent: np.ndarray, at: tuple) -> tuple[int, int]:
+    """How many exact percentiles are outside their interval, and how many estimates outside the
+    stated error. `sent` is [run, series], and `at` picks those series from a map."""
+    percentiles = maps["percentile"].values
+    exact = exact_quantiles(sent, percentiles.tolist())
+    estimate, lower, upper = (
+        maps[field + end].values[(..., *at)] for end in ("", "_lower", "_upper")
+    )
+    # An estimate must lie between the runs that are so many places from the exact one.
+    runs, ordered = len(sent), np.sort(sent.astype("f4"), axis=0)
+    places = np.ceil(percentiles * runs / 100).astype(int) - 1
+    allowed = (np.array(STATED_POINTS) * runs / 100).astype(int)
+    lowest, highest = (ordered[np.clip(places + side * allowed, 0, runs - 1)] for side in (-1, 1))
+    inside = (lower <= exact) & (exact <= upper)
+    within = (lowest <= estimate) & (estimate <= highest)
+    return np.count_nonzero(~inside), np.count_nonzero(~within)
+
+
 def main(path: str) -> int:
-    maps = xarray.open_dataset(path)
+    maps = xarray.open_dataset(path, decode_timedelta=False)
     ensemble = Ensemble("spillway", maps.sizes["cell"], maps.sizes["step"])
+    runs, percentiles = maps["run"].values, maps["percentile"].values.tolist()
     random = np.random.default_rng(0)
     steps = random.integers(ensemble.steps, size=SAMPLED_SERIES)
     cells = random.integers(ensemble.cells, size=SAMPLED_SERIES)
-    sent = ensemble.values(maps["run"].values, cells, steps)
-    percentiles = maps["percentile"].values.tolist()
+    sent = ensemble.values(runs, cells, steps)
     exact = exact_quantiles(sent, percentiles)
-    estimate, lower, upper = (
-        maps["depth" + suffix].values[:, steps, cells] for suffix in ("", "_lower", "_upper")
-    )
-
     print(f"Checked against the runs themselves, at {SAMPLED_SERIES} random cells and steps:")
     print("  percentile  typical error  worst error")
-    for percentile, errors in zip(percentiles, 1000 * np.abs(estimate - exact)):
-        print(f"  {percentile:<10g}  {errors.mean():10.2f} mm  {errors.max():8.1f} mm")
-    outside = np.count_nonzero((exact < lower) | (exact > upper))
+    errors = 1000 * np.abs(maps["depth"].values[:, steps, cells] - exact)
+    for percentile, row in zip(percentiles, errors):
+        print(f"  {percentile:<10g}  {row.mean():10.2f} mm  {row.max():8.1f} mm")
     print(f"  Depths reach {exact.max():.1f} m.")
-    print(f"  Exact quantiles outside their guaranteed interval: {outside} of {exact.size}")
-    # An estimate must lie between the runs that are so many places from the exact one.
-    runs, ordered = len(sent), np.sort(sent.astype("f4"), axis=0)
-    places = np.ceil(np.array(percentiles) * runs / 100).astype(int) - 1
-    allowed = (np.array(STATED_POINTS) * runs / 100).astype(int)
-    lowest, highest = (ordered[np.clip(places + side * allowed, 0, runs - 1)] for side in (-1, 1))
-    missed = np.count_nonzero((estimate < lowest) | (estimate > highest))
-    print(f"  Estimates outside the stated error: {missed} of {exact.size}")
+
+    some = cells[:SAMPLED_CELLS]
+    floods = ensemble.values(runs, some, np.arange(ensemble.steps)[:, None])  # [run, step, cell]
+    peaks, wet = floods.max(axis=1), floods > ARRIVED_M
+    arrivals = np.where(wet.any(axis=1), maps["time"].values[wet.argmax(axis=1)], np.inf)
+    print(f"The maps for the report, checked at {SAMPLED_CELLS} random cells:")
+    peak, exact = (
+        maps["peak_depth"].sel(percentile=99).values[some],
+        exact_quantiles(peaks, [99])[0],
+    )
+    error = 1000 * np.abs(peak - exact)
+    print(
+        f"  p99 of peak depth    up to {peak.max():.1f} m; "
+        f"typical error {error.mean():.2f} mm, worst {error.max():.1f} mm"
+    )
+    median, exact = (
+        maps["arrival"].sel(percentile=50).values[some],
+        exact_quantiles(arrivals, [50])[0],
+    )
+    never = np.isinf(median)
+    print(
+        f"  median arrival time  {median.min():g} to {median[~never].max():g} s, and never in "
+        f"{never.mean():.0%} of the cells; exact in {np.mean(median == exact):.1%}"
+    )
+
+    outside, missed = np.sum(
+        [
+            misses(maps, "depth", sent, (steps, cells)),
+            misses(maps, "peak_depth", peaks, (some,)),
+            misses(maps, "arrival", arrivals, (some,)),
+        ],
+        axis=0,
+    )
+    checked = len(percentiles) * (SAMPLED_SERIES + 2 * SAMPLED_CELLS)
+    print(f"Exact quantiles outside their guaranteed interval: {outside} of {checked}")
+    print(f"Estimates outside the stated error: {missed} of {checked}")
     return 1 if outside or missed else 0
 
 

@@ -90,6 +90,11 @@ class Run {
   int64_t steps(const std::string& field) const {
     return quorra_field_steps(run_.get(), field.c_str());
   }
+  // The name of that field's place; empty if a run sends no such field.
+  std::string place(const std::string& field) const {
+    const char* name = quorra_field_place(run_.get(), field.c_str());
+    return name ? name : "";
+  }
   // The names of the fields that a run must send.
   std::vector<std::string> fields() const {
     std::vector<std::string> names;

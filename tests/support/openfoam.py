@@ -16,6 +16,7 @@ from support.solvers import MPI_ENVIRONMENT
 
 EXAMPLE = ROOT / "examples" / "openfoam"
 SOURCES = {"water": "alpha.water", "speed": "U", "pressure": "p"}
+SOURCES |= {"wall_pressure": "p", "wall_shear": "wallShearStress"}
 ENVIRONMENT = os.environ | {"WM_PROJECT_DIR": "/usr/share/openfoam"}
 
 
@@ -58,8 +59,13 @@ def _whole_output(case: Path) -> list[Path]:
 
 def own_output(cluster: Cluster, run: int, field: str, step: int) -> Array:
     """What the solver wrote to disk for one of the study's fields."""
-    data = (_whole_output(last_case(cluster, run))[step] / SOURCES[field]).read_bytes()
-    header = re.search(rb"internalField\s+nonuniform List<(\w+)>\s*(\d+)\s*\(", data)
+    case = last_case(cluster, run)
+    if field == "peak_wall_pressure":
+        steps = range(cluster.study["steps"])
+        return np.max([own_output(cluster, run, "wall_pressure", each) for each in steps], axis=0)
+    data = (_whole_output(case)[step] / SOURCES[field]).read_bytes()
+    part = rb"boundaryField\s*{\s*walls\s*{[^}]*?value" if "wall" in field else rb"internalField"
+    header = re.search(part + rb"\s+nonuniform\s+List<(\w+)>\s*(\d+)\s*\(", data)
     assert header
     vectors = header[1] == b"vector"
     values = np.frombuffer(data, "<f8", int(header[2]) * (3 if vectors else 1), header.end())

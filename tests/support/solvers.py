@@ -84,8 +84,8 @@ def assert_maps_hold_exactly(
     maps = quorra.open(cluster.dir)
     manifest = maps["run"].values.tolist()
     assert sorted(manifest) == sorted(runs)
-    steps, cells = np.indices((cluster.study["steps"], cluster.study["cells"]))
     for field, spec in cluster.study["fields"].items():
+        steps, cells = np.indices((1, *maps[field + "_max"].shape)[-2:])
         sent = np.array([[values(run, field, step) for step in steps[:, 0]] for run in manifest])
         expected = reference_maps(
             sent.reshape(len(manifest), -1),

@@ -1,11 +1,14 @@
 """An unchanged interFoam streams through the function object."""
 
 import functools
+import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
-from support.cluster import Cluster
+import quorra
+from support.cluster import ROOT, Cluster
 from support.openfoam import (
     dam_break,
     edit_controls,
@@ -29,6 +32,39 @@ def test_serial_and_decomposed_runs_give_the_maps_of_their_own_output(tmp_path: 
         cluster.run()
         assert (last_case(cluster, 1) / "processor3").exists()
         assert_maps_hold_exactly(cluster.up(), range(3), functools.partial(own_output, cluster))
+
+
+def test_output_times_may_be_uneven_and_a_field_may_have_fewer(tmp_path: Path):
+    with dam_break(tmp_path, {"steps": 2, "runs": {"count": 1}}) as cluster:
+        cluster.study["fields"]["wall_shear"]["steps"] = 1
+        cluster.study["time"] = {"times": [0.05, 0.2]}
+        cluster.revise({})
+        keep_own_output(tmp_path / "case")
+        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.2;")
+        edit_controls(tmp_path / "case", r"quorra;", "quorra; times (0.05 0.2);")
+        cluster.run()
+        maps = quorra.open(cluster.dir)
+        written = functools.partial(own_output, cluster, 0)
+        expected = np.array([written("wall_pressure", 0), written("wall_pressure", 3)], "f4")
+        np.testing.assert_array_equal(maps["wall_pressure_max"], expected)
+        np.testing.assert_array_equal(maps["wall_shear_max"], written("wall_shear", 3).astype("f4"))
+
+
+def test_steady_runs_count_whenever_they_converge_and_only_then(tmp_path: Path):
+    solve = """cd case && blockMesh >log
+        sed -i "s/nu [^;]*/nu 0.0$((3 + 3 * QUORRA_RUN))/" constant/transportProperties
+        ((QUORRA_RUN == 2)) && sed -i 's/endTime 5000/endTime 5/' system/controlDict
+        ((QUORRA_RUN == 1)) || exec simpleFoam
+        decomposePar >>log && exec mpirun -n 4 --oversubscribe --bind-to none simpleFoam -parallel"""
+    runs = {"count": 3, "max_attempts": 1, "stop_early": False, "command": ["bash", "-c", solve]}
+    fields = {"speed": {}, "wall_shear": {"place": "walls"}}
+    with dam_break(tmp_path, {"steps": 1, "fields": fields, "runs": runs}) as cluster:
+        shutil.copytree(ROOT / "tests/data/steady", tmp_path / "case", dirs_exist_ok=True)
+        found = endings(cluster)
+        assert found[:2] == ["", ""] and "had not converged by its endTime, 5" in found[2]
+        assert_maps_hold_exactly(cluster, [0, 1], functools.partial(own_output, cluster))
+        ends = {time_directories(last_case(cluster, run))[0].name for run in (0, 1)}
+        assert len(ends) == 2
 
 
 def test_example_writes_no_time_directories(tmp_path: Path):
@@ -112,8 +148,8 @@ def test_field_that_cannot_be_sent_stops_the_solver_and_is_reported(tmp_path: Pa
     only_boundary = "wallShearStress has values only on the boundary"
     expected = {
         sending("alpha.watre"): "no scalar or vector field called alpha.watre",
-        sending("wallShearStress mag", "wallShearStress"): only_boundary,
-        sending("wallShearStress x", "wallShearStress", solver=decomposed): only_boundary,
+        sending("wallShearStress mag"): only_boundary,
+        sending("wallShearStress x", solver=decomposed): only_boundary,
         sending("phi"): "phi is a surfaceScalarField",
         sending("p mag"): "p is a scalar",
         sending("U x y"): "is not a field of the solver's",

@@ -22,7 +22,8 @@ constexpr uint32_t kPixel = 8;
 constexpr uint32_t kVoxel = 11;
 
 std::vector<uint32_t> read_indices(const VtuFile& file, const char* name) {
-  const pugi::xml_node array = file.piece().child("Cells").find_child_by_attribute("Name", name);
+  const char* cells = file.piece().child("Polys") ? "Polys" : "Cells";
+  const pugi::xml_node array = file.piece().child(cells).find_child_by_attribute("Name", name);
   std::vector<uint32_t> indices;
   if (!array) return indices;
   for (const double number : file.numbers(array)) {
@@ -91,14 +92,25 @@ void add_cell(uint32_t type, Indices cell, Mesh& mesh) {
   mesh.offsets.push_back(mesh.connectivity.size());
 }
 
+// A surface's file (.vtp) names no types.
+std::vector<uint32_t> polygon_types(Indices ends) {
+  std::vector<uint32_t> types;
+  for (uint32_t start = 0; const uint32_t end : ends) {
+    const uint32_t corners = end - std::exchange(start, end);
+    types.push_back(corners == 3 ? kTriangle : corners == 4 ? kQuad : kPolygon);
+  }
+  return types;
+}
+
 Mesh parse_mesh(const VtuFile& file) {
   Mesh mesh{.points = file.numbers(file.piece().child("Points").child("DataArray"))};
   const auto finite = [](double x) { return std::isfinite(x); };
   if (mesh.points.size() % 3 != 0 || !std::ranges::all_of(mesh.points, finite)) {
     throw CorruptData("its points are not triples of finite numbers");
   }
-  const std::vector<uint32_t> types = read_indices(file, "types");
   const std::vector<uint32_t> ends = read_indices(file, "offsets");
+  const std::vector<uint32_t> types =
+      file.piece().child("Polys") ? polygon_types(ends) : read_indices(file, "types");
   const std::vector<uint32_t> face_ends = read_indices(file, "faceoffsets");
   Stretches corners(read_indices(file, "connectivity"));
   Stretches faces(read_indices(file, "faces"));

@@ -48,7 +48,8 @@ struct Mesh {
   std::array<std::array<double, 3>, 2> bounds() const;
 };
 
-// Reads a VTK unstructured grid (.vtu) that must have so many cells, or nodes. Throws UserError.
+// Reads a VTK unstructured grid (.vtu) or surface (.vtp) that must have so many cells, or nodes.
+// Throws UserError.
 Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes = false);
 
 }  // namespace quorra::study

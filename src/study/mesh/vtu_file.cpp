@@ -90,12 +90,14 @@ VtuFile::VtuFile(std::string contents) : contents_(std::move(contents)) {
   }
   const bool parsed = document_.load_buffer(xml.data(), xml.size());
   root_ = document_.child("VTKFile");
-  if (!parsed || !root_.child("UnstructuredGrid")) throw CorruptData("it is not a .vtu file");
+  if (!parsed || !(root_.child("UnstructuredGrid") || root_.child("PolyData")))
+    throw CorruptData("it is not a .vtu file");
   if (root_.attribute("byte_order").value() == "BigEndian"sv) throw CorruptData("it is big-endian");
 }
 
 pugi::xml_node VtuFile::piece() const {
-  const pugi::xml_node first = root_.child("UnstructuredGrid").child("Piece");
+  const char* kind = root_.child("PolyData") ? "PolyData" : "UnstructuredGrid";
+  const pugi::xml_node first = root_.child(kind).child("Piece");
   if (!first || first.next_sibling("Piece")) throw CorruptData("it must have exactly one piece");
   return first;
 }
