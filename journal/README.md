@@ -49,6 +49,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Forked children](forked-children.md): why a fork pauses the library's thread, and closes its sockets.
 - [Python's arrays](python-arrays.md): masks, and the other things that NumPy converts without a word.
 - [A run on another mesh](mesh-fingerprint.md): a fingerprint that tells renumbering from round-off.
+- [Fields](fields.md): walls, nodes and derived fields without a change to the protocol, and what "never" is.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
 - [Solvers that only write files](feed.md): how `quorra feed` knows that a step is whole.
 - [Files for a GIS](gis-files.md): why `maps.nc` stays as it is, and GeoTIFF is written without a library.
@@ -69,6 +70,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Overlap](overlap.md): starting the next run before the last is acknowledged.
 - [Packing](packing.md): many runs in one batch job, and a launcher in each.
 - [A deferred shuffle](deferred-shuffle.md): why `send` still makes a run's ranks meet.
+- [Runs that go wrong](runs-that-go-wrong.md): when to give a run up, and when only to point at it.
 - [Stopping early](stopping-early.md): telling a broken solver from a hard study.
 
 ## Reading the maps

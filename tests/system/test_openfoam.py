@@ -52,7 +52,7 @@ def test_output_times_may_be_uneven_and_a_field_may_have_fewer(tmp_path: Path):
 
 def test_steady_runs_count_whenever_they_converge_and_only_then(tmp_path: Path):
     solve = """cd case && blockMesh >log
-        sed -i "s/nu [^;]*/nu 0.0$((3 + 3 * QUORRA_RUN))/" constant/transportProperties
+        ((QUORRA_RUN == 1)) && sed -i s/1e-3/1e-4/g system/fvSolution
         ((QUORRA_RUN == 2)) && sed -i 's/endTime 5000/endTime 5/' system/controlDict
         ((QUORRA_RUN == 1)) || exec simpleFoam
         decomposePar >>log && exec mpirun -n 4 --oversubscribe --bind-to none simpleFoam -parallel"""

@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -197,6 +198,9 @@ def test_the_tutorial_runs(make_cluster):
     study = (ROOT / "examples/tutorial/study.toml").read_text()
     cluster.study_file.write_text(study.replace("count = 200", "count = 4"))
     assert "4 of 4 runs counted" in cluster.run().stdout
+    report = [sys.executable, ROOT / "examples/tutorial/report.py", cluster.dir, cluster.home]
+    checks = subprocess.check_output(report, env=cluster.environment, text=True).splitlines()
+    assert len(checks) == 5 and all("worst error 0.000" in line for line in checks)
 
 
 def test_the_tutorial_plans_the_cluster_study_that_it_shows():

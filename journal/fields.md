@@ -1,0 +1,51 @@
+# One idea of a field
+
+**The problem.** Every field had the study's cells and steps. A trial with OpenFOAM and FreeFem could send neither a wall's pressure nor a nodal
+field. Nor could it make the two maps that a flood report wants, the peak and the arrival time. A solver could send its running maximum
+as a second field, but that took 120 steps of state to keep one.
+
+## Where a wall's values go
+
+Only the last of these was built. The others were ruled out by arithmetic, and by reading what they would touch.
+
+| Design | Against it |
+|---|---|
+| Pad every field to the largest | A wall of 12,000 faces would take as much as Lockgate's 8 million cells. |
+| Give each place shards of its own | Shards would differ in their slabs. Sequence numbers, grants, handoffs and the log's tables all assume that they do not, and a run would have to reach the wall's shards from a sender of their own. |
+| Cut every place over all shards | A small place leaves slabs with no cells, and one of fewer than 16 cells for each shard lies on the first ranks only. |
+
+An empty slab is sent and logged like any other, at a few bytes. So the commit protocol, the handoffs, the log and the estimators did not change. Two
+places had taken "no bytes" to mean "nothing": a staged part, and a stream's count of what it had queued. A third mistake got past
+the reading, and seed 14 of the simulation found it: an empty slab began at the place's last cell, which is off a tile's boundary.
+
+## Deriving before the shuffle
+
+Each MPI rank derives from its own cells, in the solver's order. At the source's last step, the result goes the way of any other step. The
+servers cannot tell a derived field from a sent one, so it is committed with the run for nothing. Deriving at the senders would have been as
+short, but a source that is not kept would still have crossed the solver's network at every step.
+
+Such a source makes no slabs, and the leader measured a run's progress in slabs. It would have given up any run longer than `step_timeout`.
+Progress now counts the solver's calls.
+
+Nothing is interpolated between steps. A front goes from dry to deep within one step, so a straight line would only pretend to know when. It also makes the
+times few and tied, which the estimator likes: in the tutorial, every arrival time that was checked is exact.
+
+## Never
+
+The estimators need finite values, and interpolate between their markers. With 1e38 for "never", any estimate between the last real time and that
+would be enormous. So "never" is stored as about one step after the last, and the coordinator maps each answer on its way out: the stored value becomes
+infinity, and anything between becomes the last time. That mapping keeps the order, so intervals and rank errors still hold, and it errs towards an earlier
+arrival. In JSON it is the word, because null already means that there are no runs.
+
+The first test of this failed, and was itself wrong. It required an estimate with no rank error to equal a run's value, but the bracketed estimator may
+interpolate between two neighbours.
+
+## What it costs
+
+`quorra plan` gives Lockgate 250 GB of state and 3.84 GB a run. Keeping only the peak and the arrival time, it gives 4.16 GB and 64 MB.
+
+## Left as it is
+
+- The error is the study's, and not the field's. In the demo, the p99 of the peak is at most one place from the exact one among 400 runs, and yet that is 1.8 m in the worst
+  of 2,000 cells, and 36 mm typically. A small field could afford to keep every value. `Layout::spec_of` is where a field's own estimator would go.
+- The ledger compares runs' meshes with each other only on the study's own place.
