@@ -37,12 +37,19 @@ would be enormous. So "never" is stored as about one step after the last, and th
 infinity, and anything between becomes the last time. That mapping keeps the order, so intervals and rank errors still hold, and it errs towards an earlier
 arrival. In JSON it is the word, because null already means that there are no runs.
 
+Times such as 0.05 s are not floats, and a field that has been rounded cannot vouch for its ties, of which these fields are full. So such a
+field is float64 by default.
+
 The first test of this failed, and was itself wrong. It required an estimate with no rank error to equal a run's value, but the bracketed estimator may
 interpolate between two neighbours.
 
 ## What it costs
 
 `quorra plan` gives Lockgate 250 GB of state and 3.84 GB a run. Keeping only the peak and the arrival time, it gives 4.16 GB and 64 MB.
+
+For the solver, keeping a value costs 0.4 ns, and deriving from one that is not kept 0.8 to 2.2 ns for one derived field. (One process, a million random
+doubles, on a machine with a load of 110.) At first the arrival time cost 5.7 ns, in mispredicted branches. GCC makes vector code of these loops only once it
+is told that comparisons do not trap. The time of the peak is still scalar.
 
 ## Left as it is
 

@@ -10,3 +10,6 @@ target_link_options(quorra_shared PRIVATE LINKER:--no-undefined,--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(quorra_shared PROPERTIES OUTPUT_NAME quorra EXPORT_NAME quorra
                       VERSION ${PROJECT_VERSION} SOVERSION 0 QUORRA_STATIC_OPENSSL ON)
+
+# Its loops become vector code only with these, and run where nothing traps (journal/fields.md).
+set_source_files_properties(derived.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")

@@ -43,14 +43,16 @@ void Derived::add(uint32_t step, const Value* values) {
       return update([](double low, double value) { return value < low ? value : low; });
     case Kind::kArrivalTime:
       return update(
-          [=](double time, double value) { return (value > above) & (now < time) ? now : time; });
+          [=](double time, double value) { return std::min(time, value > above ? now : time); });
     case Kind::kTimeAbove:
       return update([above, duration = duration_of(times_, step)](double sum, double value) {
         return sum + (value > above ? duration : 0);
       });
     case Kind::kTimeOfPeak:
       for (size_t i = 0; i < result_.size(); ++i) {
-        if (values[i] > peak_[i]) peak_[i] = values[i], result_[i] = now;
+        const double value = values[i], peak = peak_[i], time = result_[i];
+        result_[i] = value > peak ? now : time;
+        peak_[i] = value > peak ? value : peak;
       }
   }
 }

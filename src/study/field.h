@@ -47,8 +47,8 @@ struct Never {
   double stored = 0;
   QUORRA_FIELDS(latest, stored)
 
-  // Both members are exact in float32.
-  static Never after(std::span<const double> times);
+  // Both members are exact in that precision.
+  static Never after(std::span<const double> times, estimator::Precision precision);
 
   // For an estimate or a bound, which may lie between the two, or a rounding below `stored`. It
   // keeps their order, and so whatever was promised of them.

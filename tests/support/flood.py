@@ -37,7 +37,12 @@ STUDY: dict[str, Any] = {
         "suction": {"derive": "lowest", "from": "p"},
         "peak_time": {"derive": "time_of_peak", "from": "speed"},
         "crest": {"derive": "time_of_peak", "from": "depth", "above": WET},
-        "arrival": {"derive": "arrival_time", "from": "depth", "above": WET},
+        "arrival": {
+            "derive": "arrival_time",
+            "from": "depth",
+            "above": WET,
+            "precision": "float32",
+        },
         "duration": {"derive": "time_above", "from": "depth", "above": WET},
     },
     "runs": {"count": 6},

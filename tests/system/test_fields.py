@@ -42,6 +42,7 @@ def test_every_kind_of_field_is_exact_in_python_over_http_and_in_the_file(make_c
     live = quorra.open(cluster.dir).load()
     assert_exact(live, 5)
     assert "depth" not in live and live["peak"].units == "m" and live["arrival"].units == "s"
+    assert live["crest"].dtype == "f8"  # since a float cannot hold its times
     assert live["arrival"].dims == ("percentile", "cell")
     assert live["p"].dims == ("percentile", "p_steps", "wall_cell")
     assert live["time"].values.tolist() == flood.TIMES.tolist()

@@ -58,10 +58,13 @@ std::vector<std::string> names_of(const auto& items) {
   return names;
 }
 
-// The keys that any field may have. `field` holds their defaults.
+void read_precision(TomlTable& table, Field& field) {
+  table.get_choice("precision", field.precision, {"float32", "float64"});
+}
+
+// The other keys that any field may have. `field` holds their defaults.
 void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
   table.get("units", field.units);
-  table.get_choice("precision", field.precision, {"float32", "float64"});
   read_gauges(table, study.estimator, study.place_of(field).cells, field.gauges);
   read_thresholds(table, study.estimator.kind, field.thresholds);
   table.finish();
@@ -85,6 +88,7 @@ FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
                       read_number(table, "fill_value")};
   bool keep = true;
   table.get("keep", keep);
+  read_precision(table, field);
   read_options(table, study, field);
   if (source.fill_value && !source.missing) {
     table.refuse("fill_value", "needs `missing`, to say what it stands for, such as 0 for dry.");
@@ -130,12 +134,18 @@ FieldSpec read_derived(const std::string& name, TomlTable table, const std::vect
     Source& source = study.sources[how.source];
     note_times(table, from, source);
     field.units = from.time.value_or(TimeSpec()).units;
-    if (how.above && how.kind != Kind::kTimeAbove) field.never = Never::after(source.times);
+    // Many runs share each time. If that were rounded, they could not be told from near misses.
+    const auto is_float = [](double time) { return static_cast<float>(time) == time; };
+    if (!std::ranges::all_of(source.times, is_float))
+      field.precision = estimator::Precision::kFloat64;
   } else {
     field.units = from.units;
     field.precision = from.precision;
     field.thresholds = from.thresholds;
   }
+  read_precision(table, field);
+  if (how.above && how.kind != Kind::kTimeAbove)
+    field.never = Never::after(study.sources[how.source].times, field.precision);
   read_options(table, study, field);
   return field;
 }

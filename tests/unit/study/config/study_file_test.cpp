@@ -76,7 +76,7 @@ TEST(StudyFile, MistakesInFieldsAndPlacesAreExplained) {
 TEST(Never, IsToldFromTheLastTimeHoweverThatIsRounded) {
   for (const std::vector<double>& times :
        {std::vector{0.0}, {-5.0, -0.1}, {0.0, 0.7}, {1.7e9, 1.7e9 + 1}}) {
-    const Never never = Never::after(times);
+    const Never never = Never::after(times, estimator::Precision::kFloat32);
     EXPECT_GE(never.latest, times.back());
     EXPECT_EQ(never.shown(float(times.back())), float(times.back()));
     EXPECT_EQ(never.shown((never.latest + never.stored) / 2), never.latest);
