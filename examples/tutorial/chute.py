@@ -11,7 +11,7 @@ STEP_S, SUBSTEPS = 2.0, 100
 
 
 def flood(inflow, roughness, steps):
-    """Yields the depths at each step. Given columns of parameters, it routes many floods at once."""
+    """Yields the depths at each step. Columns of parameters give many floods at once."""
     depth = np.zeros(np.broadcast(inflow, np.zeros(CELLS)).shape)
     for step in range(steps):
         for time in STEP_S * (step + np.arange(SUBSTEPS) / SUBSTEPS):

@@ -55,7 +55,8 @@ def test_steady_runs_count_whenever_they_converge_and_only_then(tmp_path: Path):
         ((QUORRA_RUN == 1)) && sed -i s/1e-3/1e-4/g system/fvSolution
         ((QUORRA_RUN == 2)) && sed -i 's/endTime 5000/endTime 5/' system/controlDict
         ((QUORRA_RUN == 1)) || exec simpleFoam
-        decomposePar >>log && exec mpirun -n 4 --oversubscribe --bind-to none simpleFoam -parallel"""
+        decomposePar >>log
+        exec mpirun -n 4 --oversubscribe --bind-to none simpleFoam -parallel"""
     runs = {"count": 3, "max_attempts": 1, "stop_early": False, "command": ["bash", "-c", solve]}
     fields = {"speed": {}, "wall_shear": {"place": "walls"}}
     with dam_break(tmp_path, {"steps": 1, "fields": fields, "runs": runs}) as cluster:
