@@ -31,8 +31,8 @@ its disk "lost", and that with a fixed hedge a saturated study without faults ha
 ## What changed between the prototype and the code
 
 - **A move no longer undoes a proposal.** Any primary's record of an epoch serves, so the proposal lost its placement.
-- **`whole` stayed one list for each rank.** The prototype had one for each shard, but a rank stages a run for a shard that it is
-  still loading, so nothing needs it. Shards are reported as prepared one by one only after 200 ms, or when something is late.
+- **`whole` stayed one list for each rank.** The prototype had one for each shard. We thought that nothing needed it, and
+  [were wrong](#the-seconds-after-a-promotion). Shards are reported as prepared one by one only after 200 ms, or when something is late.
 - **Loads got threads of their own.** They shared a queue with the folds. Every heir of a dead rank would have been late at
   once, and then nobody is.
 - **A rank that is not up is not waited for at all,** where the prototype waited a hedge for everything.
@@ -60,6 +60,31 @@ their shards after about 5. Runs now take turns, two at a time or 64 MB for each
 suspects. Each run waited a hedge for copies that were gaining anyway; now only those that have gone a hedge without gaining are
 waited for. The longer order that followed made the solver open new links, and a keeper could drop what had half arrived; it now
 waits a second. And loads competed with the handoffs for the processor; they now have a lower priority.
+
+## The seconds after a promotion
+
+Those three changes were not enough. At the full share, killing a rank still made runs wait 2.5 to 4.3 s with 8 ranks, and up to 6 s with
+three. This time the leader logged, five times a second, which rank each run was waiting for. There were two causes.
+
+| The trace showed | Because | Now |
+|---|---|---|
+| All but two of a backup's records came in 0.3 s, and those two after 1.6 s | It was also rebuilding shards from their primary, and they queued behind tens of megabytes on the one link | Old records, checkpoints and handoffs wait until the link is idle |
+| A run's handoffs were synced after 0.6 s, and it was proposed after 1.8 s | An heir reported a run only once it had the values of the shards that it was loading too. Ten runs were sending those again, beside the handoffs | It asks for a shard's values once that is loaded, and leaves shards that are behind out of its report. Loads leave one core free |
+
+A second link for copies would also have mended the first, but doubles the descriptors that ranks need for each other. One transfer at a time
+would have slowed the copies of small studies. Neither was built.
+
+The longest wait, on separate machines at the full share, from one trial of each fault:
+
+| | Killed | Down for 12 to 20 s | Paused |
+|---|---|---|---|
+| 4 ranks, with the first change | 4.0 s | 4.0 s | 2.7 s |
+| 4 ranks, with both | 1.0 s | 1.2 s | 1.8 s |
+| 3 ranks, with the first change | 4.8 s | 5.9 s | 5.0 s |
+| 3 ranks, with both | 2.0 s | 6.0 s | 2.2 s |
+
+In the 6.0 s, one solver's machine could not get its handoffs to one of the only two keepers, while the other machine's runs took 2.2 s at most.
+We think that the path between the two was full, and that later runs shared it with the earliest. [The evidence](../docs/evidence/tail.md) has the final figures.
 
 ## The hedge
 

@@ -31,13 +31,28 @@ Copying a silent rank's shards before its timeout went for the same reason. The 
 | A shard may move to holders that trail by two epochs, so that commits need never pause for it | A rank seemed to hold nothing while it had the only whole copy, and a drain would have returned. | New holders must be current. |
 | Then at least what is loaded may trail | The new primary's commits waited behind a load in the background, and it was shed. | It must have loaded the newest epoch. |
 
-**The result.** `scripts/bench tail` was run once, with a hundredth of Lockgate's share on each of 8 ranks, on a busy machine. The
-slow disk and the slow link each lost their shards about 5 s after the fault began, and no healthy rank was shed in 13 faults.
-A processor at a tenth kept up with so small a share, and rightly kept its shards.
+## A healthy study that collapsed
 
-**Left as it is.** A new leader does not know who was shed, and takes 5 s to find out again. The hedge has
-[its own measure of lateness](../src/coordinator/commit/lateness.h), which must judge each run within a second and may be wrong cheaply.
-The two both look for the rank that explains the others' waits, and could perhaps share that search.
+**The problem.** On 8 machines with Lockgate's share each, a study that was saturated from its first run shed six healthy ranks in 90 s.
+Their heirs ran out of memory. Neither the simulation nor the unit tests did anything like it.
+
+Each row is one trial on such machines, with 64 runs at once and no fault.
+
+| What we thought | What we did | Healthy ranks shed | Runs, and the time for them |
+|---|---|---|---|
+| First-touch page faults are slow there (0.5 GB/s, against 30 for warm pages), so some ranks really are late, and each shedding makes its heirs later | Shed at most one rank a minute while epochs are long | 4 | 200 in 110 s |
+| That guard never held, since an epoch's time counted only the fold, and the network took three times as long | Count the transfer of records too. Blame no rank for a run that queues behind a busy epoch | 4 | 128 in 85 s |
+| | **Read the clock once for each look** | **0** | **200 in 68 s** |
+
+Only when we logged every rank's oldest delay beside its lateness did we see the lateness of the last three ranks rise while all eight had
+delays of the same age. The leader read the clock anew for each delay that it listed, so the last were a few microseconds older than the median.
+In the simulation the clock stands still within a callback. The Shedder now also takes ages within 50 ms to be equal, and has a test for it.
+No rank's lateness then passed about 0.25, where 0.6 sheds it. We kept the first two changes, which are right in themselves, and did not try the third without them.
+
+**Left as it is.** A new leader does not know who was shed. Such a rank gets at most four shards back before it is found again, and runs
+go without it after a hedge as before, so we did not add to the ledger for that. The hedge has
+[its own measure of lateness](../src/coordinator/commit/lateness.h). We looked at merging the two searches, and did not: the hedge asks whether
+one rank or host explains *all* of one run's waits, and must otherwise answer "nobody", while the Shedder gives *every* delay a cause.
 
 ## Backups that stay spread
 
