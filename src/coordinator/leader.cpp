@@ -130,6 +130,9 @@ void Leader::step_after_takeover() {
   register_newcomers();
   if (founded()) {
     sessions_.send_entries();
+    // Publication comes first, since attempts are answered only from the published ledger, and the
+    // next proposal waits for it. That comes last, because a placement that has just been submitted
+    // must hold it back.
     sequencer_.publish_if_persisted();
     if (context_.serving()) attempts_.step();
     epochs_.step();

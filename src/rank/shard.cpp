@@ -50,6 +50,7 @@ void Shard::reconcile() {
   if (!context_.is_primary(id_) && !(order && order->load)) return live_.unload();
   const std::optional<Label> label = loaded(context_.appended());
   if (live_.label() && !label) live_.unload();  // a new leader replaced its epoch
+  // Only now, so that a state which is no longer wanted is dropped even while it is being folded.
   if (live_.busy()) return;
   if (!label || label->epoch < stored_) return load(context_.is_primary(id_) || order->urgent);
   if (live_.label() == loaded(context_.ledger.published())) live_.published(*label);

@@ -34,6 +34,7 @@ Duration doubled(Duration duration, uint32_t times) {
 }  // namespace
 
 void Epochs::give_up(const std::string& why) {
+  QUORRA_CHECK(proposal_ && commit_ticket_ == 0);  // one that has been submitted may yet count
   spdlog::info("gave up a proposal for epoch {}: {}", proposal_->commit.epoch, why);
   proposal_.reset();
 }
@@ -221,6 +222,7 @@ void Epochs::propose_if_ready() {
   ready_since_.reset();
   const bool late = !rule_->unexpected(batch, 0, avoided_by(batch)).empty();
   batch.resize(std::min({batch.size(), batch_limit(), late ? late_batch_limit() : SIZE_MAX}));
+  QUORRA_CHECK(!batch.empty() && commit_ticket_ == 0);
   proposal_ = {.commit = {ledger.epoch() + 1, context_.loop.random() | 1, batch,
                           attempts_.rounded_fields(batch)},
                .most_record_bytes = most_record_bytes(),

@@ -135,6 +135,7 @@ void HandoffPlan::step(const CommitRule& rule, const Lateness& lateness,
     const bool its_turn = !plan.keepers.empty() || runs_under_way < kLeastRunsAtOnce ||
                           handoffs_under_way * handoff_bytes_ < kBytesAtOnce * rule.ranks().size();
     if (run.resendable && its_turn) plan.keepers = std::move(named);
+    QUORRA_CHECK(run.resendable || plan.keepers.empty());
     size_t unsynced = 0;
     for (const auto& [name, shards] : plan.keepers)
       unsynced += count_unsynced(rule.ranks().at(name), run.token, shards);

@@ -124,6 +124,8 @@ void Sequencer::publish_if_persisted() {
   if (appended.epoch() > ledger.published().epoch() && !newest_epoch_is_rebuildable()) {
     best = std::min(best, appended.at(ledger.published().epoch() + 1).index - 1);
   }
+  // The term is checked after every limit, or one of them might stop at an earlier leader's entry,
+  // which a later leader could still replace.
   if (best <= ledger.published().index() || ledger.head_at(best).term != context_.term) return;
   if (!context_.may_publish(best)) return;
   ledger.publish_through(best);

@@ -219,6 +219,7 @@ void Placement::step_shard(ShardId shard, bool may_move) {
 
   const auto planned = targets_.find(shard);
   const Holders& target = planned == targets_.end() ? holders : planned->second;
+  QUORRA_CHECK(std::ranges::count(target, target.front()) == 1);
   order_copies(shard, target, *source);
 
   if (may_move && planned != targets_.end() && is_ready(shard, target)) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/base/errors.h"
+
 namespace quorra::protocol {
 namespace {
 
@@ -66,10 +68,12 @@ std::optional<uint64_t> Ledger::merge(const Excerpt& excerpt) {
 }
 
 void Ledger::publish_through(uint64_t index) {
+  QUORRA_CHECK(index <= entries_.size());
   while (published_.index() < index) published_.apply(entry(published_.index() + 1));
 }
 
 void Ledger::truncate(uint64_t length) {
+  QUORRA_CHECK(published_.index() <= length && length < entries_.size());
   entries_.resize(length);
   heads_.resize(length + 1);
   for (std::vector<VoterSet>* sets : {&nominations_, &voter_sets_}) {
