@@ -12,7 +12,9 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
   const uint32_t runs = stated.run_counts.front();
   std::string text =
       fmt::format("Once {} runs are counted, ", fmt::join(stated.run_counts, " or "));
-  if (estimator::keeps_every_value(spec)) {
+  estimator::EstimatorSpec fewest_markers = spec;  // a field need not have the study's thresholds
+  fewest_markers.thresholds.clear();
+  if (estimator::keeps_every_value(fewest_markers)) {
     return text +
            "every percentile of every cell and step is exact, but for rounding to its field's "
            "precision. A study this small keeps its values, since that takes less memory.";

@@ -211,7 +211,6 @@ TEST(LateShards, ThreeReplicasAreKeptInHandoffsToo) {
   study.expect_recovery();
 }
 
-// Neither can be done without, but each can keep what it is not yet ready to fold.
 TEST(LateShards, HeirIsSentNoValuesForAShardThatItIsStillLoading) {
   LateStudy study({.ranks = 4});
   const auto bytes_for_a_run = [&study] {
@@ -232,6 +231,7 @@ TEST(LateShards, HeirIsSentNoValuesForAShardThatItIsStillLoading) {
   EXPECT_LE(bytes_for_a_run(), 1.3 * calm);
 }
 
+// Neither can be done without, but each can keep what it is not yet ready to fold.
 TEST(LateShards, TwoRanksGoOnWhileOneOfThemLoads) {
   LateStudy study({.ranks = 2});
   study.ranks[1].start();

@@ -1,0 +1,24 @@
+#include "study/statement.h"
+
+#include <gmock/gmock.h>
+
+#include "estimator/stated/promise.h"
+
+namespace quorra::study {
+namespace {
+
+// A field that is a time takes none of the study's thresholds, and so has fewer markers.
+TEST(Statement, CallsAStudyExactOnlyIfAFieldWithoutThresholdsIsToo) {
+  for (uint32_t runs = 20; runs < 200; ++runs) {
+    estimator::EstimatorSpec bare{.planned_runs = runs};
+    estimator::state_error(bare, 5, 0);
+    estimator::EstimatorSpec study = bare;
+    study.thresholds = {1, 2, 3, 4};
+    EXPECT_EQ(error_statement(study).find("is exact") != std::string::npos,
+              estimator::keeps_every_value(bare))
+        << runs;
+  }
+}
+
+}  // namespace
+}  // namespace quorra::study
