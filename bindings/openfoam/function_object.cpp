@@ -143,7 +143,7 @@ class QuorraStream : public fvMeshFunctionObject {
   QuorraStream(const word& name, const Time& time, const dictionary& dict)
       : fvMeshFunctionObject(name, time, dict), settings_(dict) {
     or_stop([&] {
-      // A steady run attaches only when it has something to send, however long that takes.
+      // A steady run attaches only when it has something to send.
       if (steady_) return void(read_sources(dict));
       attach();
       interval_ = read_interval(dict);
