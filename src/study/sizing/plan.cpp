@@ -41,7 +41,7 @@ constexpr double kThreadBytes = 16e6;    // its stack, and the codes that it is 
 // In runs of a rank's share. While one of three ranks is dead, the others each keep 1.5 for each
 // run.
 constexpr double kHandoffRuns = 96;
-constexpr double kLeastHandoffBytes = 256e6;
+constexpr double kLeastHandoffBytes = 2e9;     // since small runs may end by the dozen each second
 constexpr double kFreeDiskForHandoffs = 0.25;  // the shards' own files matter more
 
 // The primary also keeps the codes of the runs that it has classified.
