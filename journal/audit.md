@@ -358,6 +358,36 @@ checker either. The tests that deal with each were found by their names, and wer
 | The results name the runs that failed, and `quorra.open` never shows a stale `maps.nc`. No run fails for good in the audit. | `test_results.py`, `test_mistakes.py` |
 | A study of 0.1.0 is refused, and left as it is. | `directory_test.cpp` |
 
+## The audit of 0.3.0
+
+Until now the solvers sent only noise, fewer than 32 at once, and no study ran to its end. So the audit never reached the code for
+constant cells, resting solvers or overflow, and never judged a stated error. One study cannot have all these traits, so there are now
+16 layouts, and `scripts/bench all-faults` strikes each with every fault that suits it. Each result says how many runs went at once, how
+many bytes were handed off and how many series overflowed, so that a layout that misses its purpose shows.
+
+A gauge gives every run's value, in the manifest's order. Comparing those finds a run that was folded twice, or from the wrong attempt, at
+once, where a map may hide it among few runs.
+
+| What was found | How | What was done |
+|---|---|---|
+| A cancelled run was admitted and counted, if its solver had no claim, as in a job array. | By hand | It is refused until it is retried. The audit now tries it, with poison; before the mend that broke five checks. |
+| Retrying failed runs can cost the stated error. With the top 21% of 1,500 runs failed and retried, a median's bound was 5.5 points, for 2. | By hand | Quorra did report the miss. The statement no longer claims that its launcher prevents it. |
+| So can extending a study along a sorted table: 19 points, for 2. | By hand | The statement had the condition, and now study-file.md has it too. |
+| With three replicas, five ranks wait for one that is away if two others restart. | A "hang" in `keeper_killed` | That follows from the rule for safe quorums. limits.md now says so, and a fault checks the wait and its message. |
+| After an outage of two minutes, the status called five runs slow that had sent nothing during it. | The same study | Nothing. They were probably too big to keep, and so held up by Quorra itself. |
+| With 31 declared extensions and eight fields, each command and node took 0.8 s to start, drawing corridors. With one extension and three fields `quorra plan` takes 0.1 s. | A slow layout | The audit declares fewer. |
+
+Two more "hangs" were the audit's own. One fault restarted a rank of three while another was cut off, which is a documented limit. And
+one study used up the runs that it had declared. In that one, two attempts stayed open for 100 s while the leader's host was cut off, and the
+record was deleted before that was explained. A fault is now held until every sound solver has its outcome, even one that has not attached.
+In 21 more cuts, no attempt stayed open for more than 11 s.
+
+Twice nothing was acknowledged for 40 s, in two separate studies at the same moment, while a third lost its leader's lease. The machine's
+load average was about 180. The logs of such a study are now kept.
+
+The checker does not cover the budget for overflow, packed allocations, `quorra feed`, Slurm, TLS or Python's reads of a live study, which
+have system tests. Its budgets are those that the ranks report, not their memory. Each derived field's check was seen to fail by deriving it wrongly.
+
 ## On separate machines
 
 Six virtual machines had a rank each, three of them a coordinator and an etcd member too, with the

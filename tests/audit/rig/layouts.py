@@ -79,7 +79,7 @@ STATED = {
     "thresholds": [0],
     "runs": {
         "count": 120,
-        "extensions": [160, 200, 250, *range(300, 1000, 100), *range(1000, 6001, 250)],
+        "extensions": [160, 200, 250, 320, 400, 500, 640, 800, 1000, 1300, 1700, 2200, 3000, 5000],
     },
 }
 SHUFFLED = {"runs": {"order": "shuffled", "window": 64}}
