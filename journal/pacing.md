@@ -43,3 +43,7 @@ stretched 600 s of work to 798. Two things have changed. A value costs the serve
 million a second is now about one core of each rank. And a late acknowledgment [no longer holds cores](overlap.md), so a
 guess that is too high costs less. The guess is now 100 million, and half of that for the first 64 runs, which by
 arithmetic is 73 s. A study that states its error folds more slowly, and keeps the old guess.
+
+**Measured,** the stretch was 1.12 in four runs, where it had been 1.33. The price is less slack. The first 300 runs end as fast as they began,
+which takes 0.8 of a core of each rank. With four to six busy processes on each core, the slowest 1% of acknowledgments took 13 to 16 s, and the
+stretch did not change. A much slower start is not to be had within a stretch of 1.15. The stretch with a stated error was not measured.
