@@ -53,7 +53,10 @@ void inflict(SimulatedStudy& study, Kind kind, Node& node) {
 }
 
 // With the usual hedge and budget, and a host to spare: no handoff is worse spread than the copies.
-bool can_hand_off(const Shape& shape, const coordinator::Health& health) {
+// No other rank may be late with a load, since two of a few ranks are given four hedges.
+bool can_hand_off(const SimulatedStudy& study, const coordinator::Health& health) {
+  if (std::ranges::any_of(study.nodes, &Node::still_delayed)) return false;
+  const Shape& shape = study.shape;
   std::set<std::string> hosts;
   for (const coordinator::RankHealth& rank : health.ranks) {
     if (rank.state == coordinator::RankHealth::State::kUp) hosts.insert(rank.card.host);
@@ -82,7 +85,7 @@ void fail_one_node_for_good(SimulatedStudy& study) {
   solver.go_on();
   world.run_for(world.around(20ms));
   const bool on_a_rank = spare_rank && (!spare_leader || world.chance(0.6));
-  const bool hands_off = on_a_rank && leader && can_hand_off(shape, leader->health());
+  const bool hands_off = on_a_rank && leader && can_hand_off(study, leader->health());
   Node& node = on_a_rank ? world.pick(study.ranks).node() : leader->node();
   inflict(study, static_cast<Kind>(world.below(hands_off ? kKinds : kKindsOfFailover)), node);
   const Time deadline = world.now() + kFailover;

@@ -76,6 +76,7 @@ void Node::offload(Lane lane, Task work, Task done) {
                          : lane == Lane::kLoad     ? load_delay
                          : lane == Lane::kCompute  ? compute_delay
                                                    : Duration{};
+  delayed_until_ = std::max(delayed_until_, world().now() + delay);
   Task report = [this, entry = work_under_way_.insert(work_time), done = std::move(done)] {
     work_under_way_.erase(entry);
     done();

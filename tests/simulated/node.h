@@ -37,6 +37,8 @@ class Node final : public Loop, public Network {
   bool still_slowed() const {
     return work_under_way_.upper_bound(work_time) != work_under_way_.end();
   }
+  // Some work is still waiting out one of the delays below.
+  bool still_delayed() const { return world().now() < delayed_until_; }
   // Changes whenever a process ends.
   uint64_t process() const { return process_; }
   // Runs `task` as part of that process: now, when it resumes, or never if it has ended.
@@ -68,6 +70,7 @@ class Node final : public Loop, public Network {
   Duration time_lost_{};
   std::vector<Task> held_;
   std::multiset<Duration> work_under_way_;  // the `work_time` at which each piece began
+  Time delayed_until_;
   Acceptor acceptor_;
   std::shared_ptr<void> program_;  // outlives a kill, which may come from inside it
 };
