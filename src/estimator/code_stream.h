@@ -59,7 +59,7 @@ class CodeWriter {
 
  private:
   static constexpr size_t kRoomForTile =
-      kEscapeKinds * sizeof(EscapeHeader) + 2 * kTileCells * sizeof(double);
+      kEscapeKinds * sizeof(EscapeHeader) + 2 * sizeof(double) * kTileCells;
 
   void flush();
 
