@@ -44,10 +44,11 @@ def check_against_own_output(cluster: Cluster, runs: int) -> Figures:
     output = functools.partial(openfoam.own_output, cluster)
     maps = quorra.open(cluster.dir)
     broken, errors = 0, {}
-    for field in openfoam.SOURCES:
+    for field in cluster.study["fields"]:
         planes = np.array([maps[field + suffix].values for suffix in ["", "_lower", "_upper"]])
+        planes = planes.reshape(*planes.shape[:2], -1, planes.shape[-1])  # a peak has no steps
         by_step = []
-        for step in range(cluster.study["steps"]):
+        for step in range(planes.shape[2]):
             values = np.array([output(run, field, step) for run in range(runs)])
             estimate, lower, upper = planes[:, :, step]
             exact = exact_quantiles(values)
@@ -60,11 +61,12 @@ def check_against_own_output(cluster: Cluster, runs: int) -> Figures:
         assert_maps_hold_exactly(cluster, range(runs), output)
     except AssertionError as error:
         raise WrongAnswer(f"the maps differ from the scalar estimator: {error}") from None
+    everywhere = np.concatenate([error.ravel() for error in errors.values()])
     return {
         "broken_intervals": broken,
-        "intervals": sum(error.size for error in errors.values()),
-        "mean_rank_error": float(np.mean(list(errors.values()))),
-        "worst_rank_error": float(np.max(list(errors.values()))),
+        "intervals": everywhere.size,
+        "mean_rank_error": float(everywhere.mean()),
+        "worst_rank_error": float(everywhere.max()),
         "mean_rank_error_by_field": {field: float(error.mean()) for field, error in errors.items()},
     }
 
