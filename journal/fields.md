@@ -51,6 +51,22 @@ For the solver, keeping a value costs 0.4 ns, and deriving from one that is not 
 doubles, on a machine with a load of 110.) At first the arrival time cost 5.7 ns, in mispredicted branches. GCC makes vector code of these loops only once it
 is told that comparisons do not trap. The time of the peak is still scalar.
 
+**A study that uses none of this** was timed at 6491239 and at its parent, alternately, on a machine with a load of 110 to 400. These are millions of
+values for each CPU-second, as the median and the range.
+
+| Workload | | Before | After |
+|---|---|---|---|
+| 1,000 runs of 250,000 cells and 20 steps, five times each | Servers | 116 (88-125) | 125 (86-143) |
+| | Solvers | 436 (325-504) | 506 (379-515) |
+| 120 runs of 2,000 cells and 1,000 steps, three times each | Servers | 14.5 (13.8-15.4) | 13.8 (13.7-14.2) |
+| | Solvers | 163 (159-174) | 156 (154-161) |
+
+The first shows nothing but noise. The second is the worst case, since what was added is paid for each send. Callgrind counts 8,437 instructions
+for a send of 2,000 cells, against 8,126 before. Neither has been repeated on an idle machine.
+
+**On OpenFOAM's walls,** `scripts/bench openfoam --runs 100` found the same bits as the scalar estimator gives for the solver's own files, and no interval
+that missed among 788,800. Ten runs were killed halfway. The mean rank errors of the pressure, its peak and the shear were 0.73, 0.67 and 0.74 points.
+
 ## Left as it is
 
 - The error is the study's, and not the field's. In the demo, the p99 of the peak is at most one place from the exact one among 400 runs, and yet that is 1.8 m in the worst
