@@ -44,19 +44,24 @@ HWY_INLINE Pack<KeyOf<Real>> keys_of(const std::byte* values, size_t lane) {
   return to_key(Pack<Real>::load(values + lane * sizeof(Real)));
 }
 
-// Writes nothing that counts if the header has no lanes. It has no branch, since which values
-// escape cannot be predicted.
+// Writes nothing that counts if the header has no lanes. Which values escape cannot be predicted,
+// so it takes no branch where one instruction can gather them.
 template <class Real>
 HWY_INLINE std::byte* put_escapes(EscapeHeader header, const std::byte* values, std::byte* next) {
   using Key = KeyOf<Real>;
   std::memcpy(next, &header, sizeof header);
   next += header.lanes != 0 ? sizeof header : 0;
-  for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-    const uint32_t bits = header.lanes >> lane & ((1 << kLanes<Key>)-1);
-    const auto all = Pack<Key>::load(values + lane * sizeof(Key));
-    const Pack<Key> chosen = hn::Compress(all.v, Flags<Key>::from_bits(bits).mask);
-    std::memcpy(next, &chosen, sizeof chosen);
-    next += std::popcount(bits) * sizeof(Key);
+#if HWY_TARGET <= HWY_AVX3
+  if constexpr (kLanes<Key> == kTileCells) {
+    const Pack<Key> chosen =
+        hn::Compress(Pack<Key>::load(values).v, Flags<Key>::from_bits(header.lanes).mask);
+    chosen.store(next);
+    return next + std::popcount(header.lanes) * sizeof(Key);
+  }
+#endif
+  if (header.lanes == UINT16_MAX) return std::copy_n(values, kTileCells * sizeof(Key), next);
+  for (uint32_t lanes = header.lanes; lanes != 0; lanes &= lanes - 1) {
+    next = std::copy_n(values + std::countr_zero(lanes) * sizeof(Key), sizeof(Key), next);
   }
   return next;
 }
@@ -242,12 +247,15 @@ class Classifier {
     const std::array<uint32_t, kEscapeKinds> lanes = {below, above,
                                                       escaped & ~(under_floor | over_ceiling),
                                                       under_floor & ~below, over_ceiling & ~above};
-    run.writer.add_escapes([&](std::byte* next) HWY_ATTR {
+    uint32_t kinds = 0;
 #pragma GCC unroll 5
-      for (size_t kind = 0; kind < kEscapeKinds; ++kind) {
-        if (kind == kKeyedEscapes && (lanes[kAtMin] | lanes[kAtMax]) == 0) break;
-        next = put_escapes<Real>({uint8_t(tile % kBlockTiles), Escape(kind), uint16_t(lanes[kind])},
-                                 row, next);
+    for (size_t kind = 0; kind < kEscapeKinds; ++kind) kinds |= uint32_t{lanes[kind] != 0} << kind;
+    if constexpr (kLanes<Key> == kTileCells) kinds |= (1 << kKeyedEscapes) - 1;  // a steady count
+    run.writer.add_escapes([&](std::byte* next) HWY_ATTR {
+      for (; kinds != 0; kinds &= kinds - 1) {
+        const auto kind = Escape(std::countr_zero(kinds));
+        next = put_escapes<Real>({uint8_t(tile % kBlockTiles), kind, uint16_t(lanes[kind])}, row,
+                                 next);
       }
       return next;
     });
