@@ -7,7 +7,7 @@
 namespace quorra::study {
 
 // A fold classifies its run together with those that will finish next, which saves nothing beyond
-// about 16 of them. A quarter of the slots is kept for runs that finish unforeseen.
+// about 20 of them. A few of the slots are kept for runs that finish unforeseen.
 constexpr uint32_t kRunsStaged = 24;
 // More than that ask to be staged, so that a slot is filled as soon as it is free.
 constexpr uint32_t kRunsDue = 32;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kHugePage = 2 << 20;
 // Some stretches of idle pages are always too short to be of use, so the pool needs some slack.
-constexpr size_t kMostSlack = 128 << 20;
+constexpr size_t kMostSlack = 64 << 20;
 // A pool with this much slack cuts its smaller buffers from huge pages too. They cost more to get
 // and less to use, which pays in a large pool that lasts (journal/by-the-second.md).
 constexpr size_t kStretch = kLeastBufferSlack;
