@@ -20,6 +20,6 @@ that wait there already, are within that number. The quarter is a guess, for nei
 **Do waiting ranks sleep?** Eight under `mpirun`, held in `finish` by pausing the servers, used 0.25 to 0.57% of a core each.
 
 **What still costs.** A new run needs a claim and an admission, and both need a leader. A run that finishes during a
-failover therefore frees its cores, but its successor waits for the new leader. In `scripts/bench packing` that was at most 4.1 s. Claiming
+failover therefore frees its cores, but its successor waits for the new leader. In `scripts/bench packing` no run waited over 6.4 s. Claiming
 runs ahead would hide it behind the solver's start-up, but such claims would have to be given back at each pause, and near the end of
 an allocation or of the study. We did not build it.
