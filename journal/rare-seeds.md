@@ -36,7 +36,7 @@ not 12, because ranks were being shed.
 
 Three ranks could no longer tell the first two rows apart, so the scenario now runs both, and allows two ranks 1.6.
 
-Four more failed now and then once late shards had landed.
+Five more failed now and then once late shards had landed.
 
 | Scenario | Failed | Whose fault | What happened, and the mend |
 |---|---|---|---|
@@ -44,6 +44,7 @@ Four more failed now and then once late shards had landed.
 | `LosesItsShardsWithinSeconds…/Slow` | 1 of 82 | Quorra's | A record reached an heir's disk while it loaded, so it loaded again, and only a first load was excused. A scenario written for this shed 4 healthy ranks of 12. |
 | `NewcomerTakesItsShare…` | 14 of 200 | The test's | One job in fifty was drawn up to twenty times as long, which is 40 s in the background. A rank that stands still is rightly shed. Its jobs now have the same mean, and no such tail. |
 | `HideNoLivelock` | 1 of 100 | The test's | A last step of under 100 ms let one run past the saboteur. The checker rightly left out its time, and the test had not allowed for that. |
+| `FlippedBitInEveryFile…` | 1 of 156 | The test's | It allowed each damaged copy twice its log. A primary repaired one with a checkpoint, which is 2.5 such logs, and the sum was 0.2% too much. A checkpoint now counts as two. |
 
 **Wrong guess: that the third showed commits running away from slow checkpoints.** A shard that waits for its checkpoint is handed
 off, so nothing seemed to hold the study back. We tried counting that wait as work, which costs each run a hedge, and waiting without
