@@ -449,7 +449,14 @@ def test_a_study_finishes_though_a_folder_is_cleaned_away(
     script_solver(study, "hold()")
     run = study.start_run()
     wait_until_holding(study, 2)
-    shutil.rmtree(study.dir / lost)
+
+    def clean_away() -> bool:
+        with contextlib.suppress(OSError):  # the study wrote there meanwhile
+            shutil.rmtree(study.dir / lost)
+            return True
+        return False
+
+    wait_until(clean_away, f"{lost} to be removed")
     for name in ("rank-0", study.leader()["name"], "launcher"):
         study.kill(name)
     release(study)

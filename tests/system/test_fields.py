@@ -100,18 +100,24 @@ def test_never_keeps_its_place_in_the_order_of_many_runs(make_cluster, accuracy)
         np.testing.assert_allclose(maps["arrival_exceedance"][1], np.isinf(values).mean(0), 1e-6)
 
 
-def test_fields_of_all_sizes_outlive_a_late_rank_a_crash_and_a_lost_disk(make_cluster):
-    cluster = make_cluster(merged(flood.STUDY, {"server": {"rank_timeout": "60s"}})).up()
-    flood.play(0, dir=cluster.dir)
+def outlive_a_late_rank_a_crash_and_a_lost_disk(cluster) -> bool:
+    """Returns whether the crash left handoffs. A busy machine may shed the rank before it comes."""
+    flood.play(0, dir=cluster.up().dir)
     rank = cluster.node("rank-3")  # whose shards have no cells of the wall
     send_signal(rank["pid"], signal.SIGSTOP)
     mpirun(cluster, 3, sys.executable, flood.__file__, 1, 2)
     cluster.kill_everything()
-    assert list(cluster.dir.glob("**/handoff-*"))
+    had_handoffs = any(cluster.dir.glob("**/handoff-*"))
     for file in Path(rank["dir"]).iterdir():
         file.unlink()
     flood.play(3, dir=cluster.up().dir)
     assert_exact(quorra.open(cluster.dir), 4)
+    return had_handoffs
+
+
+def test_fields_of_all_sizes_outlive_a_late_rank_a_crash_and_a_lost_disk(make_cluster):
+    study = merged(flood.STUDY, {"server": {"rank_timeout": "60s"}})
+    assert any(outlive_a_late_rank_a_crash_and_a_lost_disk(make_cluster(study)) for _ in range(5))
 
 
 def test_runs_that_die_leave_no_trace_in_fields_of_other_sizes(make_cluster):
