@@ -382,6 +382,9 @@ one study used up the runs that it had declared. In that one, two attempts staye
 record was deleted before that was explained. A fault is now held until every sound solver has its outcome, even one that has not attached.
 In 21 more cuts, no attempt stayed open for more than 11 s.
 
+A third came from asking `quorra status` who kept a handoff. On a busy machine it missed the 3.5 s for which five ranks did, and the
+fault then waited for more. The rig now looks for the files.
+
 Twice nothing was acknowledged for 40 s, in two separate studies at the same moment, while a third lost its leader's lease. The machine's
 load average was about 180. The logs of such a study are now kept.
 

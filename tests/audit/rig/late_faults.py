@@ -16,10 +16,9 @@ from audit.rig.strikes import back_up, forgetting, harmless_strikes, storm, with
 from support.cluster import wait_until
 
 
-def keepers(rig: Rig) -> list[Target]:
-    nodes = rig.clients.status()["nodes"]
-    names = [node["name"] for node in nodes if node.get("stats", {}).get("handoff_bytes")]
-    return [rank for rank in rig.nodes("rank") if rank.name in names]
+def keepers(ranks: list[Target]) -> list[Target]:
+    """By their files, since `quorra status` on a busy machine can take longer than they last."""
+    return [rank for rank in ranks if any(rank.dir.glob("handoff-*"))]
 
 
 def await_explanation(rig: Rig, what: str, says: Callable[[dict[str, Any]], Any]) -> None:
@@ -33,8 +32,9 @@ def await_explanation(rig: Rig, what: str, says: Callable[[dict[str, Any]], Any]
 @contextlib.contextmanager
 def late(rig: Rig, rank: Target) -> Iterator[list[Target]]:
     """Freezes it, and gives the keepers once a run has been acknowledged without it."""
+    others = [other for other in rig.nodes("rank") if other != rank]
     with rank.stopped():
-        keeping = wait_until(lambda: keepers(rig), "a rank to keep a handoff")
+        keeping = wait_until(lambda: keepers(others), "a rank to keep a handoff")
         rig.await_acknowledgment()
         yield keeping
 
