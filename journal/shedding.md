@@ -40,9 +40,9 @@ Each row is one trial on such machines, with 64 runs at once and no fault.
 
 | What we thought | What we did | Healthy ranks shed | Runs, and the time for them |
 |---|---|---|---|
-| First-touch page faults are slow there (0.5 GB/s, against 30 for warm pages), so some ranks really are late, and each shedding makes its heirs later | Shed at most one rank a minute while epochs are long | 4 | 200 in 110 s |
-| That guard never held, since an epoch's time counted only the fold, and the network took three times as long | Count the transfer of records too. Blame no rank for a run that queues behind a busy epoch | 4 | 128 in 85 s |
-| | **Read the clock once for each look** | **0** | **200 in 68 s** |
+| First-touch page faults are slow there (0.5 GB/s, against 30 for warm pages), so some ranks really are late, and each shedding makes its heirs later | Shed at most one rank a minute while epochs are long | 4 | 200 in 122 s |
+| That guard never held, since an epoch's time counted only the fold, and the network took three times as long | Count the transfer of records too. Blame no rank for a run that queues behind a busy epoch | 4 | 128 in 89 s |
+| | **Read the clock once for each look** | **0** | **200 in 69 s** |
 
 Only when we logged every rank's oldest delay beside its lateness did we see the lateness of the last three ranks rise while all eight had
 delays of the same age. The leader read the clock anew for each delay that it listed, so the last were a few microseconds older than the median.
