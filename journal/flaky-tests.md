@@ -56,3 +56,19 @@ One full run failed with a study that could not resume: etcd exited at every sta
 client port is reserved by a socket that does not listen, which keeps the kernel from handing it out, but not a
 process that asks for that very number, as a restarting node does. The keeper renewed its peer port and never
 this one, whose URL it had announced. It now exits, and its supervisor starts another.
+
+## A deleted lock is not a released one
+
+The test that deletes `locks/` under `quorra run` hung in 2 of 49 tries. The supervisor and the launcher took the missing
+`locks/run` for the command's death, in the 350 ms before it is put back. Nearly always they stopped, with every server and
+solver, and the command started them again, so the test passed: in 8 of 8 probes the runs in flight were lost. When the stop
+came after the last run, nothing restarted the servers, and the export waited for them.
+
+Now only a file that is there and free shows a death, and a lock is taken again before it gets its name. A grace period
+would not do, since `quorra run` does not look after its lock while it exports. The price is that a command which is killed
+while its file is missing leaves the servers up, until `quorra down`. A supervisor without a file gets ten seconds before
+its nodes start another, and a stop first waits for nodes to take their locks again.
+
+The test of a full directory failed in 1 of 65 tries, because `quorra up` succeeded: one free block is enough to replace
+small files in turn. We suppose that a file was being replaced just as the disk was filled. The test now fills it again once
+the study has stopped.

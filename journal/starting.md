@@ -24,7 +24,7 @@ failed on the old code for both `up` and `server`.
 
 **Locks are taken again, after half a second.** Nodes could have stopped instead, but then a cleaner of scratch
 would end a study that nobody is watching. Taking a lock again at once would put files back under an `rm -r` of the
-whole study. Waiting over a second would let nodes start a second supervisor.
+whole study. Meanwhile [a missing file says nothing of its holder](flaky-tests.md#a-deleted-lock-is-not-a-released-one).
 
 **Links are refused, not followed and copied.** The data may be large, and the original may be writing it.
 

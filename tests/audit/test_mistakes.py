@@ -8,6 +8,7 @@ import contextlib
 import os
 import shlex
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -23,7 +24,7 @@ from audit.rig.disk import Disk, why_no_disks
 from audit.rig.network import why_no_namespaces
 from audit.rig.operator import accepts, assert_holds, starts, stopped_with
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
-from support.launched import manifest_of, release, script_solver, wait_until_holding
+from support.launched import job_processes, manifest_of, release, script_solver, wait_until_holding
 from support.slurm import Slurm, free_ports
 from support.studies import check_file, check_live, play, solver, synthetic_study
 from support.synthetic import Ensemble
@@ -477,6 +478,37 @@ def test_a_study_finishes_though_its_locks_are_cleaned_away(make_cluster: MakeCl
     assert not study.processes()
 
 
+def test_quorra_run_is_not_taken_for_dead_while_its_lock_file_is_missing(
+    make_cluster: MakeCluster,
+) -> None:
+    study = make_cluster({"runs": {"count": 2, "concurrency": 2}})
+    script_solver(study, "hold()")
+    run = study.start_run()
+    wait_until_holding(study, 2)
+    pids = set(study.processes() + job_processes(study))
+    run.send_signal(signal.SIGSTOP)
+    (study.dir / "locks" / "run").unlink()
+    time.sleep(2)  # the supervisor and the launcher each look in this time
+    run.send_signal(signal.SIGCONT)
+    wait_until((study.dir / "locks" / "run").exists, "`quorra run` to take its lock again")
+    assert pids <= set(study.processes() + job_processes(study))
+    run.kill()
+    wait_until(lambda: not study.processes(), "the new lock to show that `quorra run` has died")
+
+
+def test_down_stops_nodes_whose_locks_have_just_been_cleaned_away(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    study = make_cluster().up()
+    time.sleep(5)  # a supervisor waits for younger nodes in any case
+    with study.paused("rank-0"):  # so that it is late to take its lock again
+        (study.dir / "locks").rename(tmp_path / "locks")
+        down = subprocess.Popen(study.command("down"))
+        time.sleep(2)
+    assert down.wait(TIMEOUT_S) == 0
+    assert not study.processes()
+
+
 @pytest.mark.as_root
 def test_a_study_whose_own_directory_is_full_can_be_stopped_and_resumed(
     make_cluster: MakeCluster, tmp_path: Path
@@ -486,10 +518,11 @@ def test_a_study_whose_own_directory_is_full_can_be_stopped_and_resumed(
         pytest.skip(why_no_disks())
     with contextlib.closing(Disk(tmp_path / "disk")) as disk, Cluster(disk.path / "home") as study:
         play(study.up("--data-dir", tmp_path / "data"), [0])
-        with disk.full():
+        with disk.full() as fill_again:
             play(study, [1])
             study.down()
             assert not study.processes()
+            fill_again()  # a file that was being replaced just then has freed a block
             command = study.command("up", study.study_file)
             up = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
             assert up.stderr and any("No space left" in line for line in up.stderr)

@@ -22,6 +22,8 @@ constexpr Duration kCalmAfter = 3s;
 constexpr Duration kCheckPeriod = 1s;
 constexpr Duration kBetweenErrors = 10s;
 constexpr Duration kLastMoment = 100ms;
+// A supervisor whose lock file was deleted has so many checks to put it back.
+constexpr int kMissesWithoutFile = 10;
 
 cluster::NodeSpec spec_of(const cluster::Roster& roster, const std::string& name) {
   if (auto spec = roster.spec(name)) return *spec;
@@ -126,7 +128,8 @@ void Node::keep_house(const std::stop_token& stop) {
   cluster::Restarter restarter(directory_, roster_);
   const std::string supervisor = cluster::supervisor_name(spec_.host_config.host);
   cluster::LockKeeper own_lock(directory_, roster_.lock_file(spec_.name));
-  bool supervisor_missed = false;
+  const std::filesystem::path supervisor_lock = roster_.lock_file(supervisor);
+  int misses = 0;
   Time next_check = Time::clock::now() + kCheckPeriod, next_error;
   while (!stop.stop_requested()) {
     await_round(stop, own_lock.lost());
@@ -147,8 +150,8 @@ void Node::keep_house(const std::stop_token& stop) {
       if (spec_.role == cluster::Role::kSupervisor) continue;
       // It must be missed twice, so that whoever is killing everything gets to this node first.
       restarter.reap();
-      const bool missing = !FileLock::holder(roster_.lock_file(supervisor));
-      if (std::exchange(supervisor_missed, missing) && missing) {
+      misses = FileLock::holder(supervisor_lock) ? 0 : misses + 1;
+      if (misses >= 2 && (FileLock::is_released(supervisor_lock) || misses >= kMissesWithoutFile)) {
         const std::lock_guard roster_lock(roster_mutex_);
         restarter.keep(spec_of(roster_, supervisor));
       }
@@ -192,7 +195,7 @@ void Node::exchange_with_roster() {
 bool Node::abandoned() const {
   if (directory_.is_replaced()) return true;
   return spec_.role == cluster::Role::kLauncher &&
-         !FileLock::holder(roster_.lock_file(cluster::Roster::kRunLock));
+         FileLock::is_released(roster_.lock_file(cluster::Roster::kRunLock));
 }
 
 }  // namespace quorra::cli

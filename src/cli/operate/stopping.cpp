@@ -55,6 +55,7 @@ void stop_launching(const study::StudyDirectory& directory, const cluster::Roste
 
 void stop_here(const study::StudyDirectory& directory, const std::string& host) {
   cluster::Roster roster(directory);
+  cluster::await_locks(roster);
   // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
   for (std::vector<cluster::NodeSpec> left; !(left = running_here(roster, host)).empty();
        roster.refresh()) {

@@ -163,7 +163,7 @@ bool Roster::wants(const std::string& host) const {
   if (!supervisor || supervisor->state != NodeSpec::State::kActive || directory_.is_replaced())
     return false;
   if (now.kind == ServerMode::Kind::kRun && now.host == host) {
-    return FileLock::holder(lock_file(kRunLock)).has_value();
+    return !FileLock::is_released(lock_file(kRunLock));
   }
   return now.kind != ServerMode::Kind::kDown;
 }

@@ -28,9 +28,7 @@ constexpr auto kSoundLife = 3s;  // a node that lived this long is restarted at 
 constexpr auto kGraceOfServers = 5s;
 constexpr auto kGraceOfLauncher = 20s;
 constexpr auto kGraceOfOverseers = 45s;
-// Long enough not to hinder the deletion of a whole study. Even with the half second that it takes
-// to notice, it is less than the second for which a supervisor must be missed before its nodes
-// start another.
+// Long enough not to hinder the deletion of a whole study.
 constexpr auto kWaitBeforeRetaking = 350ms;
 
 std::atomic<bool> stop_requested;
@@ -59,6 +57,17 @@ int start_detached(const std::vector<std::string>& words, const std::filesystem:
 // Each word ends with a zero byte. Empty if there is no such process.
 std::string command_line_of(int pid) {
   return read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
+}
+
+// If the process is the named node of this directory, waits a while for it to hold its lock.
+void await_lock(const Roster& roster, const std::string& name, int pid) {
+  const std::string words =
+      fmt::format("\0{}\0--dir\0{}\0"sv, name, roster.directory().path().string());
+  const auto deadline = std::chrono::steady_clock::now() + kGraceOfServers;
+  while (command_line_of(pid).ends_with(words) && !FileLock::holder(roster.lock_file(name)) &&
+         !roster.directory().is_replaced() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(5ms);
+  }
 }
 
 std::chrono::seconds grace_of(const std::string& name) {
@@ -110,6 +119,11 @@ bool LockKeeper::keep() {
   if (!lost_since_) lost_since_ = now;
   if (now - *lost_since_ < kWaitBeforeRetaking || directory_.is_replaced()) return true;
   return FileLock::retake(lock_file_);
+}
+
+void await_locks(const Roster& roster) {
+  for (const NodeSpec& spec : roster.specs())
+    await_lock(roster, spec.name, roster.node_status(spec.name).pid);
 }
 
 void stop_processes(const Roster& roster, const std::vector<std::string>& names) {
@@ -168,6 +182,7 @@ void Restarter::await_newborns() {
       std::this_thread::sleep_for(5ms);
       reap();
     }
+    await_lock(roster_, name, child.pid);  // an older child's lock file may have been deleted
   }
 }
 

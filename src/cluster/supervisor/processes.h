@@ -46,6 +46,10 @@ class LockKeeper {
   std::optional<std::chrono::steady_clock::time_point> lost_since_;
 };
 
+// Waits a while for this machine's nodes to take again any locks whose files were deleted. Until
+// then, a stop would overlook them.
+void await_locks(const Roster& roster);
+
 // Asks those of the named that run on this machine to stop, kills any that linger, and returns
 // when they have gone.
 void stop_processes(const Roster& roster, const std::vector<std::string>& names);

@@ -47,11 +47,14 @@ bool write_all(int descriptor, std::string_view contents) {
   return true;
 }
 
+fs::path draft_of(const fs::path& path) {
+  return fs::absolute(path).parent_path() /
+         fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
+}
+
 void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
   make_folder_of(path);
-  const fs::path folder = fs::absolute(path).parent_path();
-  const fs::path draft =
-      folder / fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
+  const fs::path draft = draft_of(path);
   const Descriptor file(open_file(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode));
   if (!file) fail("write", path, errno);
   const bool done = write_all(file.get(), contents(file.get())) &&
@@ -196,17 +199,30 @@ bool FileLock::is_lost(const fs::path& path) {
 }
 
 bool FileLock::retake(const fs::path& path) {
-  std::optional<int> descriptor;
-  {
-    // The new file takes over the old descriptor, which some FileLock may still own.
-    const FileLock fresh(path);
-    const std::lock_guard guard(held_mutex);
-    descriptor = descriptor_holding(path);
-    if (!descriptor) return false;
-    if (::dup3(fresh.descriptor_, *descriptor, O_CLOEXEC) < 0) fail("lock", path, errno);
-  }
-  struct flock range = whole_file();
-  return TEMP_FAILURE_RETRY(::fcntl(*descriptor, F_SETLK, &range)) == 0;
+  // The new file takes over the old descriptor, which some FileLock may still own.
+  const auto move_to = [&](const fs::path& file) {
+    std::optional<int> descriptor;
+    {
+      const FileLock fresh(file);
+      const std::lock_guard guard(held_mutex);
+      descriptor = descriptor_holding(path);
+      if (!descriptor) return false;
+      if (::dup3(fresh.descriptor_, *descriptor, O_CLOEXEC) < 0) fail("lock", path, errno);
+    }
+    struct flock range = whole_file();
+    return TEMP_FAILURE_RETRY(::fcntl(*descriptor, F_SETLK, &range)) == 0;
+  };
+  // It is locked before it gets its name, or it would seem released for a moment.
+  const fs::path draft = draft_of(path);
+  const bool named = move_to(draft) && ::link(draft.c_str(), path.c_str()) == 0;
+  ::unlink(draft.c_str());
+  return named || move_to(path);
+}
+
+bool FileLock::is_released(const fs::path& path) {
+  // Looked for on both sides, since it may be deleted or put back meanwhile.
+  const auto exists = [&] { return ::access(path.c_str(), F_OK) == 0; };
+  return exists() && !holder(path) && exists();
 }
 
 std::optional<int> FileLock::holder(const fs::path& path) {

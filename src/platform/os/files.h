@@ -47,6 +47,8 @@ class FileLock {
   static FileLock take(const std::filesystem::path& path);
   // The holder's process id, which is 0 if it cannot be seen from here; nothing if there is none.
   static std::optional<int> holder(const std::filesystem::path& path);
+  // Whether its file is there, and has no holder. A deleted file does not tell if its holder lives.
+  static bool is_released(const std::filesystem::path& path);
 
   // Whether this process took the lock, and its file has since been deleted or replaced. Others
   // then see the lock as free.

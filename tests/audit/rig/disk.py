@@ -9,7 +9,7 @@ import struct
 import subprocess
 import tempfile
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = struct.pack("I", 2)
@@ -41,19 +41,24 @@ class Disk:
         self._mount()
 
     @contextlib.contextmanager
-    def full(self) -> Iterator[None]:
+    def full(self) -> Iterator[Callable[[], None]]:
+        """Yields a function that also takes whatever has been freed since."""
         filler = self.path / "filler"
-        with filler.open("wb") as file:
-            size, piece = 0, 1 << 30
-            while piece >= 4096:
-                try:
-                    os.posix_fallocate(file.fileno(), size, piece)
-                    size += piece
-                except OSError:
-                    piece //= 4
-            os.fsync(file.fileno())
+
+        def fill() -> None:
+            with filler.open("ab") as file:
+                size, piece = filler.stat().st_size, 1 << 30
+                while piece >= 4096:
+                    try:
+                        os.posix_fallocate(file.fileno(), size, piece)
+                        size += piece
+                    except OSError:
+                        piece //= 4
+                os.fsync(file.fileno())
+
+        fill()
         try:
-            yield
+            yield fill
         finally:
             filler.unlink()
 
