@@ -61,5 +61,4 @@ At Lockgate's share and run 700, a rank took 165: 80 to fold, 65 on its loop, 12
 
 ## What is left
 
-In that profile, receiving the values was 17% of a rank, and sending records and checkpoints to the backup 6.5%, nearly all of it the kernel's copy.
-Lending those pages, as solvers do, would need the backup to say when it has read them, since the pool reuses them.
+[A later profile of the whole study](paced-profile.md) took this further, and lists what is left.

@@ -31,14 +31,14 @@ Our first rule was a fixed 20 s, and predicted from the mean time of all steps s
 
 - With runs of 50 minutes, only two would be staged, and the fold's batches would be gone.
 - A solver that spins up for an hour, and then steps quickly, looks slow until its last step. So the prediction uses the
-  later half of the steps.
+  later half of the steps; and of those only as many as remain, since a solver's pace drifts.
 - Most solvers write their initial condition at once, and so look very quick. They would all be due from the start. So a
   run that turns out to be more than twice as far from its end as the rule allows hangs up, and gives back its slot. That also
   frees the slots of runs that hang, except in their last step.
 
 ## The budget
 
-A rank stages 24 runs by default, of which it keeps a quarter free for runs that finish unforeseen. We could not simply
+A rank stages 24 runs by default, of which it keeps three free for runs that finish unforeseen. We could not simply
 lower the budget to that. A run that is too big for its solver to keep needs a slot for its whole life, so such
 studies would have been held to 12 runs at once. The old budget therefore stays as the ceiling, and only those runs can reach it.
 A `staging_memory` in the study file is used in full, since a wave of runs on a slow network does gain from it.

@@ -1,0 +1,60 @@
+# Where a paced study's time goes
+
+**The problem.** With frozen keys and fewer wake-ups, `scripts/bench paced` gave 155 million values a CPU-second, and Melissa 183, on the same
+busy Zen 5. The bar is 1.25 times Melissa: 175 ms of processor time for each run, where we took 259. We profiled every server thread in each
+window, kernel included, hoping for one bottleneck. **There was none.** The changes below brought us to about Melissa's figure, and not beyond.
+
+Figures are milliseconds a second, for both ranks together, at Lockgate's share with 100 runs in flight. The load average was 50 to 190. They
+come from single profiles of 30 or 60 s, at runs 600 to 1,500, so a difference of 1 or 2 means little.
+
+## What we changed
+
+| What cost the time | Before | After | The change |
+|---|---|---|---|
+| The buffer pool's two trees, at 5 µs a call with cold caches | 12 | 1 | A freed block waits in a list for its size. Blocks are joined only when pages are short. |
+| Classifying | 38 | 21 | See the next two paragraphs. |
+| Copying each slab's codes into the record | 8 | 6 | They are fetched a slab ahead. |
+| A list node for each run of each slab, and the walk through them | 11 | 6 | Twelve runs share a node, and a state has one count of references instead of two. |
+| etcd | 15 | 10 | Go's monitor thread sleeps for 20 µs at a time while there is work. With a timer slack of 4 ms, etcd wakes 100 times a second instead of 290. |
+| Searching a shard's records for the newest | 1.7 | under 0.4 | It looks there first. |
+| The whole study | 259 | 220 | That is 182 million values a CPU-second. It was taken before the fourth and sixth rows. |
+
+We had believed that classifying waits for memory. But a loop that only reads the same bytes took 0.3 to 0.45 ns a value, and the kernel took 0.46 with everything
+in the cache. It waits for its own chain of four comparisons. Applying the latest comparison last, and two shorter sequences of instructions, took a
+copy of its inner loop from 0.31 to 0.24.
+
+The rest came from larger batches. A run predicted its end from the later half of its steps, so after any change of pace the wrong runs were staged.
+It now looks back only as far as it must look ahead. **The benchmark itself caused such changes,** by hurrying between its windows, so it now
+keeps the real pace for 30 s before each, not 10. Part of that row is thus a fairer measurement. We did not separate the two.
+
+## What lost
+
+- **Ten shards for each rank instead of 16.** Syncs fell from 21 to 15, but the fold rose from 82 to 93. Side by side, the study gave 169 million against 174.
+- **Writing escapes without branches, on every processor.** On AVX-512 it took a study's first 300 runs from 6.2 to 5.3 ns a value, together with the shared nodes. On AVX2,
+  Highway's `Compress` then cost nearly as much as classifying, a tenth of all unpaced time. We saw that only when a benchmark ran on such a machine. AVX2 has its loop back.
+- **Holding an epoch back for half a second,** so that more would have two runs. On paper that saves a tenth, within the bar for acknowledgments. But at Lockgate it
+  would idle 32 of the solvers' cores to save 0.6 of the servers'. We did not build it.
+- **Half as many checkpoints** would save about 6, and double both the log on disk and the time to replay it. We did not try it.
+
+## What is left
+
+| At run 630 | ms a second |
+|---|---|
+| Receiving values and records, of which the kernel's copy is 19 | 29 |
+| Classifying | 24 |
+| Rounds, and adding up backlogs | 33 |
+| The rest of the fold: mostly cache misses, in 3,840 slabs | 22 |
+| 64 synced appends | 21 |
+| Sending to the backups; checkpoints, reading them back, and scrubbing | 17 |
+| The ranks' loops, for about 300 wake-ups | 28 |
+| Coordinators, etcd and the supervisor | 30 |
+
+The first 100 runs add about 15 to a study's mean, and a third of that is the first touch of 12 GB. To gain another fifth, the appends and the
+loops' passes would have to be shared between shards, and the coordinators would have to halve their cost. With Lockgate's 48 ranks
+the coordinators weigh far less than with these two.
+
+**Unpaced, frozen keys gain nothing.** An epoch then has about 100 runs, so 0.2.0's pass over the state was already cheap. Its fold alone takes 1.5 ns a value
+in such epochs, and ours 1.75 in epochs of one. What ours pays for each run of each slab weighs more in `throughput`, whose slabs are small.
+
+**A stated error stays several times as dear:** 12.4 ns a value for its fold. Rounds are a third of that, at 570 ns for each series, the search a
+fifth, and full gaps an eighth. Classifying exactly 16 runs at once, which fills its vectors, gained at most 7%. Half of `bracketed`'s speed would need about 6 ns.
