@@ -2,7 +2,7 @@
 
 **The problem.** With frozen keys and fewer wake-ups, `scripts/bench paced` gave 155 million values a CPU-second, and Melissa 183, on the same
 busy Zen 5. The bar is 1.25 times Melissa: 175 ms of processor time for each run, where we took 259. We profiled every server thread in each
-window, kernel included, hoping for one bottleneck. **There was none.** The changes below brought us to about Melissa's figure, and not beyond.
+window, kernel included, hoping for one bottleneck. **There was none.** The changes below brought us near Melissa's figure, and not beyond: with 300 runs in flight, 183 million against 201.
 
 Figures are milliseconds a second, for both ranks together, at Lockgate's share with 100 runs in flight. The load average was 50 to 190. They
 come from single profiles of 30 or 60 s, at runs 600 to 1,500, so a difference of 1 or 2 means little.
@@ -34,6 +34,7 @@ keeps the real pace for 30 s before each, not 10. Part of that row is thus a fai
   Highway's `Compress` then cost nearly as much as classifying, a tenth of all unpaced time. We saw that only when a benchmark ran on such a machine. AVX2 has its loop back.
 - **Holding an epoch back for half a second,** so that more would have two runs. On paper that saves a tenth, within the bar for acknowledgments. But at Lockgate it
   would idle 32 of the solvers' cores to save 0.6 of the servers'. We did not build it.
+- **Halving the pool's slack** was to take a rank's peak from 6.03 GB to under the bar of 6. It stayed at 6.03.
 - **Half as many checkpoints** would save about 6, and double both the log on disk and the time to replay it. We did not try it.
 
 ## What is left
