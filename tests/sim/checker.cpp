@@ -239,6 +239,10 @@ void Checker::answered(const wire::Read& read, ByteView answer) {
 void Checker::harm(const RankMachine& rank) {
   harmed_.insert(rank.name());
   ++times_harmed_;
+  if (!rank.keeps_handoffs()) return;
+  for (const auto& [token, attempt] : attempts_) {
+    if (attempt.sealed && !attempt.fate) may_have_kept_[rank.name()].push_back(token);
+  }
   last_harm_[rank.name()] = {rank.node().process(), cluster_.world.now()};
 }
 
@@ -258,7 +262,10 @@ void Checker::note_repaired_disks() {
     const bool caught_up =
         caught_up_[node.address()] == node.process() && disks.ledger_file_sound(rank.name());
     // One that returns could still vote for an old ledger, in which it is a voter.
-    const bool gone = rank.gone() && !disks.votes(rank.name());
+    // And a leader that has yet to miss it may count its handoffs, for runs that are still open.
+    const auto has_ended = [this](Token token) { return attempts_.at(token).fate.has_value(); };
+    const bool gone = rank.gone() && !disks.votes(rank.name()) &&
+                      std::ranges::all_of(may_have_kept_[rank.name()], has_ended);
     if (caught_up || gone) harmed_.erase(rank.name());
   }
 }
