@@ -168,6 +168,25 @@ def test_solver_and_its_children_end_with_the_feed(cluster: Cluster, tmp_path: P
     assert running.returncode == -signal.SIGTERM
 
 
+def test_a_signal_that_comes_as_the_solver_starts_still_ends_its_children(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    (tmp_path / "sitecustomize.py").write_text(
+        "import signal, subprocess\n"
+        "start = subprocess.Popen.__init__\n"
+        "def start_and_be_told_to_stop(self, *arguments, **options):\n"
+        "    start(self, *arguments, stdout=subprocess.PIPE, **options)\n"
+        "    self.stdout.readline()\n"
+        "    signal.raise_signal(signal.SIGTERM)\n"
+        "subprocess.Popen.__init__ = start_and_be_told_to_stop\n"
+    )
+    command = [*cluster.command("feed", VTU), "--", "sh", "-c", "sleep 200 & echo begun; wait"]
+    hooked = cluster.environment | {"PYTHONPATH": str(tmp_path)}
+    # This returns only when all who have the pipe have gone.
+    done = subprocess.run(command, env=hooked, stderr=subprocess.PIPE, timeout=TIMEOUT_S)
+    assert done.returncode == -signal.SIGTERM
+
+
 def test_solver_may_be_silent_for_longer_than_the_step_timeout_before_its_first_output(
     make_cluster: MakeCluster,
 ) -> None:

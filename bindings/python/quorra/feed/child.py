@@ -8,9 +8,11 @@ import os
 import signal
 import subprocess
 import sys
+from typing import Iterator
 
 from quorra.errors import BadInput
 
+STOP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _PR_SET_PDEATHSIG = 1
 _TIME_TO_END_S = 1.5  # less than the launcher gives us
 
@@ -29,17 +31,36 @@ def _prepare() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGTERM)
 
 
+@contextlib.contextmanager
+def _signals_put_off() -> Iterator[None]:
+    """Blocking them would not do: another thread would take them."""
+    came: list[int] = []
+    ours = [number for number in STOP_SIGNALS if callable(signal.getsignal(number))]
+    handlers = {number: signal.signal(number, lambda got, _: came.append(got)) for number in ours}
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+        if came:
+            signal.raise_signal(came[0])
+
+
 class Child:
     """Without a command, it stands for a solver that has already ended well."""
 
-    def __init__(self, command: list[str]) -> None:
-        self._process = None
+    def __init__(self) -> None:
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self, command: list[str]) -> None:
+        """Call `end` afterwards, even if this raises."""
         if not command:
             return
         terminal = sys.stdin and sys.stdin.isatty()  # which only our own group may read
         try:
             stdin = subprocess.DEVNULL if terminal else None
-            self._process = subprocess.Popen(command, stdin=stdin, preexec_fn=_prepare)
+            with _signals_put_off():  # or we could be stopped before we knew whom to end
+                self._process = subprocess.Popen(command, stdin=stdin, preexec_fn=_prepare)
         except OSError as error:
             raise BadInput(f"cannot run the solver {command[0]}: {error.strerror}.") from None
 

@@ -13,7 +13,7 @@ import numpy as np
 
 import quorra
 from quorra.errors import BadInput, QuorraError
-from quorra.feed.child import Child, SolverFailed
+from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.output import Step
 from quorra.feed.series import Series
 from quorra.feed.source import Source
@@ -111,8 +111,9 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
     ]
     if job["command"] and (stale := [path for one in all_series for path in one.unread()]):
         raise BadInput(f"{stale[0]} is there before the solver has begun. Remove it.")
-    child = Child(job["command"])
+    child = Child()
     try:
+        child.start(job["command"])
         # Our locks could stop the solver from opening its own files. It keeps its own setting.
         os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
         ended = False
@@ -144,7 +145,7 @@ def _stop(number: int, _: object) -> None:
 
 def main(job_text: str) -> int:
     """`job_text` is the JSON that src/cli/feed.cpp makes. Returns the exit code."""
-    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+    for number in STOP_SIGNALS:
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, _stop)
     job = json.loads(job_text)
