@@ -239,11 +239,11 @@ void Checker::answered(const wire::Read& read, ByteView answer) {
 void Checker::harm(const RankMachine& rank) {
   harmed_.insert(rank.name());
   ++times_harmed_;
+  last_harm_[rank.name()] = {rank.node().process(), cluster_.world.now()};
   if (!rank.keeps_handoffs()) return;
   for (const auto& [token, attempt] : attempts_) {
     if (attempt.sealed && !attempt.fate) may_have_kept_[rank.name()].push_back(token);
   }
-  last_harm_[rank.name()] = {rank.node().process(), cluster_.world.now()};
 }
 
 void Checker::note_repaired_disks() {
