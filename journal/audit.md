@@ -388,6 +388,11 @@ fault then waited for more. The rig now looks for the files.
 Twice nothing was acknowledged for 40 s, in two separate studies at the same moment, while a third lost its leader's lease. The machine's
 load average was about 180. The logs of such a study are now kept.
 
+The whole audit was run twice. The first time, 543 faults broke no promise, though one deposed leader took 11.5 s to replace.
+[The second](../docs/evidence/audit.md#the-last-run), on the last code, met a race between `quorra down` and an export on another host. There the
+supervisor obeyed the order at 33.6 s, the export started it again at 33.9 s, and `down` went on finding it for its 30 s. Failing is the safe answer,
+since a backup was to follow, but the message is wrong, and the export should not wait 186 s for hosts that it cannot start. The fault is unchanged.
+
 The checker does not cover the budget for overflow, packed allocations, `quorra feed`, Slurm, TLS or Python's reads of a live study, which
 have system tests. Its budgets are those that the ranks report, not their memory. Each derived field's check was seen to fail by deriving it wrongly.
 
