@@ -339,23 +339,27 @@ TEST(Keeper, ThatDiesIsNotMissed) {
 TEST(Keeper, ThatHoldsNoShardMayBeLostJustAfterItsHandoffIsCounted) {
   SimulatedStudy study({.ranks = 8, .shards = 1, .rank_timeout = 20s});
   study.complete_runs(0, 1);
-  study.world.run_for(1s);
-  study.ranks[7].node().pause();  // the primary
-  study.complete_runs(1, 2);      // so that the next keepers are other ranks
-  RankMachine& keeper = study.ranks[3];
-  ASSERT_FALSE(keeper.keeps_handoffs() || Autopsy(study).votes(keeper.name()));
+  RankMachine& keeper = study.ranks[1];
+  keeper.kill();  // for long enough that another votes in its place
+  study.world.run_for(30s);
+  keeper.start();
+  study.complete_runs(1, 2);
+  study.world.run_for(30s);
+  ASSERT_FALSE(Autopsy(study).votes(keeper.name()));
 
-  study.etcd.latency = 300ms;
+  study.ranks[7].node().pause();  // the primary
   Solver& solver = study.launch(2);
   study.await("a handoff", [&] { return keeper.keeps_handoffs(); });
-  study.world.run_for(100ms);
+  Node& leader = study.leader()->node();
+  leader.pause();  // so that it reads the report only afterwards
+  study.world.run_for(200ms);
   ASSERT_FALSE(solver.counted());
   study.checker.harm(keeper);
   keeper.destroy();
   study.checker.note_repaired_disks();
+  leader.resume();
 
   EXPECT_TRUE(study.finish(solver).counted);
-  study.etcd.latency = 1ms;
   study.ranks[7].node().resume();
   EXPECT_THAT(study.query().manifest, SizeIs(3));
 }
