@@ -73,6 +73,23 @@ void check_not_in_use(const Observation& seen) {
       seen.path, seen.run_pid ? fmt::format("process {}", *seen.run_pid) : "on " + seen.mode.host));
 }
 
+// A reader can start only the hosts that share its directory. If those have no rank, it would wait
+// in vain, and meanwhile countermand a `quorra down` that may still be under way.
+void check_reader_can_start_ranks(const Observation& seen) {
+  const auto has_ranks = [](const HostState& host) { return !host.ranks.empty(); };
+  const auto can_start = [&](const HostState& host) {
+    return has_ranks(host) && host.uses_this_directory;
+  };
+  if (seen.mode.kind != Mode::kDown || has_ranks(state_of(seen, seen.host)) ||
+      any_other_host(seen, can_start) || !any_other_host(seen, has_ranks)) {
+    return;
+  }
+  throw UserError(
+      "the study has been stopped, and its ranks are on other hosts, which cannot be started from "
+      "here.\n  Nothing was started. Start them with `quorra up` and `quorra server`, and give "
+      "this command again.");
+}
+
 void check_reachable(const Observation& seen) {
   std::string out_of_reach;
   for (const auto& [name, host] : seen.hosts) {
@@ -137,6 +154,7 @@ Decision decide(const Request& request, const Observation& seen) {
   check_origin(request.command, seen);
   const bool whole_study = request.command != Command::kServer && request.command != Command::kBoot;
   whole_study ? check_not_in_use(seen) : check_reachable(seen);
+  if (request.command == Command::kRead) check_reader_can_start_ranks(seen);
   const HostState own = state_of(seen, seen.host);
   if (own.supervisor == Supervisor::kElsewhere && !own.left_behind) {
     throw UserError(fmt::format(

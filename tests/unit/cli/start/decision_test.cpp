@@ -78,6 +78,16 @@ TEST_F(Start, ReadingStartsNothingThatMayBeRunningUnderAnotherPath) {
   EXPECT_EQ(refusal(Command::kUp), "");
 }
 
+TEST_F(Start, AReaderDoesNotRestartAStoppedStudyWhoseRanksItCannotStart) {
+  seen_.mode = {Mode::kDown};
+  EXPECT_EQ(refusal(Command::kRead), "");
+  a_.ranks.clear();
+  EXPECT_THAT(refusal(Command::kRead), HasSubstr("ranks are on other hosts"));
+  EXPECT_EQ(refusal(Command::kUp), "");
+  b_.uses_this_directory = true;
+  EXPECT_EQ(refusal(Command::kRead), "");
+}
+
 TEST_F(Start, AHostStartsEmptyUnlessItHeldTheOnlyCopies) {
   seen_.lost_ranks = {{"a0", "/local"}, {"a1", "/local"}};
   EXPECT_EQ(refusal(Command::kBoot), "");
