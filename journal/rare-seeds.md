@@ -70,3 +70,23 @@ one is no longer reached. A seed costs nearly twice as much as it did. Its profi
 
 The lasting faults showed one limit. If a rank is alone on one of only two hosts, runs wait until it is called down or shed (3 to 5 s),
 because a handoff may not put both copies on the other host before then. We left that: it is the price of never losing a run with one host.
+
+About 255,000 of the new seeds were run while the code was changing. Six failed, each by the simulation's own fault. One looked like a lost copy.
+In 1300006119 a keeper was destroyed 0.3 s before a commit that counted its synced handoff. That is one tolerated loss, but the keeper held
+no shard, so the checker had already called its disk repaired.
+
+At 5ad7de0, 100,000 fresh seeds from 1310000000 passed, in 96 core-minutes, and so did 100 variations of every scenario.
+
+| Of those studies, so many | |
+|---|---|
+| Folded from a handoff, with 1, 2 and 3 replicas | 6,873; 24,373; 9,989 |
+| Changed their leader with handoffs outstanding | 14,124 |
+| Had a late primary wake during its replacement | 4,526 |
+| Waited for a full handoff budget; had a run too big to keep meet a late shard | 4,790; 6,588 |
+| Had an export wait for a shard, and get it | 1,823 |
+| Handed off from several machines; handed off sparse parts | 27,109; 8,810 |
+| Had overflow; had a round inside an epoch, bracketed and stated | 25,484; 956 and 2,659 |
+| Had resting solvers | 2,774 |
+
+A keeper was killed 5,128 times, drained 3,948 times and given an old disk 1,961 times. With handoffs outstanding, all power was cut 3,570 times,
+the study was stopped 3,519 times, a link was cut one way 5,759 times, and a rank was cut from the servers 7,338 times.
