@@ -76,6 +76,7 @@ In 1300006119 a keeper was destroyed 0.3 s before a commit that counted its sync
 no shard, so the checker had already called its disk repaired.
 
 At 5ad7de0, 100,000 fresh seeds from 1310000000 passed, in 96 core-minutes, and so did 100 variations of every scenario.
+Another 100,000, from 1320000000, passed at c019847, after one more line of the checker had been mended.
 
 | Of those studies, so many | |
 |---|---|
