@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFailover = 10s;
 // A run that can be handed off needs no failover, but only a hedge and this.
 constexpr Duration kTransfer = 2s;
+constexpr Duration kTimeToRedial = 3s;
 
 enum class Kind {
   kKilled,
@@ -53,9 +54,11 @@ void inflict(SimulatedStudy& study, Kind kind, Node& node) {
 }
 
 // With the usual hedge and budget, and a host to spare: no handoff is worse spread than the copies.
-// No other rank may be late with a load, since two of a few ranks are given four hedges.
+// No other rank may be late with a load, or still be waiting on a link that has gone black, since
+// two of a few ranks are given four hedges.
 bool can_hand_off(const SimulatedStudy& study, const coordinator::Health& health) {
   if (std::ranges::any_of(study.nodes, &Node::still_delayed)) return false;
+  if (study.fabric.last_blackened > study.world.now() - kTimeToRedial) return false;
   const Shape& shape = study.shape;
   std::set<std::string> hosts;
   for (const coordinator::RankHealth& rank : health.ranks) {

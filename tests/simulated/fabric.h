@@ -40,6 +40,7 @@ class Fabric {
   void reset_links(const Node& node, double probability = 1);
   // Likewise, but it swallows everything from now on, and neither end is told.
   void blacken_links(const Node& node, double probability = 1);
+  Time last_blackened = Time::min();
 
  private:
   friend Node;
