@@ -304,8 +304,9 @@ void Leader::describe(Health& health) const {
   health.published = published_index();
   health.epoch = context_.published().epoch();
   health.committed = context_.published().at(health.epoch).runs;
+  // Until a host that has returned votes again, the study may not survive the loss of another.
   health.fully_replicated =
-      health.serving && placement_.fully_replicated() &&
+      health.serving && placement_.fully_replicated() && !placement_.is_taking_in_a_rank() &&
       std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
         return sessions_.at(holder.first).up() && sessions_.at(holder.first).channel_id != 0;
       });

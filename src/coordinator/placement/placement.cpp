@@ -104,6 +104,18 @@ void Placement::balance() {
   }
 }
 
+bool Placement::is_taking_in_a_rank() const {
+  const protocol::LedgerState& ledger = context_.appended();
+  const bool balanced =
+      targets_.empty() && balance_again_at_ == Time::max() && chosen_for_ == rank_states();
+  const auto awaits_shards = [&](const auto& member) {
+    const RankName& name = member.first;
+    const RankView& rank = sessions_.at(name);
+    return rank.up() && !is_leaving(name) && !ledger.loads().contains(name);
+  };
+  return !balanced && std::ranges::any_of(ledger.members(), awaits_shards);
+}
+
 // A change of source restarts a download, so an epoch or two does not put one rank before another.
 const RankName* Placement::furthest_on(ShardId shard, std::span<const RankName> ranks) const {
   const RankName* best = nullptr;

@@ -30,6 +30,8 @@ class Placement {
   // All that the rank should be copying or loading, if none of it has advanced for a long time.
   std::span<const wire::Copy> stuck_copies(const RankName& rank) const;
   bool fully_replicated() const { return short_.empty(); }
+  // A working rank holds nothing, and so has no vote, but is about to be given shards.
+  bool is_taking_in_a_rank() const;
   bool settled() const { return settled_ && !sequencer_.reshaping(); }
   // Shards with fewer current copies than they should have; and of those, with no sufficient one.
   const std::vector<ShardId>& short_of_copies() const { return short_; }
