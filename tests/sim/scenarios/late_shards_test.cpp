@@ -400,14 +400,19 @@ TEST(Keeper, WhoseHandoffsRotIsPassedOver) {
   study.expect_recovery();
 }
 
-TEST(Keeper, ThatIsDrainedStaysUntilItsHandoffsAreSpent) {
-  LateStudy study({.ranks = 4});
+// The new rank joins while shards are short of copies, and is given none that it must pass on.
+RankMachine& join_while_shards_are_late(LateStudy& study) {
   study.slow_loads(40s);
   study.ranks[1].cut_power();
   study.keep_pace(4);
-  // It joins while shards are short of copies, and is given none that it must pass on.
   RankMachine& spare = study.add_rank();
   study.keep_pace(4);
+  return spare;
+}
+
+TEST(Keeper, ThatIsDrainedStaysUntilItsHandoffsAreSpent) {
+  LateStudy study({.ranks = 4});
+  RankMachine& spare = join_while_shards_are_late(study);
   ASSERT_THAT(study.keepers(), Contains(&spare));
   study.submit({protocol::Drain{spare.name()}});
   study.keep_pace(15);
@@ -421,11 +426,7 @@ TEST(Keeper, ThatIsDrainedStaysUntilItsHandoffsAreSpent) {
 // Its disk may have the last copy of a run, and a drain's end tells the operator to delete it.
 TEST(Keeper, ThatIsDrainedWhileItIsDownIsNotSaidToKeepNothingUntilTheShardsHaveCaughtUp) {
   LateStudy study({.ranks = 4});
-  study.slow_loads(40s);
-  study.ranks[1].cut_power();
-  study.keep_pace(4);
-  RankMachine& spare = study.add_rank();
-  study.keep_pace(4);
+  RankMachine& spare = join_while_shards_are_late(study);
   ASSERT_THAT(study.keepers(), Contains(&spare));
   spare.cut_power();
   study.submit({protocol::Drain{spare.name()}});
