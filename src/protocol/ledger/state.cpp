@@ -10,6 +10,8 @@ namespace {
 constexpr char kCancelled[] = "it was cancelled";
 using ShardLists = std::map<RankName, std::vector<ShardId>>;  // ascending, and never empty
 
+bool is_cancelled(const Attempt& attempt) { return attempt.final && attempt.reason == kCancelled; }
+
 std::span<const ShardId> listed(const ShardLists& lists, const RankName& rank) {
   const auto found = lists.find(rank);
   return found == lists.end() ? std::span<const ShardId>() : found->second;
@@ -154,7 +156,7 @@ std::string LedgerState::why_refused(const Admit& admit) const {
                        last->number);
   }
   // A run that merely failed may be tried again by hand, as with a mended solver.
-  if (last && last->final && last->reason == kCancelled)
+  if (last && is_cancelled(*last))
     return fmt::format("{}. `quorra retry {}` takes that back", kCancelled, admit.run);
   if (admit.claim != 0 && !(last && last->open() && last->number == admit.claim)) {
     return fmt::format("attempt {} had been given up before it attached. The launcher will retry",
@@ -209,11 +211,12 @@ void LedgerState::apply(const Fence& fence) {
   end(attempt, Attempt::State::kFenced);
 }
 
-// A waiting run gets an attempt that never starts, by which launchers hear of its end.
+// A run that is not running gets an attempt that never starts, by which launchers hear of its end.
 void LedgerState::apply(const Cancel& cancel) {
-  if (cancel.run < settings_.run_count && state_of(cancel.run) == RunState::kWaiting)
-    open_attempt(cancel.run);
-  if (!running_.contains(cancel.run)) return;
+  if (cancel.run >= settings_.run_count || state_of(cancel.run) == RunState::kCommitted) return;
+  const std::span<const Attempt> earlier = attempts_at(cancel.run);
+  if (!earlier.empty() && is_cancelled(earlier.back())) return;
+  if (!running_.contains(cancel.run)) open_attempt(cancel.run);
   Attempt& attempt = attempts_[cancel.run].back();
   apply(Fence{cancel.run, attempt.number, kCancelled});
   attempt.final = true;

@@ -76,6 +76,16 @@ TEST_F(LedgerTest, ACancelledRunAdmitsNoSolverUntilItIsRetried) {
   EXPECT_EQ(state().find(101)->state, State::kLive);
 }
 
+TEST_F(LedgerTest, ARunThatIsCancelledAfterFailingStaysFailedWhenAttemptsAreAdded) {
+  Settings settings = state().settings();
+  settings.max_attempts = 1;
+  append({settings, Admit{1, 100}, Admit{2, 101}, Fence{1, 1, "died"}, Fence{2, 1, "died"}});
+  settings.max_attempts = 5;
+  append({Cancel{1}, settings});
+  EXPECT_EQ(state().state_of(1), RunState::kFailed);
+  EXPECT_EQ(state().state_of(2), RunState::kWaiting);
+}
+
 TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
   Ledger rival = ledger;
   append({Admit{1, 100}, Commit{1, 7, {100}}});
