@@ -86,7 +86,7 @@ class Snapshot:
 
 def _renew(api: Api, epoch: int, period: float, closed: threading.Event) -> None:
     while not closed.wait(period):
-        with contextlib.suppress(QuorraError):  # the next read raises, if it matters
+        with contextlib.suppress(QuorraError, OSError):  # the next read raises, if it matters
             if api.is_running():
                 api.json(f"/v1/snapshot?epoch={epoch}")
 
