@@ -63,6 +63,20 @@ Runs are classified before their turn, but whether a value finds its gap full de
 room, which every classified value uses up, even those of runs that later die. Only a gap that runs out is counted exactly, so the room decides no bit. At first each
 value in such a gap went through the whole backlog, which was a seventh of all the time. Now the gap is counted once, and then followed.
 
+## Runs that come later than the window
+
+The audit broke the error in two ways, and both times the report said so. A study that was extended along a sorted table reached 19 points for 2. No shuffle
+can mix an extension with the runs before it, so such a study now takes the setting for any order, unless Quorra draws the parameters itself.
+
+The other way was to let the top 21% of the runs fail, and to retry them at the end. We moved the most extreme runs of 4,000 to the end of a random
+order, in 7,168 series of 14 families. With up to 600 of them no series was outside, although the proof covers only 330. With 800, 2,880 series were.
+
+- *A failed run could keep its place in the window.* Then a study with 330 failures would never finish.
+- *Corridors could follow the manifest.* The latest place in the launch order among the counted runs is a function of the manifest, and can stand for
+  "runs counted plus the window" in the proof. The error would then hold in any order, and a late run would cost only memory. But each widening must
+  discard what was classified ahead and count every gap's room again. That is the better design, and we have not built it.
+- **`quorra retry` warns, and every cell is checked at the end.** We chose this, since it takes a sixth of all runs failing on one side to matter.
+
 ## The log
 
 Five bits for the gap and one for a tie came to 0.93 bytes a value on the dam break's water fraction, against a bar of 0.88. Few values tie, but enough to need

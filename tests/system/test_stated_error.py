@@ -103,6 +103,20 @@ def test_cells_outside_the_error_are_owned_up_to_first_and_in_the_exit_code(make
     assert (cluster.dir / "report.txt").read_text().startswith("WARNING")
 
 
+def test_retrying_more_runs_than_the_window_can_spare_earns_a_warning(make_cluster):
+    runs = {"count": 600, "concurrency": 20, "order": "shuffled"}
+    cluster = make_cluster({"cells": CELLS, "steps": 1, "error": 4, "runs": runs}).up()
+
+    def retry(*chosen: str) -> str:
+        command = [QUORRA, "retry", "--dir", cluster.dir, *chosen]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S).stderr
+
+    cluster.quorra("cancel", *range(5))
+
+    assert retry("0", "1") == ""
+    assert "3 runs will be counted later than the stated error assumes" in retry()
+
+
 def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_cluster):
     runs = {"count": 300, "concurrency": 1}
     changes: dict = {"cells": CELLS, "steps": 1, "error": 4, "runs": runs}

@@ -101,7 +101,9 @@ void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {
   read_thresholds(top, spec.kind, spec.thresholds);
 }
 
-void state_assumptions(TomlTable table, const RunsSpec& runs, estimator::EstimatorSpec& spec) {
+void state_assumptions(TomlTable table, Study& study) {
+  const RunsSpec& runs = study.runs;
+  estimator::EstimatorSpec& spec = study.estimator;
   if (spec.kind != EstimatorKind::kStated) {
     for (const char* key : {"order", "window", "extensions"}) {
       if (!table.has(key)) continue;
@@ -116,13 +118,15 @@ void state_assumptions(TomlTable table, const RunsSpec& runs, estimator::Estimat
   }
   spec.stated.run_counts.assign(counts.begin(), counts.end());
 
-  // Only Quorra's own launcher is known to shuffle.
-  const RunOrder usual = runs.command.empty() ? RunOrder::kAny : RunOrder::kShuffled;
-  if (runs.order.value_or(usual) == RunOrder::kAny) {
+  // Only Quorra's own launcher is known to shuffle. And no shuffle mixes an extension with the runs
+  // before it, so only runs that Quorra draws are known to be like those.
+  const bool drawn = !study.design.parameters.empty() && study.design.given.names.empty();
+  const bool shuffled = !runs.command.empty() && (drawn || *counts.rbegin() == runs.count);
+  if (runs.order.value_or(shuffled ? RunOrder::kShuffled : RunOrder::kAny) == RunOrder::kAny) {
     if (runs.window == 0) return;
     table.refuse("window",
-                 "has no meaning when runs may come in any order.\n  Remove it, or set "
-                 "runs.order = \"shuffled\" if your launcher shuffles them.");
+                 "has no meaning when runs may come in any order.\n  Remove it, or set runs.order "
+                 "= \"shuffled\" if they are launched in a random order, extensions included.");
   }
   // The extra tenth is for runs that wait for their acknowledgment, or to be tried again.
   const uint32_t window =

@@ -9,7 +9,7 @@ namespace quorra::study {
 void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec);
 
 // Works out what a stated error assumes of the runs. Refuses keys of [runs] that need one.
-void state_assumptions(TomlTable table, const RunsSpec& runs, estimator::EstimatorSpec& spec);
+void state_assumptions(TomlTable table, Study& study);
 // The key `thresholds`, of the study or of a field.
 void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
                      std::vector<double>& thresholds);

@@ -141,8 +141,8 @@ Study parse_study(const std::string& text, const std::string& file,
 
   if (top.has("time")) study.time = read_time_table(time, study.steps);
   study.runs = read_runs(runs);
-  state_assumptions(runs, study.runs, study.estimator);
   read_design(design, parameters, table_copy, study);
+  state_assumptions(runs, study);
   check_placeholders(runs, study);
   study.server = read_server(server);
   study.estimator.planned_runs = study.runs.count;

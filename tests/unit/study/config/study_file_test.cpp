@@ -113,6 +113,15 @@ TEST(StudyFile, AnErrorAssumesAShuffleOnlyOfQuorrasOwnLauncher) {
   EXPECT_THAT([&] { stated("", ours + "window = 5"); }, IsRefusedWith("error = 2"));
 }
 
+TEST(StudyFile, AnErrorAssumesAnExtensionToBeLikeTheRestOnlyIfQuorraDrawsIt) {
+  const std::string runs =
+      "count = 4000\nconcurrency = 300\ncommand = [\"solver\"]\nextensions = [8000]\n";
+  const std::string drawn = "[parameters.inflow]\ndistribution = \"uniform\"\nmin = 1\nmax = 2";
+  EXPECT_EQ(stated("error = 2", runs + drawn).window, 330);
+  EXPECT_EQ(stated("error = 2", runs).window, 0);
+  EXPECT_EQ(stated("error = 2", runs + "order = \"shuffled\"").window, 330);
+}
+
 TEST(StudyFile, TimesAndSizesTakeUnits) {
   const Study study = Text{.runs =
                                "count = 1\nstep_timeout = \"1.5 min\"\nsilence_timeout = 2\n"
