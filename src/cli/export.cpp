@@ -55,6 +55,8 @@ Command::Action define(CLI::App& app) {
                      "Any percentiles, in place of the study's")
           ->delimiter(',')
           ->allow_extra_args(false),
+      app.add_flag("--sampling-error", options->sampling_error,
+                   "Also the 95% confidence interval for each true percentile"),
       app.add_option("--exceed", options->thresholds,
                      "Also the probability of exceeding these values")
           ->delimiter(',')

@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/report/table.h"
+#include "estimator/confidence.h"
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
 #include "study/config/study_file.h"
@@ -60,9 +61,15 @@ json plan_of(const study::Study& study, const Options& options) {
   for (const estimator::PercentileAccuracy& one :
        study::forecast_accuracy(layout.estimator, study.runs.count)) {
     const bool guaranteed = layout.estimator.kind != estimator::EstimatorKind::kCompact;
-    errors.push_back({{"percentile", one.percentile},
-                      {"typical", one.measured.mean()},
-                      {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
+    const auto ranks = estimator::confidence_ranks(one.percentile, study.runs.count, 0);
+    const auto percentile_of = [&](uint32_t rank) {
+      return rank > 0 ? json(100.0 * rank / study.runs.count) : json();
+    };
+    errors.push_back(
+        {{"percentile", one.percentile},
+         {"confidence", json::array({percentile_of(ranks.lower), percentile_of(ranks.upper)})},
+         {"typical", one.measured.mean()},
+         {"typical_bound", guaranteed ? json(one.bound.mean()) : json()}});
   }
   return {{"run_bytes", needs.run},
           {"shards", layout.shards()},
@@ -82,6 +89,20 @@ json plan_of(const study::Study& study, const Options& options) {
           {"errors", errors},
           {"stated_error", study::error_statement(layout.estimator)},
           {"why_not_on_this_machine", why_not_here(study, needs)}};
+}
+
+void print_sampling_error(const study::Study& study, const json& plan) {
+  const auto limit = [](const json& percentile) {
+    return percentile.is_null() ? "no limit" : fmt::format("p{:.3g}", percentile.get<double>());
+  };
+  Table limits = {{"percentile", "from", "to"}};
+  for (const json& one : plan["errors"]) {
+    limits.push_back(
+        {shown(one["percentile"]), limit(one["confidence"][0]), limit(one["confidence"][1])});
+  }
+  fmt::print(
+      "Sampling error: where among the {} runs the true percentile lies, with 95% confidence\n{}\n",
+      study.runs.count, aligned(limits, "  "));
 }
 
 void print_plan(const study::Study& study, const Options& options, const json& plan) {
@@ -128,6 +149,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   fmt::print("\nA typical cell's rank error, from a trial on normal data\n{}\n",
              aligned(errors, "  "));
   fmt::print("{}", paragraph(plan["stated_error"]));
+  print_sampling_error(study, plan);
   const std::string problem = plan["why_not_on_this_machine"];
   fmt::print("On this machine alone, {}\n", problem.empty() ? "it fits." : problem);
   fmt::print("{}", study::descriptor_warning(plan["descriptors"], descriptor_limit()));

@@ -66,8 +66,17 @@ struct Slab {
 constexpr uint32_t kTileCells = 16;
 
 // The four figures that can be read for any statistic: its estimate, the interval that holds the
-// exact value, and a bound on the rank error.
-enum class Plane : uint8_t { kEstimate, kLower, kUpper, kRankErrorBound };
+// exact value, and a bound on the rank error. An estimator cannot be asked for the last two, the
+// interval for the true value: readers derive them, with confidence.h.
+enum class Plane : uint8_t {
+  kEstimate,
+  kLower,
+  kUpper,
+  kRankErrorBound,
+  kConfidenceLower,
+  kConfidenceUpper,
+};
+constexpr bool is_confidence(Plane plane) { return plane >= Plane::kConfidenceLower; }
 
 // Answered with values in the field's precision, laid out as [statistic][plane][cell], for the
 // slab's cells in [first_cell, end_cell) that are a multiple of `stride` from first_cell.

@@ -71,4 +71,7 @@ struct Field {
   QUORRA_FIELDS(name, precision, place, steps, derived, never, gauges, thresholds, first_slab)
 };
 
+// Turns some of the field's values, in its precision, into those that readers are shown.
+void show_never(const Field& field, MutableBytes values);
+
 }  // namespace quorra::study

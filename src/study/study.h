@@ -142,6 +142,7 @@ struct TimeSpec {
 struct FieldSpec : Field {
   std::string units;
   std::optional<TimeSpec> time;
+  bool sampling_error = false;  // whether its files have confidence intervals
 };
 
 struct Study {

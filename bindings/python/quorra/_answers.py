@@ -85,6 +85,7 @@ def _study(study: Any) -> bool:
         precision=_one_of("float32", "float64"),
         place=lambda name: any(place["name"] == name for place in study["places"]),
         derived=_optional(_object()),
+        sampling_error=_one_of(True, False),
         gauges=_list(_whole(0, _MOST_CELLS)),
     )
     return (
@@ -112,6 +113,7 @@ def _snapshot(snapshot: Any) -> bool:
         epoch_bookmark=_text,
         pin_seconds=_real(0),
         planned_runs=_whole(0, _MOST_RUNS),
+        uncounted_runs=_whole(0, _MOST_RUNS),
         failed=_list(_whole(0, _MOST_RUNS - 1)),
     )(snapshot) and snapshot["runs"] == len(snapshot["manifest"]) == len(set(snapshot["manifest"]))
 

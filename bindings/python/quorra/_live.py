@@ -40,6 +40,15 @@ _VARIABLES = [
         "rank_error",
         "bound on the rank error of the percentile of {}, as a fraction of the runs",
     ),
+    *(
+        (
+            f"_confidence_{end}",
+            "percentile",
+            f"confidence_{end}",
+            end + " end of the 95% confidence interval for the true percentile of {}",
+        )
+        for end in ("lower", "upper")
+    ),
     ("_min", "min", "estimate", "minimum of {} over the runs"),
     ("_max", "max", "estimate", "maximum of {} over the runs"),
     (
@@ -64,6 +73,7 @@ class Snapshot:
         self.epoch: int = answer["epoch"]
         self.manifest: list[int] = answer["manifest"]
         self.planned_runs: int = answer["planned_runs"]
+        self.uncounted_runs: int = answer["uncounted_runs"]
         self.failed: list[int] = answer["failed"]
         self._identity = {"study_id": study_id, "bookmark": answer["epoch_bookmark"]}
         closed = threading.Event()
@@ -264,7 +274,7 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
     variables = {}
     for suffix, statistic, plane, meaning in _VARIABLES:
         axis, statistics = axes.get(statistic, (None, [statistic]))
-        if not statistics:
+        if not statistics or plane.startswith("confidence") and not field["sampling_error"]:
             continue
         shape = {axis: len(statistics), **sizes} if axis else sizes
         units = "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
@@ -392,6 +402,8 @@ class LiveStudy(BackendEntrypoint):
             "estimator": study["estimator"],
         }
         labels["planned_runs"] = snapshot.planned_runs
+        if any(field["sampling_error"] for field in study["fields"]):
+            labels["uncounted_runs"] = snapshot.uncounted_runs
         if snapshot.failed:
             labels["warning"] = (
                 f"{len(snapshot.failed)} of the {snapshot.planned_runs} planned runs failed: see "

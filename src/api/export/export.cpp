@@ -30,7 +30,6 @@ using Clock = std::chrono::steady_clock;
 // Their product is about the memory that an export needs.
 constexpr size_t kBlockBytes = 24 << 20;
 constexpr size_t kFetchers = 8;
-constexpr size_t kPlanes = 4;
 constexpr auto kTimeout = 2min;  // longer than a failover
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
@@ -131,7 +130,14 @@ std::vector<std::string> statistics_of(const Contents& contents, const study::Fi
   return names;
 }
 
-// Where the statistics of this kind begin, in that list.
+// Likewise for the planes.
+std::vector<std::string> planes_of(const study::FieldSpec& field) {
+  std::vector<std::string> names = {"estimate", "lower", "upper", "rank_error"};
+  if (field.sampling_error) names.insert(names.end(), {"confidence_lower", "confidence_upper"});
+  return names;
+}
+
+// Where the statistics of this kind begin, in their list.
 size_t first_of(estimator::Statistic::Kind kind, const Contents& contents,
                 const study::Field& field) {
   size_t first = 0;
@@ -165,7 +171,7 @@ uint64_t map_bytes(const Contents& contents) {
   uint64_t bytes = 0;
   for (const study::FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      bytes += estimator::value_bytes(field.precision) * contents.count(field, variable.kind) *
+      bytes += estimator::value_bytes(field.precision) * contents.count(field, variable) *
                contents.study.place_of(field).cells * field.steps;
     }
   }
@@ -184,7 +190,7 @@ std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& la
   std::vector<Block> blocks;
   for (const study::FieldSpec& field : contents.fields) {
     const auto& [name, all_cells, shard_cells] = layout.places[field.place];
-    const size_t layers = statistics_of(contents, field).size() * kPlanes;
+    const size_t layers = statistics_of(contents, field).size() * planes_of(field).size();
     const size_t series = kBlockBytes / (layers * estimator::value_bytes(field.precision));
     const size_t shards = std::max<size_t>(1, series / (size_t{shard_cells} * field.steps));
     const size_t cells = std::min(series, shards * shard_cells);
@@ -285,20 +291,22 @@ class BlockFetcher {
     const size_t step = contents_.steps_skipped(block.field) + block.first_step;
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
-        "&planes=estimate,lower,upper,rank_error&steps={}:{}&cells={}:{}",
+        "&planes={}&steps={}:{}&cells={}:{}",
         block.field.name, contents_.epoch, fmt::join(statistics_of(contents_, block.field), ","),
-        step, step + block.steps, block.first_cell, block.first_cell + block.cells);
+        fmt::join(planes_of(block.field), ","), step, step + block.steps, block.first_cell,
+        block.first_cell + block.cells);
   }
 
   ByteView values_in(const Buffer& answer, const Block& block) const try {
     const std::vector<std::string> statistics = statistics_of(contents_, block.field);
-    return read_map(answer.view(),
-                    {{"field", block.field.name},
-                     {"epoch", contents_.epoch},
-                     {"runs", contents_.manifest.size()},
-                     {"statistics", statistics},
-                     {"dtype", estimator::name_of(block.field.precision)},
-                     {"shape", {statistics.size(), kPlanes, block.steps, block.cells}}});
+    return read_map(
+        answer.view(),
+        {{"field", block.field.name},
+         {"epoch", contents_.epoch},
+         {"runs", contents_.manifest.size()},
+         {"statistics", statistics},
+         {"dtype", estimator::name_of(block.field.precision)},
+         {"shape", {statistics.size(), planes_of(block.field).size(), block.steps, block.cells}}});
   } catch (const CorruptData& fault) {
     throw ApiError::bad_answer("/v1/maps", fault.what());
   }
@@ -307,9 +315,10 @@ class BlockFetcher {
     const size_t layer_bytes =
         block.steps * block.cells * estimator::value_bytes(block.field.precision);
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < contents_.count(block.field, variable.kind); ++i) {
+      for (size_t i = 0; i < contents_.count(block.field, variable); ++i) {
         const size_t statistic = first_of(variable.kind, contents_, block.field) + i;
-        const size_t layer = statistic * kPlanes + static_cast<size_t>(variable.plane);
+        const size_t layer =
+            statistic * planes_of(block.field).size() + static_cast<size_t>(variable.plane);
         file_.write(block, variable, i, values.data() + layer * layer_bytes);
       }
     }
@@ -352,6 +361,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
                        .only_step = options.step};
   for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
+    field.sampling_error |= options.sampling_error;
     if (options.step) cut_down_to_step(field, *options.step);
   }
   if (format.flat) keep_fields_that_share_axes(contents, !options.fields.empty());
@@ -378,6 +388,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   snapshot.at("manifest").get_to(contents.manifest);
   contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
+  snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
   snapshot.at("failed").get_to(contents.failed);
   contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
   contents.error_statement = study::error_statement(layout.estimator);

@@ -20,7 +20,7 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
   std::vector<FlatMap> maps;
   for (const study::FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < contents.count(field, variable.kind); ++i) {
+      for (size_t i = 0; i < contents.count(field, variable); ++i) {
         maps.push_back({flat_name(contents, field, variable, i),
                         fmt::format(fmt::runtime(variable.meaning), field.name), field, variable});
       }
@@ -83,7 +83,8 @@ std::vector<double> values_for_gis(const Block& block, const std::byte* values) 
     std::memcpy(floats.data(), values, floats.size() * sizeof(float));
     std::ranges::copy(floats, numbers.begin());
   }
-  if (block.field.never) std::ranges::replace(numbers, double{INFINITY}, double{NAN});
+  std::ranges::replace_if(
+      numbers, [](double number) { return std::isinf(number); }, double{NAN});
   return numbers;
 }
 

@@ -48,7 +48,7 @@ struct Raster {
   std::array<double, 2> spacing;
 };
 
-// The block's values, with NaN for never, because a GIS cannot choose colours for infinity.
+// The block's values, with NaN for never or no limit, as a GIS cannot choose colours for infinity.
 std::vector<double> values_for_gis(const Block& block, const std::byte* values);
 
 }  // namespace quorra::api

@@ -38,6 +38,12 @@ constexpr Variable kVariables[] = {
      "upper bound on the exact percentile of {}"},
     {"_rank_error", estimator::Statistic::Kind::kPercentile, estimator::Plane::kRankErrorBound,
      "bound on the rank error of the percentile of {}, as a fraction of the runs"},
+    {"_confidence_lower", estimator::Statistic::Kind::kPercentile,
+     estimator::Plane::kConfidenceLower,
+     "lower end of the 95% confidence interval for the true percentile of {}"},
+    {"_confidence_upper", estimator::Statistic::Kind::kPercentile,
+     estimator::Plane::kConfidenceUpper,
+     "upper end of the 95% confidence interval for the true percentile of {}"},
     {"_min", estimator::Statistic::Kind::kMinimum, estimator::Plane::kEstimate,
      "minimum of {} over the runs"},
     {"_max", estimator::Statistic::Kind::kMaximum, estimator::Plane::kEstimate,
@@ -60,6 +66,7 @@ struct Contents {
   std::vector<RunId> manifest;
   study::ParameterTable parameters;  // with a row for each run in the manifest, in its order
   uint32_t planned_runs = 0;
+  uint32_t uncounted_runs = 0;  // that confidence intervals allow for
   std::vector<RunId> failed;
   study::ParameterTable failed_parameters;         // likewise
   std::vector<std::optional<study::Mesh>> meshes;  // by place, for those that have a file;
@@ -88,6 +95,9 @@ struct Contents {
   }
   size_t count(const study::Field& field, estimator::Statistic::Kind kind) const {
     return arguments(field, kind).size();
+  }
+  size_t count(const study::FieldSpec& field, const Variable& variable) const {
+    return is_confidence(variable.plane) && !field.sampling_error ? 0 : count(field, variable.kind);
   }
   // How many of the field's steps in the study come before its first in the file.
   uint32_t steps_skipped(const study::Field& field) const {

@@ -85,7 +85,7 @@ class NetcdfFile final : public NetcdfWriter {
     if (has_steps && field.time) coordinates.insert(coordinates.begin(), time);
 
     for (const Variable& variable : kVariables) {
-      if (contents.count(field, variable.kind) == 0) continue;
+      if (contents.count(field, variable) == 0) continue;
       const bool by_threshold = variable.kind == estimator::Statistic::Kind::kExceedance;
       std::vector<std::string> dimensions;
       if (variable.axis())

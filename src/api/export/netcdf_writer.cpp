@@ -107,6 +107,10 @@ void NetcdfWriter::put_identity(const Contents& contents) {
                  "guaranteed to lie between the lower and upper bounds.");
   check(nc_put_att_longlong(id_, NC_GLOBAL, "epoch", NC_INT64, 1, &epoch));
   check(nc_put_att_longlong(id_, NC_GLOBAL, "planned_runs", NC_INT64, 1, &planned_runs));
+  if (std::ranges::any_of(contents.fields, &study::FieldSpec::sampling_error)) {
+    const long long uncounted = contents.uncounted_runs;
+    check(nc_put_att_longlong(id_, NC_GLOBAL, "uncounted_runs", NC_INT64, 1, &uncounted));
+  }
   put_text(NC_GLOBAL, "stated_error", contents.error_statement);
   put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
   if (const unsigned long long outside = contents.verdict.outside; contents.verdict.judged) {

@@ -43,7 +43,8 @@ void MapReader::learn_of(Epoch epoch, const std::string& bookmark) {
   snapshot_ = {.epoch = epoch,
                .proposal = answer.at("proposal"),
                .manifest = answer.at("manifest"),
-               .rounded_fields = answer.at("rounded_fields")};
+               .rounded_fields = answer.at("rounded_fields"),
+               .uncounted = answer.at("uncounted_runs")};
 }
 
 // Any placement will do, even a stale one, because a rank answers only from the state that is

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
+#include "api/service/layers.h"
 #include "api/service/routes.h"
-#include "api/service/selection.h"
 #include "platform/http/framing.h"
 
 namespace quorra::api {
@@ -81,32 +81,35 @@ class MapQuery final : public Query {
         Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
 
+    layers_ = plan_layers(selection_, snapshot, field_);
     std::vector<wire::Read> parts;
     for (const Patch& patch : cut_into_patches()) {
-      plan_patch(patch, snapshot.rounded_fields.contains(field_), parts);
+      for (const LayerPlan::Question& asked : layers_.questions) plan_patch(patch, asked, parts);
     }
     return parts;
   }
 
   void take(size_t part, size_t step_index, ByteView answer) override {
-    const auto& [patch, first_step] = targets_[part];
+    const auto& [patch, first_step, layers] = targets_[part];
     const size_t bytes = patch.row.count * width_;
-    if (answer.size() != patch.rows * selection_.layers() * bytes)
+    if (answer.size() != patch.rows * layers.size() * bytes)
       throw CorruptData("a map has the wrong size");
     const std::byte* from = answer.data();
     for (size_t row = 0; row < patch.rows; ++row) {
-      for (size_t layer = 0; layer < selection_.layers(); ++layer, from += bytes) {
+      for (const size_t layer : layers) {
         const size_t map = layer * selection_.steps.size() + first_step + step_index;
         std::byte* to =
             values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes;
-        std::memcpy(to, from, bytes);
-        if (!may_be_never(layer)) continue;
-        width_ == sizeof(float) ? show_never<float>({to, bytes}) : show_never<double>({to, bytes});
+        std::memcpy(to, std::exchange(from, from + bytes), bytes);
+        if (may_be_never(layer)) study::show_never(layout_.fields[field_], {to, bytes});
       }
     }
   }
 
   Buffer finish() override {
+    for (const auto& [layer, value] : layers_.constants) {
+      width_ == sizeof(float) ? fill(layer, static_cast<float>(value)) : fill(layer, value);
+    }
     if (!as_json_) return body_;
     const std::byte* next = values_;
     header_["values"] = nest(header_["shape"].get<std::vector<size_t>>(), next);
@@ -114,6 +117,13 @@ class MapQuery final : public Query {
   }
 
  private:
+  // Where a part's answer goes.
+  struct Target {
+    Patch patch;
+    size_t first_step;
+    std::span<const size_t> layers;
+  };
+
   size_t cell_bytes() const { return selection_.layers() * width_; }
 
   bool may_be_never(size_t layer) const {
@@ -124,12 +134,10 @@ class MapQuery final : public Query {
   }
 
   template <class Real>
-  void show_never(std::span<std::byte> values) const {
-    for (size_t at = 0; at < values.size(); at += sizeof(Real)) {
-      Real value;
-      std::memcpy(&value, &values[at], sizeof value);
-      value = static_cast<Real>(layout_.fields[field_].never->shown(value));
-      std::memcpy(&values[at], &value, sizeof value);
+  void fill(size_t layer, Real value) {
+    const size_t count = selection_.steps.size() * selection_.cells();
+    for (size_t i = layer * count; i < (layer + 1) * count; ++i) {
+      std::memcpy(values_ + i * sizeof value, &value, sizeof value);
     }
   }
 
@@ -153,14 +161,13 @@ class MapQuery final : public Query {
     return patches;
   }
 
-  void plan_patch(const Patch& patch, bool rounded, std::vector<wire::Read>& parts) {
+  void plan_patch(const Patch& patch, const LayerPlan::Question& asked,
+                  std::vector<wire::Read>& parts) {
     const Range& row = patch.row;
-    const estimator::MapQuestion question = {selection_.statistics,
-                                             selection_.planes,
-                                             row.first,
-                                             row.at(row.count - 1) + 1,
-                                             static_cast<uint32_t>(row.stride),
-                                             rounded};
+    estimator::MapQuestion question = asked.map;
+    question.first_cell = row.first;
+    question.end_cell = row.at(row.count - 1) + 1;
+    question.stride = static_cast<uint32_t>(row.stride);
     const size_t bytes = patch.cells() * cell_bytes();
     const size_t at_once = std::clamp<size_t>(kPartBytes / bytes, 1, kMostStepsInPart);
     for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
@@ -172,14 +179,15 @@ class MapQuery final : public Query {
                        .question = question,
                        .rows = patch.rows,
                        .row_pitch = patch.pitch});
-      targets_.emplace_back(patch, step);
+      targets_.push_back({patch, step, asked.layers});
     }
   }
 
   Json nest(std::span<const size_t> shape, const std::byte*& next) const {
     if (shape.empty()) {
       Decoder value({std::exchange(next, next + width_), width_});
-      return value_json(width_ == sizeof(float) ? value.next<float>() : value.next<double>());
+      const double number = width_ == sizeof(float) ? value.next<float>() : value.next<double>();
+      return layout_.fields[field_].never ? value_json(number) : Json(number);
     }
     Json list = Json::array();
     while (list.size() < shape[0]) list.push_back(nest(shape.subspan(1), next));
@@ -195,7 +203,8 @@ class MapQuery final : public Query {
   Json header_;
   Buffer body_;
   std::byte* values_ = nullptr;
-  std::vector<std::pair<Patch, size_t>> targets_;  // each part's, with its first step
+  LayerPlan layers_;
+  std::vector<Target> targets_;  // of each part
 };
 
 }  // namespace

@@ -14,10 +14,11 @@ struct Snapshot {
   std::vector<RunId> manifest;
   bool recent = false;  // ranks may still have it in memory
   std::set<uint32_t> rounded_fields;
+  uint32_t uncounted = 0;  // as in protocol::EpochRecord
 
   // The members that tell an answer's reader what it reflects.
   Json describe(bool with_manifest) const {
-    Json members = {{"epoch", epoch}, {"runs", manifest.size()}};
+    Json members = {{"epoch", epoch}, {"runs", manifest.size()}, {"uncounted_runs", uncounted}};
     if (with_manifest) members["manifest"] = manifest;
     return members;
   }

@@ -91,7 +91,8 @@ Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& l
           ledger.at(epoch).proposal,
           {manifest.begin(), manifest.end()},
           epoch + 1 >= ledger.epoch(),
-          ledger.rounded_fields(epoch)};
+          ledger.rounded_fields(epoch),
+          ledger.at(epoch).uncounted};
 }
 
 void RouteContext::answer_query(const CallPtr& call, MakeQuery make) {

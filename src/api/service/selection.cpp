@@ -115,7 +115,8 @@ Selection parse_selection(const StudyInfo& study_info, const study::Field& field
     }
   }
   const std::string planes = call.text("planes").value_or("estimate");
-  const std::vector<std::string> known_planes = {"estimate", "lower", "upper", "rank_error"};
+  const std::vector<std::string> known_planes = {
+      "estimate", "lower", "upper", "rank_error", "confidence_lower", "confidence_upper"};
   for (const std::string_view name : http::split(planes, ',')) {
     selection.plane_names.emplace_back(name);
     selection.planes.push_back(

@@ -40,6 +40,7 @@ Json field_json(const study::Study& study, const study::FieldSpec& field) {
                {"time", time_json(field.time)},
                {"gauges", field.gauges},
                {"thresholds", field.thresholds},
+               {"sampling_error", field.sampling_error},
                {"derived", nullptr},
                {"never", field.never.has_value()}};
   if (const auto& how = field.derived) {

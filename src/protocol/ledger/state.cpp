@@ -239,7 +239,8 @@ void LedgerState::apply(const Commit& commit) {
     end(attempt, Attempt::State::kCommitted);
   }
   for (const uint32_t field : commit.rounded_fields) first_rounded_.emplace(field, commit.epoch);
-  epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size()), index_});
+  epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size()), index_,
+                     static_cast<uint32_t>(attempts_.size() - manifest_.size())});
 }
 
 Commit LedgerState::commit_of(Epoch epoch) const {

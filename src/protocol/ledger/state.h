@@ -41,8 +41,9 @@ struct Member {
 
 struct EpochRecord {
   ProposalId proposal = 0;
-  uint32_t runs = 0;   // the manifest's length at this epoch
-  uint64_t index = 0;  // of the entry that appended it
+  uint32_t runs = 0;       // the manifest's length at this epoch
+  uint64_t index = 0;      // of the entry that appended it
+  uint32_t uncounted = 0;  // runs that had had an attempt by then, and are not in its manifest
 };
 
 // What the ledger's entries add up to. Pointers into it last until the next apply().

@@ -21,11 +21,21 @@ const std::set<std::string> kReservedNames = {"cell",       "cell_x",    "cell_y
                                               "failed_run", "gauge",     "percentile", "run",
                                               "step",       "threshold", "time"};
 const std::set<std::string> kReservedPrefixes = {"parameter_", "failed_parameter_"};
-const std::set<std::string> kFieldSuffixes = {
-    "_lower",    "_upper",      "_rank_error",       "_min",
-    "_max",      "_exceedance", "_exceedance_lower", "_exceedance_upper",
-    "_steps",    "_times",      "_thresholds",       "_gauges",
-    "_at_gauges"};
+const std::set<std::string> kFieldSuffixes = {"_lower",
+                                              "_upper",
+                                              "_rank_error",
+                                              "_min",
+                                              "_max",
+                                              "_exceedance",
+                                              "_exceedance_lower",
+                                              "_exceedance_upper",
+                                              "_steps",
+                                              "_times",
+                                              "_thresholds",
+                                              "_gauges",
+                                              "_at_gauges",
+                                              "_confidence_lower",
+                                              "_confidence_upper"};
 const std::set<std::string> kPlaceSuffixes = {"_cell", "_cell_x", "_cell_y", "_cell_z"};
 
 void check_no_clash(const TomlTable& table, const std::string& name, const Study& study) {
@@ -65,6 +75,7 @@ void read_precision(TomlTable& table, Field& field) {
 // The other keys that any field may have. `field` holds their defaults.
 void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
   table.get("units", field.units);
+  table.get("sampling_error", field.sampling_error);
   read_gauges(table, study.estimator, study.place_of(field).cells, field.gauges);
   read_thresholds(table, study.estimator.kind, field.thresholds);
   table.finish();

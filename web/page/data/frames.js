@@ -70,6 +70,7 @@ export class Frames {
       name: quantity.legend ?? field.name,
       palette: quantity.palette(field),
       units: quantity.units ?? units,
+      infinity: quantity.infinity,
     };
     const title = quantity.title(choice, units, earlier[0]);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
@@ -112,8 +113,11 @@ export class Frames {
   }
 
   #series({ field, cell }) {
-    const planes = this.#study.guaranteed ? "estimate,lower,upper" : "estimate";
-    return { field, cells: cell, planes };
+    const planes = this.#study.guaranteed ? ["estimate", "lower", "upper"] : ["estimate"];
+    if (fieldNamed(this.#study, field).sampling_error) {
+      planes.push("confidence_lower", "confidence_upper");
+    }
+    return { field, cells: cell, planes: planes.join() };
   }
 }
 

@@ -3,6 +3,7 @@
 //   value     a cell's value, from those layers and then, if it `compares`, the earlier epoch's
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
 //   share     whether its first layer is a share of the runs, and not in the field's units
+//   infinity  what an infinite value means, unless it is "never"
 //   title, palette; and legend and units, which are by default the field's
 //   range     the ends of its colour bar, given the least and the greatest of its values
 import { counted, figure, roundRange, withUnits } from "../numbers.js";
@@ -77,6 +78,22 @@ export const QUANTITIES = {
     title: ({ field, statistic }) =>
       `${field}, guaranteed bound on the rank error of the ${statisticName(statistic)}`,
     units: "percentile points",
+    palette: () => "ember",
+    range: fromZero,
+  },
+  samplingError: {
+    label: "Sampling error (95%)",
+    legend: "error",
+    needs: ["statistic"],
+    ask: ({ statistic }) => ({
+      statistics: statistic,
+      planes: "estimate,confidence_lower,confidence_upper",
+    }),
+    value: (i, [estimate, lower, upper]) =>
+      Math.max(upper[i] - estimate[i], estimate[i] - lower[i]),
+    infinity: "no limit",
+    title: ({ field, statistic }) =>
+      `${field}, how far the true ${statisticName(statistic)} may be, with 95% confidence`,
     palette: () => "ember",
     range: fromZero,
   },

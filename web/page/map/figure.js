@@ -159,8 +159,8 @@ function drawColourBar(context, { scale, pictures, field }, box) {
   const top = box.top + BAR.tip;
   const swatches = [
     ["zeros", zeroName(field), ZERO_COLOUR],
-    ["nevers", "never", NEVER_COLOUR],
-  ].slice(0, field.never ? 2 : 1);
+    ["nevers", scale.infinity ?? "never", NEVER_COLOUR],
+  ].slice(0, field.never || scale.infinity ? 2 : 1);
   const bottom = box.top + box.height - BAR.width - swatches.length * BAR.swatchPitch;
   const shades = PALETTES[scale.palette];
   const gradient = context.createLinearGradient(0, bottom, 0, top);

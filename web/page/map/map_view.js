@@ -115,7 +115,9 @@ export class MapView {
     const reading = this.#underPointer();
     readout.hidden = !reading;
     if (!reading) return;
-    const value = withUnits(figure(reading.value, 5), this.#frame.scale.units);
+    const { units, infinity } = this.#frame.scale;
+    const value =
+      (reading.value === Infinity && infinity) || withUnits(figure(reading.value, 5), units);
     const remark = reading.zero ? ` (${zeroName(this.#frame.field)})` : "";
     const step = "step" in reading ? `, step ${reading.step}` : "";
     const apart = reading.apart ? "\nknown to float32's seven digits, but not its rank" : "";

@@ -1,6 +1,14 @@
 // The chosen cell's percentile bands over time, and its figures at the chosen timestep.
 import { byId, fill, note, table } from "../dom.js";
-import { axisLabel, describeStep, figure, middleOf, roundRange, timeAxis } from "../numbers.js";
+import {
+  axisLabel,
+  counted,
+  describeStep,
+  figure,
+  middleOf,
+  roundRange,
+  timeAxis,
+} from "../numbers.js";
 import { Chart } from "./chart.js";
 
 export function showCell({ series, exact, choice, field, noun, units, runs }, surface) {
@@ -10,15 +18,16 @@ export function showCell({ series, exact, choice, field, noun, units, runs }, su
     return fill(byId("cell-body"), note(`Click the map to see a ${noun}'s percentiles.`));
   }
   const percentiles = series.statistics.map((name, i) => {
-    const planes = series.planes.length;
-    const [estimate, lower, upper] = series.layers.slice(i * planes, (i + 1) * planes);
-    return { name, estimate, lower, upper, exact: exact?.[i] };
+    const { planes, layers } = series;
+    const named = planes.map((plane, k) => [plane, layers[i * planes.length + k]]);
+    return { name, ...Object.fromEntries(named), exact: exact?.[i] };
   });
   const label = axisLabel(field.name, units);
   fill(
     byId("cell-body"),
     field.steps > 1 ? bands(percentiles, timeAxis(field), choice.step, label) : "",
     figures(percentiles, field, choice.step),
+    field.sampling_error ? trueFigures(percentiles, series.uncounted_runs, choice.step) : "",
   );
 }
 
@@ -49,6 +58,18 @@ function bands(percentiles, time, step, label) {
 
 const interval = (low, high) =>
   low === Infinity ? "never" : `${figure(low, 5)} to ${figure(high, 5)}`;
+
+function trueFigures(percentiles, uncounted, step) {
+  const end = (value) => (Number.isFinite(value) ? figure(value, 5) : "no limit");
+  const rows = percentiles
+    .toReversed()
+    .map(({ name, confidence_lower: lower, confidence_upper: upper }) => [
+      name,
+      lower[step] === Infinity ? "never" : `${end(lower[step])} to ${end(upper[step])}`,
+    ]);
+  const allowance = uncounted ? `, allowing for ${counted(uncounted, "uncounted run")}` : "";
+  return table(["True", `95% confidence interval${allowance}`], rows);
+}
 
 function figures(percentiles, field, step) {
   const rows = percentiles

@@ -86,5 +86,8 @@ function describe(answer, { choice, units }) {
       : `With ${counted(runs, "run")}, ${name} is known on average to ±${withUnits(figure(now, 2), units)}, ` +
         `${figure((100 * now) / answer.spread, 2)}% of the spread. ` +
         `Halving that would take about ${counted(Number((4 * runs).toPrecision(2)), "run")}.`;
-  return [chart.element, html("p", {}, verdict)];
+  const caution =
+    `That leaves out ${counted(answer.uncounted_runs, "run")} running or failed, which may be ` +
+    "the extreme ones. The map of the sampling error allows for them.";
+  return [chart.element, html("p", {}, verdict), answer.uncounted_runs ? note(caution) : ""];
 }

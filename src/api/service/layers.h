@@ -1,0 +1,27 @@
+// A map's answer has a layer for each statistic and plane. This says how to get them from the
+// ranks, which know nothing of confidence intervals.
+#pragma once
+
+#include "api/service/query.h"
+#include "api/service/selection.h"
+
+namespace quorra::api {
+
+struct LayerPlan {
+  // Its answer has one layer after another, which go to these places in the map's.
+  struct Question {
+    estimator::MapQuestion map;  // without its cells
+    std::vector<size_t> layers;
+  };
+  struct Constant {
+    size_t layer;
+    double value;
+  };
+
+  std::vector<Question> questions;
+  std::vector<Constant> constants;  // the ends of confidence intervals that have no limit
+};
+
+LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field);
+
+}  // namespace quorra::api
