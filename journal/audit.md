@@ -440,8 +440,8 @@ separate machines found three, none of which gave a wrong answer:
 ## Two late findings of 0.3.0
 
 **An export countermanded `quorra down`.** On a host with no rank, it found the study stopped, started its own host, and waited 186 s for the others.
-Refusing while another host is still stopping would not do, because a supervisor is silent while it stops. So a reader is refused unless it can
-start most of the ranks, which is also when it could never have had a quorum. At first we refused only one that could start none, which left the race on every other host.
+Refusing while another host is still stopping would not do, because a supervisor is silent while it stops. So a reader is refused if it can
+start no rank at all. On a host that has ranks the race remains.
 
 **The status said that all was well too early.** A host came back after its shards had been moved, and another was cut off half a second later. The first
 had no shard yet, and so no vote, and the study waited for 120 s, until the cut ended. `fully_replicated` now waits for such a rank's first shard. That is too

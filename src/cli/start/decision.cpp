@@ -73,20 +73,21 @@ void check_not_in_use(const Observation& seen) {
       seen.path, seen.run_pid ? fmt::format("process {}", *seen.run_pid) : "on " + seen.mode.host));
 }
 
-// A reader can start only the hosts that share its directory. Without most of the ranks, it would
-// wait in vain for a quorum, and meanwhile countermand a `quorra down` that may still be under way.
+// A reader can start only the hosts that share its directory. If those have no rank, it would wait
+// in vain, and meanwhile countermand a `quorra down` that may still be under way.
 void check_reader_can_start_ranks(const Observation& seen) {
-  size_t near = 0, far = 0;
-  for (const auto& [name, host] : seen.hosts) {
-    if (host.drained) continue;
-    (name == seen.host || host.uses_this_directory ? near : far) += host.ranks.size();
+  const auto has_ranks = [](const HostState& host) { return !host.ranks.empty(); };
+  const auto can_start = [&](const HostState& host) {
+    return has_ranks(host) && host.uses_this_directory;
+  };
+  if (seen.mode.kind != Mode::kDown || has_ranks(state_of(seen, seen.host)) ||
+      any_other_host(seen, can_start) || !any_other_host(seen, has_ranks)) {
+    return;
   }
-  if (seen.mode.kind != Mode::kDown || far == 0 || near > far) return;
-  throw UserError(fmt::format(
-      "the study has been stopped, and {} of its {} ranks are on other hosts, which cannot be "
-      "started from here.\n  Nothing was started. Start them with `quorra up` and `quorra server`, "
-      "and give this command again.",
-      far, near + far));
+  throw UserError(
+      "the study has been stopped, and its ranks are on other hosts, which cannot be started from "
+      "here.\n  Nothing was started. Start them with `quorra up` and `quorra server`, and give "
+      "this command again.");
 }
 
 void check_reachable(const Observation& seen) {

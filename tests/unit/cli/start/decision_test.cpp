@@ -81,8 +81,6 @@ TEST_F(Start, ReadingStartsNothingThatMayBeRunningUnderAnotherPath) {
 TEST_F(Start, AReaderDoesNotRestartAStoppedStudyWhoseRanksItCannotStart) {
   seen_.mode = {Mode::kDown};
   EXPECT_EQ(refusal(Command::kRead), "");
-  a_.ranks = {"a0"};
-  EXPECT_THAT(refusal(Command::kRead), HasSubstr("1 of its 2 ranks are on other hosts"));
   a_.ranks.clear();
   EXPECT_THAT(refusal(Command::kRead), HasSubstr("ranks are on other hosts"));
   EXPECT_EQ(refusal(Command::kUp), "");
