@@ -45,6 +45,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The client's cost](client-cost.md): what a value costs the solver, for consecutive and scattered cells.
 - [Dry cells](sparse-values.md): leaving repeated values off the wire, at no cost to values that never repeat.
 - [Which runs to stage](staging.md): each solver predicts its own finish, and only then calls the ranks.
+- [Fitting the disk](disk-budget.md): each rank chooses the length of its logs from the room that it has.
 - [Errors across ranks](errors-across-ranks.md): how one rank's mistake reaches the others without a hang.
 - [Forked children](forked-children.md): why a fork pauses the library's thread, and closes its sockets.
 - [Python's arrays](python-arrays.md): masks, and the other things that NumPy converts without a word.

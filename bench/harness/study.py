@@ -154,10 +154,13 @@ class Study:
         values = self.api.status()["committed"] * self.workload.values_per_run
         return self.rank_totals().get("values_kept", 0) / values
 
+    def plan(self) -> Figures:
+        command: list[Any] = [QUORRA, "plan", self.cluster.study_file, "--json"]
+        return dict(json.loads(subprocess.check_output(command)))
+
     def planned_rank_bytes(self) -> int:
         """The most memory that `quorra plan` allows a rank."""
-        plan = subprocess.check_output([QUORRA, "plan", self.cluster.study_file, "--json"])
-        return int(json.loads(plan)["rank_most_memory_bytes"])
+        return int(self.plan()["rank_most_memory_bytes"])
 
     def check(self, unrecorded: Iterable[int] = ()) -> Figures:
         """Raises WrongAnswer unless the maps are those of exactly the acknowledged runs."""

@@ -18,6 +18,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr double kAmpleDisk = 1e18;
+
 struct Options {
   std::string study_file;
   uint32_t solver_ranks = 0;
@@ -30,7 +32,7 @@ std::string why_not_here(const study::Study& study, const study::Needs& needs) {
   const study::Share all{study.server.ranks, study.server.ranks};
   try {
     study::check_memory(study, needs, machine, all);
-    study::check_disk(needs, machine, all);
+    study::check_disk(study, needs, machine, all);
   } catch (const UserError& error) {
     return error.what();
   }
@@ -56,6 +58,11 @@ json plan_of(const study::Study& study, const Options& options) {
   const auto most_memory = [&](uint32_t among) {
     return study::memory_of_rank(study, needs, among, staging, threads).process;
   };
+  const study::RankDisk ample = study::disk_of_rank(study, needs, ranks, kAmpleDisk);
+  const auto disk = [&](uint32_t among, double log_ratio) {
+    return study::shard_files_of_rank(study, needs, among, log_ratio);
+  };
+  const uint32_t but_one = std::max(ranks - 1, 1u);
   const std::vector<uint32_t> flows = study::flows_of_run(layout, solver_ranks);
   json errors = json::array();
   for (const estimator::PercentileAccuracy& one :
@@ -78,8 +85,11 @@ json plan_of(const study::Study& study, const Options& options) {
           {"rank_full_staging_bytes", needs.staging / ranks},
           {"rank_staging_bytes", staging},
           {"rank_most_memory_bytes", most_memory(ranks)},
-          {"rank_failover_memory_bytes", most_memory(std::max(ranks - 1, 1u))},
-          {"rank_disk_bytes", needs.disk / ranks},
+          {"rank_failover_memory_bytes", most_memory(but_one)},
+          {"rank_disk_bytes", disk(ranks, ample.log_ratio)},
+          {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
+          {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
+          {"rank_handoff_bytes", ample.handoffs},
           {"rank_bytes_per_s", needs.run * runs_per_s / ranks},
           {"solver_ranks", solver_ranks},
           {"solver_rank_memory_bytes", needs.run / senders},
@@ -128,6 +138,9 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                    "rank_most_memory_bytes"),
                {"  the same, while a rank is out", size("rank_failover_memory_bytes"), ""},
                each_and_all("  disk, with replicas", "rank_disk_bytes"),
+               {"  the same, while a rank is out", size("rank_failover_disk_bytes"), ""},
+               {"  the same, with the shortest logs", size("rank_least_disk_bytes"), ""},
+               {"  disk for handoffs, if there is room", size("rank_handoff_bytes"), ""},
                each_and_all("  bandwidth from solvers", "rank_bytes_per_s", "/s"),
                {"  flows", "", shown(plan["flows"])},
                {"  file descriptors (ulimit -n)", shown(plan["descriptors"]), ""}}));

@@ -152,7 +152,8 @@ std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fe
   if (fetch.download && fetch.asked != proposal->proposal && shard.log_overgrown()) {
     return std::nullopt;
   }
-  return wire::GetRecord{shard.id(), proposal->epoch, proposal->proposal};
+  return wire::GetRecord{shard.id(), proposal->epoch, proposal->proposal,
+                         shard.outgrown_checkpoint()};
 }
 
 void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {

@@ -10,6 +10,7 @@
 #include "protocol/ledger/entry.h"
 #include "protocol/wire/leader_link.h"
 #include "study/layout.h"
+#include "study/log_limits.h"
 
 namespace quorra::rank {
 
@@ -25,7 +26,9 @@ struct RankConfig {
   // For series that outgrow their slots. Once it is spent, the leader proposes no more runs.
   uint64_t overflow_bytes = UINT64_MAX;
   // A shard is checkpointed when its log has grown to this multiple of its state.
-  double checkpoint_log_ratio = 2;
+  double checkpoint_log_ratio = study::kUsualLogRatio;
+  // Beyond this many bytes of checkpoints and logs, none is kept for a pinned epoch.
+  uint64_t shard_file_bytes = UINT64_MAX;
   size_t descriptor_limit = SIZE_MAX;
   // Called once, when the rank has nothing more to do and its process should end. `failure` is
   // empty if the rank has been drained; otherwise the process should be started again later.

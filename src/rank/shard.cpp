@@ -4,16 +4,13 @@
 
 #include <algorithm>
 
+#include "study/log_limits.h"
+
 namespace quorra::rank {
 namespace {
 
 // Bounds the time to replay a log whose codes compress well.
 constexpr uint32_t kMostRunsInLog = 1024;
-// First checkpoints fall due at this many different times, and so later ones never come in a wave.
-constexpr uint32_t kStaggers = 16;
-constexpr uint64_t kLogFilesPerState = 4;
-// How far a log may grow, in states, between a checkpoint falling due and commits waiting for it.
-constexpr double kMostLogExcess = 0.5;
 
 }  // namespace
 
@@ -123,7 +120,9 @@ void Shard::append(Buffer records, RankContext::Done done) {
   context_.run(Lane::kCommitDisk, verify_and_append, std::move(done));
 }
 
-uint64_t Shard::log_file_limit() const { return first_state_bytes_ / kLogFilesPerState; }
+uint64_t Shard::log_file_limit() const {
+  return uint64_t(study::kLogFileShare * double(first_state_bytes_));
+}
 
 // A log with no checkpoint before it may be as big as both would be.
 double Shard::log_excess() const {
@@ -134,10 +133,18 @@ double Shard::log_excess() const {
   return double(store_->log_bytes_after(last)) / double(state_bytes) - allowed;
 }
 
-bool Shard::log_overgrown() const { return log_excess() >= kMostLogExcess; }
+bool Shard::log_overgrown() const { return log_excess() >= study::kMostLogExcess; }
+
+std::optional<Epoch> Shard::outgrown_checkpoint() const {
+  return log_excess() >= 0 ? std::optional(checkpoint_epoch()) : std::nullopt;
+}
+
+void Shard::note_outgrown_elsewhere(Epoch checkpoint) {
+  if (checkpoint == checkpoint_epoch()) outgrown_elsewhere_ = checkpoint;
+}
 
 double Shard::stagger() const {
-  return checkpoint_epoch() == 0 ? double(id_ % kStaggers + 1) / kStaggers : 1;
+  return checkpoint_epoch() == 0 ? double(id_ % study::kStaggers + 1) / study::kStaggers : 1;
 }
 
 bool Shard::checkpoint_due() const {
@@ -146,7 +153,7 @@ bool Shard::checkpoint_due() const {
   if (!state || state->epoch <= last) return false;
   // The files are damaged, but memory is not; unless a late fold's record is still being synced.
   if (logging_ == 0 && store_->stored(context_.appended()) < state->epoch) return true;
-  return log_excess() >= 0 ||
+  return log_excess() >= 0 || outgrown_elsewhere_ == last ||
          state->runs - context_.appended().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
 }
 
@@ -165,9 +172,8 @@ void Shard::write_checkpoint(Task done) {
   });
 }
 
-void Shard::truncate() {
-  const std::vector<std::string> names =
-      store_->truncate(context_.ledger.published(), context_.directive.pins);
+void Shard::truncate(std::span<const Epoch> pins) {
+  const std::vector<std::string> names = store_->truncate(context_.ledger.published(), pins);
   if (names.empty()) return;
   ++deletions_;
   context_.run(

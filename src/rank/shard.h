@@ -48,9 +48,13 @@ class Shard {
   double log_excess() const;
   // Whether the log should take no more records while a checkpoint that shortens it is on its way.
   bool log_overgrown() const;
+  // checkpoint_epoch(), if the log after it is as long as this rank allows. Only the primary writes
+  // checkpoints, so a backup with a smaller disk must tell it.
+  std::optional<Epoch> outgrown_checkpoint() const;
+  void note_outgrown_elsewhere(Epoch checkpoint);
   // `done` is called even if the shard has been dropped meanwhile.
   void write_checkpoint(Task done);
-  void truncate();
+  void truncate(std::span<const Epoch> pins);
   bool truncating() const { return deletions_ > 0; }
 
   ShardId id() const { return id_; }
@@ -92,6 +96,7 @@ class Shard {
   size_t logging_ = 0;  // jobs that log() has begun
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;
+  std::optional<Epoch> outgrown_elsewhere_;
   size_t deletions_ = 0;  // jobs that truncate() has begun
   Lifetime lifetime_;
 };

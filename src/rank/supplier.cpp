@@ -14,6 +14,10 @@ constexpr size_t kMostReaders = 4;
 
 void Supplier::receive(protocol::ChannelId channel_id, const wire::GetRecord& request) {
   if (request.shard >= context_.appended().shards()) throw CorruptData("no such shard");
+  if (const auto shard = shards_.find(request.shard);
+      shard != shards_.end() && request.outgrown_checkpoint) {
+    shard->second.note_outgrown_elsewhere(*request.outgrown_checkpoint);
+  }
   auto& waiting = waiting_[channel_id];
   waiting.erase(request.shard);
   if (!answer(channel_id, request)) waiting[request.shard] = request;

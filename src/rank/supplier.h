@@ -10,7 +10,7 @@ namespace quorra::rank {
 // Hands this rank's records and checkpoints to the ranks that fetch them.
 class Supplier {
  public:
-  Supplier(RankContext& context, protocol::InboundChannels& inbound, const Shards& shards)
+  Supplier(RankContext& context, protocol::InboundChannels& inbound, Shards& shards)
       : context_(context), inbound_(inbound), shards_(shards) {}
 
   void receive(protocol::ChannelId channel_id, const wire::GetRecord& request);
@@ -28,7 +28,7 @@ class Supplier {
 
   RankContext& context_;
   protocol::InboundChannels& inbound_;
-  const Shards& shards_;
+  Shards& shards_;
   // Has an entry for every rank that fetches from this one.
   std::map<protocol::ChannelId, std::map<ShardId, wire::GetRecord>> waiting_;
 };

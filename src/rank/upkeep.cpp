@@ -32,7 +32,7 @@ void Upkeep::start_due_work() {
   if (shards_.empty()) return;
   // Until a leader has spoken, the rank does not know which epochs readers have pinned.
   if (context_.directive.term != 0) {
-    for (auto& [id, shard] : shards_) shard.truncate();
+    truncate();
     checkpoint_next();
   }
   scrub_next();
@@ -53,6 +53,15 @@ void Upkeep::speed_test(Bytes test_payload, Task done) {
     testing_speed_ = false;
     done();
   });
+}
+
+// A reader whose pin is lost can ask again, but a rank whose disk is full leaves the study.
+void Upkeep::truncate() {
+  uint64_t bytes = 0;
+  for (const auto& [id, shard] : shards_) bytes += shard.store()->total_bytes();
+  std::span<const Epoch> pins = context_.directive.pins;
+  if (bytes > context_.config.shard_file_bytes) pins = {};
+  for (auto& [id, shard] : shards_) shard.truncate(pins);
 }
 
 // One at a time: each holds a state that the rank could otherwise free.

@@ -18,6 +18,7 @@ class Upkeep {
   void speed_test(Bytes test_payload, Task done);
 
  private:
+  void truncate();
   void checkpoint_next();
   void scrub_next();
 

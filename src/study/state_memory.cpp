@@ -1,12 +1,6 @@
 #include "study/state_memory.h"
 
 namespace quorra::study {
-namespace {
-
-// Of a rank's values. A longer epoch would save nothing, and its records are held three times over.
-constexpr double kMostEpochBytes = 650e6;
-
-}  // namespace
 
 EpochCap::EpochCap(const Layout& layout) : layout_(layout) {
   for (const Field& field : layout.fields) {

@@ -20,6 +20,9 @@ constexpr double memory_for_state(double state) {
   return state * (1 + estimator::kBacklogShare + kFormerStatesShare) + most_doubled(state);
 }
 
+// Of a rank's values. A longer epoch would save nothing, and its records are held three times over.
+constexpr double kMostEpochBytes = 650e6;
+
 // Keeps an epoch small, and within most_doubled(). It is the leader's: a shard folds whatever was
 // committed.
 class EpochCap {

@@ -89,11 +89,11 @@ struct ServerSpec {
   std::string host;               // where the first nodes listen; empty: loopback only
   uint16_t base_port = 0;         // 0: any free ports
   bool tls = false;
-  uint32_t threads = 0;          // folding threads of each rank; 0: a share of the host's cores
-  uint64_t staging_memory = 0;   // of each rank; 0: a share of the host's memory
-  uint64_t handoff_disk = 0;     // of each rank; 0: enough for a long fault
-  uint64_t overflow_memory = 0;  // of each rank; 0: a share of the host's memory
-  double checkpoint_log_ratio = 2;
+  uint32_t threads = 0;             // folding threads of each rank; 0: a share of the host's cores
+  uint64_t staging_memory = 0;      // of each rank; 0: a share of the host's memory
+  uint64_t handoff_disk = 0;        // of each rank; 0: enough for a long fault
+  uint64_t overflow_memory = 0;     // of each rank; 0: a share of the host's memory
+  double checkpoint_log_ratio = 0;  // 0: the usual one, or as much as each rank's disk allows
   std::chrono::nanoseconds rank_timeout = kDefaultRankTimeout;
   std::chrono::nanoseconds pin_lifetime = std::chrono::minutes(10);
 };

@@ -36,7 +36,9 @@ void RankMachine::start() {
                                .record_bytes = cluster_.shape.record_bytes,
                                .handoff_bytes = cluster_.shape.handoff_bytes,
                                .overflow_bytes = overflow_bytes,
-                               .checkpoint_log_ratio = cluster_.shape.checkpoint_log_ratio,
+                               .checkpoint_log_ratio = checkpoint_log_ratio.value_or(
+                                   cluster_.shape.checkpoint_log_ratio),
+                               .shard_file_bytes = shard_file_bytes,
                                .descriptor_limit = cluster_.shape.rank_descriptors,
                                .on_exit = [this](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {

@@ -43,7 +43,10 @@ class RankMachine {
   }
   bool gone() const { return retired_ || destroyed_; }
 
-  uint64_t overflow_bytes = UINT64_MAX;  // its budget, from the next start()
+  // Its budgets, from the next start().
+  uint64_t overflow_bytes = UINT64_MAX;
+  uint64_t shard_file_bytes = UINT64_MAX;
+  std::optional<double> checkpoint_log_ratio;  // or else the shape's
   // Optional. Used once, by the next start(), just before recovery begins.
   Task before_recovery;
 

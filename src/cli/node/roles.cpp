@@ -9,6 +9,7 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/node.h"
+#include "platform/base/readable.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/os_disk.h"
@@ -18,6 +19,23 @@
 
 namespace quorra::cli {
 namespace {
+
+study::RankDisk divide_disk(const Node& node, const study::Needs& needs,
+                            const study::Machine& machine, study::Share share) {
+  double room = machine.free_disk / std::max(share.here, 1u);
+  for (const auto& entry : std::filesystem::directory_iterator(node.data_dir())) {
+    std::error_code not_a_file;
+    if (const uintmax_t bytes = entry.file_size(not_a_file); !not_a_file) room += double(bytes);
+  }
+  const study::RankDisk disk = study::disk_of_rank(node.study(), needs, share.all, room);
+  const double files = study::shard_files_of_rank(node.study(), needs, share.all, disk.log_ratio);
+  spdlog::log(files > room ? spdlog::level::warn : spdlog::level::info,
+              "it has {} of disk: its shards need up to {} at a checkpoint_log_ratio of {}, and "
+              "handoffs may take {}",
+              readable_bytes(room), readable_bytes(files), disk.log_ratio,
+              readable_bytes(double(disk.handoffs)));
+  return disk;
+}
 
 void be_rank(Node& node) {
   const study::Study& study = node.study();
@@ -35,6 +53,7 @@ void be_rank(Node& node) {
   set_buffer_ceiling(memory.buffers);
 
   const auto disk = open_disk(node.data_dir());
+  const study::RankDisk budget = divide_disk(node, needs, machine, share);
   OsLoop loop({.compute = threads});
   const auto network = node.open_network(loop);
   study::FileContacts contacts(node.directory().path());
@@ -47,9 +66,10 @@ void be_rank(Node& node) {
        .staging_bytes = staging,
        .buffered_staging_bytes = study::buffered_staging_of_rank(study, needs, share.all),
        .record_bytes = memory.records,
-       .handoff_bytes = study::handoffs_of_rank(study, needs, machine, share),
+       .handoff_bytes = budget.handoffs,
        .overflow_bytes = study::overflow_of_rank(study, needs, machine, share),
-       .checkpoint_log_ratio = study.server.checkpoint_log_ratio,
+       .checkpoint_log_ratio = budget.log_ratio,
+       .shard_file_bytes = budget.shard_files,
        .descriptor_limit = descriptor_limit(),
        .on_exit = [&](const std::string& failure) {
          ending = failure;

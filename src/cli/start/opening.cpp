@@ -119,7 +119,7 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
         study::this_machine(data_dir.empty() ? path : fs::path(data_dir));
     const study::Share share{host_options.ranks.value_or(study.server.ranks), study.server.ranks};
     study::check_memory(study, study::needs_of(study, layout), machine, share);
-    study::check_disk(study::needs_of(study, layout), machine, share);
+    study::check_disk(study, study::needs_of(study, layout), machine, share);
   }
   fmt::print(stderr, "{}", study::Trust(path).warning_about_folders_above(path));
   return study::StudyDirectory::create(path, study);

@@ -370,7 +370,8 @@ struct GetRecord {
   ShardId shard = 0;
   Epoch epoch = 0;
   ProposalId proposal = 0;
-  QUORRA_FIELDS(shard, epoch, proposal)
+  std::optional<Epoch> outgrown_checkpoint;  // the asker's disk needs a newer one than this
+  QUORRA_FIELDS(shard, epoch, proposal, outgrown_checkpoint)
 };
 
 // Answered by Handoff.

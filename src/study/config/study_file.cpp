@@ -93,6 +93,9 @@ ServerSpec read_server(TomlTable table) {
   table.get_size("handoff_disk", server.handoff_disk);
   table.get_size("overflow_memory", server.overflow_memory);
   table.get("checkpoint_log_ratio", server.checkpoint_log_ratio);
+  if (table.has("checkpoint_log_ratio") && server.checkpoint_log_ratio <= 0) {
+    table.refuse("checkpoint_log_ratio", "must be positive.");
+  }
   table.get("rank_timeout", server.rank_timeout);
   table.get("pin_lifetime", server.pin_lifetime);
   table.finish();
@@ -105,7 +108,6 @@ ServerSpec read_server(TomlTable table) {
   if (!server.etcd.empty() && server.etcd_members > 0) {
     table.refuse("etcd_members", "asks for a new etcd, but server.etcd names one.\n  Keep one.");
   }
-  if (server.checkpoint_log_ratio <= 0) table.refuse("checkpoint_log_ratio", "must be positive.");
   return server;
 }
 

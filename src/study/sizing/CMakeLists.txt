@@ -1,1 +1,1 @@
-quorra_module(quorra_study)
+quorra_module(quorra_platform_os quorra_study)

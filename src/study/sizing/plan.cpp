@@ -10,6 +10,7 @@
 #include "platform/base/readable.h"
 #include "platform/os/memory.h"
 #include "study/descriptors.h"
+#include "study/log_limits.h"
 #include "study/staged_runs.h"
 #include "study/state_memory.h"
 
@@ -43,6 +44,9 @@ constexpr double kThreadBytes = 16e6;    // its stack, and the codes that it is 
 constexpr double kHandoffRuns = 96;
 constexpr double kLeastHandoffBytes = 2e9;     // since small runs may end by the dozen each second
 constexpr double kFreeDiskForHandoffs = 0.25;  // the shards' own files matter more
+constexpr double kUsableDisk = 0.95;           // the rest is for the ledger, etcd and text logs
+constexpr double kCheckpointsUnderWay = 3;     // one that a rank writes, and two that it fetches
+constexpr double kEpochsUntilTruncation = 2;   // one to learn of a checkpoint, and one to fetch it
 
 // The primary also keeps the codes of the runs that it has classified.
 double with_records(const Study& study, double staging) {
@@ -78,11 +82,8 @@ Needs needs_of(const Study& study, const Layout& layout) {
   needs.memory = needs.held + needs.run;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
   const auto [warm_up, code_bytes] = log_of(layout.estimator);
-  const double whole_log = needs.run * std::min(runs, warm_up) +
-                           code_bytes * layout.run_values({0, layout.shards()}) * runs;
-  const double longest_log = study.server.checkpoint_log_ratio * needs.state;
-  needs.disk =
-      study.server.replicas * (whole_log < longest_log ? whole_log : needs.state + longest_log);
+  needs.log = needs.run * std::min(runs, warm_up) +
+              code_bytes * layout.run_values({0, layout.shards()}) * runs;
   return needs;
 }
 
@@ -122,14 +123,6 @@ uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32
       static_cast<uint64_t>(needs.run * std::ceil(double(needs.shards) / ranks) / needs.shards));
 }
 
-uint64_t handoffs_of_rank(const Study& study, const Needs& needs, const Machine& machine,
-                          Share share) {
-  if (study.server.handoff_disk) return study.server.handoff_disk;
-  const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * needs.run / share.all);
-  return static_cast<uint64_t>(
-      std::min(wanted, kFreeDiskForHandoffs * machine.free_disk / std::max(share.here, 1u)));
-}
-
 uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                           Share share) {
   if (study.server.overflow_memory) return study.server.overflow_memory;
@@ -155,6 +148,46 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
                          kTransferBytes + kLeastBufferSlack;
   return {uint64_t(records), uint64_t(buffers),
           uint64_t(buffers + kProgramBytes + threads * kThreadBytes)};
+}
+
+double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,
+                           double log_ratio) {
+  const double shard = needs.state / needs.shards;
+  const double copies = std::min<double>(
+      needs.shards, std::ceil(double(needs.shards) * study.server.replicas / ranks));
+  const double part = copies / needs.shards;
+  // Shards take turns at their checkpoints, so the mean log is little over half of the longest.
+  const double mean_log = (log_ratio + kMostLogExcess + kLogFileShare) *
+                          (1 + 1 / std::min<double>(copies, kStaggers)) / 2;
+  const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
+  const double files = shard * (copies * (1 + mean_log) + std::min(copies, kCheckpointsUnderWay)) +
+                       part * kEpochsUntilTruncation * kRecordsPerStagedByte * epoch;
+  return std::min(files, part * (needs.log + needs.state));
+}
+
+double least_log_ratio(const Study& study) {
+  return study.server.checkpoint_log_ratio > 0 ? study.server.checkpoint_log_ratio : kLeastLogRatio;
+}
+
+RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, double room) {
+  const auto left_by = [&](double log_ratio) {
+    return kUsableDisk * room -
+           shard_files_of_rank(study, needs, std::max(ranks - 1, 1u), log_ratio);
+  };
+  RankDisk disk{least_log_ratio(study), study.server.handoff_disk};
+  if (disk.handoffs == 0) {
+    const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * needs.run / ranks);
+    // If the disk is short, handoffs and longer logs each get half of what can be spared.
+    const double spare = std::max(left_by(disk.log_ratio), (1 - kUsableDisk) * room) / 2;
+    disk.handoffs = uint64_t(std::min({wanted, kFreeDiskForHandoffs * room, spare}));
+  }
+  constexpr double kStep = 1.0 / 16;
+  while (study.server.checkpoint_log_ratio == 0 && disk.log_ratio < kUsualLogRatio &&
+         left_by(disk.log_ratio + kStep) >= double(disk.handoffs)) {
+    disk.log_ratio += kStep;
+  }
+  disk.shard_files = uint64_t(std::max(kUsableDisk * room - double(disk.handoffs), 0.0));
+  return disk;
 }
 
 uint32_t solver_ranks_in(const std::vector<std::string>& command) {
@@ -233,14 +266,16 @@ void check_memory(const Study& study, const Needs& needs, const Machine& machine
   }
 }
 
-void check_disk(const Needs& needs, const Machine& machine, Share share) {
-  if (needs.disk * share.fraction() <= machine.free_disk) return;
+void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share) {
+  const double least =
+      share.here * shard_files_of_rank(study, needs, share.all, least_log_ratio(study));
+  if (least <= machine.free_disk) return;
   throw UserError(
       fmt::format("the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "
-                  "free.\n  Name a larger disk with --data-dir, or lower "
-                  "server.checkpoint_log_ratio.",
-                  share.here, readable_bytes(needs.disk * share.fraction()),
-                  readable_bytes(machine.free_disk)));
+                  "free.\n  Name a larger disk with --data-dir, or {}.",
+                  share.here, readable_bytes(least), readable_bytes(machine.free_disk),
+                  least_log_ratio(study) > kLeastLogRatio ? "lower server.checkpoint_log_ratio"
+                                                          : "use more machines (--hosts)"));
 }
 
 void check_run_count(const Layout& layout, uint32_t runs) {

@@ -14,7 +14,7 @@ struct Needs {
   double held = 0;     // those, with their backlogs and what readers and rounds keep
   double memory = 0;   // the least that works: `held`, and one run staged
   double staging = 0;  // enough for every run in flight to be staged whole
-  double disk = 0;     // every replica's checkpoints and logs, at their largest
+  double log = 0;      // one replica's records of every run
   uint32_t shards = 1;
 };
 Needs needs_of(const Study& study, const Layout& layout);
@@ -41,9 +41,6 @@ uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& 
                          Share share);
 // The most of that for runs that their solvers keep: what the study file says, or else what pays.
 uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks);
-// The most disk for handoffs: what the study file says, or else enough for a long fault.
-uint64_t handoffs_of_rank(const Study& study, const Needs& needs, const Machine& machine,
-                          Share share);
 // For series that outgrow their slots: what the study file says, or else a part of what is spare.
 uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                           Share share);
@@ -57,6 +54,21 @@ struct RankMemory {
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
                           unsigned threads);
 
+// The most that one of `ranks` ranks keeps in checkpoints and logs, while no epoch is pinned.
+double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,
+                           double log_ratio);
+
+// How a rank divides `room` bytes of disk, so that it can also take its part of a dead rank's
+// shards. What the study file says stands, even if it does not fit.
+struct RankDisk {
+  double log_ratio = 0;
+  uint64_t handoffs = 0;
+  uint64_t shard_files = 0;  // all the rest
+};
+RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, double room);
+// What the study file says, or else the least that disk_of_rank() will choose.
+double least_log_ratio(const Study& study);
+
 // As in `mpirun -n 64` or `srun --ntasks 64`; otherwise 1.
 uint32_t solver_ranks_in(const std::vector<std::string>& command);
 // How many links one run has to each of the study's first ranks.
@@ -69,7 +81,7 @@ std::string descriptor_warning(size_t needed, size_t limit);
 
 // Each throws a UserError that names the settings to change.
 void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share);
-void check_disk(const Needs& needs, const Machine& machine, Share share);
+void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share);
 void check_descriptor_limit(size_t limit);
 void check_run_count(const Layout& layout, uint32_t runs);
 

@@ -92,6 +92,14 @@ TEST(Commit, UnbufferedRunLostToAServerIsRunAgainAtNoCost) {
   study.complete_runs(0, 1);
 }
 
+uint64_t shard_file_bytes(const RankMachine& rank) {
+  uint64_t bytes = 0;
+  for (const auto& [name, contents] : rank.disk().image()) {
+    if (name.starts_with("shard-")) bytes += contents.size();
+  }
+  return bytes;
+}
+
 TEST(Commit, DiskUseDoesNotGrowWithTheRunCount) {
   SimulatedStudy study({.runs = 400, .estimator = estimator::EstimatorKind::kCompact});
   study.complete_runs(0, 400);
@@ -109,17 +117,44 @@ TEST(Commit, CheckpointsThatFallBehindHoldUpCommitsAndNeverFillTheDisk) {
     for (RunId run = 0; run < 400; ++run) {
       study.complete_runs(run, run + 1);
       uint64_t bytes = 0;
-      for (const RankMachine& rank : study.ranks) {
-        for (const auto& [name, contents] : rank.disk().image()) {
-          if (name.starts_with("shard-")) bytes += contents.size();
-        }
-      }
+      for (const RankMachine& rank : study.ranks) bytes += shard_file_bytes(rank);
       peak = std::max(peak, bytes / copies_on_disk(study));
     }
     return peak;
   };
   EXPECT_LT(peak_bytes(2, 3s), 1.6 * peak_bytes(2, 0s));
   EXPECT_LT(peak_bytes(3, 3s), 2 * peak_bytes(3, 0s));
+}
+
+TEST(Commit, BackupWithASmallerDiskGetsCheckpointsAsOftenAsItNeeds) {
+  const auto bytes_of_small_rank = [](double ratio_of_other) {
+    SimulatedStudy study({.ranks = 2, .runs = 200, .checkpoint_log_ratio = ratio_of_other});
+    RankMachine& small = study.ranks.front();
+    small.checkpoint_log_ratio = 0.25;
+    small.node().kill();
+    small.start();
+    study.complete_runs(0, 200);
+    study.world.run_for(5s);
+    return shard_file_bytes(small);
+  };
+  EXPECT_LT(bytes_of_small_rank(1e6), 1.5 * bytes_of_small_rank(0.25));
+}
+
+TEST(Reading, PinGivesWayBeforeTheDiskIsFull) {
+  SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
+  for (RankMachine& rank : study.ranks) {
+    rank.shard_file_bytes = 1;
+    rank.node().kill();
+    rank.start();
+  }
+  study.complete_runs(0, 3);
+  const View pinned = study.try_view(5s, 600s).value();
+  for (RunId run = 3; run < 40; ++run) {
+    study.complete_runs(run, run + 1);
+    study.world.run_for(500ms);
+  }
+  EXPECT_FALSE(study.try_read(pinned));
+  EXPECT_TRUE(study.try_read(study.try_view(5s, 60s).value()));
 }
 
 TEST(Reading, SnapshotInUseIsNotDisplacedByNewerOnesThatAreIdle) {

@@ -1,0 +1,25 @@
+# Fitting the disk
+
+**The problem.** Lockgate with `error = 2` has 5.2 GB of state on each rank, and `quorra plan` asked for 31 GB of disk. The machines that we had
+for it have 24 GB free. We first suspected that too many checkpoints were kept. They were not: a copy has one checkpoint, and a log of up to twice that size.
+
+The plan was wrong in both directions. It counted every log at its longest, though shards take turns and the mean is about half of that. And it left out the
+grace before commits wait, the log file that straddles a checkpoint, checkpoints under way, a dead rank's shards, handoffs and pins.
+
+| Option | |
+|---|---|
+| A lower `checkpoint_log_ratio` for everyone | Most disks are ample, and would pay in processor time and writing. `throughput` is already near its bar for writing. |
+| A budget that each rank enforces as it runs, by checkpointing its longest log | When a rank dies, the others' logs would all be overdue at once, and commits would wait for checkpoints just when the ranks are busiest. Not built. |
+| **Each rank chooses its ratio as it starts, with room for one rank's death** | Kept. |
+
+Only primaries write checkpoints, so a backup says in each request for a record whether its own log is too long. A pin that outlasts
+a round of checkpoints doubles the files. It used to fill the disk, which ends the rank. It is now given up first.
+
+`scripts/bench disk` ran three ranks at a tenth of Lockgate's share, on a disk that left each 3.6 GB, so that they chose the shortest logs. One was killed after 1,200 runs.
+
+| A rank's most, in GB | Disk | Memory |
+|---|---|---|
+| Three ranks | 1.98 | 1.83, of 1.91 planned |
+| Two | 2.78, of 3.54 planned | 2.25, of 2.48 planned |
+
+The disk's plan stays above the measurement because it allows for checkpoints that fall behind, and here none did.

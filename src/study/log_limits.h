@@ -1,0 +1,19 @@
+// How long a shard's log grows, in multiples of the size of its state (journal/disk-budget.md).
+#pragma once
+
+#include <cstdint>
+
+namespace quorra::study {
+
+// When a checkpoint falls due: on a disk with room to spare, and on the smallest that will do.
+constexpr double kUsualLogRatio = 2;
+constexpr double kLeastLogRatio = 0.25;
+// How much further the log may grow before commits wait for that checkpoint.
+constexpr double kMostLogExcess = 0.5;
+// One of the log's files. It is removed only when all of it is older than the checkpoint.
+constexpr double kLogFileShare = 0.25;
+
+// First checkpoints fall due at this many different times, and so later ones never come in a wave.
+constexpr uint32_t kStaggers = 16;
+
+}  // namespace quorra::study

@@ -1,0 +1,42 @@
+#include "study/sizing/plan.h"
+
+#include <gtest/gtest.h>
+
+#include "study/log_limits.h"
+
+namespace quorra::study {
+namespace {
+
+// Lockgate, with a stated error.
+constexpr uint32_t kRanks = 48;
+constexpr Needs kNeeds{
+    .run = 3.84e9, .state = 250e9, .staging = 1.15e12, .log = 3.6e12, .shards = 768};
+
+TEST(DiskOfRank, LogsAreAsLongAsUsualIfThereIsRoom) {
+  EXPECT_EQ(disk_of_rank({}, kNeeds, kRanks, 100e9).log_ratio, kUsualLogRatio);
+}
+
+TEST(DiskOfRank, ASmallerDiskStillHoldsHandoffsAndItsPartOfADeadRanksShards) {
+  for (const double room : {20e9, 24e9, 30e9}) {
+    const RankDisk disk = disk_of_rank({}, kNeeds, kRanks, room);
+    EXPECT_LT(disk.log_ratio, kUsualLogRatio);
+    EXPECT_GT(disk.handoffs, 4 * kNeeds.run / kRanks);
+    EXPECT_LE(shard_files_of_rank({}, kNeeds, kRanks - 1, disk.log_ratio), disk.shard_files);
+    EXPECT_LT(disk.shard_files + disk.handoffs, room);
+  }
+}
+
+TEST(DiskOfRank, WhatTheStudyFileSaysStands) {
+  const Study study{.server = {.handoff_disk = 1000, .checkpoint_log_ratio = 3}};
+  const RankDisk disk = disk_of_rank(study, kNeeds, kRanks, 24e9);
+  EXPECT_EQ(disk.log_ratio, 3);
+  EXPECT_EQ(disk.handoffs, 1000);
+}
+
+TEST(CheckDisk, RefusesOnlyADiskThatIsTooSmallForTheShortestLogs) {
+  EXPECT_NO_THROW(check_disk({}, kNeeds, {.free_disk = 18e9}, {1, kRanks}));
+  EXPECT_THROW(check_disk({}, kNeeds, {.free_disk = 12e9}, {1, kRanks}), UserError);
+}
+
+}  // namespace
+}  // namespace quorra::study
