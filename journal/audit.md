@@ -441,7 +441,8 @@ separate machines found three, none of which gave a wrong answer:
 
 **An export countermanded `quorra down`.** On a host with no rank, it found the study stopped, started its own host, and waited 186 s for the others.
 Refusing while another host is still stopping would not do, because a supervisor is silent while it stops. So a reader is refused if it can
-start no rank at all. On a host that has ranks the race remains.
+start no rank at all. On a host that has ranks, `quorra down` repeats its order if it finds that a reader has overruled it. We first tried refusing those readers too, but
+an export may rightly start its own host while someone starts the others.
 
 **The status said that all was well too early.** A host came back after its shards had been moved, and another was cut off half a second later. The first
 had no shard yet, and so no vote, and the study waited for 120 s, until the cut ended. `fully_replicated` now waits for such a rank's first shard. That is too

@@ -216,6 +216,32 @@ def test_a_reader_does_not_stop_a_study_that_is_meant_to_be_up(make_cluster, fou
     play(study, [1])
 
 
+def test_a_reader_does_not_countermand_a_stop_that_is_under_way(make_cluster):
+    """One host is frozen, so that `down` is still busy when another has stopped."""
+    net = private_network()
+    study, other, frozen = make_cluster().up("--host", net + "1"), make_cluster(), make_cluster()
+    study.quorra("invite", study.home / "invitation")
+    join = ("server", "--invitation", study.home / "invitation", "--base-port", 7000, "--host")
+    other.quorra(*join, net + "2")
+    frozen.quorra(*join, net + "3")
+    for pid in frozen.processes():
+        os.kill(pid, signal.SIGSTOP)
+
+    with subprocess.Popen(study.command("down"), stderr=subprocess.PIPE, text=True) as down:
+        wait_until(lambda: not other.processes(), "the other host to stop")
+        down.send_signal(signal.SIGSTOP)
+        with subprocess.Popen(other.command("export")) as reader:
+            try:
+                wait_until(lambda: other.processes(f"rank-{net}2-0"), "the reader to start it")
+                down.send_signal(signal.SIGCONT)
+                complaint = down.communicate(timeout=TIMEOUT_S)[1]
+            finally:
+                down.kill()
+                reader.terminate()
+    frozen.kill_everything()
+    assert net + "3" in complaint and net + "2" not in complaint
+
+
 def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
     cluster = make_cluster().up()
     join = cluster.command("server", "--host", "127.0.0.2", "--foreground")

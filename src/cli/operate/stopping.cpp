@@ -85,6 +85,8 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory) {
   level_high_water_marks(directory, roster);
   for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
        std::this_thread::sleep_for(kPoll)) {
+    // A reader that found its own host stopped has started it again, and would keep it running.
+    if (roster.mode().reading) roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
     const cluster::Replies now = cluster::gossip_once(directory, roster, cluster::Tell::kMode);
     std::set<std::string> left;
     bool stopping = false;  // a supervisor is silent while it stops its nodes
