@@ -22,7 +22,7 @@ constexpr int kFewestStepsToResolve = 256;
 
 // A backlog is settled at this length, unless a round is near and will do it. A longer one would
 // save little, and would slow reads (journal/frozen-keys.md).
-constexpr uint32_t kBacklogRuns = 64;
+constexpr uint32_t kBacklogRuns = 68;
 constexpr uint32_t kRunsToNearRound = 24;
 // In the warm-up each run is whole, so slabs take turns to settle, after this many or up to twice
 // it.
@@ -266,10 +266,6 @@ class SlabEstimator final : public Estimator {
           std::memcpy(&codes[place][prefix_bytes(i)], own + kept[i] * sizeof(Real), sizeof(Real));
         }
       }
-    }
-    if (const size_t at_once = sketch_->runs_at_once(), odd = ids.size() % at_once;
-        ids.size() > at_once && 2 * odd < at_once) {
-      ids.resize(ids.size() - odd), values.resize(ids.size());
     }
     sketch_->classify(state, values, std::span(codes).first(values.size()), foresight.notes);
     for (size_t i = 0; Buffer & coded : sealed(std::span(codes).first(ids.size()))) {

@@ -73,8 +73,6 @@ class Sketch {
   virtual size_t bytes_per_series() const = 0;
   // Until this many runs are in, codes hold whole values, and nothing is classified ahead.
   virtual uint32_t warm_up() const = 0;
-  // Classifying a multiple of this many runs costs as much as classifying a few less.
-  virtual size_t runs_at_once() const { return 1; }
   // The first run count above `runs` that ends with a round, for the slabs of this step.
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
 

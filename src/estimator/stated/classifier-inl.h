@@ -8,261 +8,229 @@
 #define QUORRA_STATED_CLASSIFIER
 #endif
 
+#include "estimator/kernel/classify-inl.h"
 #include "estimator/stated/search-inl.h"
-#include "estimator/stated/slab-inl.h"
+#include "estimator/stated/tight_gaps-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::stated::HWY_NAMESPACE {
 
-// Its notes are a Header, then a byte for the gap below each marker, then the tight gaps by cell.
-template <class Real, class Word>
+// `Code` can hold the slab's every code.
+template <class Real, class Word, class Code>
 class Classifier {
  public:
   using Key = KeyOf<Real>;
-  using Code = CodeOf<Word>;
 
   Classifier(const Promise& promise, const SketchState& state, Bytes& notes)
       : promise_(promise), state_(state), stored_(state.slab.cells, state.settled), notes_(notes) {}
 
   void classify(std::span<const std::byte* const> values, std::span<Bytes> out) {
-    squares_ = {};
-    if (notes_.empty() && !stored_.is_warming_up()) measure_room();
+    const bool measures = notes_.empty() && !stored_.is_warming_up();
+    if (measures) measure_room();
     std::vector<CodeWriter<Real, Code>> writers;
+    writers.reserve(out.size());
     for (Bytes& bytes : out) writers.emplace_back(bytes, stored_.cells);
     thread_local std::array<BlockCodes<Code>, kMostClassified> all_codes;
     const std::span codes = std::span(all_codes).first(values.size());
-    for (size_t block = 0, marker = 0; block < blocks_in(stored_.cells); ++block) {
+    Code* next_room = stored_.is_warming_up() ? nullptr : room();
+    for (size_t block = 0; block < blocks_in(stored_.cells); ++block) {
       const size_t first = block * kBlockCells, cells = cells_in_block(block, stored_.cells);
-      hits_.reset(stored_.sizes_in(block), cells);
-      for (size_t tile = 0; tile < cells; tile += kTileCells) {
-        const size_t own = marker + hits_.first_marker(tile);
-        prefetch(stored_.keys, own + size_t{2} * kTileCells * promise_.slots(),
-                 kTileCells * promise_.slots());
-        classify_tile(values, first + tile, own, codes);
+      for (size_t run = 0; run < codes.size() && cells < kBlockCells; ++run) codes[run] = {};
+      for (size_t group = first; group < first + cells; group += kGroupCells) {
+        const size_t marker = next_marker_;
+        size_t tallest = 0;
+        for (size_t cell = group; cell < std::min(group + kGroupCells, first + cells);
+             cell += kTileCells) {
+          const std::span keys = stored_.keys.subspan(next_marker_);
+          tallest = std::max(tallest, classify_tile(values, cell, codes));
+          if (measures)  // now that the keys are in the cache
+            deny_room_to_watched_gaps(stored_.tile(cell), keys, next_room + (cell - group));
+        }
+        if (tallest == 0) continue;
+        use_room(codes, group, marker, tallest, next_room);
+        next_room += (tallest - 1) * kGroupCells;
       }
       for (size_t run = 0; run < codes.size(); ++run) {
-        writers[run].add(codes[run], cells, values[run] + first * sizeof(Real));
-        hits_.add(codes[run]);
+        const std::byte* const own = values[run] + first * sizeof(Real);
+        writers[run].add(codes[run], cells, [own](size_t cell) { return load<Real>(own, cell); });
       }
-      if (!stored_.is_warming_up()) use_room(first, marker);
-      marker += hits_.markers();
     }
-    if (found_.empty()) return;
-    const ByteView found = std::as_bytes(std::span(found_));
-    notes_.insert(notes_.end(), found.begin(), found.end());
-    std::ranges::inplace_merge(tight_gaps(), tight_gaps().end() - found_.size(), {},
-                               &TightGap::cell);
-  }
-
-  bool confirm(ByteView coded, const std::function<const std::byte*()>& values, Bytes& amended) {
-    if (stored_.is_warming_up()) return false;
-    const std::vector<uint32_t> full = full_cells(coded);
-    if (full.empty()) return false;
-    const std::byte* const all_values = values();
-    CodeWriter<Real, Code> writer(amended, stored_.cells);
-    auto next = full.begin();
-    for (size_t block = 0; block < blocks_in(stored_.cells); ++block) {
-      const CodedBlock<Real, Code> old(coded, block, stored_.cells);
-      if (next == full.end() || *next / kBlockCells > block) {
-        writer.copy(old.bytes());
-        continue;
-      }
-      BlockCodes<Code> codes;
-      old.decode(codes);
-      for (; next != full.end() && *next / kBlockCells == block; ++next)
-        codes[*next % kBlockCells] = 0;
-      writer.add(codes, cells_in_block(block, stored_.cells),
-                 all_values + block * kBlockCells * sizeof(Real));
-    }
-    return true;
+    if (!found_.empty()) add_tight_gaps(found_, notes_);
   }
 
  private:
-  // A byte of room that is no longer used up, since its gap is tight or is not a gap.
-  static constexpr uint8_t kIgnored = 255;
+  // Room that is no longer used up, since its gap is tight.
+  static constexpr Code kIgnored = std::numeric_limits<Code>::max();
+  static constexpr int32_t kMostRoom = 254;  // more than the runs between two rounds
+  static constexpr size_t kLineBytes = kTileCells * sizeof(Real);
+  static constexpr size_t kStrip = 16;  // tiles
 
-  struct Header {
-    uint32_t measured;   // the run count at which the room was
-    uint32_t confirmed;  // the run count after the last confirm()
-  };
-  struct TightGap {
-    uint64_t first_marker;  // of its series
-    uint32_t cell, gap;
-    // Exact, from the first value that falls in the gap. Until then, `counted` is 0.
-    uint32_t up_to = 0, below = 0, counted = 0;
-
-    void count(Code code) {
-      if (code == 0) return;
-      ++counted, up_to += code < 2 * gap, below += code <= 2 * gap;
-    }
+  struct Bounds {
+    int32_t under, over, limit;  // of a Corridor
   };
 
-  Header& header() const { return *reinterpret_cast<Header*>(notes_.data()); }
-  uint8_t* room(size_t marker) const {
-    return reinterpret_cast<uint8_t*>(&notes_[sizeof(Header) + marker]);
-  }
-  // The bytes of room may be read or written a cache line at a time.
-  size_t tight_start() const {
-    return ((sizeof(Header) + stored_.keys.size()) / kCacheLine + 2) * kCacheLine;
-  }
-  std::span<TightGap> tight_gaps() const {
-    return {reinterpret_cast<TightGap*>(notes_.data() + tight_start()),
-            (notes_.size() - tight_start()) / sizeof(TightGap)};
-  }
+  Code* room() const { return reinterpret_cast<Code*>(notes_.data() + sizeof(NotesHeader)); }
 
   // How many more values each gap can take before the round, with no chance of finding it full.
   // Counts only grow, so a gap that is outside a corridor at its widest cannot enter it.
-  void measure_room() {
-    notes_.resize(tight_start());
-    header() = {state_.runs(), state_.runs()};
-    const std::vector<Corridor> widest = promise_.widest_corridors(
-        state_.runs(), promise_.next_round(state_.slab.step, state_.runs()));
-    if (state_.runs() == state_.settled.runs)
-      return measure_room(widest, stored_.words, stored_.sizes, room(0));
-    BlockTally<Real, Word> tally(state_);
-    for (size_t block = 0, marker = 0; block < blocks_in(stored_.cells); ++block) {
-      tally.seek(block * kBlockCells);
-      measure_room(widest, tally.words(), stored_.sizes_in(block), room(marker));
-      marker += tally.words().size();
+  HWY_NOINLINE void measure_room() {
+    NotesHeader fresh{.measured = state_.runs(), .confirmed = state_.runs()};
+    for (size_t group = 0; group < stored_.cells; group += kGroupCells) {
+      const uint32_t tallest = stored_.tallest(group);
+      fresh.tallest = std::max(fresh.tallest, tallest);
+      fresh.tight_start += (tallest - 1) * kGroupCells * sizeof(Code);
+    }
+    notes_.resize(fresh.tight_start);
+    header_of(notes_) = fresh;
+    QUORRA_CHECK(stored_.keys.size() <= UINT32_MAX);
+    std::vector<Bounds> widest;
+    for (const Corridor& corridor : widest_corridors(promise_, state_))
+      widest.push_back({int32_t(corridor.under), int32_t(corridor.over), int32_t(corridor.limit)});
+    std::optional<BlockTally<Real, Word>> tally;
+    if (state_.runs() != state_.settled.runs) tally.emplace(state_);
+    std::span<const Word> words = stored_.words;
+    Code* next_room = room();
+    for (size_t cell = 0; cell < stored_.cells; cell += kTileCells) {
+      if (tally && cell % kBlockCells == 0) tally->seek(cell), words = tally->words();
+      if (cell > 0 && cell % kGroupCells == 0)
+        next_room += (stored_.tallest(cell - kGroupCells) - 1) * kGroupCells;
+      const TileSeries tile = stored_.tile(cell);
+      measure_room(widest, tile, words, next_room + cell % kGroupCells);
+      words = words.subspan(tile.items());
     }
   }
 
-  // Takes all the series' markers as one list, and then ignores the gaps between two series.
-  void measure_room(std::span<const Corridor> widest, std::span<const Word> words,
-                    std::span<const Code> sizes, uint8_t* room) const {
-    constexpr size_t kAtOnce = 1024;
+  HWY_INLINE void measure_room(std::span<const Bounds> widest, const TileSeries& tile,
+                               std::span<const Word> words, Code* room) {
+    using Ints = Pack<int32_t>;
+    using Unsigned = Pack<uint32_t>;
     // No series has counted fewer values, and taking too few only widens the corridors.
     int32_t counted = INT32_MAX;
-    for (size_t end = 0; const Code size : sizes)
-      counted = std::min(counted, Counts<Word>::up_to(words[(end += size) - 1]));
-    for (size_t first = 1; first < words.size(); first += kAtOnce) {
-      const size_t count = std::min(kAtOnce, words.size() - first);
-      std::array<int32_t, kAtOnce> up_to, below, left;
-      for (size_t i = 0; i < count; ++i) {
-        up_to[i] = Counts<Word>::up_to(words[first + i - 1]),
-        below[i] = Counts<Word>::below(words[first + i]);
-        left[i] = kIgnored - 1;
+    for (size_t i = 0; i < kTileCells && tile.size(i) > 0; ++i)
+      counted = std::min(counted, Counts<Word>::up_to(words[tile.start[i + 1] - 1]));
+    to_lines(tile, words, words_);
+    for (size_t gap = 1; gap < tile.tallest; ++gap, room += kGroupCells) {
+      prefetch(words, 2 * tile.items() + (gap - 1) * kTileCells, kTileCells);
+      Line<int32_t> all_up_to, all_below;
+      for (size_t i = 0; i < kTileCells; ++i) {
+        all_up_to[i] = Counts<Word>::up_to(words_[gap - 1][i]);
+        all_below[i] = Counts<Word>::below(words_[gap][i]);
       }
-      for (const Corridor& corridor : widest) {
-        const int32_t limit = corridor.limit, under = corridor.under,
-                      least_below = counted - int32_t(corridor.over);
-        for (size_t i = 0; i < count; ++i) {
-          const uint32_t spare = limit - (below[i] - up_to[i]);  // huge, if the gap has been let go
-          const bool inside = int{up_to[i] < under} & int{below[i] > least_below};
-          left[i] = std::min<uint32_t>(left[i], inside ? spare : UINT32_MAX);
+      for (size_t lane = 0; lane < kTileCells; lane += kLanes<int32_t>) {
+        const Ints up_to = all_up_to.pack(lane), below = all_below.pack(lane);
+        const Ints width = below - up_to, over = Ints(counted) - below;
+        Unsigned left = kMostRoom;
+        for (const Bounds& corridor : widest) {
+          // The room is negative, and so huge, in a gap that has been let go.
+          const Unsigned own = reinterpret<uint32_t>(Ints(corridor.limit) - width);
+          const auto held = (up_to < corridor.under) & (over < corridor.over);
+          left = pick(held, min(left, own), left);
         }
+        store_narrowed(left, room + lane);
       }
-      std::copy_n(left.begin(), count, room + first);
     }
-    for (size_t first = 0; const Code size : sizes)
-      room[std::exchange(first, first + size)] = kIgnored;
   }
 
-  void classify_tile(std::span<const std::byte* const> values, size_t first, size_t first_marker,
-                     std::span<BlockCodes<Code>> codes) {
-    const size_t count = std::min<size_t>(kTileCells, stored_.cells - first);
-    const auto row = [&](size_t run) -> auto& {
-      return squares_[run / kTileCells].at[run % kTileCells];
+  // So use_room() notices their values.
+  HWY_INLINE void deny_room_to_watched_gaps(const TileSeries& tile, std::span<const Key> keys,
+                                            Code* room) const {
+    for_each_copy(keys, tile, [&](size_t series, size_t marker) {
+      if (marker + 1 < tile.size(series)) room[marker * kGroupCells + series] = 0;
+    });
+  }
+
+  // Returns the most markers that one of its series has. There are more streams of values than the
+  // processor can follow, so they are fetched as in kernel/classify-inl.h.
+  HWY_NOINLINE size_t classify_tile(std::span<const std::byte* const> values, size_t first,
+                                    std::span<BlockCodes<Code>> codes) {
+    const size_t count = std::min<size_t>(kTileCells, stored_.cells - first), runs = values.size();
+    const size_t in_strip = first / kTileCells % kStrip;
+    const size_t next_strip = first * sizeof(Real) + (kStrip - in_strip) * kLineBytes;
+    const std::byte* const* rows = values.data();
+    size_t offset = first * sizeof(Real);
+    std::array<Line<Real>, kMostClassified> padded;
+    std::array<const std::byte*, kMostClassified> padded_rows;
+    if (count < kTileCells) {
+      for (size_t run = 0; run < runs; ++run) {
+        padded[run] = {};
+        std::memcpy(&padded[run], values[run] + offset, count * sizeof(Real));
+        padded_rows[run] = reinterpret_cast<const std::byte*>(&padded[run]);
+      }
+      rows = padded_rows.data(), offset = 0;
+    }
+    const Key* next_keys = stored_.keys.data();
+    const auto classify_runs = [&](const auto& find) HWY_ATTR {
+      Code* to = &codes[0][first % kBlockCells];
+      for (size_t run = 0, ahead = in_strip * runs; run < runs; ++run, ++ahead, to += kBlockCells) {
+        const std::byte* const later =
+            values[ahead / kStrip] + next_strip + ahead % kStrip * kLineBytes;
+        for (size_t byte = 0; byte < kLineBytes; byte += kCacheLine)
+          __builtin_prefetch(later + byte, 0, 2);
+#pragma GCC unroll 4
+        for (size_t i = 0; i < 2 * kTileCells; i += kCacheLine / sizeof(Key))
+          __builtin_prefetch(next_keys + 2 * kTileCells * run + i, 0, 2);
+#pragma GCC unroll 2
+        for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+          const Pack<Key> x = estimator::HWY_NAMESPACE::keys_of<Real>(rows[run] + offset, lane);
+          store_narrowed(find(x, lane), to + lane);
+        }
+      }
     };
-    for (size_t run = 0; run < values.size(); ++run) {
-      const std::byte* from = values[run] + first * sizeof(Real);
-      hwy::Prefetch(from + sizeof(Real) * kTileCells * 4);
-      std::array<Real, kTileCells> padded;
-      if (count < kTileCells) {
-        padded.fill(0);
-        from = static_cast<const std::byte*>(std::memcpy(&padded, from, count * sizeof(Real)));
-      }
-      Key* __restrict const keys = row(run);
-      for (size_t i = 0; i < kTileCells; ++i) keys[i] = to_key(load<Real>(from, i));
-    }
     if (stored_.is_warming_up()) {
-      for (size_t run = 0; run < values.size(); ++run) {
-        for (Key& key : row(run)) key = key == 0;
-      }
-    } else {
-      search_tile(
-          &stored_.keys[first_marker], stored_.sizes.subspan(first, count), values.size(),
-          std::span<Square<Key>>(squares_).first((values.size() + kTileCells - 1) / kTileCells));
+      classify_runs([count](Pack<Key> x, size_t lane) HWY_ATTR {
+        return plus(Pack<Key>(0), (x == 0) & (Pack<Key>(hn::Iota(kTag<Key>, lane)) < count));
+      });
+      return 0;
     }
-    for (size_t run = 0; run < values.size(); ++run) {
-      Code* __restrict const to = &codes[run][first % kBlockCells];
-      for (size_t i = 0; i < kTileCells; ++i) to[i] = row(run)[i];
-    }
+    const TileSeries tile = stored_.tile(first);
+    // The keys are fetched with the rows too, as far as there are rows.
+    const size_t fetched = runs * 2 * kTileCells;
+    next_keys = stored_.keys.data() + next_marker_ + 3 * tile.items();
+    prefetch(stored_.keys, next_marker_ + 3 * tile.items() + fetched,
+             tile.items() - std::min<size_t>(fetched, tile.items()));
+    search_.load(tile, stored_.keys.subspan(next_marker_));
+    next_marker_ += tile.items();
+    search_.template with_finder<sizeof(Code) == 1>(classify_runs);
+    return tile.tallest;
   }
 
-  // Takes the block's hits from its room, and notes the gaps that had too little.
-  void use_room(size_t first_cell, size_t first_marker) {
-    for (size_t first = 0; first < hits_.markers(); first += kGroupCells) {
-      uint8_t* __restrict const left = room(first_marker + first);
-      const auto* const counts = reinterpret_cast<const std::byte*>(hits_.counts() + 2 * first);
-      std::array<uint8_t, kGroupCells> spent;
-      for (size_t i = 0; i < kGroupCells; ++i) {
-        const uint8_t before = left[i], hits = load<uint16_t>(counts, i);  // without the ties
-        spent[i] = hits > before;
-        left[i] = (hits > before || before == kIgnored) ? kIgnored : before - hits;
-      }
-      for (uint64_t bits = ~zeros_of(spent.data()); bits != 0; bits &= bits - 1) {
-        const size_t i = std::countr_zero(bits);
-        const size_t series = hits_.series_of(first + i), own = hits_.first_marker(series);
-        found_.push_back(
-            {first_marker + own, uint32_t(first_cell + series), uint32_t(first + i - own)});
-      }
+  // Takes a group's hits from its room, and sees to the gaps that had too little.
+  HWY_NOINLINE void use_room(std::span<BlockCodes<Code>> codes, size_t first_cell,
+                             size_t first_marker, size_t tallest, Code* room) {
+    constexpr auto kTag = kCodes<Code>;
+    short_.clear();
+    for (size_t lane = 0; lane < kGroupCells; lane += hn::Lanes(kTag)) {
+      const auto take = [&](size_t code, auto hits) HWY_ATTR {
+        Code* const left = room + (code / 2 - 1) * kGroupCells + lane;
+        __builtin_prefetch(left + tallest * kGroupCells, 1, 2);
+        const auto before = hn::LoadU(kTag, left);
+        const auto ignored = hn::Eq(before, hn::Set(kTag, kIgnored));
+        hn::StoreU(hn::Sub(before, hn::IfThenZeroElse(ignored, hits)), kTag, left);
+        uint64_t bits = 0;
+        hn::StoreMaskBits(kTag, hn::Lt(before, hits), reinterpret_cast<uint8_t*>(&bits));
+        if (bits != 0) short_.emplace_back(code / 2, bits << lane);
+      };
+      count_codes<Code>(codes, first_cell % kBlockCells + lane, 2, 2 * tallest, take);
     }
-  }
-
-  // The cells whose value in the next run finds its gap full.
-  std::vector<uint32_t> full_cells(ByteView coded) {
-    QUORRA_CHECK(state_.runs() >= header().measured);
-    // What was counted from runs that have been undone no longer holds.
-    const bool undone = std::exchange(header().confirmed, state_.runs() + 1) != state_.runs();
-    const std::span<TightGap> gaps = tight_gaps();
-    if (undone) {
-      for (TightGap& tight : gaps) tight.counted = 0;
-    }
-    const std::span<const Corridor> corridors = promise_.corridors(state_.runs());
-    std::vector<uint32_t> full;
-    std::vector<ByteView> backlog;
-    for (auto first = gaps.begin(), end = first; first != gaps.end(); first = end) {
-      const size_t block = first->cell / kBlockCells;
-      BlockCodes<Code> codes;
-      CodedBlock<Real, Code>(coded, block, stored_.cells).decode(codes);
-      for (; end != gaps.end() && end->cell / kBlockCells == block; ++end) {
-        Code& code = codes[end->cell % kBlockCells];
-        if (code != 2 * end->gap) continue;
-        if (end->counted == 0) {
-          if (backlog.empty()) backlog = state_.backlog();
-          count_exactly({first, std::partition_point(end, gaps.end(),
-                                                     [&](const TightGap& tight) {
-                                                       return tight.cell / kBlockCells == block;
-                                                     })},
-                        backlog);
+    if (short_.empty()) return;
+    std::array<size_t, kGroupCells> start;
+    const auto sizes = stored_.sizes.subspan(first_cell);
+    std::exclusive_scan(sizes.begin(), sizes.begin() + std::min(kGroupCells, sizes.size()),
+                        start.begin(), first_marker);
+    for (auto [gap, lanes] : short_) {
+      for (; lanes != 0; lanes &= lanes - 1) {
+        const size_t lane = std::countr_zero(lanes), cell = first_cell + lane;
+        const bool watched = is_watched(stored_.keys.subspan(start[lane], sizes[lane]), gap);
+        room[(gap - 1) * kGroupCells + lane] = watched ? 0 : kIgnored;
+        if (!watched) {
+          found_.push_back({uint32_t(cell), uint32_t(gap), uint32_t(start[lane])});
+          continue;
         }
-        if (is_full(corridors, end->up_to, end->below, end->counted))
-          full.push_back(end->cell), code = 0;
+        for (BlockCodes<Code>& run : codes) {
+          Code& code = run[cell % kBlockCells];
+          code = code == 2 * gap ? 0 : code;
+        }
       }
-      for (TightGap& tight : std::span(first, end)) {
-        if (tight.counted > 0) tight.count(codes[tight.cell % kBlockCells]);
-      }
-    }
-    return full;
-  }
-
-  // Going through the backlog costs a cache miss for each run, so it serves all of a block's gaps.
-  void count_exactly(std::span<TightGap> gaps, std::span<const ByteView> backlog) const {
-    std::vector<TightGap*> fresh;
-    for (TightGap& tight : gaps) {
-      if (tight.counted > 0) continue;
-      const std::span words = stored_.words.subspan(tight.first_marker, stored_.sizes[tight.cell]);
-      tight.up_to = Counts<Word>::up_to(words[tight.gap - 1]);
-      tight.below = Counts<Word>::below(words[tight.gap]);
-      tight.counted = Counts<Word>::up_to(words.back());
-      fresh.push_back(&tight);
-    }
-    const size_t block = gaps[0].cell / kBlockCells;
-    for (const ByteView run : backlog) CodedBlock<Real, Code>::prefetch(run, block, stored_.cells);
-    for (const ByteView run : backlog) {
-      const CodedBlock<Real, Code> coded(run, block, stored_.cells);
-      for (TightGap* tight : fresh) tight->count(coded.at(tight->cell % kBlockCells));
     }
   }
 
@@ -271,8 +239,10 @@ class Classifier {
   const StoredSlab<Real, Word> stored_;
   Bytes& notes_;
   std::vector<TightGap> found_;
-  Hits<Code> hits_;
-  std::array<Square<Key>, kMostClassified / kTileCells> squares_;
+  std::vector<std::pair<size_t, uint64_t>> short_;  // a gap, and the cells in which it ran out
+  size_t next_marker_ = 0;
+  TileSearch<Key> search_;
+  Lines<Word> words_;
 };
 
 }  // namespace quorra::estimator::stated::HWY_NAMESPACE

@@ -13,6 +13,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "estimator/estimator.h"
 
@@ -22,14 +23,17 @@ namespace quorra::estimator::stated::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 // A block's cells are in eight groups, so that one bit of a group's codes fills a word.
-constexpr size_t kGroupCells = 64, kBlockCells = 8 * kGroupCells;
+constexpr size_t kGroups = 8, kGroupCells = 64, kBlockCells = kGroups * kGroupCells;
 constexpr size_t blocks_in(size_t cells) { return (cells + kBlockCells - 1) / kBlockCells; }
 constexpr size_t cells_in_block(size_t block, size_t cells) {
   return std::min(kBlockCells, cells - block * kBlockCells);
 }
 
 template <class Code>
-using BlockCodes = std::array<Code, kBlockCells>;
+struct alignas(kCacheLine) BlockCodes : std::array<Code, kBlockCells> {};
+
+template <class Code>
+constexpr hn::CappedTag<Code, kGroupCells> kCodes;
 
 template <class T>
 HWY_INLINE T load(const std::byte* from, size_t index = 0) {
@@ -64,17 +68,38 @@ HWY_INLINE uint64_t zeros_of(const Code* group) {
 
 template <class Code>
 HWY_INLINE void for_each_escape(const BlockCodes<Code>& codes, size_t cells, const auto& visit) {
-  for (size_t first = 0; first < cells; first += kGroupCells) {
-    uint64_t bits = zeros_of(&codes[first]);
-    if (cells - first < kGroupCells) bits &= (uint64_t{1} << (cells - first)) - 1;
-    for (; bits != 0; bits &= bits - 1) visit(first + std::countr_zero(bits));
+  // Most groups have none, but which do cannot be predicted.
+  std::array<uint64_t, kGroups> zeros;
+  unsigned groups = 0;
+#pragma GCC unroll 8
+  for (size_t group = 0; group < kGroups; ++group) {
+    zeros[group] = zeros_of(&codes[group * kGroupCells]);
+    groups |= (zeros[group] != 0) << group;
+  }
+  while (groups != 0) {
+    const size_t group = std::countr_zero(groups);
+    const size_t cell = group * kGroupCells + std::countr_zero(zeros[group]);
+    if (cell >= cells) return;
+    visit(cell);
+    zeros[group] &= zeros[group] - 1;
+    groups &= groups - (zeros[group] == 0);
   }
 }
 
 // A block's first byte is its number of planes, and these.
 constexpr uint8_t kSomeTies = 64, kMostlyTies = 128;
 
-using TieWords = std::array<uint64_t, kBlockCells / kGroupCells>;
+using TieWords = std::array<uint64_t, kGroups>;
+
+// The usual numbers of planes get code of their own, without a loop.
+template <class Code>
+HWY_INLINE void with_planes(int planes, const auto& visit) {
+  if constexpr (sizeof(Code) == 1 && HWY_TARGET != HWY_SCALAR) {
+    if (planes == 5) return visit(std::integral_constant<int, 5>());
+    if (planes == 6) return visit(std::integral_constant<int, 6>());
+  }
+  visit(planes);
+}
 
 inline void invert(TieWords& ties, size_t cells) {
   for (size_t group = 0; group * kGroupCells < cells; ++group) {
@@ -93,8 +118,8 @@ class CodeWriter {
 
   // Each bit of the codes is a plane, with a word for each group that needs it. Ties are rare, or
   // else nearly universal, so theirs is stored by the byte. A dry block then costs next to nothing.
-  void add(BlockCodes<Code>& codes, size_t cells, const std::byte* values) {
-    std::fill(codes.begin() + cells, codes.end(), 0);
+  // The codes beyond `cells` are 0. It asks value_of(cell) for each escape in turn.
+  void add(const BlockCodes<Code>& codes, size_t cells, const auto& value_of) {
     Code used = 0;
     for (const Code code : codes) used |= code;
     const int planes = std::bit_width(Code(used >> 1));
@@ -105,16 +130,23 @@ class CodeWriter {
     };
 
     std::array<std::byte, 2 * kBlockCells*(sizeof(Code) + sizeof(Real))> block;
-    std::array<uint8_t, 8 * sizeof(Code)> present{};
+    std::array<uint8_t, 8 * sizeof(Code)> present;
+    present.fill(UINT8_MAX);
     std::byte* next = &block[1 + planes];
-    for (size_t group = 0; group * kGroupCells < cells; ++group) {
-      for (int plane = 0; plane < planes; ++plane) {
-        const uint64_t word = word_of(group, plane + 1);
-        store(word, next);
-        next += word != 0 ? sizeof word : 0;
-        present[plane] |= (word != 0) << group;
+    with_planes<Code>(planes, [&](auto known) HWY_ATTR {
+      const int count = known;
+      for (size_t group = 0; group < kGroups; ++group) {
+#pragma GCC unroll 6
+        for (int plane = 0; plane < count; ++plane) {
+          const uint64_t word = word_of(group, plane + 1);
+          if (HWY_LIKELY(word != 0)) {
+            next = store(word, next);
+          } else {
+            present[plane] ^= 1 << group;
+          }
+        }
       }
-    }
+    });
     uint8_t header = planes;
     if (used & 1) {
       TieWords ties{};
@@ -126,8 +158,7 @@ class CodeWriter {
       next = store_ties(ties, next);
     }
     std::memcpy(store(header, block.data()), present.data(), planes);
-    for_each_escape(codes, cells,
-                    [&](size_t cell) { next = store(load<Real>(values, cell), next); });
+    for_each_escape(codes, cells, [&](size_t cell) { next = store<Real>(value_of(cell), next); });
     copy({block.data(), next});
   }
 
@@ -175,7 +206,9 @@ class CodedBlock {
     const uint8_t header = byte(0);
     planes_ = header % kSomeTies;
     if (planes_ >= 8 * sizeof(Code) || planes_ >= bytes_.size()) cut_short();
-    escapes_ = words_of(ties_.size());
+    escapes_ = 1 + planes_;
+    for (size_t plane = 0; plane < planes_; ++plane)
+      escapes_ += std::popcount(present(plane)) * sizeof(uint64_t);
     if (header & kSomeTies) load_ties();
     if (header & kMostlyTies) invert(ties_, cells_in_block(block, cells));
     if (escapes_ > bytes_.size()) cut_short();
@@ -192,39 +225,39 @@ class CodedBlock {
   // The values whose code is 0, in the order of their cells.
   ByteView escapes() const { return bytes_.subspan(escapes_); }
 
-  Code at(size_t cell) const {
-    const size_t group = cell / kGroupCells, lane = cell % kGroupCells;
-    Code code = ties_[group] >> lane & 1;
-    for (size_t plane = 0, word = words_of(group); plane < planes_; ++plane) {
-      if (!(present(plane) >> group & 1)) continue;
-      code |= Code(load<uint64_t>(&bytes_[word]) >> lane & 1) << (plane + 1);
-      word += sizeof(uint64_t);
-    }
-    return code;
-  }
-
-  void decode(BlockCodes<Code>& codes) const {
-    constexpr hn::CappedTag<Code, kGroupCells> kTag;
-    constexpr size_t kLanes = hn::MaxLanes(kTag);
+  HWY_NOINLINE void decode(BlockCodes<Code>& codes) const {
+    constexpr auto kTag = kCodes<Code>;
+    constexpr size_t kLanes = hn::MaxLanes(kTag), kParts = kGroupCells / kLanes;
+    std::array<uint8_t, 8 * sizeof(Code)> groups;
+    for (size_t plane = 0; plane < planes_; ++plane) groups[plane] = present(plane);
     const std::byte* next = bytes_.data() + 1 + planes_;
-    for (size_t group = 0; group < ties_.size(); ++group) {
-      hn::Vec<hn::CappedTag<Code, kGroupCells>> parts[kGroupCells / kLanes];
-      const auto add_plane = [&](uint64_t word, Code bit) HWY_ATTR {
-        for (size_t i = 0; i < std::size(parts); ++i) {
-          const uint64_t bits = word >> i * kLanes & ((uint64_t{1} << kLanes) - 1);
-          const auto set = hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&bits));
-          parts[i] = hn::IfThenElse(set, hn::Add(parts[i], hn::Set(kTag, bit)), parts[i]);
+    with_planes<Code>(planes_, [&](auto known) HWY_ATTR {
+      const int count = known;
+#pragma GCC unroll 1
+      for (size_t group = 0; group < kGroups; ++group) {
+        hn::Vec<hn::CappedTag<Code, kGroupCells>> parts[kParts];
+        const auto add_plane = [&](uint64_t word, Code bit) HWY_ATTR {
+#pragma GCC unroll 8
+          for (size_t i = 0; i < kParts; ++i) {
+            const uint64_t bits = word >> i * kLanes & ~uint64_t{0} >> (64 - kLanes);
+            const auto set = hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&bits));
+            parts[i] = HWY_TARGET <= HWY_AVX3
+                           ? hn::IfThenElse(set, hn::Add(parts[i], hn::Set(kTag, bit)), parts[i])
+                           : hn::Or(parts[i], hn::IfThenElseZero(set, hn::Set(kTag, bit)));
+          }
+        };
+        for (auto& part : parts) part = hn::Zero(kTag);
+        if (ties_[group] != 0) add_plane(ties_[group], 1);
+#pragma GCC unroll 6
+        for (int plane = 0; plane < count; ++plane) {
+          if (HWY_UNLIKELY(!(groups[plane] >> group & 1))) continue;
+          add_plane(load<uint64_t>(std::exchange(next, next + sizeof(uint64_t))), 2u << plane);
         }
-      };
-      for (auto& part : parts) part = hn::Zero(kTag);
-      add_plane(ties_[group], 1);
-      for (size_t plane = 0; plane < planes_; ++plane) {
-        if (!(present(plane) >> group & 1)) continue;
-        add_plane(load<uint64_t>(std::exchange(next, next + sizeof(uint64_t))), 2u << plane);
+#pragma GCC unroll 8
+        for (size_t i = 0; i < kParts; ++i)
+          hn::Store(parts[i], kTag, &codes[group * kGroupCells + i * kLanes]);
       }
-      for (size_t i = 0; i < std::size(parts); ++i)
-        hn::StoreU(parts[i], kTag, &codes[group * kGroupCells + i * kLanes]);
-    }
+    });
   }
 
  private:
@@ -236,14 +269,6 @@ class CodedBlock {
   }
   // A bit for each group that has a word in this plane.
   unsigned present(size_t plane) const { return uint8_t(bytes_[1 + plane]); }
-  // Where a group's words begin.
-  size_t words_of(size_t group) const {
-    size_t words = 0;
-    for (size_t plane = 0; plane < planes_; ++plane)
-      words += std::popcount(present(plane) & ((1u << group) - 1));
-    return 1 + planes_ + words * sizeof(uint64_t);
-  }
-
   void load_ties() {
     for (unsigned words = byte(escapes_++); words != 0; words &= words - 1) {
       for (unsigned bytes = byte(escapes_++); bytes != 0; bytes &= bytes - 1) {
@@ -257,48 +282,69 @@ class CodedBlock {
   TieWords ties_{};
 };
 
-// How often each code of each series of a block has come, in at most 255 runs. A series has two
-// codes for each marker, so a marker's place in the block is half that of its codes.
+constexpr size_t kCountedAtOnce = 8;
 template <class Code>
-class Hits {
- public:
-  // In the warm-up there are no `sizes`, and a series has the codes of one marker.
-  void reset(std::span<const Code> sizes, size_t cells) {
-    cells_ = cells;
-    for (size_t i = 0; i < cells; ++i)
-      start_[i + 1] = start_[i] + 2 * (sizes.empty() ? 1 : sizes[i]);
-    counts_.assign(start_[cells] + 2 * kGroupCells, 0);
-  }
+using CodeCounts = hn::Vec<hn::CappedTag<Code, kGroupCells>>[kCountedAtOnce];
 
-  // Throws CorruptData if a series lacks its code.
-  void check(const BlockCodes<Code>& codes) const {
-    uint32_t unknown = 0;
-    for (size_t i = 0; i < cells_; ++i) unknown |= codes[i] >= start_[i + 1] - start_[i];
-    if (unknown) throw CorruptData("a code names a marker that its series lacks");
+// Adds how many of the runs had each of the codes first, first + 2 and so on.
+template <class Code>
+HWY_INLINE void count_eight(std::span<const BlockCodes<Code>> runs, size_t cell, Code first,
+                            CodeCounts<Code>& counts) {
+  constexpr auto kTag = kCodes<Code>;
+#if HWY_TARGET != HWY_SCALAR
+  if constexpr (sizeof(Code) == 1) {
+    // One look-up counts two codes, each in half of a byte, which can hold 15 runs.
+    alignas(16) static constexpr uint8_t kTables[4][16] = {
+        {1, 0, 16},
+        {0, 0, 0, 0, 1, 0, 16},
+        {0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 16},
+        {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 16}};
+    for (size_t run = 0; run < runs.size();) {
+      const auto zero = hn::Zero(kTag);
+      hn::Vec<hn::CappedTag<Code, kGroupCells>> pairs[4] = {zero, zero, zero, zero};
+      for (const size_t end = std::min(run + 15, runs.size()); run < end; ++run) {
+        const auto codes = hn::Sub(hn::Load(kTag, &runs[run][cell]), hn::Set(kTag, first));
+        const auto index = hn::Min(codes, hn::Set(kTag, 15));
+#pragma GCC unroll 4
+        for (size_t i = 0; i < 4; ++i)
+          pairs[i] =
+              hn::Add(pairs[i], hn::TableLookupBytes(hn::LoadDup128(kTag, kTables[i]), index));
+      }
+#pragma GCC unroll 4
+      for (size_t i = 0; i < 4; ++i) {
+        counts[2 * i] = hn::Add(counts[2 * i], hn::And(pairs[i], hn::Set(kTag, 15)));
+        counts[2 * i + 1] = hn::Add(counts[2 * i + 1], hn::ShiftRight<4>(pairs[i]));
+      }
+    }
+    return;
   }
-
-  void add(const BlockCodes<Code>& codes) {
-    uint8_t* const counts = counts_.data();
-    std::array<uint32_t, kBlockCells> places;
-    for (size_t i = 0; i < kBlockCells; ++i) places[i] = start_[i] + codes[i];
+#endif
+  for (const BlockCodes<Code>& run : runs) {
+    const auto codes = hn::Sub(hn::Load(kTag, &run[cell]), hn::Set(kTag, first));
 #pragma GCC unroll 8
-    for (const uint32_t place : std::span(places).first(cells_)) ++counts[place];
+    for (size_t i = 0; i < kCountedAtOnce; ++i) {
+      const auto hit = hn::Eq(codes, hn::Set(kTag, Code(2 * i)));
+      counts[i] = hn::Sub(counts[i], hn::VecFromMask(kTag, hit));
+    }
   }
+}
 
-  size_t markers() const { return start_[cells_] / 2; }
-  size_t first_marker(size_t series) const { return start_[series] / 2; }
-  size_t series_of(size_t marker) const {
-    return std::upper_bound(start_.begin(), start_.begin() + cells_, 2 * marker) - start_.begin() -
-           1;
+// Calls visit(code, counts) for the codes first, first + 2 and so on, below `end`. It gets how many
+// of the runs had that code, in one vector of cells.
+template <class Code>
+HWY_INLINE void count_codes(std::span<const BlockCodes<Code>> runs, size_t cell, size_t first,
+                            size_t end, const auto& visit) {
+  for (; first < end; first += 2 * kCountedAtOnce) {
+    CodeCounts<Code> counts;
+#pragma GCC unroll 8
+    for (auto& count : counts) count = hn::Zero(kCodes<Code>);
+    count_eight<Code>(runs, cell, first, counts);
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kCountedAtOnce; ++i) {
+      if (first + 2 * i < end) visit(first + 2 * i, counts[i]);
+    }
   }
-  // They are followed by zeros for a group of markers.
-  const uint8_t* counts() const { return counts_.data(); }
-
- private:
-  size_t cells_ = 0;
-  std::array<uint32_t, kBlockCells + 1> start_{};
-  std::vector<uint8_t> counts_;
-};
+}
 
 }  // namespace quorra::estimator::stated::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

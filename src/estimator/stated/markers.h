@@ -1,4 +1,5 @@
-// One series' markers, unpacked for a round or a reading, and the words that store their counts.
+// One series' markers, and the words that hold their counts. Keys and counts ascend, from the
+// minimum to the maximum. Gap i lies strictly between markers i - 1 and i.
 #pragma once
 
 #include <algorithm>
@@ -11,12 +12,10 @@
 
 namespace quorra::estimator::stated {
 
-// Loops over markers may run on to the end of a block, over entries that mean nothing.
-constexpr int kBlock = 16;
-
 // A marker's counts. At least `up_to` values are at or below its key, and at most `below` are below
 // it. A tie raises only `up_to`, so an atom needs one marker and never widens a gap. From the
 // lowest bit: those two, and where its rank is thought to be, in 15ths from up_to to below + 1.
+// Floats hold the counts exactly.
 template <class Word>
 struct Counts {
   static constexpr int kBits = 4 * sizeof(Word) - 2;
@@ -24,149 +23,110 @@ struct Counts {
 
   static int32_t up_to(Word word) { return word & (kBelow - 1); }
   static int32_t below(Word word) { return word >> kBits & (kBelow - 1); }
-  static int32_t guess(Word word) { return word >> 2 * kBits; }
-  static Word of(int32_t up_to, int32_t below, int32_t guess) {
+  static float rank(Word word) {
+    const float least = up_to(word), most = below(word);
+    return least + (most + 1 - least) * (int32_t(word >> 2 * kBits) * (1.f / 15));
+  }
+  // The guessed ranks of the first and last values that equal a marker.
+  static float first_rank(Word word) { return std::min(rank(word), float(below(word)) + 1); }
+  static float last_rank(Word word) { return std::max(rank(word), float(up_to(word))); }
+  // A guess at the number of values between two markers, plus one.
+  static float mass(Word lower, Word upper) {
+    return std::max(first_rank(upper) - last_rank(lower), 0.f);
+  }
+
+  static Word of(int32_t up_to, int32_t below, float rank) {
+    const float share = (rank - float(up_to)) / std::max(float(below + 1 - up_to), 1.f);
+    const int32_t guess = std::min(std::max(share, 0.f), 1.f) * 15 + 0.5f;
     return up_to * kUpTo + below * kBelow + (Word(guess) << 2 * kBits);
+  }
+  // A new marker takes the `up_to` of the one below and the `below` of the one above, which hold
+  // because counts rise with the key.
+  static Word between(Word lower, Word upper) {
+    return of(up_to(lower), below(upper), last_rank(lower) + 0.5f * mass(lower, upper));
   }
 };
 
-// Keys and counts ascend, from the minimum to the maximum. Gap i lies strictly between markers i -
-// 1 and i. Counts are floats, which hold them exactly, so that loops over them become vector code.
-template <class Real>
-class Markers {
- public:
-  using Key = KeyOf<Real>;
+// A series in memory that belongs to someone else.
+template <class Real, class Word>
+struct MarkerView {
+  const KeyOf<Real>* key;
+  const Word* word;
+  size_t size;
+};
 
-  std::vector<Key> key;
-  std::vector<float> up_to, below, rank;
-  int size = 0;
-
-  void reserve(size_t markers) {
-    if (key.size() < markers + kBlock + kBlock) grow(2 * (markers + kBlock));
+// Calls push(key, word) for a marker at each of the `escapes` of one gap, which ascend and which
+// `old` has not counted. `lower` more escapes lie below the gap. No gap is widened: both sides of a
+// new marker are as wide as its gap was. The gaps beyond the extremes held nothing.
+template <class Real, class Word>
+void admit_to_gap(MarkerView<Real, Word> old, size_t gap, std::span<const KeyOf<Real>> escapes,
+                  int32_t lower, const auto& push) {
+  using Words = Counts<Word>;
+  const bool inner = gap > 0 && gap < old.size;
+  const int32_t least = gap > 0 ? Words::up_to(old.word[gap - 1]) : 0;
+  const auto half = [](KeyOf<Real> key) { return double(to_value<Real>(key)) / 2; };
+  for (size_t i = 0, end = 0; i < escapes.size(); i = end) {
+    while (end < escapes.size() && escapes[end] == escapes[i]) ++end;
+    const int32_t before = lower + i, with = lower + end;
+    if (!inner) {
+      push(escapes[i], (least + with) * Words::kUpTo + (least + before) * Words::kBelow);
+      continue;
+    }
+    // Its place among the other escapes, and along the gap, both hint at its place among the rest.
+    const Word from = old.word[gap - 1], to = old.word[gap];
+    const double start = half(old.key[gap - 1]), length = half(old.key[gap]) - start;
+    const float way = length > 0 ? (half(escapes[i]) - start) / length : 0.5;
+    const float share = (tuning::kTrust * way + 0.5f * int32_t(i + end)) /
+                        (tuning::kTrust + int32_t(escapes.size()));
+    const float hidden = std::max(Words::mass(from, to) - 1, 0.f);
+    push(escapes[i], Words::of(least + with, Words::below(to) + before,
+                               Words::last_rank(from) + with + share * hidden));
   }
+}
 
-  void push(Key new_key, float new_up_to, float new_below, float new_rank) {
-    key[size] = new_key, up_to[size] = new_up_to, below[size] = new_below, rank[size] = new_rank;
+// A threshold gets a marker once it is between the extremes. Its counts are exact, and stay so,
+// because all the values beyond the old extremes escaped. There is room for one more marker for
+// each threshold. Returns the new size.
+template <class Key, class Word>
+size_t pin_thresholds(Key* keys, Word* words, size_t size, std::span<const Key> thresholds) {
+  for (const Key threshold : thresholds) {
+    const size_t i = std::lower_bound(keys, keys + size, threshold) - keys;
+    if (i == 0 || i == size || keys[i] == threshold) continue;
+    std::copy_backward(keys + i, keys + size, keys + size + 1);
+    std::copy_backward(words + i, words + size, words + size + 1);
+    keys[i] = threshold, words[i] = Counts<Word>::between(words[i - 1], words[i]);
     ++size;
   }
+  return size;
+}
 
-  // Appends markers [first, end) of `from`, with `added` more values below each.
-  void append(const Markers& from, int first, int end, float added = 0) {
-    for (int i = first; i < end; i += kBlock) {
-      const int to = size + i - first;
-      std::copy_n(&from.key[i], kBlock, &key[to]);
-      add_block(&from.up_to[i], added, &up_to[to]);
-      add_block(&from.below[i], added, &below[to]);
-      add_block(&from.rank[i], added, &rank[to]);
-    }
-    size += end - first;
-  }
+// The definition's own series. A copy of a key asks for the values in the gap above it.
+template <class Real>
+struct Markers {
+  using Key = KeyOf<Real>;
+  using Word = uint64_t;
 
-  // `words` has room to the end of a block, here and in pack().
-  template <class Word>
-  void unpack(std::span<const Key> keys, const Word* words) {
-    size = keys.size();
-    reserve(size);
-    std::ranges::copy(keys, key.begin());
-    for (int first = 0; first < size; first += kBlock)
-      unpack_block(words + first, &up_to[first], &below[first], &rank[first]);
-  }
+  std::vector<Key> key;
+  std::vector<Word> word;
 
-  template <class Word>
-  void pack(Word* __restrict words) const {
-    for (int first = 0, end = size; first < end; first += kBlock) {
-      for (size_t lane = 0; lane < kBlock; ++lane) {
-        const size_t i = first + lane;
-        const float share = (rank[i] - up_to[i]) / std::max(below[i] + 1 - up_to[i], 1.f);
-        words[i] =
-            Counts<Word>::of(up_to[i], below[i], std::min(std::max(share, 0.f), 1.f) * 15 + 0.5f);
-      }
-    }
-  }
+  size_t size() const { return key.size(); }
+  MarkerView<Real, Word> view() const { return {key.data(), word.data(), size()}; }
+  void push(Key new_key, Word new_word) { key.push_back(new_key), word.push_back(new_word); }
 
-  // The guessed ranks of the first and last values that equal a marker.
-  float first_rank(int i) const { return std::min(rank[i], below[i] + 1); }
-  float last_rank(int i) const { return std::max(rank[i], up_to[i]); }
-  // A guess at the number of values in a gap, plus one.
-  float mass(int gap) const { return std::max(first_rank(gap) - last_rank(gap - 1), 0.f); }
-
-  // Becomes `old` with a marker at each of the `escapes`, which ascend and which `old` has not
-  // counted. None of them widens a gap: both sides of a new marker are as wide as its gap was.
-  // Copies of a marker, which only asked for escapes, go.
-  void admit(const Markers& old, std::span<const Key> escapes) {
-    reserve(old.size + escapes.size());
-    size = 0;
-    size_t done = 0;
-    for (int gap = 0; gap <= old.size;) {
+  // With a marker at each of the `escapes`, which ascend, and without the copies. No escape equals
+  // a marker, since a tie is counted.
+  Markers admitting(std::span<const Key> escapes) const {
+    Markers after;
+    for (size_t gap = 0, done = 0;; ++gap) {
       size_t end = done;
-      while (end < escapes.size() && (gap == old.size || escapes[end] < old.key[gap])) ++end;
-      if (end > done) admit_to_gap(old, gap, escapes.subspan(done, end - done), done);
+      while (end < escapes.size() && (gap == size() || escapes[end] < key[gap])) ++end;
+      admit_to_gap(view(), gap, escapes.subspan(done, end - done), done,
+                   [&](Key new_key, Word new_word) { after.push(new_key, new_word); });
       done = end;
-      if (gap == old.size) break;
-      // No escape equals a marker, since a tie is counted.
-      const Key next = done < escapes.size() ? escapes[done] : std::numeric_limits<Key>::max();
-      const int first = gap++;
-      gap = old.end_of_run(gap, next);
-      append(old, first, gap, done);
-      gap += gap < old.size && old.key[gap] == old.key[gap - 1];
+      if (gap == size()) return after;
+      if (gap == 0 || key[gap] != key[gap - 1])
+        after.push(key[gap], word[gap] + done * (Counts<Word>::kUpTo + Counts<Word>::kBelow));
     }
-  }
-
- private:
-  [[gnu::noinline]] void grow(size_t room) {
-    key.resize(room);
-    for (std::vector<float>* counts : {&up_to, &below, &rank}) counts->resize(room);
-  }
-
-  template <class Word>
-  static void unpack_block(const Word* words, float* __restrict up_to, float* __restrict below,
-                           float* __restrict rank) {
-    for (int i = 0; i < kBlock; ++i) {
-      const float least = Counts<Word>::up_to(words[i]), most = Counts<Word>::below(words[i]);
-      up_to[i] = least, below[i] = most;
-      rank[i] = least + (most + 1 - least) * (Counts<Word>::guess(words[i]) * (1.f / 15));
-    }
-  }
-
-  static void add_block(const float* __restrict from, float added, float* __restrict to) {
-    for (int i = 0; i < kBlock; ++i) to[i] = from[i] + added;
-  }
-
-  // The first marker from `first` on that is a copy, or is not below `limit`; or else the size.
-  int end_of_run(int first, Key limit) const {
-    for (; first < size; first += kBlock) {
-      const Key* const keys = &key[first - 1];
-      int found = kBlock;
-      for (int i = 0; i < kBlock; ++i) {
-        const int other = ((keys[i + 1] < limit) & (keys[i + 1] != keys[i])) * kBlock + i;
-        found = other < found ? other : found;
-      }
-      if (found < kBlock) return std::min(first + found, size);
-    }
-    return size;
-  }
-
-  // `lower` escapes lie below the gap. The gaps beyond the extremes held nothing.
-  void admit_to_gap(const Markers& old, int gap, std::span<const Key> escapes, float lower) {
-    const bool inner = gap > 0 && gap < old.size;
-    const float least = gap > 0 ? old.up_to[gap - 1] : 0, most = inner ? old.below[gap] : least;
-    const float base = inner ? old.last_rank(gap - 1) : least;
-    const float hidden = inner ? std::max(old.mass(gap) - 1, 0.f) : 0;
-    for (size_t i = 0, end = 0; i < escapes.size(); i = end) {
-      while (end < escapes.size() && escapes[end] == escapes[i]) ++end;
-      // Its place among the other escapes, and along the gap, both hint at its place among the
-      // rest.
-      const float way = inner ? way_along(old.key[gap - 1], escapes[i], old.key[gap]) : 0;
-      const float share =
-          (tuning::kTrust * way + 0.5f * (i + end)) / (tuning::kTrust + escapes.size());
-      push(escapes[i], lower + least + end, lower + most + i, lower + base + end + share * hidden);
-    }
-  }
-
-  static float way_along(Key from, Key key, Key to) {
-    const auto half = [](Key k) { return double(to_value<Real>(k)) / 2; };
-    const double length = half(to) - half(from);
-    return length > 0 ? (half(key) - half(from)) / length : 0.5;
   }
 };
 

@@ -2,11 +2,13 @@
 // docs/reference/accuracy.md has the argument.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "estimator/estimator.h"
+#include "estimator/stated/tuning.h"
 
 namespace quorra::estimator {
 
@@ -46,6 +48,7 @@ struct Corridor {
   // These only guide the moves.
   float per_under, per_over, weight;
 
+  float room() const { return std::max(tuning::kSpareRoom * limit, limit + 0.25f); }
   bool holds(float values_under, float values_over) const {
     return values_under < under && values_over < over;
   }

@@ -17,9 +17,10 @@ class Reader {
   Reader(const Promise& promise, std::span<const Key> thresholds, uint32_t runs)
       : targets_(promise.targets(runs)), ranges_(targets_.size()), thresholds_(thresholds) {}
 
-  // `escapes` ascend, and there is at least one value.
-  void open(const Markers<Real>& markers, std::span<const Key> escapes) {
-    list_.admit(markers, escapes);
+  // They have admitted their escapes, and are not empty. Their keys must last while it reads.
+  template <class Word>
+  void open(MarkerView<Real, Word> markers) {
+    list_.unpack(markers);
     for (size_t i = 0; i < targets_.size(); ++i) ranges_[i] = certified(targets_[i]);
   }
 
@@ -38,13 +39,32 @@ class Reader {
   }
 
  private:
+  struct Unpacked {
+    const Key* key;
+    std::vector<float> up_to, below, first_rank, last_rank;
+    int size;
+
+    template <class Word>
+    void unpack(MarkerView<Real, Word> markers) {
+      key = markers.key, size = markers.size;
+      const auto fill = [&](std::vector<float>& column, auto part) {
+        if (column.size() < markers.size) column.resize(markers.size);
+        std::transform(markers.word, markers.word + markers.size, column.begin(), part);
+      };
+      fill(up_to, [](Word word) { return Counts<Word>::up_to(word); });
+      fill(below, [](Word word) { return Counts<Word>::below(word); });
+      fill(first_rank, [](Word word) { return Counts<Word>::first_rank(word); });
+      fill(last_rank, [](Word word) { return Counts<Word>::last_rank(word); });
+    }
+    float mass(int gap) const { return std::max(first_rank[gap] - last_rank[gap - 1], 0.f); }
+  };
   struct Range {
     Key lowest, highest;
   };
 
   // How many markers have less than `limit` in `column`.
   template <class T>
-  int fewer(const std::vector<T>& column, T limit) const {
+  int fewer(const auto& column, T limit) const {
     int count = 0;
     for (int i = 0; i < list_.size; ++i) count += column[i] < limit;
     return count;
@@ -83,10 +103,10 @@ class Reader {
 
   Key step_to(float rank) const {
     int i = 0;
-    while (i + 1 < list_.size && list_.last_rank(i) < rank) ++i;
-    if (i == 0 || list_.first_rank(i) <= rank || list_.key[i - 1] + 1 == list_.key[i])
+    while (i + 1 < list_.size && list_.last_rank[i] < rank) ++i;
+    if (i == 0 || list_.first_rank[i] <= rank || list_.key[i - 1] + 1 == list_.key[i])
       return list_.key[i];
-    return curve(i).key_at(rank - list_.last_rank(i - 1));
+    return curve(i).key_at(rank - list_.last_rank[i - 1]);
   }
 
   float fewest_up_to(Key key) const {
@@ -119,13 +139,13 @@ class Reader {
     const int i = fewer(list_.key, threshold);
     if (i < list_.size && list_.key[i] == threshold &&
         std::ranges::binary_search(thresholds_, threshold)) {
-      // Both of its counts are exact: see Round::pin_thresholds().
+      // Both of its counts are exact: see pin_thresholds().
       const Real fewest = plan.surely_not_above < threshold ? list_.below[i] : list_.up_to[i];
       return exceedance_reading<Real>(list_.up_to[i], fewest, list_.up_to[i], plan.runs);
     }
-    Real guess = i < list_.size ? list_.last_rank(i) : plan.runs;
+    Real guess = i < list_.size ? list_.last_rank[i] : plan.runs;
     if (i < list_.size && threshold < list_.key[i]) {
-      guess = i == 0 ? 0 : list_.last_rank(i - 1);
+      guess = i == 0 ? 0 : list_.last_rank[i - 1];
       if (i > 0 && list_.mass(i) > 1) guess += curve(i).rank_at(threshold);
     }
     return exceedance_reading<Real>(guess, fewest_up_to(plan.surely_not_above),
@@ -135,7 +155,7 @@ class Reader {
   std::vector<Promise::Target> targets_;
   std::vector<Range> ranges_;
   std::span<const Key> thresholds_;
-  Markers<Real> list_;
+  Unpacked list_;
 };
 
 }  // namespace quorra::estimator::stated

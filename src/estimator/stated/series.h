@@ -49,21 +49,18 @@ class Series {
         round_(promise_.next_round(step, 0)) {}
 
   void add(Key x) {
-    const size_t gap = std::ranges::lower_bound(keys_, x) - keys_.begin();
-    const bool tie = gap < keys_.size() && keys_[gap] == x;
-    if (!tie && (is_watched<Key>(keys_, gap) || full(gap))) {
+    const std::vector<Key>& keys = markers_.key;
+    const size_t gap = std::ranges::lower_bound(keys, x) - keys.begin();
+    const bool tie = gap < keys.size() && keys[gap] == x;
+    if (!tie && (is_watched<Key>(keys, gap) || full(gap))) {
       escapes_.insert(std::ranges::upper_bound(escapes_, x), x);
     } else {
-      for (size_t i = gap; i < keys_.size(); ++i) {
-        words_[i] += Words::kUpTo + (tie && i == gap ? 0 : Words::kBelow);
+      for (size_t i = gap; i < keys.size(); ++i) {
+        markers_.word[i] += Words::kUpTo + (tie && i == gap ? 0 : Words::kBelow);
       }
     }
     if (++runs_ < round_) return;
-    Round<Real> round(promise_, thresholds_, runs_);
-    const Markers<Real>& after = round.hold(markers(), escapes_);
-    keys_.assign(after.key.begin(), after.key.begin() + after.size);
-    words_.resize(after.size + kBlock);
-    after.pack(words_.data());
+    markers_ = Round<Real>::hold({promise_, thresholds_, runs_}, markers_, escapes_);
     escapes_.clear();
     round_ = promise_.next_round(step_, runs_);
   }
@@ -71,7 +68,8 @@ class Series {
   // After at least one value.
   Reading<Real> read(const StatisticPlan<Real>& plan) const {
     Reader<Real> reader(promise_, thresholds_, runs_);
-    reader.open(markers(), escapes_);
+    const Markers<Real> admitted = markers_.admitting(escapes_);
+    reader.open(admitted.view());
     return reader.read(plan);
   }
 
@@ -79,22 +77,16 @@ class Series {
   using Words = Counts<uint64_t>;
 
   bool full(size_t gap) const {
-    return is_full(promise_.corridors(runs_), Words::up_to(words_[gap - 1]),
-                   Words::below(words_[gap]), Words::up_to(words_[keys_.size() - 1]));
-  }
-
-  Markers<Real> markers() const {
-    Markers<Real> unpacked;
-    unpacked.unpack(keys_, words_.data());
-    return unpacked;
+    const std::vector<uint64_t>& words = markers_.word;
+    return is_full(promise_.corridors(runs_), Words::up_to(words[gap - 1]),
+                   Words::below(words[gap]), Words::up_to(words.back()));
   }
 
   const Promise& promise_;
   std::span<const Key> thresholds_;
   uint32_t step_, round_;
   uint32_t runs_ = 0;
-  std::vector<Key> keys_;
-  std::vector<uint64_t> words_;
+  Markers<Real> markers_;
   std::vector<Key> escapes_;  // since the last round, ascending; no word has counted them
 };
 

@@ -1,6 +1,6 @@
 // The stated error for a whole slab. Highway compiles this file once for each instruction set, and
-// picks the best at run time. Every one gives the bits of series.h, whose rounds and readings it
-// shares: flattening them into its own functions turns their loops into vector code.
+// picks the best at run time. Every one gives the bits of series.h, whose readings it shares:
+// flattening them into its own function turns their loops into vector code.
 #include "estimator/sketch.h"
 
 #include "estimator/stated/series.h"
@@ -14,6 +14,7 @@
 #include <hwy/foreach_target.h>
 
 #include "estimator/stated/classifier-inl.h"
+#include "estimator/stated/round-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::stated::HWY_NAMESPACE {
@@ -37,17 +38,32 @@ class SlabReader final : public SketchReader<Real> {
   void read(size_t first, size_t stride, size_t count, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) override {
     for (size_t lane = 0; lane < count; ++lane) {
-      tally_.seek(first + lane * stride);
-      const auto [markers, escapes] = tally_.unpack(first + lane * stride);
-      reader_.open(markers, escapes);
-      for (size_t i = 0; i < plans.size(); ++i) {
-        const Reading<Real> reading = reader_.read(plans[i]);
-        for (size_t plane = 0; plane < kPlanes; ++plane) readings[i][plane][lane] = reading[plane];
-      }
+      const size_t cell = first + lane * stride;
+      tally_.seek(cell);
+      const MarkerView<Real, Word> old = tally_.markers(cell);
+      const std::span<const Key> escapes = tally_.sorted_escapes(cell);
+      const size_t room = old.size + escapes.size() + kStretch;
+      const MarkerCursor<Key, Word> start{at_least(keys_, room), at_least(words_, room)};
+      const size_t size = admit(old, escapes, start).key - start.key;
+      read_series({start.key, start.word, size}, plans, readings, lane);
     }
   }
 
  private:
+  using Key = KeyOf<Real>;
+
+  QUORRA_FLATTEN void read_series(MarkerView<Real, Word> markers,
+                                  std::span<const StatisticPlan<Real>> plans,
+                                  TileReading<Real>* readings, size_t lane) {
+    reader_.open(markers);
+    for (size_t i = 0; i < plans.size(); ++i) {
+      const Reading<Real> reading = reader_.read(plans[i]);
+      for (size_t plane = 0; plane < kPlanes; ++plane) readings[i][plane][lane] = reading[plane];
+    }
+  }
+
+  std::vector<Key> keys_;
+  std::vector<Word> words_;
   BlockTally<Real, Word> tally_;
   Reader<Real> reader_;
 };
@@ -61,25 +77,34 @@ class StatedSketch final : public Sketch<Real> {
   uint32_t max_runs() const override { return promise_.max_runs(); }
   size_t bytes_per_series() const override { return promise_.bytes_per_series(sizeof(Real)); }
   uint32_t warm_up() const override { return promise_.longest_warm_up(); }
-  size_t runs_at_once() const override { return kTileCells; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return promise_.next_round(step, runs);
   }
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
                 std::span<Bytes> codes, Bytes& notes) const override {
-    Classifier<Real, Word>(promise_, state, notes).classify(values, codes);
+    const std::span sizes = Stored(state.slab.cells, state.settled).sizes;
+    const uint32_t tallest = !notes.empty()  ? header_of(notes).tallest
+                             : sizes.empty() ? 0
+                                             : *std::ranges::max_element(sizes);
+    with_code<Word>(tallest, [&]<class Code>(Code) {
+      Classifier<Real, Word, Code>(promise_, state, notes).classify(values, codes);
+    });
   }
 
   bool confirm(const SketchState& state, ByteView codes,
                const std::function<const std::byte*()>& values, Bytes& notes,
                Bytes& amended) const override {
-    return Classifier<Real, Word>(promise_, state, notes).confirm(codes, values, amended);
+    if (notes.empty()) return false;  // in the warm-up
+    return with_code<Word>(header_of(notes).tallest, [&]<class Code>(Code) {
+      return TightGaps<Real, Word, Code>(promise_, state, notes).confirm(codes, values, amended);
+    });
   }
 
   Settled settle(const SketchState& state) const override {
-    return state.runs() == next_round(state.slab.step, state.settled.runs) ? hold_round(state)
-                                                                           : catch_up(state);
+    if (state.runs() < next_round(state.slab.step, state.settled.runs)) return catch_up(state);
+    const RoundRules<Key> rules(promise_, thresholds_, state.runs());
+    return SlabRound<Real, Word>(rules, state).hold();
   }
 
   void check(const Slab& slab, const Settled& settled) const override {
@@ -101,7 +126,7 @@ class StatedSketch final : public Sketch<Real> {
       size_t uncounted = settled.runs;
       if (!warming_up) {
         const size_t size = stored.sizes[cell];
-        require(size > 0 && size <= keys - first && size <= std::numeric_limits<Code>::max() / 2);
+        require(size > 0 && size <= keys - first && size <= std::numeric_limits<Size>::max() / 2);
         const auto own = stored.keys.subspan(first, size);
         require(std::ranges::is_sorted(own) && finite(own.front()) && finite(own.back()));
         uncounted -= Counts<Word>::up_to(stored.words[first + size - 1]);
@@ -119,7 +144,7 @@ class StatedSketch final : public Sketch<Real> {
 
   uint64_t overflowed_series(const Slab& slab, const Settled& settled) const override {
     return std::ranges::count_if(Stored(slab.cells, settled).sizes,
-                                 [&](Code size) { return size > promise_.slots(); });
+                                 [&](Size size) { return size > promise_.slots(); });
   }
 
   std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const override {
@@ -128,45 +153,22 @@ class StatedSketch final : public Sketch<Real> {
 
  private:
   using Key = KeyOf<Real>;
-  using Code = CodeOf<Word>;
+  using Size = SizeOf<Word>;
   using Stored = StoredSlab<Real, Word>;
 
   Settled catch_up(const SketchState& state) const {
     BlockTally<Real, Word> tally(state);
-    BufferBuilder<Word> words(tally.stored.words.size());
-    BufferBuilder<Key> escapes(2 * tally.stored.escapes.size());
-    for (size_t cell = 0; cell < state.slab.cells; ++cell) {
+    BufferBuilder<Word> words(0, tally.stored.words.size());
+    thread_local std::vector<Key> escapes;
+    escapes.clear();
+    for (size_t cell = 0; cell < state.slab.cells; cell += kBlockCells) {
       tally.seek(cell);
-      if (cell % kBlockCells == 0)
-        std::ranges::copy(tally.words(), words.extend(tally.words().size()));
-      const std::span<const Key> own = tally.escapes(cell);
-      if (own.empty()) continue;
-      Key* const entry = escapes.extend(2 + own.size());
-      entry[0] = cell, entry[1] = own.size();
-      std::ranges::copy(own, entry + 2);
+      words.append(tally.words());
+      escapes.insert(escapes.end(), tally.escapes().begin(), tally.escapes().end());
     }
-    return {.keys = state.settled.keys, .counts = words.finish(), .escapes = escapes.finish()};
-  }
-
-  QUORRA_FLATTEN Settled hold_round(const SketchState& state) const {
-    BlockTally<Real, Word> tally(state);
-    Round<Real> round(promise_, thresholds_, state.runs());
-    const size_t cells = state.slab.cells, first_key = Stored::first_key(cells);
-    const size_t expected = tally.stored.is_warming_up() ? cells * promise_.slots()
-                                                         : tally.stored.keys.size() * 51 / 50;
-    BufferBuilder<Key> keys(first_key + expected);
-    BufferBuilder<Word> words(expected);
-    std::fill_n(keys.extend(first_key), first_key, 0);
-    for (size_t cell = 0; cell < cells; ++cell) {
-      tally.seek(cell);
-      const auto [markers, escapes] = tally.unpack(cell);
-      const Markers<Real>& after = round.hold(markers, escapes);
-      QUORRA_CHECK(after.size > 0 && size_t(after.size) <= std::numeric_limits<Code>::max() / 2);
-      std::copy_n(after.key.data(), after.size, keys.extend(after.size));
-      after.pack(words.extend(after.size));
-      store<Code>(after.size, reinterpret_cast<std::byte*>(keys.data()) + cell * sizeof(Code));
-    }
-    return {.keys = keys.finish(), .counts = words.finish()};
+    return {.keys = state.settled.keys,
+            .counts = words.finish(),
+            .escapes = Buffer::copy_of(std::as_bytes(std::span(escapes)))};
   }
 
   Promise promise_;

@@ -10,15 +10,21 @@
 #include <numeric>
 
 #include "estimator/sketch.h"
+#include "estimator/stated/admit-inl.h"
 #include "estimator/stated/codes-inl.h"
-#include "estimator/stated/markers.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::stated::HWY_NAMESPACE {
 
-// Wide enough for a code, and for a series' number of markers.
+// Wide enough for a series' number of markers, and for any code.
 template <class Word>
-using CodeOf = std::conditional_t<sizeof(Word) == 4, uint16_t, uint32_t>;
+using SizeOf = std::conditional_t<sizeof(Word) == 4, uint16_t, uint32_t>;
+
+// Calls visit() with a code that is no wider than series of so many markers need.
+template <class Word>
+HWY_INLINE auto with_code(uint32_t tallest, const auto& visit) {
+  return tallest <= UINT8_MAX / 2 ? visit(uint8_t()) : visit(SizeOf<Word>());
+}
 
 template <class T>
 std::span<const T> items_of(const Buffer& buffer) {
@@ -36,11 +42,11 @@ HWY_INLINE void prefetch(std::span<const T> items, size_t first, size_t count) {
 template <class Real, class Word>
 struct StoredSlab {
   using Key = KeyOf<Real>;
-  using Code = CodeOf<Word>;
+  using Size = SizeOf<Word>;
 
   // Settled::keys holds the sizes, and then the keys from this index on.
   static size_t first_key(size_t cells) {
-    return (cells * sizeof(Code) + sizeof(Key) - 1) / sizeof(Key);
+    return (cells * sizeof(Size) + sizeof(Key) - 1) / sizeof(Key);
   }
 
   StoredSlab(size_t cell_count, const Settled& settled)
@@ -48,19 +54,30 @@ struct StoredSlab {
         words(items_of<Word>(settled.counts)),
         escapes(items_of<Key>(settled.escapes)) {
     if (settled.keys.empty()) return;
-    sizes = items_of<Code>(settled.keys).first(cells);
+    sizes = items_of<Size>(settled.keys).first(cells);
     keys = items_of<Key>(settled.keys).subspan(first_key(cells));
   }
 
   bool is_warming_up() const { return sizes.empty(); }
   size_t size(size_t cell) const { return is_warming_up() ? 0 : sizes[cell]; }
-  std::span<const Code> sizes_in(size_t block) const {
+  std::span<const Size> sizes_in(size_t block) const {
     return is_warming_up() ? sizes
                            : sizes.subspan(block * kBlockCells, cells_in_block(block, cells));
   }
 
+  HWY_INLINE TileSeries tile(size_t first_cell) const {
+    return TileSeries(sizes.subspan(first_cell, std::min<size_t>(kTileCells, cells - first_cell)));
+  }
+  // The most markers of any series in the group that begins with this cell.
+  size_t tallest(size_t first_cell) const {
+    Size most = 0;
+    for (const Size size : sizes.subspan(first_cell, std::min(kGroupCells, cells - first_cell)))
+      most = std::max(most, size);
+    return most;
+  }
+
   size_t cells;
-  std::span<const Code> sizes;  // each series' number of markers
+  std::span<const Size> sizes;  // each series' number of markers
   std::span<const Key> keys;    // all series' in turn
   std::span<const Word> words;  // likewise
   // For each series that has any: its cell, how many, and their keys in the manifest's order. In
@@ -73,7 +90,6 @@ template <class Real, class Word>
 class BlockTally {
  public:
   using Key = KeyOf<Real>;
-  using Code = CodeOf<Word>;
 
   explicit BlockTally(const SketchState& state)
       : stored(state.slab.cells, state.settled), backlog_(state.backlog()), runs_(state.runs()) {}
@@ -84,25 +100,23 @@ class BlockTally {
   }
 
   // Of all the block's markers, up to date. There is room to read a vector beyond them.
-  std::span<const Word> words() const {
-    return {words_.data(), stored.is_warming_up() ? 0 : hits_.markers()};
-  }
+  std::span<const Word> words() const { return {words_.data(), start_[cells_]}; }
 
-  // All since the last round, as they are stored.
-  std::span<const Key> escapes(size_t cell) const {
+  // The block's part of StoredSlab::escapes, up to date.
+  std::span<const Key> escapes() const { return {escapes_.data(), escapes_end_.back()}; }
+  size_t tallest() const { return tallest_; }
+
+  // Up to date but for the escapes. There is room to read a stretch beyond them, and one key more.
+  HWY_INLINE MarkerView<Real, Word> markers(size_t cell) const {
     const size_t i = cell - first_cell_;
-    return std::span(escapes_).subspan(escapes_start_[i],
-                                       escapes_start_[i + 1] - escapes_start_[i]);
+    return {keys_ + start_[i], &words_[start_[i]], start_[i + 1] - start_[i]};
   }
 
-  // The results last until the next call.
-  std::pair<const Markers<Real>&, std::span<const Key>> unpack(size_t cell) {
-    const size_t first = stored.is_warming_up() ? 0 : hits_.first_marker(cell - first_cell_);
-    markers_.unpack(stored.keys.subspan(first_marker_ + first, stored.size(cell)), &words_[first]);
-    sort(escapes(cell));
-    if (stored.is_warming_up())
-      sorted_.insert(std::ranges::lower_bound(sorted_, 0), runs_ - sorted_.size(), 0);
-    return {markers_, sorted_};
+  // In the warm-up, with the zeros. The result lasts until the next call.
+  HWY_INLINE std::span<const Key> sorted_escapes(size_t cell) {
+    const size_t i = cell - first_cell_;
+    const std::span<const Key> own(&escapes_[escapes_end_[i] - escaped_[i]], escaped_[i]);
+    return own.size() < 2 && !stored.is_warming_up() ? own : sorted(own);
   }
 
   const StoredSlab<Real, Word> stored;
@@ -117,54 +131,46 @@ class BlockTally {
       first_escape_ += 2 + stored.escapes[first_escape_ + 1];
     }
     cells_ = cells_in_block(block, stored.cells);
-    hits_.reset(stored.sizes_in(block), cells_);
-    fresh_.clear();
-    for (size_t run = 0; run < backlog_.size(); ++run) {
-      try {
-        const CodedBlock<Real, Code> coded(backlog_[run], block, stored.cells);
-        for (size_t line = 0; line < 6; ++line)
-          hwy::Prefetch(coded.bytes().data() + coded.bytes().size() + line * kCacheLine);
-        const size_t share = hits_.markers() / backlog_.size();
-        prefetch(stored.words, first_marker_ + run * share, share);
-        add(coded);
-      } catch (const CorruptData& error) {
-        throw CorruptRun(run, error.what());
-      }
-    }
-    gather_escapes();
-    count();
-  }
-
-  // A running sum over a series' codes gives, in turn, how many values were below each marker and
-  // how many were up to it. No sum passes 255, so one multiplication makes eight of them.
-  void count() {
-    words_.resize(hits_.markers() + kBlock);
-    if (stored.is_warming_up()) return;
-    sums_.resize(2 * hits_.markers() + sizeof(uint64_t));
+    size_t tallest = 0;
     for (size_t i = 0; i < cells_; ++i) {
-      const size_t first = 2 * hits_.first_marker(i), end = 2 * hits_.first_marker(i + 1);
-      const auto* const counts = reinterpret_cast<const std::byte*>(hits_.counts());
-      uint64_t carried = -uint64_t(counts[first]);  // escapes are not counted
-      for (size_t code = first; code < end; code += sizeof(uint64_t)) {
-        const uint64_t sums = (load<uint64_t>(counts + code) + carried) * 0x0101010101010101;
-        std::memcpy(&sums_[code], &sums, sizeof sums);
-        carried = sums >> 56;
-      }
+      const size_t size = stored.size(first_cell_ + i);
+      start_[i + 1] = start_[i] + size, tallest = std::max(tallest, size);
     }
-    const Word* const before = &stored.words[first_marker_];
-    const uint8_t* const sums = sums_.data();
-    Word* __restrict const words = words_.data();
-    for (size_t i = 0, end = hits_.markers(); i < end; ++i) {
-      words[i] =
-          before[i] + sums[2 * i] * Counts<Word>::kBelow + sums[2 * i + 1] * Counts<Word>::kUpTo;
-    }
+    tallest_ = tallest;
+    keys_ = padded(stored.keys.subspan(first_marker_), start_[cells_] + kStretch + 1, spare_keys_);
+    fresh_.clear();
+    with_code<Word>(tallest, [&]<class Code>(Code) { add_up<Code>(block, tallest); });
+    gather_escapes();
   }
 
-  void add(const CodedBlock<Real, Code>& coded) {
-    BlockCodes<Code> codes;
+  template <class Code>
+  HWY_NOINLINE void add_up(size_t block, size_t tallest) {
+    thread_local std::array<BlockCodes<Code>, 32> decoded;
+    thread_local std::vector<BlockCodes<Code>> all_hits;  // how often each code has come
+    const std::span hits(at_least(all_hits, 2 * tallest), 2 * tallest);
+    std::ranges::fill(hits, BlockCodes<Code>{});
+    BlockCodes<Code> highest{};
+    for (size_t i = 0; i < cells_; ++i)
+      highest[i] = stored.is_warming_up() ? 1 : 2 * (start_[i + 1] - start_[i]) - 1;
+    for (size_t first = 0; first < backlog_.size(); first += decoded.size()) {
+      const auto runs = std::span(decoded).first(std::min(decoded.size(), backlog_.size() - first));
+      for (size_t i = 0; i < runs.size(); ++i) decode(first + i, block, highest, runs[i]);
+      if (!stored.is_warming_up()) add_hits<Code>(runs, hits, first == 0);
+    }
+    at_least(words_, start_[cells_] + tallest + kStretch);
+    if (!stored.is_warming_up()) count(hits);
+  }
+
+  template <class Code>
+  HWY_INLINE void decode(size_t run, size_t block, const BlockCodes<Code>& highest,
+                         BlockCodes<Code>& codes) try {
+    const CodedBlock<Real, Code> coded(backlog_[run], block, stored.cells);
+    for (size_t line = 0; line < 6; ++line)
+      hwy::Prefetch(coded.bytes().data() + coded.bytes().size() + line * kCacheLine);
     coded.decode(codes);
-    hits_.check(codes);
-    hits_.add(codes);
+    Code excess = 0;
+    for (size_t i = 0; i < kBlockCells; ++i) excess |= std::max(codes[i], highest[i]) - highest[i];
+    if (excess != 0) throw CorruptData("a code names a marker that its series lacks");
     ByteView values = coded.escapes();
     for_each_escape(codes, cells_, [&](size_t i) {
       const Real value = values.size() < sizeof(Real) ? NAN : load<Real>(values.data());
@@ -173,72 +179,158 @@ class BlockTally {
       values = values.subspan(sizeof(Real));
     });
     if (!values.empty()) throw CorruptData("a block has more escapes than its codes");
+  } catch (const CorruptData& error) {
+    throw CorruptRun(run, error.what());
   }
 
-  void gather_escapes() {
-    const size_t cells = cells_;
-    std::array<std::span<const Key>, kBlockCells> earlier;
-    for (auto rest = stored.escapes.subspan(first_escape_);
-         !rest.empty() && size_t(rest[0]) < first_cell_ + cells; rest = rest.subspan(2 + rest[1])) {
-      earlier[rest[0] - first_cell_] = rest.subspan(2, rest[1]);
+  // Escapes are not counted. It waits for no memory, so it can fetch the words that count() needs.
+  template <class Code>
+  HWY_INLINE void add_hits(std::span<const BlockCodes<Code>> runs, std::span<BlockCodes<Code>> hits,
+                           bool fetches) const {
+    constexpr auto kTag = kCodes<Code>;
+    for (size_t group = 0; group < cells_; group += kGroupCells) {
+      const size_t end = 2 * stored.tallest(first_cell_ + group);
+      for (size_t cell = group; cell < group + kGroupCells; cell += hn::Lanes(kTag)) {
+        const auto add = [&](size_t code, auto counts) HWY_ATTR {
+          hn::Store(hn::Add(hn::Load(kTag, &hits[code][cell]), counts), kTag, &hits[code][cell]);
+        };
+        const Word* const words = &stored.words[first_marker_] + start_[std::min(cell, cells_)];
+        count_codes(runs, cell, 2, end, [&](size_t code, auto counts) HWY_ATTR {
+          add(code, counts);
+          for (size_t i = 0; fetches && i < hn::Lanes(kTag); i += kCacheLine / sizeof(Word))
+            __builtin_prefetch(words + (code / 2 - 1) * hn::Lanes(kTag) + i, 0, 2);
+        });
+        auto used = hn::Zero(kTag);
+        for (const auto& run : runs) used = hn::Or(used, hn::Load(kTag, &run[cell]));
+        if (!hn::AllFalse(kTag, hn::TestBit(used, hn::Set(kTag, 1))))
+          count_codes(runs, cell, 1, end, add);
+      }
     }
-    for (size_t i = 0; i < cells; ++i)
-      escapes_start_[i + 1] =
-          escapes_start_[i] + earlier[i].size() + hits_.counts()[2 * hits_.first_marker(i)];
-    escapes_.resize(escapes_start_[cells]);
-    std::array<Key*, kBlockCells> next;
-    for (size_t i = 0; i < cells; ++i)
-      next[i] = std::ranges::copy(earlier[i], escapes_.data() + escapes_start_[i]).out;
-    for (const auto& [i, key] : fresh_) *next[i]++ = key;
+  }
+
+  // A running sum over a series' codes gives, in turn, how many values were below each marker and
+  // how many were up to it.
+  template <class Code>
+  HWY_INLINE void count(std::span<BlockCodes<Code>> sums) {
+    for (size_t code = 1; code < sums.size(); ++code) {
+      for (size_t i = 0; i < kBlockCells; ++i) sums[code][i] += sums[code - 1][i];
+    }
+    for (size_t first = 0; first < cells_; first += kTileCells) {
+      const TileSeries tile = stored.tile(first_cell_ + first);
+      Line<Word>* const added = at_least(added_, tile.lines());
+      for (size_t line = 0; line < tile.tallest; ++line) {
+        for (size_t lane = 0; lane < kTileCells; lane += kLanes<Word>) {
+          const Pack<Word> below = widened<Word>(&sums[2 * line][first + lane]);
+          const Pack<Word> up_to = widened<Word>(&sums[2 * line + 1][first + lane]);
+          ((below << Counts<Word>::kBits) + up_to).store(&added[line][lane]);
+        }
+      }
+      from_lines(tile, added, &words_[start_[first]]);
+    }
+    const Word* const before = &stored.words[first_marker_];
+    Word* __restrict const words = words_.data();
+    for (size_t i = 0, end = start_[cells_]; i < end; ++i) words[i] += before[i];
+  }
+
+  HWY_NOINLINE void gather_escapes() {
+    const auto for_each_earlier = [&](const auto& visit) {
+      auto rest = stored.escapes.subspan(first_escape_);
+      for (; !rest.empty() && size_t(rest[0]) < first_cell_ + cells_;
+           rest = rest.subspan(2 + rest[1])) {
+        visit(rest[0] - first_cell_, rest.subspan(2, rest[1]));
+      }
+    };
+    escaped_ = {};
+    for_each_earlier([&](size_t i, std::span<const Key> keys) { escaped_[i] = keys.size(); });
+    for (const auto& [i, key] : fresh_) ++escaped_[i];
+    size_t total = 0;
+    for (const uint32_t count : escaped_) total += count + (count > 0 ? 2 : 0);
+    Key* const entries = at_least(escapes_, total + 2);
+    std::array<uint32_t, kBlockCells> next;
+    for (uint32_t i = 0, end = 0; i < kBlockCells; ++i) {
+      const uint32_t count = escaped_[i];
+      entries[end] = first_cell_ + i, entries[end + 1] = count;  // overwritten, if there are none
+      next[i] = end + 2;
+      escapes_end_[i] = end += count + 2 * (count > 0);
+    }
+    for_each_earlier([&](size_t i, std::span<const Key> keys) {
+      keys.size() == 1 ? void(entries[next[i]] = keys[0])
+                       : void(std::ranges::copy(keys, entries + next[i]));
+      next[i] += keys.size();
+    });
+    for (const auto& [i, key] : fresh_) entries[next[i]++] = key;
   }
 
   // For a few keys, counting those below each is quicker than a sort, since it has no branches.
-  void sort(std::span<const Key> keys) {
+  HWY_NOINLINE std::span<const Key> sorted(std::span<const Key> keys) {
     constexpr size_t kFew = 256;
-    sorted_.assign(keys.begin(), keys.end());
-    if (keys.size() < 2) return;
-    if (keys.size() > kFew) return std::sort(sorted_.begin(), sorted_.end());
-    std::array<uint8_t, kFew> equals{};
-    for (const Key key : keys) {
-      Key place = 0;
-      for (const Key other : keys) place += other < key;
-      sorted_[place + equals[place]++] = key;
+    const size_t count = stored.is_warming_up() ? runs_ : keys.size();
+    Key* const out = at_least(sorted_, count);
+    if (keys.empty() || count > kFew) {
+      std::fill(std::ranges::copy(keys, out).out, out + count, 0);
+      if (!keys.empty()) std::sort(out, out + count);
+      return {out, count};
     }
+    std::array<Key, kFew + kTileCells> all;
+    std::fill(std::ranges::copy(keys, all.data()).out, all.data() + count, 0);
+    std::array<Key, kFew + kTileCells> places;
+    for (size_t first = 0; first < count; first += kLanes<Key>) {
+      const Pack<Key> own = Pack<Key>::load(&all[first]);
+      Pack<Key> lower = 0;
+      for (size_t i = 0; i < count; ++i) lower = plus(lower, own > all[i]);
+      lower.store(&places[first]);
+    }
+    // Equal keys have the same place, and leave those after it empty.
+    std::fill_n(out, count, std::numeric_limits<Key>::min());
+    for (size_t i = 0; i < count; ++i) out[places[i]] = all[i];
+    for (size_t i = 1; i < count; ++i) out[i] = std::max(out[i], out[i - 1]);
+    return {out, count};
   }
 
   std::vector<ByteView> backlog_;
   uint32_t runs_;
   size_t first_cell_ = 0, cells_ = 0, first_marker_ = 0, first_escape_ = 0;  // of the block
-  Hits<Code> hits_;
+  std::array<uint32_t, kBlockCells + 1> start_{};  // each series' first marker in the block
   static_assert(kLongestBacklog <= UINT8_MAX);
-  std::vector<std::pair<uint32_t, Key>> fresh_;  // the backlog's escapes
-  std::array<size_t, kBlockCells + 1> escapes_start_{};
-  std::vector<Key> escapes_, sorted_;
-  std::vector<uint8_t> sums_;
+  std::vector<std::pair<uint32_t, Key>> fresh_;                  // the backlog's escapes
+  std::array<uint32_t, kBlockCells> escaped_{}, escapes_end_{};  // of each series
+  std::vector<Key> escapes_, sorted_, spare_keys_;
+  Lines<Word> added_;
   std::vector<Word> words_;
-  Markers<Real> markers_;
+  const Key* keys_ = nullptr;
+  size_t tallest_ = 0;
 };
 
 // Fills a Buffer whose size is not known in advance.
 template <class T>
 class BufferBuilder {
  public:
-  explicit BufferBuilder(size_t expected)
-      : buffer_(Buffer::allocate((expected + kBlock) * sizeof(T))) {}
+  // The first `reserved` items are zeros, for the caller to fill in.
+  BufferBuilder(size_t reserved, size_t expected)
+      : buffer_(Buffer::allocate((reserved + expected) * sizeof(T))), size_(reserved) {
+    std::fill_n(data(), reserved, 0);
+  }
 
   T* data() const { return reinterpret_cast<T*>(buffer_.data()); }
 
-  // The room for so many more, and to the end of a block. It lasts until the next call.
-  T* extend(size_t count) {
-    if ((size_ + count + kBlock) * sizeof(T) > buffer_.size()) {
+  // A settled state is not read again before it has left the cache, so it bypasses it.
+  void append(std::span<const T> items) {
+    if ((size_ + items.size()) * sizeof(T) > buffer_.size()) {
       const Buffer old =
-          std::exchange(buffer_, Buffer::allocate(2 * (size_ + count + kBlock) * sizeof(T)));
+          std::exchange(buffer_, Buffer::allocate((size_ + items.size()) * 3 / 2 * sizeof(T)));
       std::copy_n(old.data(), size_ * sizeof(T), buffer_.data());
     }
-    return data() + std::exchange(size_, size_ + count);
+    T* const to = data() + size_;
+    size_t i = std::min(items.size(), -size_ % (kCacheLine / sizeof(T)));
+    std::copy_n(items.data(), i, to);
+    for (; i + kLanes<T> <= items.size(); i += kLanes<T>)
+      hn::Stream(Pack<T>::load(&items[i]).v, kTag<T>, to + i);
+    std::ranges::copy(items.subspan(i), to + i);
+    size_ += items.size();
   }
 
   Buffer finish() const {
+    hwy::FlushStream();
     const Buffer used = buffer_.slice(0, size_ * sizeof(T));
     return used.size() >= buffer_.size() * (1 - kBufferRounding) ? used
                                                                  : Buffer::copy_of(used.view());
@@ -246,7 +338,7 @@ class BufferBuilder {
 
  private:
   Buffer buffer_;
-  size_t size_ = 0;
+  size_t size_;
 };
 
 }  // namespace quorra::estimator::stated::HWY_NAMESPACE
