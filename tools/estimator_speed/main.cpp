@@ -25,6 +25,7 @@ struct Options {
   uint32_t window = 300;
   bool float64 = false;
   uint32_t runs = 4000;
+  uint32_t until = UINT32_MAX;
   uint32_t batch = 1;
   uint32_t ahead = 23;
   uint32_t slab_cells = 10'496;  // as in Lockgate
@@ -85,8 +86,9 @@ class Trial {
 
   nlohmann::ordered_json run() {
     double fold = 0, settle = 0, replay = 0, code_bytes = 0;
-    for (uint32_t done = 0, runs; done < options_.runs; done += runs) {
-      runs = std::min(options_.batch, options_.runs - done);
+    const uint32_t played = std::min(options_.runs, options_.until);
+    for (uint32_t done = 0, runs; done < played; done += runs) {
+      runs = std::min(options_.batch, played - done);
       while (parts_[0].staged.runs.size() < runs + options_.ahead) stage_next_run();
       fold += cpu_seconds([&] {
         for (Part& part : parts_) code_bytes += fold_part(part, runs);
@@ -97,12 +99,12 @@ class Trial {
           part.state = estimator_->settle(part.slab, part.state);
         }
       });
-      if (done + runs == options_.runs || done + runs >= parts_[0].replayed.runs() + kReplayed) {
+      if (done + runs == played || done + runs >= parts_[0].replayed.runs() + kReplayed) {
         replay += cpu_seconds([&] { replay_logs(); });
       }
     }
     const double series = double(parts_.size()) * options_.slab_cells;
-    const double values = series * options_.runs;
+    const double values = series * played;
     return {{"fold_ns_per_value", 1e9 * (fold + settle) / values},
             {"of_which_settling", 1e9 * settle / values},
             {"replay_ns_per_value", 1e9 * replay / values * options_.copies},
@@ -211,6 +213,7 @@ int main(int argc, char** argv) {
   app.add_option("--window", options.window, "for the stated error; 0 for any order");
   app.add_flag("--float64", options.float64);
   app.add_option("--runs", options.runs);
+  app.add_option("--until", options.until, "plays only the study's first runs");
   app.add_option("--batch", options.batch, "runs in each epoch");
   app.add_option("--ahead", options.ahead, "runs that are staged beyond the epoch's");
   app.add_option("--slab-cells", options.slab_cells);
