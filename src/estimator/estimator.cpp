@@ -98,15 +98,16 @@ class SlabEstimator final : public Estimator {
       codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
       state = state.with(std::move(coded));
     }
-    if (state.runs() <= sketch_->warm_up()) foresight.runs.clear();  // they are large
+    if (state.runs() <= warm_up(slab)) foresight.runs.clear();  // they are large
     return state;
   }
 
   bool should_settle(const Slab& slab, const SlabState& state) const override {
     const uint32_t runs = state.backlog_runs(), to_round = round_of(slab, state) - state.runs();
     if (to_round == 0) return true;
-    if (state.runs() < sketch_->warm_up()) {
-      return runs >= kWarmBacklogRuns + slab.step % kWarmBacklogRuns;
+    if (state.runs() < warm_up(slab)) {
+      return sketch_->settles_in_warm_up() &&
+             runs >= kWarmBacklogRuns + slab.step % kWarmBacklogRuns;
     }
     return (runs >= kBacklogRuns && to_round > kRunsToNearRound) ||
            double(state.backlog_bytes()) > kBacklogShare * double(sketch_bytes(slab));
@@ -214,6 +215,7 @@ class SlabEstimator final : public Estimator {
   }
   static size_t prefix_bytes(size_t kept) { return sizeof(RunSize) + kept * sizeof(Real); }
 
+  uint32_t warm_up(const Slab& slab) const { return sketch_->next_round(slab.step, 0); }
   // The run count up to which the state's keys hold.
   uint32_t round_of(const Slab& slab, const SlabState& state) const {
     return sketch_->next_round(slab.step, state.runs() - state.backlog_runs());
@@ -247,7 +249,7 @@ class SlabEstimator final : public Estimator {
     thread_local std::array<Bytes, kMostClassified> scratch, codes;
     // Runs seldom finish in just the order foreseen, so it takes more than the round has room for.
     const size_t room = foresight.round - state.runs();
-    const size_t end = first + (state.runs() < sketch_->warm_up() ? 1 : 2 * room + 2);
+    const size_t end = first + (state.runs() < warm_up(state.slab) ? 1 : 2 * room + 2);
     std::vector<Foresight::Classified> known;
     std::vector<uint64_t> ids;
     std::vector<const std::byte*> values;

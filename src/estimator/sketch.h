@@ -71,8 +71,9 @@ class Sketch {
   virtual uint32_t max_runs() const = 0;
   // Of a typical series that is not constant.
   virtual size_t bytes_per_series() const = 0;
-  // Until this many runs are in, codes hold whole values, and nothing is classified ahead.
-  virtual uint32_t warm_up() const = 0;
+  // Until the first round, codes hold whole values, and nothing is classified ahead. If all slabs
+  // have that round at once, they settle on the way, so that no moment holds every value twice.
+  virtual bool settles_in_warm_up() const = 0;
   // The first run count above `runs` that ends with a round, for the slabs of this step.
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
 

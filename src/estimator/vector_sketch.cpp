@@ -42,14 +42,14 @@ class VectorSketch final : public Sketch<Real> {
   size_t bytes_per_series() const override {
     return (kernel_.key_lines() + kernel_.count_lines()) * sizeof(Real);
   }
-  uint32_t warm_up() const override { return kernel_.warm_up(); }
+  bool settles_in_warm_up() const override { return true; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return kernel_.next_round(step, runs);
   }
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
                 std::span<Bytes> codes, Bytes& /*notes*/) const override {
-    if (state.runs() >= warm_up()) {
+    if (state.runs() >= kernel_.warm_up()) {
       return Classifier<Real, Kernel>(kernel_, shape(state.slab), state, values, codes).run();
     }
     for (size_t run = 0; run < values.size(); ++run) {
@@ -59,7 +59,7 @@ class VectorSketch final : public Sketch<Real> {
 
   Settled settle(const SketchState& state) const override {
     Backlog<Real, Kernel> backlog(kernel_, shape(state.slab), state);
-    const bool frozen = state.settled.runs >= warm_up() &&
+    const bool frozen = state.settled.runs >= kernel_.warm_up() &&
                         state.runs() < next_round(state.slab.step, state.settled.runs);
     return frozen ? backlog.settle_counts() : backlog.rebuild();
   }

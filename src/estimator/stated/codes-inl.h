@@ -87,7 +87,7 @@ HWY_INLINE void for_each_escape(const BlockCodes<Code>& codes, size_t cells, con
 }
 
 // A block's first byte is its number of planes, and these.
-constexpr uint8_t kSomeTies = 64, kMostlyTies = 128;
+constexpr uint8_t kLowPlanesWhole = 32, kSomeTies = 64, kMostlyTies = 128;
 
 using TieWords = std::array<uint64_t, kGroups>;
 
@@ -130,8 +130,8 @@ class CodeWriter {
     };
 
     std::array<std::byte, 2 * kBlockCells*(sizeof(Code) + sizeof(Real))> block;
-    std::array<uint8_t, 8 * sizeof(Code)> present;
-    present.fill(UINT8_MAX);
+    uint8_t* const present = reinterpret_cast<uint8_t*>(&block[1]);
+    std::fill_n(present, 8 * sizeof(Code), UINT8_MAX);
     std::byte* next = &block[1 + planes];
     with_planes<Code>(planes, [&](auto known) HWY_ATTR {
       const int count = known;
@@ -157,9 +157,13 @@ class CodeWriter {
       if (header & kMostlyTies) invert(ties, cells);
       next = store_ties(ties, next);
     }
-    std::memcpy(store(header, block.data()), present.data(), planes);
+    int whole = 0;
+    while (whole + 1 < planes && present[whole] == UINT8_MAX) ++whole;
+    const size_t omitted = whole + 1 == planes ? whole : 0;
+    header |= omitted > 0 ? kLowPlanesWhole : 0;
+    block[omitted] = std::byte{header};
     for_each_escape(codes, cells, [&](size_t cell) { next = store<Real>(value_of(cell), next); });
-    copy({block.data(), next});
+    copy({&block[omitted], next});
   }
 
   void copy(ByteView block) {
@@ -204,11 +208,16 @@ class CodedBlock {
     }
     bytes_ = run.subspan(first, end - first);
     const uint8_t header = byte(0);
-    planes_ = header % kSomeTies;
-    if (planes_ >= 8 * sizeof(Code) || planes_ >= bytes_.size()) cut_short();
-    escapes_ = 1 + planes_;
-    for (size_t plane = 0; plane < planes_; ++plane)
-      escapes_ += std::popcount(present(plane)) * sizeof(uint64_t);
+    planes_ = header % kLowPlanesWhole;
+    const size_t omitted = header & kLowPlanesWhole ? planes_ - 1 : 0;
+    if (planes_ >= 8 * sizeof(Code) || omitted > planes_) cut_short();
+    present_.fill(UINT8_MAX);
+    escapes_ = words_ = 1 + planes_ - omitted;
+    escapes_ += omitted * kGroups * sizeof(uint64_t);
+    for (size_t plane = omitted; plane < planes_; ++plane) {
+      present_[plane] = byte(1 + plane - omitted);
+      escapes_ += std::popcount(present_[plane]) * sizeof(uint64_t);
+    }
     if (header & kSomeTies) load_ties();
     if (header & kMostlyTies) invert(ties_, cells_in_block(block, cells));
     if (escapes_ > bytes_.size()) cut_short();
@@ -228,9 +237,8 @@ class CodedBlock {
   HWY_NOINLINE void decode(BlockCodes<Code>& codes) const {
     constexpr auto kTag = kCodes<Code>;
     constexpr size_t kLanes = hn::MaxLanes(kTag), kParts = kGroupCells / kLanes;
-    std::array<uint8_t, 8 * sizeof(Code)> groups;
-    for (size_t plane = 0; plane < planes_; ++plane) groups[plane] = present(plane);
-    const std::byte* next = bytes_.data() + 1 + planes_;
+    const auto groups = present_;
+    const std::byte* next = bytes_.data() + words_;
     with_planes<Code>(planes_, [&](auto known) HWY_ATTR {
       const int count = known;
 #pragma GCC unroll 1
@@ -267,8 +275,7 @@ class CodedBlock {
     if (place >= bytes_.size()) cut_short();
     return uint8_t(bytes_[place]);
   }
-  // A bit for each group that has a word in this plane.
-  unsigned present(size_t plane) const { return uint8_t(bytes_[1 + plane]); }
+
   void load_ties() {
     for (unsigned words = byte(escapes_++); words != 0; words &= words - 1) {
       for (unsigned bytes = byte(escapes_++); bytes != 0; bytes &= bytes - 1) {
@@ -278,7 +285,8 @@ class CodedBlock {
   }
 
   ByteView bytes_;
-  size_t planes_, escapes_;
+  size_t planes_, words_, escapes_;
+  std::array<uint8_t, 8 * sizeof(Code)> present_;  // a bit for each group with a word in the plane
   TieWords ties_{};
 };
 

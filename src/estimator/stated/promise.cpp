@@ -149,11 +149,11 @@ size_t Promise::bytes_per_series(size_t value_bytes) const {
 }
 
 uint32_t Promise::next_round(uint32_t step, uint32_t runs) const {
-  const auto length = [](uint32_t from) {
-    return std::clamp<uint32_t>(from / tuning::kRunsPerRoundRun, tuning::kShortestRound,
-                                tuning::kLongestRound);
+  // Steps take turns, so that no epoch pays for every slab's round. Even the shortest rounds wait
+  // until all have had theirs, or the first runs after the warm-up would be the dearest by far.
+  const auto length = [turns = slots_ * 3 / 4](uint32_t from) {
+    return std::min(std::max(from / tuning::kRunsPerRoundRun, turns), tuning::kLongestRound);
   };
-  // Steps take turns, so that no epoch pays for every slab's round.
   const uint32_t phase = step * 7 % kPhases;
   uint32_t round = warm_up_ - (keeps_every_value() ? 0 : slots_ * phase / 20);
   while (round <= runs && length(round) < tuning::kLongestRound) round += length(round);

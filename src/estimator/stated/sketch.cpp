@@ -76,7 +76,7 @@ class StatedSketch final : public Sketch<Real> {
 
   uint32_t max_runs() const override { return promise_.max_runs(); }
   size_t bytes_per_series() const override { return promise_.bytes_per_series(sizeof(Real)); }
-  uint32_t warm_up() const override { return promise_.longest_warm_up(); }
+  bool settles_in_warm_up() const override { return false; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return promise_.next_round(step, runs);
   }
