@@ -15,6 +15,10 @@ grace before commits wait, the log file that straddles a checkpoint, checkpoints
 Only primaries write checkpoints, so a backup says in each request for a record whether its own log is too long. A pin that outlasts
 a round of checkpoints doubles the files. It used to fill the disk, which ends the rank. It is now given up first.
 
+**A full disk spread.** In a trial on eight machines, faults came faster than the placement could settle, so ranks kept their old copies and got new ones. One filled its
+disk and left, its shards were copied to the others, and within 40 s five had left. None could start again, for want of room to rewrite its ledger. Now a rank over its budget
+checkpoints early, without making commits wait; it takes no copy that would not fit; and it removes a checkpoint that it could not finish.
+
 `scripts/bench disk` ran three ranks at a tenth of Lockgate's share, on a disk that left each 3.6 GB, so that they chose the shortest logs. One was killed after 1,200 runs.
 
 | A rank's most, in GB | Disk | Memory |

@@ -49,6 +49,12 @@ class CachedFile final : public File {
     }
   }
 
+  void overwrite(uint64_t offset, ByteView bytes) override {
+    for (std::vector<ByteView> rest{bytes}; !rest.empty();) {
+      offset += write_some(rest, offset, kStretch);
+    }
+  }
+
   void sync() override {
     std::lock_guard lock(sync_mutex_);  // The kernel tells only one caller of each failure.
     if (failure_ == 0 && fdatasync(file_.get()) != 0) failure_ = errno;

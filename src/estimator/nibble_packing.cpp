@@ -126,7 +126,8 @@ ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words) {
     const auto block = words.subspan(first, std::min(kBlockWords, words.size() - first));
     const auto form = Form(take(bytes, 1)[0]);
     if (form == Form::kPlain) {
-      std::memcpy(block.data(), take(bytes, block.size_bytes()).data(), block.size_bytes());
+      // Not memcpy(), which GCC would turn into a string instruction that is slow to start.
+      std::memmove(block.data(), take(bytes, block.size_bytes()).data(), block.size_bytes());
     } else if (form == Form::kZeros) {
       std::ranges::fill(block, 0);
     } else if (form == Form::kFramed) {

@@ -28,6 +28,7 @@ struct RankContext {
   wire::Directive directive;
   wire::RankStats stats;
   std::map<Lane, size_t> jobs_running;
+  bool short_of_disk = false;  // the shards' files are over their budget
 
   const RankName& name() const { return config.card.name; }
   const protocol::LedgerState& appended() const { return ledger.appended(); }

@@ -1,5 +1,7 @@
 #include "rank/fetcher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "study/timeouts.h"
@@ -24,7 +26,34 @@ SegmentLabel last_label(uint64_t study_id, ByteView records) {
 
 }  // namespace
 
+// A rank that filled its disk would leave the study, and its shards would then fill the others'.
+// So a shard rather stays short of a copy, until the leader gives this rank up for another.
+void Fetcher::find_copies_without_room() {
+  const bool had_room = std::exchange(without_room_, {}).empty();
+  if (context_.directive.copies.empty()) return;
+  double stored = 0, copies = 0;
+  for (const auto& [id, shard] : shards_) {
+    const auto bytes = double(shard.store()->total_bytes());
+    stored += bytes, copies += bytes > 0;
+  }
+  double room = double(context_.config.shard_file_bytes) + double(context_.config.handoff_bytes) -
+                double(context_.stats.handoff_bytes) - stored;
+  for (const auto& [id, shard] : shards_) {
+    if (!context_.copy_order(id) || context_.appended().holds(context_.name(), id)) continue;
+    // It will be about as large as the others.
+    room -= std::max(stored / std::max(copies, 1.0) - double(shard.store()->total_bytes()), 0.0);
+    if (room < 0) without_room_.push_back(id);
+  }
+  if (had_room && !without_room_.empty()) {
+    spdlog::warn(
+        "its disk has no room for a copy of shard {}. Add a rank, or make room and restart this "
+        "one",
+        without_room_.front());
+  }
+}
+
 const RankName* Fetcher::source_for(ShardId shard) const {
+  if (std::ranges::count(without_room_, shard) > 0) return nullptr;
   const protocol::LedgerState& ledger = context_.appended();
   const RankName* source = nullptr;
   if (const wire::Copy* order = context_.copy_order(shard);
@@ -38,6 +67,7 @@ const RankName* Fetcher::source_for(ShardId shard) const {
 }
 
 void Fetcher::reconcile() {
+  find_copies_without_room();
   const auto obsolete = [this](auto& entry) {
     auto& [id, fetch] = entry;
     const auto shard = shards_.find(id);

@@ -51,6 +51,7 @@ class Fetcher {
     Lifetime lifetime;
   };
 
+  void find_copies_without_room();
   const RankName* source_for(ShardId shard) const;
   protocol::Channel* channel_to(const RankName& rank);
   void hang_up(const RankName& rank);
@@ -70,6 +71,7 @@ class Fetcher {
   Shards& shards_;
   std::map<RankName, Peer> peers_;
   std::map<ShardId, Fetch> fetches_;
+  std::vector<ShardId> without_room_;  // copies that the leader has ordered, and that must wait
   HandoffFetcher handoffs_{context_, [this](const RankName& rank) { return channel_to(rank); }};
 };
 

@@ -214,7 +214,7 @@ class RankNode : public Rank {
   // not keep a draining rank from retiring.
   bool serves_a_pin(const Shard& shard) const {
     const protocol::LedgerState& ledger = context_.appended();
-    return !ledger.retired(context_.name()) &&
+    return !ledger.retired(context_.name()) && !context_.short_of_disk &&
            std::ranges::any_of(context_.directive.pins, [&](Epoch pin) {
              return pin < ledger.epoch() && pin <= shard.stored() &&
                     shard.store()->recipe(ledger, pin);

@@ -27,7 +27,8 @@ struct RankConfig {
   uint64_t overflow_bytes = UINT64_MAX;
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = study::kUsualLogRatio;
-  // Beyond this many bytes of checkpoints and logs, none is kept for a pinned epoch.
+  // Beyond this many bytes of checkpoints and logs, it checkpoints early and honours no pins. It
+  // takes no new copy that would need more than this and what handoffs leave unused.
   uint64_t shard_file_bytes = UINT64_MAX;
   size_t descriptor_limit = SIZE_MAX;
   // Called once, when the rank has nothing more to do and its process should end. `failure` is

@@ -12,6 +12,8 @@ namespace {
 // Bounds the time to replay a log whose codes compress well.
 constexpr uint32_t kMostRunsInLog = 1024;
 
+Buffer zeros(size_t size) { return Buffer::copy_of(Bytes(size)); }
+
 }  // namespace
 
 std::optional<Label> Shard::loaded(const protocol::LedgerState& ledger) const {
@@ -133,10 +135,16 @@ double Shard::log_excess() const {
   return double(store_->log_bytes_after(last)) / double(state_bytes) - allowed;
 }
 
+// Commits never wait for a checkpoint that is early because the disk is short.
+bool Shard::log_long_enough() const {
+  const double early = (context_.config.checkpoint_log_ratio - study::kLeastLogRatio) * stagger();
+  return log_excess() >= (context_.short_of_disk ? std::min(-early, 0.0) : 0);
+}
+
 bool Shard::log_overgrown() const { return log_excess() >= study::kMostLogExcess; }
 
 std::optional<Epoch> Shard::outgrown_checkpoint() const {
-  return log_excess() >= 0 ? std::optional(checkpoint_epoch()) : std::nullopt;
+  return log_long_enough() ? std::optional(checkpoint_epoch()) : std::nullopt;
 }
 
 void Shard::note_outgrown_elsewhere(Epoch checkpoint) {
@@ -153,7 +161,7 @@ bool Shard::checkpoint_due() const {
   if (!state || state->epoch <= last) return false;
   // The files are damaged, but memory is not; unless a late fold's record is still being synced.
   if (logging_ == 0 && store_->stored(context_.appended()) < state->epoch) return true;
-  return log_excess() >= 0 || outgrown_elsewhere_ == last ||
+  return log_long_enough() || outgrown_elsewhere_ == last ||
          state->runs - context_.appended().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
 }
 
@@ -161,9 +169,19 @@ void Shard::write_checkpoint(Task done) {
   const Label label = loaded(context_.ledger.published()).value();
   const auto write = [store = store_, state = in_memory(label.epoch, label.proposal), id = id_,
                       &arithmetic = context_.arithmetic, study_id = context_.config.study_id] {
-    const std::vector<Buffer> pieces = arithmetic.checkpoint(study_id, id, *state);
+    const auto [epoch, proposal, runs] = state->label;
+    std::vector<Section> table(arithmetic.layout().slabs());
+    const auto preface =
+        [&, label = SegmentLabel{SegmentKind::kCheckpoint, id, epoch, proposal, runs}] {
+          return segment_preface(study_id, label, table);
+        };
+    // The preface has its final size by the first write, but its checksums only after the last.
     const ShardStore::Draft draft = store->begin_checkpoint();
-    store->extend(draft, pieces);
+    arithmetic.save(id, *state, table, [&](std::span<const Buffer> pieces) {
+      if (draft.file->size() == 0) store->extend(draft, {{zeros(preface().size())}});
+      store->extend(draft, pieces);
+    });
+    draft.file->overwrite(0, preface().view());
     store->adopt(draft);
   };
   context_.run(Lane::kBackground, write, [&stats = context_.stats, done](bool) {

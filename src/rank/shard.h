@@ -79,6 +79,7 @@ class Shard {
   void load(bool urgent);
   void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;
+  bool log_long_enough() const;  // for a checkpoint
   double stagger() const;
 
   RankContext& context_;

@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kValuesPerGroup = 2 << 20;
 // Records are replayed together until they hold this many runs: nearly a state's size in codes.
 constexpr uint32_t kRunsPerReplay = 200;
+constexpr size_t kSavedAtOnce = 2 << 20;
 
 class SlabRuns final : public estimator::RunSource {
  public:
@@ -79,6 +80,9 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
       foresight[index + 1].prefetch_codes(runs.front().token());
       before.slabs[index + 1].prefetch();
     }
+    if (index + 1 < group.end && runs.size() > 1) {
+      for (const RunValues& run : runs) run.run->prefetch(run.place, index + 1);
+    }
     estimator::SlabState& slab = after.slabs[index];
     slab = estimator(index).fold(layout_.slab(shard, index), before.slabs[index],
                                  SlabRuns(runs, ahead, index), foresight[index], codes.out());
@@ -88,20 +92,16 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
   return codes.finish();
 }
 
-std::vector<Buffer> ShardArithmetic::checkpoint(uint64_t study_id, ShardId shard,
-                                                const ShardState& state) const {
-  const auto [epoch, proposal, runs] = state.label;
-  std::vector<Section> table(layout_.slabs());
-  SectionWriter sections(table, section_scratch());
+void ShardArithmetic::save(ShardId shard, const ShardState& state, std::span<Section> table,
+                           const std::function<void(std::span<const Buffer>)>& write) const {
+  SectionWriter sections(table.first(layout_.slabs()), section_scratch());
   for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
-    QUORRA_CHECK(state.slabs[index].runs() == runs);
+    QUORRA_CHECK(state.slabs[index].runs() == state.label.runs);
     estimator(index).save(layout_.slab(shard, index), state.slabs[index], sections.out());
     sections.end_section();
+    if (const auto pieces = sections.take(kSavedAtOnce); !pieces.empty()) write(pieces);
   }
-  std::vector<Buffer> pieces = sections.finish();
-  const SegmentLabel label{SegmentKind::kCheckpoint, shard, epoch, proposal, runs};
-  pieces.insert(pieces.begin(), segment_preface(study_id, label, table));
-  return pieces;
+  write(sections.finish());
 }
 
 SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -53,8 +54,10 @@ class ShardArithmetic {
                            std::span<estimator::Foresight> foresight, const ShardState& before,
                            ShardState& after, std::span<Section> table) const;
 
-  // A whole checkpoint, in pieces.
-  std::vector<Buffer> checkpoint(uint64_t study_id, ShardId shard, const ShardState& state) const;
+  // Gives a checkpoint's sections to `write` a few megabytes at a time, so that the state is never
+  // copied whole. It fills each slab's row of `table` before it gives out any of that slab.
+  void save(ShardId shard, const ShardState& state, std::span<Section> table,
+            const std::function<void(std::span<const Buffer>)>& write) const;
 
  private:
   study::Layout layout_;

@@ -32,6 +32,10 @@ class StagedRun {
   bool whole(size_t place) const { return held_[place] == layout_.slabs(); }
   // As it was sent (protocol/wire/sparse.h). Its data() is null if it has not arrived.
   ByteView part(size_t place, SlabIndex slab) const;
+  // Asks for the memory that part() will touch.
+  void prefetch(size_t place, SlabIndex slab) const {
+    __builtin_prefetch(&parts_[index(place, slab)]);
+  }
   // One for each cell, in `scratch` if the part is sparse. Null if it has not arrived.
   const std::byte* values(size_t place, SlabIndex slab, Bytes& scratch) const;
 

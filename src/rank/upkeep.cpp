@@ -59,8 +59,9 @@ void Upkeep::speed_test(Bytes test_payload, Task done) {
 void Upkeep::truncate() {
   uint64_t bytes = 0;
   for (const auto& [id, shard] : shards_) bytes += shard.store()->total_bytes();
+  context_.short_of_disk = bytes > context_.config.shard_file_bytes;
   std::span<const Epoch> pins = context_.directive.pins;
-  if (bytes > context_.config.shard_file_bytes) pins = {};
+  if (context_.short_of_disk) pins = {};
   for (auto& [id, shard] : shards_) shard.truncate(pins);
 }
 

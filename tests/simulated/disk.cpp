@@ -30,6 +30,14 @@ class SimulatedDisk::Handle final : public File {
     if (end != joined.end()) throw DiskError("no space left on device");
   }
 
+  void overwrite(uint64_t offset, ByteView bytes) override {
+    QUORRA_CHECK(offset >= inode_->synced && offset + bytes.size() <= size());
+    const auto middle = bytes.begin() + std::ssize(bytes) / 2;
+    const auto rest = std::copy(bytes.begin(), middle, inode_->data.begin() + offset);
+    disk_.count_change();
+    std::copy(middle, bytes.end(), rest);
+  }
+
   void sync() override {
     disk_.count_change();
     failed_ |= disk_.failing_syncs;

@@ -18,7 +18,12 @@ constexpr size_t kMostSlack = 64 << 20;
 constexpr size_t kStretch = kLeastBufferSlack;
 
 void unmap(const std::vector<MutableBytes>& blocks) {
-  for (MutableBytes block : blocks) munmap(block.data(), block.size());
+  for (MutableBytes block : blocks) {
+    // This splits any huge page that the block shares. The kernel would otherwise keep all of that
+    // page until memory ran short, and count none of the unmapped part as this process's.
+    madvise(block.data(), block.size(), MADV_COLD);
+    munmap(block.data(), block.size());
+  }
 }
 
 std::byte* map_pages(size_t size) {
@@ -88,7 +93,8 @@ void Pool::set_ceiling(size_t bytes) {
 
 size_t Pool::slack() const {
   const size_t headroom = std::max(ceiling_ - std::min(ceiling_, peak_), kLeastBufferSlack);
-  return std::min({peak_ / 8, kMostSlack, headroom}) / page_bytes() * page_bytes();
+  return std::min({peak_ / 8, kLeastBufferSlack + peak_ / 64, kMostSlack, headroom}) /
+         page_bytes() * page_bytes();
 }
 
 // The shortest stretches go first, since a longer one can do all that they can.

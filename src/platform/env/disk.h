@@ -24,6 +24,8 @@ class File {
   // Throws CorruptData if the file ends too soon.
   virtual void read(uint64_t offset, MutableBytes out) const = 0;
   virtual void append(std::span<const ByteView> pieces) = 0;
+  // Replaces bytes that have been appended, and never synced.
+  virtual void overwrite(uint64_t offset, ByteView bytes) = 0;
   // Makes the contents survive a power cut. Once it has failed, it always fails.
   virtual void sync() = 0;
   // Makes later reads come from the medium: a cache may hold bytes that a failed sync never stored.

@@ -130,6 +130,8 @@ class OsFile final : public File {
     while (source.left() > 0) write_cached(source.take(SIZE_MAX), end);
   }
 
+  void overwrite(uint64_t offset, ByteView bytes) override { write_cached(bytes, offset); }
+
   void sync() override {
     std::lock_guard lock(sync_mutex_);  // The kernel tells only one caller of each failure.
     if (failure_ == 0 && fdatasync(file_.get()) != 0) failure_ = errno;

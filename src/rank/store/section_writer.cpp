@@ -1,5 +1,7 @@
 #include "rank/store/section_writer.h"
 
+#include <utility>
+
 #include "platform/env/disk.h"
 
 namespace quorra::rank {
@@ -14,14 +16,21 @@ void SectionWriter::end_section() {
   if (pending_.size() >= kPaddedFrom) {
     const size_t blocks = pending_.size() / kDiskBlock * kDiskBlock;
     pieces_.push_back(Buffer::copy_of(ByteView(pending_).first(blocks)));
+    padded_ = true;
     pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(blocks));
   }
   section_start_ = pending_.size();
 }
 
+std::vector<Buffer> SectionWriter::take(size_t least_bytes) {
+  size_t bytes = 0;
+  for (const Buffer& piece : pieces_) bytes += piece.size();
+  return bytes < least_bytes ? std::vector<Buffer>() : std::exchange(pieces_, {});
+}
+
 std::vector<Buffer> SectionWriter::finish() {
   QUORRA_CHECK(ended_ == rows_.size());
-  if (!pieces_.empty()) {
+  if (padded_) {
     rows_.back().padding = static_cast<uint16_t>(-pending_.size() % kDiskBlock);
     pending_.resize(pending_.size() + rows_.back().padding);
   }

@@ -17,7 +17,9 @@ class SectionWriter {
   // Append a section's contents to this, and then call end_section().
   Bytes& out() { return pending_; }
   void end_section();
-  // Once every row has had its section.
+  // The pieces so far, if they have at least so many bytes.
+  std::vector<Buffer> take(size_t least_bytes);
+  // The rest, once every row has had its section.
   std::vector<Buffer> finish();
 
  private:
@@ -26,6 +28,7 @@ class SectionWriter {
   Bytes& pending_;
   size_t section_start_ = 0;  // in pending_
   std::vector<Buffer> pieces_;
+  bool padded_ = false;  // whether there has been a piece of whole blocks
 };
 
 }  // namespace quorra::rank

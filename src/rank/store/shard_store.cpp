@@ -266,7 +266,12 @@ ShardStore::Draft ShardStore::begin_checkpoint() {
 }
 
 void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
-  draft.file->append(views_of(pieces));
+  try {
+    draft.file->append(views_of(pieces));
+  } catch (const DiskError&) {
+    volume_.disk.remove(draft.name);  // if the disk is full, the rank needs room to start again
+    throw;
+  }
   for (const Buffer& piece : pieces) volume_.bytes_written += piece.size();
 }
 

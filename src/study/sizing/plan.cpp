@@ -33,7 +33,7 @@ constexpr double kUsualBeyondStated = 0.25;
 constexpr double kRecordsPerStagedByte = 1.0 / 6;
 constexpr double kLeastRecordBytes = 32e6;
 constexpr double kWorstRecordGrowth = 1.25;  // a value, its code and its share of a header
-// A checkpoint copies its shard, and a settling or a reader may hold on to one that was replaced.
+// A checkpoint, and a settling or a reader, may each hold on to a shard that was replaced.
 constexpr uint32_t kLingeringShards = 2;
 constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
 constexpr double kProgramBytes = 48e6;   // code, the ledger, sockets and messages

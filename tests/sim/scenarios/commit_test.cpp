@@ -140,6 +140,43 @@ TEST(Commit, BackupWithASmallerDiskGetsCheckpointsAsOftenAsItNeeds) {
   EXPECT_LT(bytes_of_small_rank(1e6), 1.5 * bytes_of_small_rank(0.25));
 }
 
+// Each disk has room for its own four copies with short logs, and not for a dead rank's two more.
+TEST(Commit, RanksWithoutRoomForADeadRanksShardsStayInTheStudy) {
+  SimulatedStudy study({.runs = 60, .handoff_bytes = 1, .checkpoint_log_ratio = 0.25});
+  study.complete_runs(0, 50);
+  study.world.run_for(5s);
+  for (RankMachine& rank : study.ranks) {
+    rank.shard_file_bytes = shard_file_bytes(rank);
+    rank.disk().capacity = rank.disk().used_bytes() + rank.shard_file_bytes / 3;
+    rank.node().kill();
+    rank.start();
+  }
+  study.world.run_for(5s);
+  study.ranks[0].node().kill();
+  for (int second = 0; second < 90; ++second) {
+    study.world.run_for(1s);
+    ASSERT_TRUE(study.ranks[1].node().running() && study.ranks[2].node().running());
+  }
+  EXPECT_TRUE(study.try_read(study.try_view(5s, 60s).value()));
+
+  study.ranks[0].start();
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = UINT64_MAX;
+  study.complete_runs(50, 60);
+}
+
+TEST(Commit, RankThatIsShortOfDiskCheckpointsEarly) {
+  const auto bytes_with = [](uint64_t budget) {
+    SimulatedStudy study({.ranks = 2, .runs = 200, .checkpoint_log_ratio = 1e6});
+    RankMachine& rank = study.ranks.front();
+    rank.shard_file_bytes = budget;
+    rank.node().kill();
+    rank.start();
+    study.complete_runs(0, 200);
+    return shard_file_bytes(rank);
+  };
+  EXPECT_LT(bytes_with(1), bytes_with(UINT64_MAX) / 2);
+}
+
 TEST(Reading, PinGivesWayBeforeTheDiskIsFull) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   for (RankMachine& rank : study.ranks) {

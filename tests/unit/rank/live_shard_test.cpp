@@ -104,9 +104,16 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
 
   Bytes checkpoint_bytes(const StatePtr& state) const {
     Bytes bytes;
-    for (const Buffer& piece : context.arithmetic.checkpoint(kStudy, 0, *state)) {
-      bytes.insert(bytes.end(), piece.data(), piece.data() + piece.size());
-    }
+    std::vector<Section> table(state->slabs.size());
+    context.arithmetic.save(0, *state, table, [&](std::span<const Buffer> pieces) {
+      for (const Buffer& piece : pieces) {
+        bytes.insert(bytes.end(), piece.data(), piece.data() + piece.size());
+      }
+    });
+    const auto [epoch, proposal, runs] = state->label;
+    const Buffer preface =
+        segment_preface(kStudy, {SegmentKind::kCheckpoint, 0, epoch, proposal, runs}, table);
+    bytes.insert(bytes.begin(), preface.data(), preface.data() + preface.size());
     return bytes;
   }
 

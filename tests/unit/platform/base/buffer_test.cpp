@@ -86,9 +86,9 @@ int survivors_of_a_large_request() {
 }
 
 TEST_F(BufferPool, GivesUpItsSlackToStayUnderTheCeiling) {
-  EXPECT_EQ(survivors_of_a_large_request(), 64);
-  set_buffer_ceiling(1288 * kMegabyte);
-  EXPECT_EQ(survivors_of_a_large_request(), 40);
+  EXPECT_EQ(survivors_of_a_large_request(), 35);
+  set_buffer_ceiling(1272 * kMegabyte);
+  EXPECT_EQ(survivors_of_a_large_request(), 24);
 }
 
 }  // namespace
