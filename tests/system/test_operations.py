@@ -154,6 +154,25 @@ def test_hosts_without_a_shared_disk_found_a_study_and_survive_the_loss_of_the_f
     wait_until(lambda: not second.processes(), "the other host to stop")
 
 
+def test_spares_take_over_from_a_host_that_is_gone(make_cluster):
+    first, *others = (make_cluster({"server": {"ranks": 2}}) for _ in range(9))
+    net = private_network()
+    first.up("--host", net + "1", "--ranks", 0, "--no-wait")
+    first.quorra("invite", first.home / "invitation")
+    join = ("server", "--invitation", first.home / "invitation", "--no-wait")
+    for number, host in enumerate(others, 2):
+        host.quorra(*join, "--host", f"{net}{number}", "--ranks", int(number > 7))
+
+    def seats() -> list[str]:
+        return hosts_of(others[-1], "etcd") + hosts_of(others[-1], "coordinator")
+
+    wait_until(lambda: len(set(seats())) == 3, "three hosts to keep the ledger")
+    others[-1].wait_until_healthy()
+    first.kill_everything()
+    wait_until(lambda: net + "1" not in seats() and len(seats()) == 6, "spares to take over")
+    play(others[-1], [0])
+
+
 def test_a_rank_that_a_cold_start_waits_for_may_be_replaced_on_another_host(make_cluster):
     first, second, third = hosts = [make_cluster(busy_study({"ranks": 3})) for _ in range(3)]
     net = private_network()

@@ -44,7 +44,11 @@ void RosterGossip::follow_roster() {
   for (const NodeSpec& spec : roster_.specs()) {
     if (spec.role != Role::kSupervisor || spec.state == NodeSpec::State::kRetired) continue;
     const Address address = roster_.node_status(spec.name).address;
-    if (!address.empty()) hosts_.emplace_back(spec.host_config.host, address);
+    if (address.empty()) {
+      unanswered_.try_emplace(spec.host_config.host, loop_.now());
+    } else {
+      hosts_.emplace_back(spec.host_config.host, address);
+    }
   }
 }
 
@@ -58,6 +62,12 @@ void RosterGossip::call(const std::string& own_host, size_t most) {
   }
 }
 
+void RosterGossip::call_host(const std::string& host) {
+  follow_roster();
+  const Address address = roster_.node_status(supervisor_name(host)).address;
+  if (!address.empty()) begin(network_.connect(address), host);
+}
+
 void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) {
   const auto exchange = exchanges_.emplace(exchanges_.end());
   exchange->link = std::move(link);
@@ -67,6 +77,7 @@ void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) 
     try {
       if (!hear(*exchange, !called.empty(), decode<Offer>(head))) return;
       last_answered_[called] = loop_.now();
+      unanswered_.erase(called);
       silent_.erase(called);
     } catch (const std::runtime_error&) {
       // Nonsense from a port that some other node has taken, or a full disk. Exchanges repeat.
@@ -79,6 +90,7 @@ void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) 
   };
   exchange->link->start({on_frame, on_closed});
   if (called.empty()) return;
+  unanswered_.try_emplace(called, loop_.now());
   silent_.insert(called);
   exchange->link->send(encode(Offer{digests_}), {});
 }

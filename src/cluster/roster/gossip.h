@@ -23,10 +23,14 @@ class RosterGossip {
   void listen();
   // Calls up to `most` of the other hosts, which take turns.
   void call(const std::string& own_host, size_t most);
+  // Calls that host, out of its turn.
+  void call_host(const std::string& host);
   // Whether an exchange has yet to end.
   bool busy() const { return !exchanges_.empty(); }
   // When each host last answered a call.
   const std::map<std::string, Time>& last_answered() const { return last_answered_; }
+  // For each host that has not answered since it was called, or cannot be called: since when.
+  const std::map<std::string, Time>& unanswered() const { return unanswered_; }
   // The hosts that were last called with no sign of whether their supervisor is running.
   const std::set<std::string>& silent() const { return silent_; }
 
@@ -49,6 +53,7 @@ class RosterGossip {
   Roster& roster_;
   std::list<Exchange> exchanges_;
   std::map<std::string, Time> last_answered_;
+  std::map<std::string, Time> unanswered_;
   std::set<std::string> silent_;
   std::string_view ending_;
   uint64_t turn_;

@@ -18,6 +18,7 @@ constexpr auto kTimestampResolution = 1100ms;
 constexpr auto kLongestUnread = 5s;
 // Or each host's reading would grow with the number of hosts, perhaps all from one file server.
 constexpr auto kUnreadPerItem = 25ms;
+constexpr auto kUnreadInDoubtPerHundredItems = 100ms;
 
 uint64_t microseconds_now() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
 
@@ -32,10 +33,14 @@ void ReplicatedMap::refresh() {
   const auto now = std::chrono::steady_clock::now();
   std::error_code ignored;
   const auto written = std::filesystem::last_write_time(folder_, ignored);
-  if (std::exchange(folder_written_, written) != written) last_disturbed_ = now;
-  const auto rest =
-      std::max<std::chrono::milliseconds>(kLongestUnread, kUnreadPerItem * items_.size());
-  if (last_read_ > last_disturbed_ + kTimestampResolution && now < last_read_ + rest) return;
+  const bool disturbed = std::exchange(folder_written_, written) != written;
+  if (disturbed) last_disturbed_ = now;
+  const bool in_doubt = last_read_ <= last_disturbed_ + kTimestampResolution;
+  const auto items = std::ssize(items_);
+  const std::chrono::milliseconds rest =
+      in_doubt ? kUnreadInDoubtPerHundredItems * (items / 100)
+               : std::max<std::chrono::milliseconds>(kLongestUnread, kUnreadPerItem * items);
+  if (!disturbed && now < last_read_ + rest) return;
   last_read_ = now;
   for (const auto& [key, contents] : read_folder(folder_)) {
     MapItem item{.key = key};

@@ -98,7 +98,9 @@ std::vector<NodeSpec> Roster::specs() const {
   std::vector<NodeSpec> specs;
   for (const auto& [key, item] : map_.items()) {
     if (!key.ends_with(kSpecSuffix)) continue;
-    if (auto spec = read<NodeSpec>(key)) specs.push_back(std::move(*spec));
+    auto& [text, spec] = parsed_specs_[key];
+    if (text != item.text) std::tie(text, spec) = std::pair(item.text, read<NodeSpec>(key));
+    if (spec) specs.push_back(*spec);
   }
   std::ranges::stable_sort(specs, {}, &NodeSpec::queue);
   return specs;

@@ -120,6 +120,8 @@ class Roster {
 
   study::StudyDirectory directory_;
   ReplicatedMap map_;
+  // By key, each with its text, so that a change to one item does not have them all parsed again.
+  mutable std::map<std::string, std::pair<std::string, std::optional<NodeSpec>>> parsed_specs_;
 };
 
 constexpr char kLauncherName[] = "launcher";

@@ -17,9 +17,8 @@ constexpr size_t kHostsToldOfNews = 3;
 constexpr Duration kTick = 100ms;
 constexpr Duration kCalmPass = 500ms;
 constexpr Duration kCalmAfter = 10s;
-// One host is called each second, so the silence that counts grows with the number of hosts.
-constexpr Duration kHostSilence = 15s;
-constexpr Duration kSilencePerHost = 4s;
+constexpr Duration kHostSilence = 30s;
+constexpr size_t kSecondsToAskRound = 8;
 constexpr uintmax_t kLongestLog = 64 << 20;
 
 // A full disk or process table must not stop the supervisor's other work.
@@ -46,8 +45,8 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
       ticker_(loop, kTick, [this] { tick(); }),
       gossip_ticker_(loop, 1s,
                      [this] {
-                       gossip_.call(host_, 1);
                        log_failure([this] { demote_silent_hosts(); });
+                       gossip_.call(host_, 1);
                      }),
       log_ticker_(loop, 30s, [this] { trim_logs(); }) {
   gossip_.listen();
@@ -82,6 +81,12 @@ void Supervisor::follow_roster() {
   }
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);
   supervisors_ = active(roster_, Role::kSupervisor);
+  replaceable_.clear();
+  for (const Role role : {Role::kCoordinator, Role::kEtcd}) {
+    const auto chosen = [role](const NodeSpec& spec) { return spec.role == role; };
+    if (std::ssize(active(roster_, role)) > std::ranges::count_if(wanted_nodes, chosen))
+      std::ranges::copy_if(wanted_nodes, std::back_inserter(replaceable_), chosen);
+  }
   to_run_.clear();
   to_stop_.clear();
   for (const NodeSpec& spec : roster_.specs()) {
@@ -100,11 +105,14 @@ void Supervisor::follow_roster() {
 
 void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
   study::FileContacts contacts(directory_.path());
+  std::set<std::string> wanted;
+  for (const NodeSpec& spec : wanted_nodes) {
+    if (spec.role == Role::kCoordinator) wanted.insert(spec.name);
+  }
   for (const NodeSpec& spec : roster_.specs()) {
     if (spec.role != Role::kCoordinator) continue;
     const NodeStatus node_status = roster_.node_status(spec.name);
-    if (std::ranges::count(wanted_nodes, spec.name, &NodeSpec::name) &&
-        !node_status.address.empty()) {
+    if (wanted.contains(spec.name) && !node_status.address.empty()) {
       contacts.announce(spec.name, node_status.address, node_status.url);
     } else {
       contacts.withdraw(spec.name);
@@ -115,32 +123,47 @@ void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
 // Sends the coordinators and etcd members of a host that has long been silent to the back of the
 // queue, so that spares take over before a second host fails. Only a host that hears a majority
 // may do so, or one that was cut off would demote all the others.
+//
+// A host's turn to be called comes seldom if there are many, but each second somebody calls it.
+// Whoever gets no answer calls again, and asks round to learn whether it is itself cut off.
 void Supervisor::demote_silent_hosts() {
+  if (changes_followed_ != roster_.map().changes()) return;  // or we might post an old spec
   const Time now = loop_.now();
-  const std::vector<NodeSpec>& hosts = supervisors_;
-  const Duration limit = kHostSilence + kSilencePerHost * hosts.size();
+  std::vector<NodeSpec> suspects;
+  std::set<std::string> suspect_hosts;
+  for (const NodeSpec& spec : replaceable_) {
+    const std::string& host = spec.host_config.host;
+    if (host == host_ || !gossip_.unanswered().contains(host)) continue;
+    suspects.push_back(spec);
+    suspect_hosts.insert(host);
+  }
+  if (suspects.empty()) return watched_since_.clear();
+  for (const std::string& host : suspect_hosts) gossip_.call_host(host);
+  gossip_.call(host_, supervisors_.size() / kSecondsToAskRound);
+
   const auto heard = [&](const std::string& host) {
     const auto answer = gossip_.last_answered().find(host);
     return host == host_ ||
-           (answer != gossip_.last_answered().end() && now - answer->second < limit / 2);
+           (answer != gossip_.last_answered().end() && now - answer->second < kHostSilence / 2);
   };
   const size_t hearing =
-      std::ranges::count_if(hosts, [&](auto& h) { return heard(h.host_config.host); });
-  if (hearing == hosts.size() || 2 * hearing <= hosts.size()) return watched_since_.clear();
+      std::ranges::count_if(supervisors_, [&](auto& h) { return heard(h.host_config.host); });
+  if (2 * hearing <= supervisors_.size()) return watched_since_.clear();
 
-  for (NodeSpec spec : roster_.wanted_nodes(study_.server)) {
-    if (spec.role != Role::kCoordinator && spec.role != Role::kEtcd) continue;
+  for (const NodeSpec& spec : suspects) {
     Time& since = watched_since_.try_emplace(spec.name, now).first->second;
-    if (heard(spec.host_config.host)) since = now;
-    if (now - since < limit / 2) continue;
+    if (now - gossip_.unanswered().at(spec.host_config.host) < kHostSilence / 2) since = now;
+    if (now - since < kHostSilence / 2) continue;
     since = now;
     const auto is_spare_behind = [&](const NodeSpec& other) {
       return other.queue > spec.queue && heard(other.host_config.host);
     };
     if (std::ranges::none_of(active(roster_, spec.role), is_spare_behind)) continue;
     spdlog::warn("{} has gone silent; {} gives way to any spare", spec.host_config.host, spec.name);
-    spec.queue = roster_.specs().back().queue + 1;
-    roster_.set(spec);
+    for (NodeSpec silent : active(roster_, spec.role, spec.host_config.host)) {  // its spares too
+      silent.queue = roster_.specs().back().queue + 1;
+      roster_.set(silent);
+    }
   }
 }
 

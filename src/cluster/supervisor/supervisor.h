@@ -39,6 +39,7 @@ class Supervisor {
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
   std::vector<NodeSpec> supervisors_;  // the active ones
+  std::vector<NodeSpec> replaceable_;  // the coordinators and etcd members that have a spare
   std::vector<NodeSpec> to_run_;
   std::vector<std::string> to_stop_;
   std::map<std::string, Time> watched_since_;  // by the name of a node on another host
