@@ -19,6 +19,7 @@ from harness import Attempts, Figures, Workload, percentile
 from harness.answers import check_manifest, check_series
 from harness.workload import WrongAnswer, rounded
 from machines.machine import digest
+from support.reference import estimator_of
 from support.synthetic import Array
 
 Line = dict[str, Any]
@@ -27,6 +28,7 @@ Line = dict[str, Any]
 _CLOCK_SKEW_S = 0.1
 _FAULT_WINDOW_S = 60
 _SERIES_AT_ONCE = 2000
+_SERVER_ROLES = ("rank", "coordinator", "etcd", "supervisor")
 
 
 class Records:
@@ -62,17 +64,18 @@ def _pieces(answer: Line) -> Iterator[tuple[int, Array, Array, Array]]:
         yield answer["runs"], cells[part], steps[part], served[..., part]
 
 
-def _recompute(workload: Workload, manifest: list[int], piece: Any) -> Array | str:
+def _recompute(workload: Workload, manifest: list[int], estimator: Line, piece: Any) -> Array | str:
     runs, cells, steps, served = piece
     try:
-        return check_series(workload, manifest[:runs], cells, steps, served)
+        return check_series(workload, manifest[:runs], cells, steps, served, estimator)
     except WrongAnswer as wrong:
         return f"with {runs} runs, {wrong}"
 
 
 def check_values(records: Records, violations: list[str]) -> Figures:
     """Recomputes the final sample, and every sample taken along the way."""
-    recompute = partial(_recompute, records.workload, records.manifest)
+    estimator = estimator_of(records.final["study"])
+    recompute = partial(_recompute, records.workload, records.manifest, estimator)
     earlier = [answer for answer in records.answered("answers") if answer["runs"] > 0]
     with ProcessPoolExecutor() as pool:
         final = list(pool.map(recompute, _pieces(records.final)))
@@ -91,7 +94,8 @@ def check_history(records: Records, violations: list[str]) -> Figures:
     """Every run once, and every answer a prefix of the manifest that is fresh when it is asked."""
     attempts, manifest = records.attempts, records.manifest
     try:
-        check_manifest(manifest, range(records.workload.runs))
+        if not any(ending["stopped"] for ending in records.lines("endings")):
+            check_manifest(manifest, range(records.workload.runs))
         check_manifest(manifest, [attempt["run"] for attempt in attempts.counted])
     except WrongAnswer as wrong:
         violations.append(str(wrong))
@@ -99,7 +103,7 @@ def check_history(records: Records, violations: list[str]) -> Figures:
 
     position = {run: index for index, run in enumerate(manifest)}
     acknowledged = np.array([(a["ended"], position.get(a["run"], 0) + 1) for a in attempts.counted])
-    answers = records.answered("answers", "maps", "pages")
+    answers = records.answered("answers", "maps", "reads", "pages")
     shown = np.array([(answer["heard"], answer["runs"]) for answer in answers])
     for answer in answers:
         if answer["manifest"] != digest(manifest[: answer["runs"]]):
@@ -113,11 +117,60 @@ def check_history(records: Records, violations: list[str]) -> Figures:
         if answer["runs"] < known[:, 1].max(initial=0):
             violations.append(f"epoch {answer['epoch']} was stale when it was asked for")
     figures: Figures = {"answers_audited": len(answers)}
-    for kind in ("maps", "pages"):
-        times = [answer["heard"] - answer["asked"] for answer in records.answered(kind)]
-        figures[f"{kind}_refused"] = len(records.lines(kind)) - len(times)
-        figures |= {f"{kind}_p{p}_s": percentile(times, p) for p in (50, 99) if times}
+    # A whole map is read from the ranks, as in Python, or else relayed by a coordinator.
+    names = (
+        {"reads": "maps", "maps": "relayed_maps"} if records.lines("reads") else {"maps": "maps"}
+    )
+    for kind, name in (names | {"pages": "pages"}).items():
+        times = [a["heard"] - a["asked"] for a in records.answered(kind) if a["runs"] > 0]
+        figures[f"{name}_refused"] = len(records.lines(kind)) - len(records.answered(kind))
+        figures |= {f"{name}_p{p}_s": percentile(times, p) for p in (50, 99) if times}
     return figures
+
+
+def stated_error_figures(records: Records, violations: list[str]) -> Figures:
+    """The servers' own verdict on every series. A series counts once for each percentile."""
+    accuracy = records.final["accuracy"]
+    field = accuracy["fields"]["depth"]
+    outside = sum(each.get("outside", 0) for each in field["percentiles"])
+    if field["broken_intervals"]:
+        violations.append(f"{field['broken_intervals']} intervals miss their exact quantile")
+    return {
+        "cells_outside_stated_error": outside if records.final["study"]["stated_error"] else None,
+        "series": field["series"],
+        "overflowed_series": field.get("overflowed_series"),
+        "verdict_s": accuracy["seconds"],
+        "stated_error": field,
+    }
+
+
+def cpu_s_by_role(records: Records, start: float, end: float) -> dict[str, float]:
+    """What each kind of process spent between the samples nearest outside those two moments."""
+    spent: dict[str, float] = defaultdict(float)
+    for lines in records.by_machine("meter"):
+        last: dict[str, float] = {}
+        for sample in (line for line in lines if "time" in line):
+            for pid, process in sample["processes"].items():
+                if sample["time"] > start:
+                    spent[process["role"]] += max(0, process["cpu_s"] - last.get(pid, 0))
+                last[pid] = process["cpu_s"]
+            if sample["time"] >= end:
+                break
+    return dict(spent)
+
+
+def server_cpu_s(by_role: dict[str, float]) -> float:
+    return sum(by_role[role] for role in _SERVER_ROLES)
+
+
+def blocked_by_call(attempts: Attempts) -> Figures:
+    """The parts of `blocked_share`."""
+    total = sum(a["ended"] - a["attach"]["began"] for a in attempts.all)
+    return {
+        "attach": sum(a["attach"]["seconds"] for a in attempts.all) / total,
+        "send": sum(attempts.send_times()) / total,
+        "finish": sum(a["finish"]["seconds"] for a in attempts.all) / total,
+    }
 
 
 def fault_figures(records: Records) -> Figures:
@@ -129,8 +182,16 @@ def fault_figures(records: Records) -> Figures:
         start, end = fault["time"], fault["time"] + _FAULT_WINDOW_S
         during = np.hstack([start, acks[(start < acks) & (acks < end)], acks[acks >= end][:1]])
         gap = np.diff(during).max(initial=0)
+        met = Attempts(
+            [a for a in attempts.all if start < a["ended"] and 0 < a["finish"]["began"] < end]
+        )
         recoveries.append(
-            {"fault": fault["fault"], "at_s": start - attempts.began, "longest_ack_gap_s": gap}
+            {
+                "fault": fault["fault"],
+                "at_s": start - attempts.began,
+                "longest_wait_s": percentile(met.ack_times(), 100),
+                "longest_ack_gap_s": gap,
+            }
         )
         calm = [a for a in calm if not (start < a["ended"] and a["finish"]["began"] < end)]
     if not recoveries:
@@ -173,6 +234,10 @@ def resource_figures(records: Records) -> Figures:
                 "sent_bytes": growth(group, "sent_bytes"),
                 "peak_connections": peak(group, "connections"),
                 "peak_kept_bytes": peak(group, "kept_bytes"),
+                "peak_kept_bytes_each": max(peak([each], "kept_bytes") for each in group),
+                "least_spare_memory_bytes": min(
+                    sample["spare_memory_bytes"] for samples in group for sample in samples
+                ),
                 "kept_bytes": sum(samples[-1]["kept_bytes"] for samples in group),
             }
             for kind, group in kinds.items()
@@ -211,9 +276,13 @@ def main() -> None:
     records = Records(arguments.records)
     attempts, workload = records.attempts, records.workload
     violations: list[str] = []
+    cpu_s = cpu_s_by_role(records, attempts.began, attempts.ended)
+    values = len(attempts.counted) * workload.values_per_run
     figures = {
         "commit": arguments.commit,
-        **{key: getattr(workload, key) for key in ("runs", "cells", "steps", "ranks", "family")},
+        "runs": len(records.manifest),
+        "planned_runs": workload.runs,
+        **{key: getattr(workload, key) for key in ("cells", "steps", "ranks", "family")},
         "solver_ranks": records.options["ranks"],
         "run_seconds": records.options["seconds"],
         "most_attached": attempts.most_attached(),
@@ -221,12 +290,19 @@ def main() -> None:
         "epochs": records.final["epoch"],
         "wall_s": attempts.ended - attempts.began,
         "values_per_s": attempts.rate() * workload.values_per_run,
+        "values_per_server_cpu_s": values / server_cpu_s(cpu_s),
+        "cpu_s": cpu_s,
         **attempts.figures(),
+        "blocked_by_call": blocked_by_call(attempts),
+        "longest_wait_s": max(attempts.ack_times()),
+        "longest_send_s": max(attempts.send_times()),
+        "longest_admission_s": max(attempt["attach"]["seconds"] for attempt in attempts.all),
         **check_history(records, violations),
         **check_values(records, violations),
         **fault_figures(records),
         **resource_figures(records),
-        "stated_error": records.final["accuracy"]["fields"]["depth"],
+        **stated_error_figures(records, violations),
+        "exports": records.lines("exports"),
     }
     for violation in violations[:20]:
         print(violation, file=sys.stderr)

@@ -1,11 +1,26 @@
 """Ten times Lockgate's ranks and shards on one machine, with a small mesh, at a run a second.
-It shows what grows with their number: when all is well, and with one rank always paused."""
+It shows what grows with their number: when all is well, and with one rank always paused.
+
+With --records it only reports on such a study on separate machines, and with --beside on a smaller
+one too, as bench/machines/README.md tells.
+"""
 
 import random
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from pathlib import Path
 
 from harness import Figures, Study, Viewers, Workload, note, percentile, run_benchmark
+from lockgate import (
+    Records,
+    check_history,
+    check_values,
+    cpu_s_by_role,
+    resource_figures,
+    server_cpu_s,
+    stated_error_figures,
+)
+from tail import read_outages
 
 
 @dataclass(frozen=True)
@@ -13,6 +28,8 @@ class ManyRanks(Workload):
     seconds: float = 30  # of each run
     calm_s: float = 45
     pause_s: float = 15
+    records: str = ""
+    beside: str = ""
 
 
 def cores_during(study: Study, seconds: float) -> dict[str, float]:
@@ -24,7 +41,51 @@ def cores_during(study: Study, seconds: float) -> dict[str, float]:
     return {role: (after[role] - before[role]) / taken for role in after}
 
 
+def report(folder: Path) -> Figures:
+    records = Records(folder)
+    attempts, violations = records.attempts, list[str]()
+    began, wall_s = attempts.began, attempts.ended - attempts.began
+    checked = check_values(records, violations) | stated_error_figures(records, violations)
+    # The study stopped short of its plan, but every run that was begun must count.
+    records.workload = replace(records.workload, runs=1 + max(a["run"] for a in attempts.all))
+    checked |= check_history(records, violations)
+    for violation in violations[:20]:
+        note(violation)
+
+    cpu_s = cpu_s_by_role(records, began, attempts.ended)
+    minutes = [
+        cpu_s_by_role(records, t, t + 60) for t in range(int(began), int(attempts.ended), 60)
+    ]
+    values = len(attempts.counted) * records.workload.values_per_run
+    reads = [read for read in records.lines("reads") if began < read["asked"] < attempts.ended]
+    statuses = [s for s in records.answered("status") if began < s["heard"] < attempts.ended]
+    troubled = [s for s in statuses if s["nodes"] or s["late_shards"] or not s["fully_replicated"]]
+    return {
+        "correct": not violations,
+        **{key: getattr(records.workload, key) for key in ("ranks", "cells", "steps", "runs")},
+        "violations": len(violations),
+        "wall_s": wall_s,
+        **attempts.figures(),
+        "coordinator_cores": cpu_s["coordinator"] / wall_s,
+        "coordinator_cores_by_minute": [minute.get("coordinator", 0) / 60 for minute in minutes],
+        "longest_read_outage_s": max(
+            wait
+            for asked, wait in read_outages(records.lines("reads"))
+            if asked <= reads[-1]["asked"]
+        ),
+        "server_ns_per_value": 1e9 * server_cpu_s(cpu_s) / values,
+        "cores": {role: spent / wall_s for role, spent in cpu_s.items()},
+        "share_of_statuses_with_trouble": len(troubled) / len(statuses),
+        **checked,
+        **resource_figures(records),
+    }
+
+
 def measure(workload: ManyRanks) -> Figures:
+    if workload.records:
+        beside = {"beside": report(Path(workload.beside))} if workload.beside else {}
+        figures = report(Path(workload.records)) | beside
+        return figures | {"correct": all(each["correct"] for each in (figures, *beside.values()))}
     with Study(workload, show_progress=False) as study:
         study.meter.stop()  # sampling so many processes four times a second would take a core
         idle = cores_during(study, 10)

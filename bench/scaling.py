@@ -10,8 +10,7 @@ from harness import Figures, Study, Workload, note, percentile, run_benchmark
 class Scaling(Workload):
     """`cells` is one rank's share, and `ranks` the most."""
 
-    many_ranks: int = 480
-    parts: str = "ranks,apart,cores,size,many"
+    parts: str = "ranks,apart,cores,size"
 
 
 def trial(workload: Workload) -> Figures:
@@ -91,19 +90,12 @@ def over_size(base: Scaling) -> Figures:
     return {"cost_ratio_10x_runs": more_runs / cost, "cost_ratio_10x_cells": more_cells / cost}
 
 
-def with_many_ranks(base: Scaling) -> Figures:
-    many = replace(base, ranks=base.many_ranks, cells=512 * base.many_ranks, runs=base.runs // 5)
-    figures = trial(replace(many, concurrency=24, staging_mb=20, pin=False))
-    return {"coordinator_cores": figures["coordinator_cores"], "many_ranks": figures}
-
-
 def measure(workload: Scaling) -> Figures:
     parts = {
         "ranks": over_ranks,
         "apart": with_ranks_apart,
         "cores": over_cores,
         "size": over_size,
-        "many": with_many_ranks,
     }
     figures: Figures = {}
     for name in workload.parts.split(","):

@@ -9,12 +9,15 @@ import argparse
 import base64
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import random
 import re
+import signal
 import socket
 import struct
+import subprocess
 import sys
 import threading
 import time
@@ -23,10 +26,11 @@ import urllib.parse
 import urllib.request
 import zlib
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Optional
 
 Json = dict[str, Any]
 PLANES = "estimate,lower,upper"
+_NEARLY_OVER_S = 10
 
 
 class Machine:
@@ -46,7 +50,9 @@ class Machine:
         with self.file(kind).open("ab", buffering=0) as file:
             file.write(json.dumps(line).encode() + b"\n")
 
-    def get(self, route: str, timeout: float = 20, **parameters: Any) -> bytes:
+    def get(
+        self, route: str, timeout: float = 20, post: Optional[Json] = None, **parameters: Any
+    ) -> bytes:
         """Tries one coordinator, and after a failure another."""
         if not self._url:
             files = (self.dir / "coordinators").glob("[!.]*")
@@ -54,6 +60,7 @@ class Machine:
             self._url = random.choice([word for word in words if word.startswith("http")])
         request = urllib.request.Request(
             f"{self._url}/v1/{route}?{urllib.parse.urlencode(parameters)}",
+            json.dumps(post).encode() if post else None,
             headers={"Authorization": f"Bearer {self._secret}"},
         )
         try:
@@ -66,13 +73,33 @@ class Machine:
             self._url = ""
             raise
 
-    def maps(self, timeout: float = 20, **parameters: Any) -> tuple[Json, bytes]:
+    def insist(self, route: str, timeout: float = 20, **parameters: Any) -> Json:
+        """Tries until a living coordinator has been picked."""
+        for _ in range(30):
+            with contextlib.suppress(OSError):
+                return json.loads(self.get(route, timeout, **parameters))
+            time.sleep(1)
+        raise OSError(f"no coordinator answers {route}")
+
+    def read(self, route: str, timeout: float, **parameters: Any) -> bytes:
+        """Asks the ranks themselves, as the Python package does for a large answer."""
+        parameters["epoch"] = json.loads(self.get("snapshot", 5, brief="true"))["epoch"]
+        target = f"/v1/{route}?{urllib.parse.urlencode(parameters)}"
+        command = ["quorra", "read", f"--dir={self.dir}", target]
+        try:
+            return subprocess.run(command, capture_output=True, timeout=timeout, check=True).stdout
+        except subprocess.SubprocessError as error:
+            raise OSError(repr(vars(error).get("stderr") or error)) from None
+
+    def maps(
+        self, timeout: float = 20, from_ranks: bool = False, **parameters: Any
+    ) -> tuple[Json, memoryview]:
         """The answer's header, with the times of asking and of hearing, and its values."""
         asked = time.time()
-        body = self.get("maps/depth", timeout, **parameters)
+        body = (self.read if from_ranks else self.get)("maps/depth", timeout, **parameters)
         (length,) = struct.unpack_from("<I", body)
         header = json.loads(body[4 : 4 + length]) | {"asked": asked, "heard": time.time()}
-        return header, body[-(-(4 + length) // 8) * 8 :]
+        return header, memoryview(body)[-(-(4 + length) // 8) * 8 :]
 
     def sample(self, cells: int, steps: list[int], timeout: float = 20) -> Json:
         """An answer for evenly spaced cells, with all that is needed to recompute it."""
@@ -88,16 +115,20 @@ def digest(manifest: list[int]) -> int:
     return zlib.crc32(json.dumps(manifest).encode())
 
 
+def record_look(machine: Machine, kind: str, look: Callable[[], Json]) -> None:
+    asked = time.time()
+    try:
+        line = look()
+    except (OSError, IndexError) as error:
+        line = {"asked": asked, "heard": time.time(), "error": str(error)}
+    if "manifest" in line:
+        line["manifest"] = digest(line["manifest"])
+    machine.record(kind, line)
+
+
 def repeat(machine: Machine, kind: str, pause_s: float, look: Callable[[], Json]) -> None:
     while True:
-        asked = time.time()
-        try:
-            line = look()
-        except (OSError, IndexError) as error:
-            line = {"asked": asked, "heard": time.time(), "error": str(error)}
-        if "manifest" in line:
-            line["manifest"] = digest(line["manifest"])
-        machine.record(kind, line)
+        record_look(machine, kind, look)
         time.sleep(pause_s)
 
 
@@ -112,9 +143,14 @@ def watch(machine: Machine, arguments: argparse.Namespace) -> None:
     def whole_map() -> Json:
         return machine.maps(steps=pick_step())[0]
 
+    def whole_map_from_ranks() -> Json:
+        return machine.maps(60, from_ranks=True, steps=pick_step())[0]
+
     def page() -> Json:
         cells = machine.study["cells"]
-        return machine.maps(steps=pick_step(), statistics="p95", cells=f"0:{cells}:8")[0]
+        return machine.maps(
+            steps=pick_step(), statistics="p95", cells=f"0:{cells}:{max(8, cells // 1_000_000)}"
+        )[0]
 
     def status() -> Json:
         answer = json.loads(machine.get("status", timeout=5))
@@ -124,39 +160,113 @@ def watch(machine: Machine, arguments: argparse.Namespace) -> None:
 
     jobs = [
         ("answers", 1, lambda: machine.sample(50, [random.randrange(steps)])),
-        ("maps", 10, whole_map),
         ("status", 1, status),
         *[("pages", 2, page)] * arguments.viewers,
     ]
+    if arguments.map_pause:
+        jobs.append(("maps", arguments.map_pause, whole_map))
     for job in jobs:
         threading.Thread(target=repeat, args=(machine, *job)).start()
+    # These do not wait for each other, so that they show how long no map could be had.
+    while arguments.read_period:
+        threading.Thread(target=record_look, args=(machine, "reads", whole_map_from_ranks)).start()
+        time.sleep(arguments.read_period)
+
+
+class Job:
+    """The process of one attempt. A run takes as long in each of its attempts."""
+
+    def __init__(self, machine: Machine, options: Json, attempt: Json) -> None:
+        run, spread = attempt["run"], options["spread"]
+        seconds = options["seconds"] * random.Random(run).lognormvariate(-(spread**2) / 2, spread)
+        words = {name: options[name] for name in ("family", "seed", "cells", "steps", "ranks")} | {
+            "first-run": run,
+            "runs": run + 1,
+            "max-attempts": 1,
+            "seconds": seconds,
+            "partition": "scattered",
+            "fault": "die",
+            "fault-share": options["deaths"],
+            "fault-attempts": 3,
+            "record": machine.file("attempts"),
+        }
+        self.began, self.due = time.time(), time.time() + max(seconds, 1e-3)
+        self.process = subprocess.Popen(
+            ["quorra-synthetic-host", *(f"--{name}={value}" for name, value in words.items())],
+            env=os.environ
+            | {"QUORRA_DIR": str(machine.dir), "QUORRA_CLAIM": str(attempt["claim"])},
+            stdout=subprocess.DEVNULL,
+        )
+
+
+def has_room(jobs: list[Job], options: Json) -> bool:
+    """Whether this machine's memory can take one more run of the mean length. A solver keeps all
+    that it has sent, so the need is greatest just as some run ends."""
+    room = 0.85 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    whole = 4 * options["cells"] * options["steps"]
+    fixed = 2.5e6 * options["ranks"] + 50 * options["cells"]  # as measured
+    now, seconds = time.time(), options["seconds"]
+    spans = [(job.began, max(job.due, now)) for job in jobs] + [(now, now + max(seconds, 1e-3))]
+    return all(
+        sum(fixed + whole * (peak - began) / (due - began) for began, due in spans if due >= peak)
+        <= room
+        for _, peak in spans
+    )
 
 
 def solve(machine: Machine, arguments: argparse.Namespace) -> None:
-    """Plays this machine's share of the runs."""
-    study, index, count = machine.study, arguments.index, arguments.count
-    concurrency = study["runs"]["concurrency"]
-    options = {
-        "family": arguments.family,
-        "seed": arguments.seed,
-        "cells": study["cells"],
-        "steps": study["steps"],
-        "runs": study["runs"]["count"],
-        "first-run": index,
-        "stride": count,
-        "concurrency": len(range(index, concurrency, count)),
-        "ranks": arguments.ranks,
-        "partition": "scattered",
-        "seconds": arguments.seconds,
-        "start-interval": arguments.seconds * count / concurrency,
-        "fault": "die",
-        "fault-share": arguments.deaths,
-        "fault-attempts": 3,
-        "record": machine.file("attempts"),
-    }
-    machine.record("workload", options | {"record": None, "study": study})
-    command = ["quorra-synthetic-host", *(f"--{name}={value}" for name, value in options.items())]
-    os.execvpe(command[0], command, os.environ | {"QUORRA_DIR": str(machine.dir)})
+    """Claims runs and plays them, as one of --count machines, until none is left or SIGTERM."""
+    study, stop = machine.study, threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    names = "family", "seed", "ranks", "seconds", "spread", "deaths"
+    options = {name: vars(arguments)[name] for name in names}
+    options |= {"cells": study["cells"], "steps": study["steps"], "runs": study["runs"]["count"]}
+    machine.record("workload", options | {"study": study})
+    # The machines take turns to fill the study. Later, each may start runs twice as often.
+    turn = arguments.seconds * arguments.count / study["runs"]["concurrency"]
+    owner, began = socket.gethostname(), time.time()
+    next_start = began + turn * arguments.index / arguments.count
+    jobs: list[Job] = []
+    started: set[int] = set()
+    in_doubt = True
+    while not stop.wait(random.uniform(0.1, 0.3)):
+        jobs = [job for job in jobs if job.process.poll() is None]
+        if time.time() < next_start or not has_room(jobs, options):
+            continue
+        try:
+            if in_doubt:  # a claim may have been granted, and its answer lost
+                news = json.loads(machine.get("attempts", 5, cursor=0))
+                ours = [a for a in news["open"] if a["owner"] == owner and a["state"] == "claimed"]
+                claims = [{key: a[key] for key in ("run", "attempt", "owner")} for a in ours]
+                request = {"claims": claims}
+            else:
+                request = {"count": 1, "owner": owner}
+            answer = json.loads(machine.get("claims", 5, request))
+            granted = [attempt for attempt in answer["granted"] if attempt["claim"] not in started]
+            in_doubt = False
+        except (OSError, IndexError):
+            in_doubt = True
+            continue
+        for attempt in granted:
+            started.add(attempt["claim"])
+            jobs.append(Job(machine, options, attempt))
+        if granted:
+            next_start = time.time() + (
+                turn if time.time() < began + arguments.seconds else turn / 2
+            )
+            continue
+        next_start = time.time() + random.uniform(0, min(turn / 4, arguments.count / 4))
+        with contextlib.suppress(OSError):
+            runs = {} if jobs else json.loads(machine.get("status", 5))["runs"]
+            if runs and not runs["waiting"] and not runs["running"]:
+                break
+    # A run that is nearly over may count, and must then be recorded.
+    for job in jobs:
+        if job.due > time.time() + _NEARLY_OVER_S:
+            job.process.kill()
+    for job in jobs:
+        job.process.wait()
+    machine.record("endings", {"time": time.time(), "stopped": stop.is_set()})
 
 
 def _processes() -> Json:
@@ -165,6 +275,8 @@ def _processes() -> Json:
     for folder in Path("/proc").glob("[0-9]*"):
         try:
             words = (folder / "cmdline").read_text().split("\0")
+            if "--argv0" in words:  # a bundle's program is started by the loader
+                words = words[words.index("--argv0") + 2 :]
             role = Path(words[0]).name
             if words[1:2] == ["node"]:
                 role = words[2]
@@ -184,12 +296,22 @@ def _processes() -> Json:
     return found
 
 
+def _bytes_below(folder: Path) -> int:
+    total = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total += 512 * os.lstat(os.path.join(parent, name)).st_blocks
+    return total
+
+
 def meter(machine: Machine, arguments: argparse.Namespace) -> None:
     """Records what the kernel counts on this machine, until killed."""
 
     def look() -> Json:
         ticks = list(map(int, Path("/proc/stat").read_text().split("\n")[0].split()[1:9]))
         sockets = Path("/proc/net/tcp").read_text().split("\n")[1:-1]
+        memory = dict(re.findall(r"(\w+):\s+(\d+)", Path("/proc/meminfo").read_text()))
         statistics = Path("/sys/class/net") / arguments.interface / "statistics"
         return {
             "time": time.time(),
@@ -197,7 +319,8 @@ def meter(machine: Machine, arguments: argparse.Namespace) -> None:
             "all_ticks": sum(ticks),
             "connections": sum(line.split()[3] == "01" for line in sockets),
             "sent_bytes": int((statistics / "tx_bytes").read_text()),
-            "kept_bytes": sum(f.stat().st_size for f in arguments.data_dir.rglob("shard-*")),
+            "kept_bytes": _bytes_below(arguments.data_dir),
+            "spare_memory_bytes": 1024 * int(memory["MemAvailable"]),
             "processes": _processes(),
         }
 
@@ -209,17 +332,49 @@ def note(machine: Machine, arguments: argparse.Namespace) -> None:
     machine.record("faults", {"time": time.time(), "fault": arguments.fault})
 
 
+def strike(machine: Machine, arguments: argparse.Namespace) -> None:
+    """Pauses one of this machine's ranks for --seconds, or kills it if that is 0."""
+    pid = int(random.choice([pid for pid, p in _processes().items() if p["role"] == "rank"]))
+    fault = f"a rank paused for {arguments.seconds:g} s" if arguments.seconds else "a rank killed"
+    machine.record("faults", {"time": time.time(), "fault": fault})
+    os.kill(pid, signal.SIGSTOP if arguments.seconds else signal.SIGKILL)
+    if arguments.seconds:
+        time.sleep(arguments.seconds)
+        os.kill(pid, signal.SIGCONT)
+
+
+def pairs(machine: Machine, _: argparse.Namespace) -> None:
+    """Prints the pairs of ranks that share the fewest shards, to be struck at once."""
+    answer = machine.insist("holders")
+    shared = {pair: 0 for pair in itertools.combinations(range(len(answer["ranks"])), 2)}
+    for holders in answer["holders"]:
+        for pair in itertools.combinations(sorted(holders), 2):
+            shared[pair] += 1
+    for pair in sorted(shared, key=shared.__getitem__)[:10]:
+        print(*(answer["ranks"][rank] for rank in pair), "share", shared[pair])
+
+
 def finish(machine: Machine, arguments: argparse.Namespace) -> None:
     """Records the finished study's answer for many (cell, step) pairs, and its own error report."""
-    for _ in range(30):  # until a living coordinator is picked
-        with contextlib.suppress(OSError):
-            machine.get("snapshot")
-            break
+    described, began = machine.insist("study"), time.time()
+    accuracy = machine.insist("accuracy", 300)
+    accuracy["seconds"] = time.time() - began
     steps = sorted(random.sample(range(machine.study["steps"]), min(10, machine.study["steps"])))
     answer = machine.sample(-(-arguments.pairs // len(steps)), steps, timeout=300)
-    answer["accuracy"] = json.loads(machine.get("accuracy", timeout=300))
-    answer["attempts"] = json.loads(machine.get("attempts"))["ended"]
-    machine.record("final", answer)
+    ended = machine.insist("attempts")["ended"]
+    machine.record("final", answer | {"study": described, "accuracy": accuracy, "attempts": ended})
+
+
+def export(machine: Machine, arguments: argparse.Namespace) -> None:
+    """Times an export, until it is on the disk."""
+    command = ["quorra", "export", f"--dir={machine.dir}", arguments.file]
+    command += [f"--percentile={arguments.percentiles}"] if arguments.percentiles else []
+    began = time.time()
+    code = subprocess.run(command).returncode
+    with arguments.file.open("rb") as file:
+        os.fsync(file.fileno())
+    seconds, size = time.time() - began, arguments.file.stat().st_size
+    machine.record("exports", {"bytes": size, "seconds": seconds, "exit_code": code})
 
 
 def main() -> None:
@@ -234,11 +389,16 @@ def main() -> None:
         for name, default in defaults.items():
             command.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
 
-    add(solve, index=0, count=1, ranks=64, seconds=300.0, deaths=0.05, family="normal", seed=1)
-    add(watch, viewers=4)
+    # Of the mean run; and the deviation of the logarithm of a run's time, as in the spillway.
+    times = {"seconds": 300.0, "spread": 0.3}
+    add(solve, index=0, count=1, ranks=64, deaths=0.05, family="normal", seed=1, **times)
+    add(watch, viewers=4, map_pause=10.0, read_period=0.0)
     add(meter, interface="eth0", data_dir=Path("."))
     add(note, fault="")
+    add(strike, seconds=0.0)
+    add(pairs)
     add(finish, pairs=100_000)
+    add(export, file=Path("maps.nc"), percentiles="")
     arguments = parser.parse_args()
     try:
         arguments.part(Machine(arguments), arguments)
