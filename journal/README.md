@@ -17,6 +17,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The step size](step-size.md): Robbins-Monro gains, and the bracketed estimator that came of tuning them.
 - [Frozen keys](frozen-keys.md): a commit that only appends codes, against an undo log and longer epochs.
 - [A stated error](stated-error.md): choosing the error first, and letting memory give way.
+- [Moments and sensitivity](moments.md): one more byte a value, against four bits within the gap.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
 
 ## Committing a run

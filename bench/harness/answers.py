@@ -6,7 +6,14 @@ from typing import Collection, Sequence
 import numpy as np
 
 from harness.workload import Figures, Workload, WrongAnswer
-from support.reference import PERCENTILES, estimator_of, exact_quantiles, reference_maps
+from support.reference import (
+    MOMENTS,
+    PERCENTILES,
+    estimator_of,
+    exact_moments,
+    exact_quantiles,
+    reference_maps,
+)
 from support.synthetic import Array
 from support.viewer import Viewer
 
@@ -64,6 +71,22 @@ def rank_errors(values: Array, estimates: Array) -> Array:
     return np.maximum(np.maximum(below - wanted, wanted - through), 0)
 
 
+def check_moments(api: Viewer, workload: Workload) -> None:
+    stride, step = workload.cells // 500 | 1, workload.steps // 2
+    header, maps = api.maps(
+        statistics=",".join(MOMENTS),
+        planes="lower,upper",
+        steps=step,
+        cells=f"0:{workload.cells}:{stride}",
+    )
+    cells = np.arange(0, workload.cells, stride)
+    exact = exact_moments(workload.ensemble.values(header["manifest"], cells, step))
+    if wrong := np.count_nonzero(
+        ~np.isnan(exact) & ~((maps[:, 0, 0] <= exact) & (exact <= maps[:, 1, 0]))
+    ):
+        raise WrongAnswer(f"{wrong} of {exact.size} moments are outside their bounds")
+
+
 def check_answers(api: Viewer, workload: Workload, acknowledged: Collection[int]) -> Figures:
     """Checks the manifest, and evenly spaced cells, which cover every shard, at several steps."""
     steps = np.unique(np.linspace(0, workload.steps - 1, 5).astype(int))
@@ -76,6 +99,8 @@ def check_answers(api: Viewer, workload: Workload, acknowledged: Collection[int]
     )
     manifest = header["manifest"]
     check_manifest(manifest, acknowledged)
+    if workload.moments or workload.inputs:
+        check_moments(api, workload)
 
     grids = np.meshgrid(np.arange(first, workload.cells, stride), steps)
     all_cells, all_steps = (grid.ravel() for grid in grids)

@@ -76,7 +76,8 @@ def _act_as_launcher(finished: set[bytes]) -> None:
 def _server(trial: _Trial) -> Iterator[psutil.Process]:
     workload, cores = trial.workload, sorted(os.sched_getaffinity(0))
     options = ["-p", 1, "-s", trial.runs, "-t", workload.steps, "-f", "depth", "-c", 100_000]
-    options += ["-n", "127.0.0.1", "-o", "quantile"]
+    moments = ":mean:variance:skewness:kurtosis" if workload.moments else ""
+    options += ["-n", "127.0.0.1", "-o", "quantile" + moments]
     options += ["-q", ":".join(str(percentile / 100) for percentile in PERCENTILES)]
     ranks: list[object] = []
     for _ in range(workload.ranks):
@@ -141,6 +142,16 @@ def _estimates(trial: _Trial, step: int) -> Array:
     return np.hstack(parts)
 
 
+def _check_moments(trial: _Trial) -> None:
+    """The first rank's, at the first step. Its state begins with the means of four powers."""
+    saved = trial.home / "depth0_0.data"
+    cells, order = np.fromfile(saved, "i4", 2)
+    powers = np.memmap(saved, "f8", "r", 8, (4, cells))[:, :100]
+    values = trial.workload.ensemble.values(range(trial.runs), np.arange(100), 0)
+    if order != 4 or not np.allclose(powers, [np.mean(values**k, axis=0) for k in (1, 2, 3, 4)]):
+        raise WrongAnswer("its moments are not those of the runs")
+
+
 def _check(trial: _Trial) -> Figures:
     """Melissa states no error, so its estimates need only follow the exact ones across cells."""
     step = trial.workload.steps // 2
@@ -150,6 +161,8 @@ def _check(trial: _Trial) -> Figures:
     likeness = np.corrcoef(np.percentile(values, PERCENTILES, axis=0).ravel(), estimates.ravel())
     if not likeness[0, 1] > 0.8:
         raise WrongAnswer(f"its correlation with the exact percentiles is {likeness[0, 1]:.2f}")
+    if trial.workload.moments:
+        _check_moments(trial)
     errors = rank_errors(values, estimates)
     return {"rank_error_worst": float(errors.max()), "rank_error_mean": float(errors.mean())}
 

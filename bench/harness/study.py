@@ -40,12 +40,17 @@ def _study_file(workload: Workload) -> dict[str, Any]:
     accuracy: dict[str, Any] = (
         {"error": workload.error} if workload.error else {"estimator": workload.estimator}
     )
+    depth: dict[str, Any] = {"units": "m", "precision": workload.precision}
+    if workload.moments or workload.inputs:
+        depth |= {"moments": True, "sensitivity": workload.inputs > 0}
+    even = {"distribution": "uniform", "min": 0, "max": 1}
     return {
         "name": "bench",
         "cells": workload.cells,
         "steps": workload.steps,
         **accuracy,
-        "fields": {"depth": {"units": "m", "precision": workload.precision}},
+        "fields": {"depth": depth},
+        "parameters": {f"x{i}": even for i in range(workload.inputs)},
         "runs": runs,
         "server": server,
     }

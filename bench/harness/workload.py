@@ -37,6 +37,8 @@ class Workload:
     precision: str = "float32"
     estimator: str = "bracketed"
     error: float = 0
+    moments: bool = False
+    inputs: int = 0  # of the sensitivity; the values do not depend on them
     avx2: bool = False
     threads: int = 0
     pin: bool = False

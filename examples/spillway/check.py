@@ -4,6 +4,7 @@ Quorra never stored the runs, but the demo's solver is synthetic, so they can be
 """
 
 import sys
+from dataclasses import replace
 
 import numpy as np
 import xarray
@@ -14,6 +15,7 @@ from support.synthetic import Ensemble
 SAMPLED_SERIES = 20_000
 SAMPLED_CELLS = 2000
 ARRIVED_M = 0.5  # as in study.toml
+PLACES = {"reservoir": (30, 0), "chute": (80, 4), "stilling basin": (110, 0), "river": (182, -4)}
 STATED_POINTS = [0.4, 1, 2, 1, 0.4]
 
 
@@ -35,14 +37,40 @@ def misses(maps: xarray.Dataset, field: str, sent: np.ndarray, at: tuple) -> tup
     return np.count_nonzero(~inside), np.count_nonzero(~within)
 
 
+def explain_sensitivity(maps: xarray.Dataset) -> None:
+    print("What drives the peak depth: each input's share of its variance:")
+    print("  place           flood      tailwater  unexplained")
+    for place, (x, y) in PLACES.items():
+        at = maps.isel(cell=np.hypot(maps.cell_x - x, maps.cell_y - y).values.argmin())
+        shares = zip(at.peak_depth_sensitivity.values, at.peak_depth_sensitivity_margin.values)
+        columns = "".join(f"{share:4.0%} ± {margin:<4.0%}" for share, margin in shares)
+        print(f"  {place:<15}{columns}{at.peak_depth_unexplained.item():4.0%}")
+    print(
+        "  The flood alone fills the reservoir, and the tailwater tells only below the chute. What"
+    )
+    print(
+        "  is unexplained is the eddies, which are no input. The page maps these, for peak_depth."
+    )
+
+
 def main(path: str) -> int:
     maps = xarray.open_dataset(path, decode_timedelta=False)
     ensemble = Ensemble("spillway", maps.sizes["cell"], maps.sizes["step"])
-    runs, percentiles = maps["run"].values, maps["percentile"].values.tolist()
+    percentiles = maps["percentile"].values.tolist()
+    inputs = [maps[name].values for name in ("run", "parameter_flood", "parameter_tailwater")]
+
+    def values_at(cells: np.ndarray, steps: np.ndarray) -> np.ndarray:
+        return np.vstack(
+            [
+                replace(ensemble, flood=flood, tailwater=tailwater).values([run], cells, steps)
+                for run, flood, tailwater in zip(*inputs)
+            ]
+        )
+
     random = np.random.default_rng(0)
     steps = random.integers(ensemble.steps, size=SAMPLED_SERIES)
     cells = random.integers(ensemble.cells, size=SAMPLED_SERIES)
-    sent = ensemble.values(runs, cells, steps)
+    sent = values_at(cells, steps)
     exact = exact_quantiles(sent, percentiles)
     print(f"Checked against the runs themselves, at {SAMPLED_SERIES} random cells and steps:")
     print("  percentile  typical error  worst error")
@@ -52,7 +80,7 @@ def main(path: str) -> int:
     print(f"  Depths reach {exact.max():.1f} m.")
 
     some = cells[:SAMPLED_CELLS]
-    floods = ensemble.values(runs, some, np.arange(ensemble.steps)[:, None])  # [run, step, cell]
+    floods = values_at(some, np.arange(ensemble.steps)[:, None])  # [run, step, cell]
     peaks, wet = floods.max(axis=1), floods > ARRIVED_M
     arrivals = np.where(wet.any(axis=1), maps["time"].values[wet.argmax(axis=1)], np.inf)
     print(f"The maps for the report, checked at {SAMPLED_CELLS} random cells:")
@@ -74,6 +102,8 @@ def main(path: str) -> int:
         f"  median arrival time  {median.min():g} to {median[~never].max():g} s, and never in "
         f"{never.mean():.0%} of the cells; exact in {np.mean(median == exact):.1%}"
     )
+
+    explain_sensitivity(maps)
 
     outside, missed = np.sum(
         [

@@ -81,6 +81,8 @@ json plan_of(const study::Study& study, const Options& options) {
   return {{"run_bytes", needs.run},
           {"shards", layout.shards()},
           {"rank_state_bytes", needs.state / ranks},
+          {"rank_moments_bytes", needs.moments_state / ranks},
+          {"moments_log_bytes_per_run", needs.moments_log},
           {"rank_least_memory_bytes", needs.memory / ranks},
           {"rank_full_staging_bytes", needs.staging / ranks},
           {"rank_staging_bytes", staging},
@@ -163,6 +165,12 @@ void print_plan(const study::Study& study, const Options& options, const json& p
              aligned(errors, "  "));
   fmt::print("{}", paragraph(plan["stated_error"]));
   print_sampling_error(study, plan);
+  if (plan["rank_moments_bytes"] > 0) {
+    fmt::print("{}", paragraph(fmt::format(
+                         "Moments and sensitivity take {} of each rank's state, and add {} to each "
+                         "copy of the log for every run.",
+                         size("rank_moments_bytes"), size("moments_log_bytes_per_run"))));
+  }
   const std::string problem = plan["why_not_on_this_machine"];
   fmt::print("On this machine alone, {}\n", problem.empty() ? "it fits." : problem);
   fmt::print("{}", study::descriptor_warning(plan["descriptors"], descriptor_limit()));

@@ -10,6 +10,7 @@
 #include "estimator/accuracy.h"
 #include "estimator/kept_series.h"
 #include "estimator/keys.h"
+#include "estimator/moments/moments.h"
 #include "estimator/sketch.h"
 #include "estimator/stated/promise.h"
 
@@ -44,8 +45,9 @@ void check(const Statistic& statistic) {
     case Statistic::Kind::kExceedance:
       if (std::isfinite(argument)) return;
       throw UserError(fmt::format("{} is not a threshold. Ask about a finite value.", argument));
+    default:
+      throw UserError("the question names a statistic that the field does not keep.");
   }
-  throw UserError("the question names an unknown statistic.");
 }
 
 void check(const MapQuestion& question) {
@@ -322,19 +324,15 @@ class SlabEstimator final : public Estimator {
   void answer(const State& state, const MapQuestion& question, Bytes& out) const {
     check(question);
     const uint64_t stride = question.stride;
-    const uint64_t origin = state.slab.first_cell;
-    const uint64_t end = std::min(question.end_cell, origin + state.slab.cells);
-    uint64_t first = question.first_cell;
-    if (first < origin) first += (origin - first + stride - 1) / stride * stride;
-    if (first >= end) return;
-    const size_t count = (end - first + stride - 1) / stride;
+    const auto [first, count] = cells_asked(question, state.slab);
+    if (count == 0) return;
     const size_t start = out.size();
     out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
 
     const auto plans = plans_for(question.statistics, state.runs, question.rounded);
     std::vector<TileReading<Real>> readings(plans.size());
     for (size_t done = 0, taken; done < count; done += taken) {
-      const size_t cell = first - origin + done * stride;
+      const size_t cell = first + done * stride;
       const size_t lane = stride > 1 ? 0 : cell % kTileCells;
       taken = std::min(count - done, kTileCells - lane);
       read(state, cell - lane, stride, lane + taken, plans, readings);
@@ -469,10 +467,24 @@ void Foresight::prefetch_codes(uint64_t id) const {
 }
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision) {
+  std::unique_ptr<const Estimator> percentiles;
   if (precision == Precision::kFloat64) {
-    return std::make_unique<SlabEstimator<double>>(spec, precision);
+    percentiles = std::make_unique<SlabEstimator<double>>(spec, precision);
+  } else {
+    percentiles = std::make_unique<SlabEstimator<float>>(spec, precision);
   }
-  return std::make_unique<SlabEstimator<float>>(spec, precision);
+  if (!spec.moments) return percentiles;
+  return supplemented(std::move(percentiles), moments::make_supplement(spec, precision));
+}
+
+CellsAsked cells_asked(const MapQuestion& question, const Slab& slab) {
+  const uint64_t stride = question.stride;
+  const uint64_t origin = slab.first_cell;
+  const uint64_t end = std::min(question.end_cell, origin + slab.cells);
+  uint64_t first = question.first_cell;
+  if (first < origin) first += (origin - first + stride - 1) / stride * stride;
+  if (first >= end) return {};
+  return {first - origin, (end - first + stride - 1) / stride};
 }
 
 SlabState state_of(const Estimator& estimator, const Slab& slab,

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "estimator/moments/regression.h"
 #include "estimator/slab_state.h"
 #include "estimator/statistic.h"
 #include "platform/base/bytes.h"
@@ -44,6 +46,8 @@ struct StatedError {
   QUORRA_FIELDS(errors, run_counts, window, slots)
 };
 
+using QuantileOfRun = std::function<Quantile(uint32_t run_id)>;
+
 // All that shapes a field's state, apart from its precision. Fixed for the life of a study.
 struct EstimatorSpec {
   EstimatorKind kind = EstimatorKind::kBracketed;
@@ -54,6 +58,9 @@ struct EstimatorSpec {
   StatedError stated;                                    // only for kStated, as is the next
   std::vector<double> thresholds;  // ascending; their exceedance is counted exactly
   QUORRA_FIELDS(kind, percentiles, planned_runs, seed, gauges, stated, thresholds)
+  // These are a field's alone, and are not encoded. Sensitivity to any inputs needs moments.
+  bool moments = false;
+  std::vector<QuantileOfRun> inputs;
 };
 
 // Consecutive cells of one field at one step. Each cell is one series of values, one for each run.
@@ -66,8 +73,9 @@ struct Slab {
 constexpr uint32_t kTileCells = 16;
 
 // The four figures that can be read for any statistic: its estimate, the interval that holds the
-// exact value, and a bound on the rank error. An estimator cannot be asked for the last two, the
-// interval for the true value: readers derive them, with confidence.h.
+// exact value, and a bound on the rank error, or for moments and sensitivity the margin. An
+// estimator cannot be asked for the last two, the interval for the true value: readers derive them,
+// with confidence.h.
 enum class Plane : uint8_t {
   kEstimate,
   kLower,
@@ -86,9 +94,17 @@ struct MapQuestion {
   uint64_t first_cell = 0;
   uint64_t end_cell = 0;
   uint32_t stride = 1;
-  bool rounded = false;  // narrow() has changed some of the field's values
-  QUORRA_FIELDS(statistics, planes, first_cell, end_cell, stride, rounded)
+  bool rounded = false;   // narrow() has changed some of the field's values
+  Regression regression;  // of the state's runs, if a statistic needs sensitivity
+  QUORRA_FIELDS(statistics, planes, first_cell, end_cell, stride, rounded, regression)
 };
+
+// Those of one slab. The stride is not 0.
+struct CellsAsked {
+  size_t first = 0;  // from the slab's own first
+  size_t count = 0;
+};
+CellsAsked cells_asked(const MapQuestion& question, const Slab& slab);
 
 // Answered with an encoded AccuracySummary: bounds from every `stride`-th tile, and the real error
 // of the series that keep their values.
@@ -121,6 +137,8 @@ class RunSource {
   virtual size_t size() const = 0;
   // The same id always stands for the same values.
   virtual uint64_t id(size_t run) const = 0;
+  // The study's number for a run that is folded, which all attempts at it share.
+  virtual uint32_t run_id(size_t run) const { return static_cast<uint32_t>(id(run)); }
   // The slab's finite values, in the field's precision and aligned only to a value. They may be put
   // in `scratch`. Null only for a run that is not folded, if they have not arrived.
   virtual const std::byte* values(size_t run, Bytes& scratch) const = 0;
@@ -200,7 +218,7 @@ class Estimator {
 
   // Whether a round is due, or the backlog has used up its budget.
   virtual bool should_settle(const Slab& slab, const SlabState& state) const = 0;
-  // The same state with no backlog, and no round due.
+  // The same state, with nothing due. Without a supplement, it has no backlog either.
   virtual SlabState settle(const Slab& slab, const SlabState& state) const = 0;
 
   // Takes the state through all of `batches`, which costs little more than one of them if they are

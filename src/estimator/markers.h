@@ -47,11 +47,13 @@ Reading<Real> read_sorted(std::span<const KeyOf<Real>> sorted, const StatisticPl
     case Statistic::Kind::kMinimum:
     case Statistic::Kind::kMaximum:
       return exact_reading<Real>(key);
-    case Statistic::Kind::kExceedance:
+    case Statistic::Kind::kExceedance: {
       const Real most = up_to(plan.threshold);
       return exceedance_reading(most, up_to(plan.surely_not_above), most, plan.runs);
+    }
+    default:
+      __builtin_unreachable();
   }
-  __builtin_unreachable();
 }
 
 // Keys, ranks and bounds all ascend. The first marker is just below the minimum, with rank 0, and
@@ -82,8 +84,9 @@ class MarkerList {
         return exact_reading<Real>(markers_.back().key);
       case Statistic::Kind::kExceedance:
         return exceedance(plan);
+      default:
+        __builtin_unreachable();
     }
-    __builtin_unreachable();
   }
 
  private:

@@ -51,11 +51,23 @@ const Settled& SlabState::settled() const {
   return settled_ ? *settled_ : kNothing;
 }
 
+const SlabState& SlabState::supplement() const {
+  static const SlabState kNoRuns;
+  return supplement_ ? *supplement_ : kNoRuns;
+}
+
+SlabState SlabState::with_supplement(SlabState supplement) const {
+  SlabState next = *this;
+  next.supplement_ = std::make_shared<const SlabState>(std::move(supplement));
+  return next;
+}
+
 size_t SlabState::bytes_apart_from(const SlabState& later) const {
-  if (settled_ == later.settled_) return 0;
+  const size_t beside = supplement_ ? supplement_->bytes_apart_from(later.supplement()) : 0;
+  if (settled_ == later.settled_) return beside;
   const auto& [runs, keys, counts, escapes, kept] = settled();
   return (keys.data() == later.settled().keys.data() ? 0 : keys.size()) + counts.size() +
-         escapes.size() + kept.size() + backlog_bytes_;
+         escapes.size() + kept.size() + backlog_bytes_ + beside;
 }
 
 std::vector<ByteView> SlabState::backlog() const {

@@ -38,6 +38,9 @@ class SlabState {
   std::vector<ByteView> backlog() const;
   uint32_t backlog_runs() const { return runs_ - settled_runs_; }
   size_t backlog_bytes() const { return backlog_bytes_; }
+  // The state of the field's supplement (supplement.h). Without one, it has no runs.
+  const SlabState& supplement() const;
+  SlabState with_supplement(SlabState supplement) const;
   // About how much of its memory `later` has no share in.
   size_t bytes_apart_from(const SlabState& later) const;
 
@@ -51,6 +54,7 @@ class SlabState {
   uint32_t settled_runs_ = 0;
   uint32_t runs_ = 0;
   size_t backlog_bytes_ = 0;
+  std::shared_ptr<const SlabState> supplement_;
 };
 
 }  // namespace quorra::estimator

@@ -1,5 +1,5 @@
 // The kinds of statistic that can be read from an estimator. Whatever treats them differently uses
-// about(), or a switch with no default, so the compiler finds each place that a new kind needs.
+// about(), or a switch. A switch has a default only for the kinds that another reader gives.
 #pragma once
 
 #include <array>
@@ -13,16 +13,32 @@
 namespace quorra::estimator {
 
 struct Statistic {
-  enum class Kind : uint8_t { kPercentile, kMinimum, kMaximum, kExceedance };
+  enum class Kind : uint8_t {
+    kPercentile,
+    kMinimum,
+    kMaximum,
+    kExceedance,
+    kMean,
+    kDeviation,
+    kSkewness,
+    kKurtosis,
+    kSensitivity,
+    kUnexplained,
+    kMainInput
+  };
   Kind kind = Kind::kPercentile;
-  double argument = 0;  // the percentile, or the threshold
+  double argument = 0;  // the percentile, the threshold, or the input's place in the field's list
   QUORRA_FIELDS(kind, argument)
 };
+
+// Of a field, in the study file.
+enum class Option : uint8_t { kNone, kMoments, kSensitivity };
 
 struct KindOfStatistic {
   std::string_view name;           // in the HTTP API, where the argument follows it
   const char* argument = nullptr;  // what that is called, if there is one
-  bool is_share = false;           // of the runs, and so not in the field's units
+  bool unitless = false;           // or else it is in the field's units
+  Option needs = Option::kNone;
 };
 
 // The name is empty for a number that is no kind.
@@ -36,12 +52,29 @@ constexpr KindOfStatistic about(Statistic::Kind kind) {
       return {"max"};
     case Statistic::Kind::kExceedance:
       return {"exceed:", "threshold", true};
+    case Statistic::Kind::kMean:
+      return {"mean", nullptr, false, Option::kMoments};
+    case Statistic::Kind::kDeviation:
+      return {"sd", nullptr, false, Option::kMoments};
+    case Statistic::Kind::kSkewness:
+      return {"skewness", nullptr, true, Option::kMoments};
+    case Statistic::Kind::kKurtosis:
+      return {"kurtosis", nullptr, true, Option::kMoments};
+    case Statistic::Kind::kSensitivity:
+      return {"sensitivity:", "input", true, Option::kSensitivity};
+    case Statistic::Kind::kUnexplained:
+      return {"unexplained", nullptr, true, Option::kSensitivity};
+    case Statistic::Kind::kMainInput:
+      return {"main_input", nullptr, true, Option::kSensitivity};
   }
   return {};
 }
 
-constexpr std::array kStatisticKinds = {Statistic::Kind::kPercentile, Statistic::Kind::kMinimum,
-                                        Statistic::Kind::kMaximum, Statistic::Kind::kExceedance};
+constexpr auto kStatisticKinds = [] {
+  std::array<Statistic::Kind, size_t(Statistic::Kind::kMainInput) + 1> kinds{};
+  for (size_t i = 0; i < kinds.size(); ++i) kinds[i] = static_cast<Statistic::Kind>(i);
+  return kinds;
+}();
 static_assert(about(static_cast<Statistic::Kind>(kStatisticKinds.size())).name.empty(),
               "kStatisticKinds lacks a kind");
 

@@ -61,6 +61,8 @@ struct StatisticPlan {
         threshold = threshold_key<Real>(statistic.argument);
         surely_not_above = threshold - (kNarrowed<Real> && threshold != 0);
         break;
+      default:
+        check_failed("the percentiles' estimator gives this kind", __FILE__, __LINE__);
     }
   }
 

@@ -132,6 +132,7 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
     QUORRA_CHECK(sound);
     busy_ = false;
     context_.stats.values_folded += values;
+    context_.stats.code_bytes += codes->bytes;
     Folded folded{.code_bytes = codes->bytes};
     if (codes->bytes <= most_bytes) {
       if (last_) {  // or it has been unloaded meanwhile
@@ -208,7 +209,7 @@ void LiveShard::forget_states_beyond(double room) {
 
 void LiveShard::foresee(const std::vector<RunValues>& staged) {
   foreseen_.clear();
-  for (const auto& [run, place] : staged) foreseen_.push_back({run, place});
+  for (const RunValues& values : staged) foreseen_.push_back({values.run, values.place});
 }
 
 std::vector<RunValues> LiveShard::ahead_of(std::span<const RunValues> runs) const {

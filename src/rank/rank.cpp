@@ -283,6 +283,8 @@ class RankNode : public Rank {
     if (!shard.can_prepare(next)) return;
     std::vector<RunValues> runs;
     for (const Token token : next.tokens) {
+      const protocol::Attempt* attempt = context_.appended().find(token);
+      if (!attempt) return;  // its admission is still on its way here
       if (intake_.staging().whole(token, shard.id())) {
         runs.push_back(intake_.staging().values(token, shard.id()));
       } else if (const auto fetched = fetcher_.handoffs().fetched({token, shard.id()})) {
@@ -290,6 +292,7 @@ class RankNode : public Rank {
       } else {
         return;
       }
+      runs.back().id = attempt->run;
     }
     shard.prepare(next, runs, most_record_bytes);
   }

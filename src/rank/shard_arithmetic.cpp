@@ -20,6 +20,7 @@ class SlabRuns final : public estimator::RunSource {
   size_t folded() const override { return runs_.size(); }
   size_t size() const override { return runs_.size() + ahead_.size(); }
   uint64_t id(size_t run) const override { return at(run).token(); }
+  uint32_t run_id(size_t run) const override { return runs_[run].id; }
   const std::byte* values(size_t run, Bytes& scratch) const override {
     return at(run).of(slab_, scratch);
   }

@@ -65,6 +65,7 @@ class StagedRun {
 struct RunValues {
   std::shared_ptr<const StagedRun> run;
   size_t place = 0;
+  RunId id = 0;  // set only when it is folded
 
   Token token() const { return run->token(); }
   ByteView part(SlabIndex slab) const { return run->part(place, slab); }

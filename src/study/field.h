@@ -11,6 +11,7 @@
 #include "estimator/estimator.h"
 #include "platform/base/codec.h"
 #include "study/ids.h"
+#include "study/sampling/inputs.h"
 
 namespace quorra::study {
 
@@ -67,8 +68,16 @@ struct Field {
   std::optional<Never> never;
   std::vector<uint64_t> gauges;    // as in EstimatorSpec
   std::vector<double> thresholds;  // likewise
-  SlabIndex first_slab = 0;        // set when its Layout is cut
-  QUORRA_FIELDS(name, precision, place, steps, derived, never, gauges, thresholds, first_slab)
+  bool moments = false;
+  std::vector<Input> inputs;  // of its sensitivity, which needs moments
+  SlabIndex first_slab = 0;   // set when its Layout is cut
+  QUORRA_FIELDS(name, precision, place, steps, derived, never, gauges, thresholds, moments, inputs,
+                first_slab)
+
+  bool has(estimator::Option option) const {
+    using enum estimator::Option;
+    return option == kNone || (option == kMoments ? moments : !inputs.empty());
+  }
 };
 
 // Turns some of the field's values, in its precision, into those that readers are shown.

@@ -71,6 +71,10 @@ estimator::EstimatorSpec Layout::spec_of(const Field& field) const {
   estimator::EstimatorSpec spec = estimator;
   spec.gauges = field.gauges;
   spec.thresholds = field.thresholds;
+  spec.moments = field.moments;
+  for (const Input& input : field.inputs) {
+    spec.inputs.push_back(quantiles_of(input, spec.seed, spec.planned_runs));
+  }
   return spec;
 }
 

@@ -35,13 +35,17 @@ estimator::SlabState fold_noise(Case& batch) {
 std::vector<Case> make_cases() {
   using enum estimator::EstimatorKind;
   std::vector<Case> cases;
-  for (const auto kind : {kBracketed, kCompact, kStated}) {
+  for (const auto& [kind, moments] :
+       {std::pair{kBracketed, false}, {kCompact, false}, {kStated, false}, {kCompact, true}}) {
     for (const auto precision : {estimator::Precision::kFloat32, estimator::Precision::kFloat64}) {
-      Case next{estimator::make_estimator({.kind = kind,
-                                           .planned_runs = 200,
-                                           .gauges = {1},
-                                           .stated = {{1, 2, 4, 2, 1}, {200}, 0, 16}},
-                                          precision)};
+      Case next{estimator::make_estimator(
+          {.kind = kind,
+           .planned_runs = 200,
+           .gauges = {1},
+           .stated = {{1, 2, 4, 2, 1}, {200}, 0, 16},
+           .moments = moments,
+           .inputs = {[](uint32_t run) { return estimator::Quantile(run); }}},
+          precision)};
       for (uint32_t runs : {1, 29, 5, 27, 4, 30, 3}) {
         next.runs = runs;
         const estimator::SlabState after = fold_noise(cases.emplace_back(next));

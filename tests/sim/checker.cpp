@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "estimator/moments/moments.h"
 #include "estimator/reference.h"
 #include "rank/store/ledger_file.h"
 #include "sim/autopsy.h"
@@ -15,10 +16,38 @@ void require(bool holds, const char* promise, fmt::format_string<Args...> eviden
   if (!holds) throw Violation(promise, fmt::format(evidence, std::forward<Args>(args)...));
 }
 
+using Kind = estimator::Statistic::Kind;
+
+// From the whole mesh as one slab, which is never logged, saved, undone or moved.
+template <class Real>
+void add_moments(const Cluster& cluster, std::span<const std::pair<RunId, Token>> attempts,
+                 SlabIndex index, const estimator::MapQuestion& question, Bytes& answer) {
+  const study::Layout& layout = cluster.layout;
+  const study::Field& field = layout.fields[layout.field_of(index)];
+  const auto moments = estimator::moments::make_supplement(layout.spec_of(field), field.precision);
+  const estimator::Slab slab{0, uint32_t(layout.places[field.place].cells),
+                             index - field.first_slab};
+  estimator::SlabState state;
+  std::vector<Real> values(slab.cells);
+  for (const auto& [run, token] : attempts) {
+    for (uint64_t cell = question.first_cell; cell < question.end_cell; ++cell) {
+      values[cell] = static_cast<Real>(cluster.shape.value_of(run, token, index, cell));
+    }
+    state = state.with(moments->code(slab, state, run, std::as_bytes(std::span(values)).data()));
+    if (moments->is_due(slab, state)) state = estimator::SlabState(moments->settle(slab, state));
+  }
+  moments->answer(slab, state, question, answer);
+}
+
 template <class Real>
 Bytes reference_answer(const Cluster& cluster, std::span<const std::pair<RunId, Token>> attempts,
-                       SlabIndex slab, const estimator::MapQuestion& question) {
+                       SlabIndex slab, estimator::MapQuestion question) {
   const study::Layout& layout = cluster.layout;
+  estimator::MapQuestion of_moments = question;
+  const auto moments =
+      std::ranges::find(question.statistics, Kind::kMean, &estimator::Statistic::kind);
+  of_moments.statistics.assign(moments, question.statistics.end());
+  question.statistics.erase(moments, question.statistics.end());
   const estimator::Reference<Real> reference(layout.estimator);
   std::vector<std::vector<estimator::Reading<Real>>> cells;
   for (uint64_t cell = question.first_cell; cell < question.end_cell; cell += question.stride) {
@@ -33,6 +62,8 @@ Bytes reference_answer(const Cluster& cluster, std::span<const std::pair<RunId, 
       for (const auto& cell : cells) Encoder(answer).put(cell[statistic][size_t(plane)]);
     }
   }
+  if (!of_moments.statistics.empty())
+    add_moments<Real>(cluster, attempts, slab, of_moments, answer);
   return answer;
 }
 
@@ -193,7 +224,7 @@ std::vector<RunId> Checker::manifest() const {
   return runs;
 }
 
-estimator::MapQuestion Checker::question(ShardId shard, uint32_t field) const {
+estimator::MapQuestion Checker::question(Epoch epoch, ShardId shard, uint32_t field) const {
   estimator::MapQuestion question{
       .planes = {estimator::Plane::kEstimate, estimator::Plane::kLower, estimator::Plane::kUpper},
       .first_cell = cluster_.layout.place_of(field).first_cell(shard),
@@ -205,6 +236,18 @@ estimator::MapQuestion Checker::question(ShardId shard, uint32_t field) const {
   question.statistics.push_back({estimator::Statistic::Kind::kMaximum});
   for (double threshold : cluster_.layout.estimator.thresholds) {
     question.statistics.push_back({estimator::Statistic::Kind::kExceedance, threshold});
+  }
+  const estimator::EstimatorSpec spec = cluster_.layout.spec_of(cluster_.layout.fields[field]);
+  if (spec.moments) {
+    question.statistics.insert(question.statistics.end(), {{Kind::kMean}, {Kind::kKurtosis}});
+  }
+  if (!spec.inputs.empty()) {
+    question.statistics.push_back({Kind::kSensitivity, 0});
+    estimator::InputSample input;
+    for (const Token token : std::span(manifest_).first(epochs_.at(epoch).runs)) {
+      input.counted.push_back(spec.inputs[0](attempts_.at(token).run));
+    }
+    question.regression = estimator::regress({&input, 1}).regression;
   }
   return question;
 }
@@ -218,9 +261,9 @@ const Bytes& Checker::expected(Epoch epoch, ShardId shard, SlabIndex slab) {
       attempts.emplace_back(attempts_.at(token).run, token);
     answer = layout.value_bytes_of(slab) == sizeof(float)
                  ? reference_answer<float>(cluster_, attempts, slab,
-                                           question(shard, layout.field_of(slab)))
+                                           question(epoch, shard, layout.field_of(slab)))
                  : reference_answer<double>(cluster_, attempts, slab,
-                                            question(shard, layout.field_of(slab)));
+                                            question(epoch, shard, layout.field_of(slab)));
   }
   return answer;
 }
@@ -313,8 +356,9 @@ std::string Checker::untidiness() const {
   const auto runs = static_cast<uint32_t>(manifest_.size());
   uint64_t state = 0;
   for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
-    const estimator::Precision precision = layout.fields[layout.field_of(slab)].precision;
-    state += estimator::make_estimator(layout.estimator, precision)
+    const study::Field& field = layout.fields[layout.field_of(slab)];
+    const estimator::Precision precision = field.precision;
+    state += estimator::make_estimator(layout.spec_of(field), precision)
                  ->state_bytes(layout.slab(0, slab), runs);
     // With a stated error, every value may have overflowed into a marker of its own.
     if (layout.estimator.kind == estimator::EstimatorKind::kStated) {

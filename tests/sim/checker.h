@@ -46,7 +46,7 @@ class Checker {
   uint64_t published() const { return std::max(index_, published_); }
   void shown(const protocol::LedgerState& ledger, const Floor& floor);
   // The one question that readers ask of a shard.
-  estimator::MapQuestion question(ShardId shard, uint32_t field) const;
+  estimator::MapQuestion question(Epoch epoch, ShardId shard, uint32_t field) const;
   void answered(const wire::Read& read, ByteView answer);
 
   // The rank's disk has lost something. It stands in for a copy until note_repaired_disks()

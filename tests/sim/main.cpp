@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   bool trace = false;
   bool twice = false;
   bool tally = false;
+  bool moments = false;
   CLI::App app("Runs seeded studies under faults. To replay a failure: --seed N --trace");
   app.add_option("--seed", first, "The first seed");
   app.add_option("--count", count, "How many seeds");
@@ -35,6 +36,7 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", trace, "Print every fault, message and log line");
   app.add_flag("--twice", twice, "Check that each seed replays exactly");
   app.add_flag("--tally", tally, "Count the faults of each kind");
+  app.add_flag("--moments", moments, "Give the studies moments and sensitivity");
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_pattern("%v");
@@ -48,8 +50,9 @@ int main(int argc, char** argv) {
   uint64_t seed = first;
   for (; seed < first + count && failures < most_failures; ++seed) {
     last_words = fmt::format("seed {}: crash\n", seed);
-    Verdict verdict = quorra::simulated::simulate(seed, trace);
-    if (twice && quorra::simulated::simulate(seed, false).fingerprint != verdict.fingerprint) {
+    Verdict verdict = quorra::simulated::simulate(seed, trace, moments);
+    if (twice &&
+        quorra::simulated::simulate(seed, false, moments).fingerprint != verdict.fingerprint) {
       verdict.violation = "exact replay: the second history differs";
     }
     if (!verdict.violation.empty()) {

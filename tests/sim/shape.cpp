@@ -10,6 +10,8 @@ study::Layout Shape::layout() const {
                  {"speed", estimator::Precision::kFloat64, 1, second_steps ? second_steps : steps}},
       .estimator = {estimator, {5, 50, 95}, runs, seed}};
   layout.fields.resize(fields);
+  for (study::Field& field : layout.fields) field.moments = moments;
+  if (moments) layout.fields[0].inputs = {{"inflow"}};
   if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);
   // So few slots that even a short study has rounds, full gaps and overflow.

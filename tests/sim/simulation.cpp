@@ -64,6 +64,13 @@ Shape random_shape(uint64_t seed) {
   return shape;
 }
 
+// With enough runs to give shares, and for the sums to be settled after their first doublings.
+Shape with_moments(Shape shape) {
+  shape.moments = true;
+  shape.runs = std::max(shape.runs, 26u);
+  return shape;
+}
+
 void randomise_network(SimulatedStudy& study) {
   World& world = study.world;
   if (world.chance(0.3)) study.fabric.latency = world.between(1, 10) * 1ms;
@@ -130,8 +137,8 @@ bool may_stop(SimulatedStudy& study, const Violation& violation) {
   });
 }
 
-Verdict simulate(uint64_t seed, bool trace) {
-  SimulatedStudy study(random_shape(seed));
+Verdict simulate(uint64_t seed, bool trace, bool moments) {
+  SimulatedStudy study(moments ? with_moments(random_shape(seed)) : random_shape(seed));
   const Shape& shape = study.shape;
   spdlog::info("{} ranks ({} a host), {} replicas, {} shards, {} runs, staging for {}, {}",
                shape.ranks, shape.ranks_per_host, shape.replicas, shape.shards, shape.runs,

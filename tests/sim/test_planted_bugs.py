@@ -21,6 +21,7 @@ class Bug:
     sound: str
     planted: str
     symptom: str  # the promise that a seed breaks, or words from a test's failure
+    options: str = ""  # of the simulation
 
 
 BUGS = {
@@ -33,6 +34,13 @@ BUGS = {
         "return at(run).token();",
         "return run < runs_.size() ? run : at(run).token();",
         "bit for bit",
+    ),
+    "giving a run another's parameters": Bug(
+        "rank/shard_arithmetic.cpp",
+        "return runs_[run].id;",
+        "return runs_[0].id;",
+        "bit for bit",
+        "--moments",
     ),
     # A half-filled slot is put aside, and given uncleared to the next attempt that needs one.
     "keeping a dead attempt's steps": Bug(
@@ -202,7 +210,9 @@ def test_simulation_catches(name: str, tmp_path: Path) -> None:
     program = build_with(bug, "quorra-sim", tmp_path)
     seed = 1
     while seed <= SEEDS:
-        command = f"{program} --seed {seed} --count {SEEDS + 1 - seed} --most-failures 1"
+        command = (
+            f"{program} --seed {seed} --count {SEEDS + 1 - seed} --most-failures 1 {bug.options}"
+        )
         report = subprocess.run(command.split(), capture_output=True, text=True).stdout
         print(report)
         failure = re.match(r"seed (\d+): ([^:\n]*)", report)

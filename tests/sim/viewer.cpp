@@ -40,7 +40,7 @@ void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address
   wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
   read.steps.resize(cluster_.layout.fields[field].steps);
   std::iota(read.steps.begin(), read.steps.end(), 0);
-  read.question = checker_.question(shard, field);
+  read.question = checker_.question(view.epoch, shard, field);
   const auto receive = [this, read, done](wire::Message& message, Buffer payload) {
     if (!std::holds_alternative<wire::Answer>(message)) throw CorruptData("not an answer");
     const wire::Answer::Status status = std::get<wire::Answer>(message).status;

@@ -1,6 +1,7 @@
 """A study's page in headless Chromium, used as a viewer would use it."""
 
 import os
+import math
 import re
 import shutil
 from pathlib import Path
@@ -178,4 +179,6 @@ class Browser:
             return None
         text, colour = shown
         cell = int(re.findall(r"(?:cell|node) (\d+)", text)[0])
-        return Reading(number(text.split()[0]), cell, text, colour[:3])
+        word = text.split()[0]
+        is_name = word.isidentifier() and word != "never"
+        return Reading(math.nan if is_name else number(word), cell, text, colour[:3])

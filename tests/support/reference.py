@@ -130,3 +130,15 @@ def exact_quantiles(values: ArrayLike, percentiles: Sequence[float] = PERCENTILE
     ordered = np.sort(values, axis=0)
     ranks = [ceil(Fraction(str(percentile)) * len(ordered) / 100) for percentile in percentiles]
     return ordered[[max(rank, 1) - 1 for rank in ranks]]
+
+
+MOMENTS = ("mean", "sd", "skewness", "kurtosis")
+
+
+def exact_moments(values: Array) -> Array:
+    """Those four, of [run, ...]. The last two are NaN for a constant series."""
+    mean, sd = values.mean(axis=0), values.std(axis=0)
+    with np.errstate(invalid="ignore"):
+        z = (values - mean) / sd
+    squares = z * z
+    return np.array([mean, sd, np.mean(squares * z, axis=0), np.mean(squares * squares, axis=0)])

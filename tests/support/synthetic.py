@@ -29,6 +29,7 @@ class _Ensemble(ctypes.Structure):
     _fields_ = [
         *((name, ctypes.c_uint32) for name in ("family", "steps")),
         *((name, ctypes.c_uint64) for name in ("seed", "cells", "columns")),
+        *((name, ctypes.c_double) for name in ("flood", "tailwater")),
     ]
 
 
@@ -61,6 +62,8 @@ class Ensemble:
     steps: int
     seed: int = 0
     columns: Optional[int] = None  # of the spillway's grid; by default about twice its rows
+    flood: float = np.nan  # the spillway's two main inputs, for values(); NaN as in ensemble.h
+    tailwater: float = np.nan
 
     @functools.cached_property
     def shape(self) -> tuple[int, int]:
@@ -117,4 +120,6 @@ class Ensemble:
     @functools.cached_property
     def _native(self) -> _Ensemble:
         family = FAMILIES.index(self.family)
-        return _Ensemble(family, self.steps, self.seed, self.cells, self.shape[1])
+        return _Ensemble(
+            family, self.steps, self.seed, self.cells, self.shape[1], self.flood, self.tailwater
+        )

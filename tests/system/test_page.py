@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import quorra
-from support import mixed_mesh
+from support import mixed_mesh, sensitivity
 from support.browser import Browser, Reading, number
 from support.cluster import Cluster, MakeCluster, Node, wait_until
 from support.reference import reference_maps
@@ -505,3 +505,28 @@ def test_cells_at_float32s_resolution_are_pointed_out_on_the_map_of_the_rank_err
     dry, wet = reading_at(page, 0.1, 0.5), reading_at(page, 0.7, 0.5)
     assert (dry.value, wet.value) == (0, 0)
     assert "seven digits" in dry.text and "seven digits" not in wet.text
+
+
+def test_a_sensitivity_map_comes_with_its_margin_what_is_unexplained_and_its_warnings(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(sensitivity.STUDY).up()
+    page.open(page_link(cluster))
+    page.select("quantity", "sensitivity")
+    page.wait_for_text("sensitivity", "needs 26 runs")
+    sensitivity.play(cluster, range(64))
+    page.wait_for_caption("64 runs")
+    page.select("input", "roughness")
+    maps = quorra.open(cluster.dir).isel(step=1)
+
+    reading = check_map(page, 100 * maps.depth_sensitivity.values[1].reshape(10, 16), 16, 10)[-1]
+    assert re.search(r"margin 1\.\d%; unexplained 0\.\d%", reading.text)
+    assert "is unexplained" in page.text("sensitivity") and "needs" not in page.text("sensitivity")
+    page.select("quantity", "mainInput")
+    first, last = (reading_at(page, 0.5, y) for y in (0.05, 0.95))
+    assert first.text.startswith("inflow") and last.text.startswith("roughness")
+    assert first.colour != last.colour
+    page.select("quantity", "sd")
+    check_map(page, maps.depth_sd.values.reshape(10, 16), 16, 10)
+    page.click(0.5, 0.95)
+    assert {"kurtosis", "inflow", "unexplained"} <= {row[0] for row in page.rows("cell-body")}

@@ -24,8 +24,12 @@ constexpr size_t kBlock = 512;
 
 float normal_draw(uint64_t hash) { return normal_quantile(uniform(static_cast<uint32_t>(hash))); }
 
+float given_or_drawn(double given, uint64_t hash) {
+  return std::isnan(given) ? normal_draw(hash) : static_cast<float>(given);
+}
+
 float flood_of(const Ensemble& ensemble, uint32_t run) {
-  return normal_draw(hash_of({kFlood, ensemble.seed, run}));
+  return given_or_drawn(ensemble.flood, hash_of({kFlood, ensemble.seed, run}));
 }
 
 class Grid {
@@ -128,8 +132,9 @@ void in_blocks(Ids ids, double* values, auto action) {
 }
 
 spillway::Weather weather_of(const Ensemble& ensemble, uint32_t run, uint64_t key) {
-  spillway::Weather weather{flood_of(ensemble, run),
-                            normal_draw(hash_of({kTailwater, ensemble.seed, run}))};
+  spillway::Weather weather{
+      flood_of(ensemble, run),
+      given_or_drawn(ensemble.tailwater, hash_of({kTailwater, ensemble.seed, run}))};
   for (size_t i = 0; i < weather.eddies.size(); ++i) {
     weather.eddies[i] = normal_draw(hash_of({kEddies, key, i}));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -31,6 +32,9 @@ struct Ensemble {
   uint64_t seed = 0;
   uint64_t cells = 0;
   uint64_t columns = 1;  // of the spillway's grid, where cell = row * columns + column
+  // The spillway's two main inputs, in standard deviations. NaN: each run's id draws its own.
+  double flood = NAN;
+  double tailwater = NAN;
 
   // Writes one value for each of `ids`.
   void generate(uint32_t run, uint32_t field, uint32_t step, std::span<const uint64_t> ids,

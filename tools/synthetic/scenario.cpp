@@ -33,6 +33,9 @@ void Scenario::add_options(CLI::App& app) {
   app.add_option("--steps", ensemble.steps)->required()->check(CLI::PositiveNumber);
   app.add_option("--seed", ensemble.seed);
   app.add_option("--columns", ensemble.columns, "Of the spillway's grid; 0: about twice its rows");
+  app.add_option("--flood", ensemble.flood, "Over the spillway, in standard deviations");
+  app.add_option("--tailwater", ensemble.tailwater,
+                 "Likewise; by default, the run's id draws both");
   app.add_option("--fields", fields, "The fields to send; by default all")->delimiter(',');
   add_choice(app, "--partition", partition, {"block", "scattered", "uneven"},
              "How the ranks divide the cells");

@@ -4,12 +4,20 @@ import { QUANTITIES } from "./data/quantities.js";
 
 export const statisticsOf = (study) => study.percentiles.map((percentile) => `p${percentile}`);
 
-export const quantitiesOf = (study) =>
-  Object.keys(QUANTITIES).filter((name) => study.guaranteed || !QUANTITIES[name].guaranteed);
+const hasOption = (field, option) =>
+  ({ moments: field.moments, sensitivity: field.sensitivity.length > 0 })[option] ?? true;
+
+export const quantitiesOf = (study, field) =>
+  Object.entries(QUANTITIES)
+    .filter(([, { guaranteed }]) => study.guaranteed || !guaranteed)
+    .filter(([, { option }]) => hasOption(field, option))
+    .map(([name]) => name);
 
 // What has to change when the viewer turns from one field to another.
-export function choiceOfField(field, from, surfaces, { step }) {
+export function choiceOfField(field, from, surfaces, { step, quantity, input }) {
   const changes = { field: field.name, low: null, high: null, cutoff: null };
+  if (!hasOption(field, QUANTITIES[quantity].option)) changes.quantity = "percentile";
+  if (!field.sensitivity.includes(input)) changes.input = field.sensitivity[0] ?? null;
   changes.step = field.steps === from.steps ? step : field.steps >> 1;
   return field.place === from.place ? changes : { ...changes, ...firstView(field, surfaces) };
 }
@@ -34,7 +42,8 @@ export function firstChoice(study, surfaces) {
   const view = firstView(field, surfaces);
   return {
     field: field.name,
-    quantity: among("quantity", quantitiesOf(study)),
+    quantity: among("quantity", quantitiesOf(study, field)),
+    input: among("input", field.sensitivity) ?? null,
     statistic: among(
       "statistic",
       statistics,

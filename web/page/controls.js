@@ -25,6 +25,7 @@ export function connectControls(page) {
     low: null,
     high: null,
   }));
+  on("input", "change", ({ value }) => ({ input: value }));
   on("threshold", "change", (input) => ({ threshold: numberIn(input) ?? 0 }));
   on("reference", "change", ({ value }) => ({ reference: Number(value) }));
   for (const id of ["step", "turn", "tilt"])
@@ -80,7 +81,7 @@ export function showControls(page) {
   offer(byId("field"), named(study.fields.map(({ name }) => name)), choice.field);
   offer(
     byId("quantity"),
-    named(quantitiesOf(study), (name) => QUANTITIES[name].label),
+    named(quantitiesOf(study, field), (name) => QUANTITIES[name].label),
     choice.quantity,
   );
   offer(
@@ -91,6 +92,7 @@ export function showControls(page) {
     ),
     choice.axis,
   );
+  offer(byId("input"), named(field.sensitivity), choice.input);
   offerButtons(byId("statistic"), named(statisticsOf(study)), choice.statistic, (statistic) =>
     page.choose({ statistic }),
   );
@@ -101,7 +103,8 @@ export function showControls(page) {
   }
 
   byId("statistic").hidden = !needs.includes("statistic");
-  for (const id of ["threshold", "reference"]) byId(id).parentElement.hidden = !needs.includes(id);
+  for (const id of ["input", "threshold", "reference"])
+    byId(id).parentElement.hidden = !needs.includes(id);
   for (const id of ["play", "step"]) byId(id).hidden = field.steps === 1;
   byId("step").max = field.steps - 1;
   byId("slice").hidden = surface.normals.length === 0;

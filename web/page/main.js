@@ -16,6 +16,7 @@ import { showConnection } from "./panels/connection.js";
 import { ConvergencePanel, showStatedError } from "./panels/convergence.js";
 import { showManifest } from "./panels/manifest.js";
 import { RunsPanel } from "./panels/runs.js";
+import { showSensitivity } from "./panels/sensitivity.js";
 import { ServersPanel } from "./panels/servers.js";
 import { openSurface } from "./surfaces/surface.js";
 
@@ -135,6 +136,7 @@ class Page {
     this.#map.show(frame);
     byId("map").ariaBusy = frame.choice !== this.choice;
     showCell(frame, this.surfaces.get(frame.field.place));
+    showSensitivity(frame, QUANTITIES[frame.choice.quantity]);
     showManifest(frame, this.study, this.monitor.served.runs.total);
     this.#convergence.show(frame);
     showControls(this);

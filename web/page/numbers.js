@@ -75,3 +75,5 @@ export function describeStep(field, step) {
   const time = timeAxis(field);
   return field.time || field.steps > 1 ? placeOn(time, middleOf(time, step)) : "";
 }
+
+export const percent = (share) => (Number.isNaN(share) ? "–" : `${(100 * share).toFixed(1)}%`);

@@ -86,6 +86,8 @@ def _study(study: Any) -> bool:
         place=lambda name: any(place["name"] == name for place in study["places"]),
         derived=_optional(_object()),
         sampling_error=_one_of(True, False),
+        moments=_one_of(True, False),
+        sensitivity=_list(_text),
         gauges=_list(_whole(0, _MOST_CELLS)),
     )
     return (
@@ -172,6 +174,12 @@ def read_gauge(answer: Any, epoch: int, cell: int, shape: tuple[int, int]) -> ND
     require(_object(epoch=_one_of(epoch), gauges=sized(1, gauge))(answer), "/v1/gauges")
     rows = answer["gauges"][0]["quantiles"]
     return np.array([[math.inf if one == "never" else one for one in row] for row in rows], float)
+
+
+def read_warnings(answer: Any) -> list[str]:
+    """Those of a sensitivity map."""
+    require(_object(sensitivity_warnings=_list(_text))(answer), "/v1/maps")
+    return list(answer["sensitivity_warnings"])
 
 
 def _unframe(body: bytes) -> tuple[dict[str, Any], memoryview]:

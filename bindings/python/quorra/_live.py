@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
-from quorra._answers import positions_of, read_gauge, require, value_shape
+from quorra._answers import positions_of, read_gauge, read_warnings, require, value_shape
 from quorra._api import Api, Stopped
 from quorra._stopped import read_saved
 from quorra.errors import QuorraError, Unavailable
@@ -60,6 +60,43 @@ _VARIABLES = [
     ("_exceedance_lower", "threshold", "lower", "lower bound on the exceedance of {}"),
     ("_exceedance_upper", "threshold", "upper", "upper bound on the exceedance of {}"),
 ]
+_MOMENTS = [
+    ("_mean", "mean", "estimate", "mean of {} over the runs"),
+    ("_mean_margin", "mean", "rank_error", "bound on the error of the mean of {}"),
+    ("_sd", "sd", "estimate", "standard deviation of {} over the runs"),
+    ("_sd_margin", "sd", "rank_error", "bound on the error of the standard deviation of {}"),
+    ("_skewness", "skewness", "estimate", "skewness of {} over the runs"),
+    ("_skewness_margin", "skewness", "rank_error", "bound on the error of the skewness of {}"),
+    ("_kurtosis", "kurtosis", "estimate", "kurtosis of {} over the runs"),
+    ("_kurtosis_margin", "kurtosis", "rank_error", "bound on the error of the kurtosis of {}"),
+]
+_SENSITIVITY = [
+    (
+        "_sensitivity",
+        "input",
+        "estimate",
+        "share of the variance of {} that is due to the input alone",
+    ),
+    (
+        "_sensitivity_margin",
+        "input",
+        "rank_error",
+        "likely bound on the error of the input's share of the variance of {}",
+    ),
+    (
+        "_unexplained",
+        "unexplained",
+        "estimate",
+        "share of the variance of {} that no input explains alone",
+    ),
+    (
+        "_main_input",
+        "main_input",
+        "estimate",
+        "index of the input with the largest share of the variance of {}",
+    ),
+]
+_IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd"}
 
 Indices = NDArray[np.int64]
 
@@ -260,7 +297,12 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
             threshold,
             [quote(f"exceed:{value}") for value in field["thresholds"]],
         ),
+        "input": (f"{name}_inputs", [f"sensitivity:{one}" for one in field["sensitivity"]]),
     }
+    listed = _VARIABLES + (_MOMENTS if field["moments"] else [])
+    if field["sensitivity"]:
+        listed += _SENSITIVITY
+        own_axes[f"{name}_inputs"] = (f"{name}_inputs", field["sensitivity"], _labels("input"))
 
     def read(plane: str, statistics: list[str], has_axis: bool, *indices: Indices) -> Any:
         only = np.array([0])
@@ -272,12 +314,13 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         return values.reshape([one.size for one in indices])
 
     variables = {}
-    for suffix, statistic, plane, meaning in _VARIABLES:
+    for suffix, statistic, plane, meaning in listed:
         axis, statistics = axes.get(statistic, (None, [statistic]))
         if not statistics or plane.startswith("confidence") and not field["sampling_error"]:
             continue
         shape = {axis: len(statistics), **sizes} if axis else sizes
-        units = "1" if plane == "rank_error" or statistic == "threshold" else field["units"]
+        in_units = statistic in _IN_FIELD_UNITS and suffix != "_rank_error"
+        units = field["units"] if in_units else "1"
         read_live = functools.partial(read, plane, statistics, bool(axis))
         read_lasting = snapshot.lasting(name + suffix, read_live)
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
@@ -383,6 +426,18 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
     return axes | _steps(study, "step", "time") | _thresholds(study, "threshold")
 
 
+def _sensitivity_warning(snapshot: Snapshot, study: Any) -> str:
+    warnings: list[str] = []
+    for field in study["fields"]:
+        if field["sensitivity"]:
+            one_cell = snapshot.api.json(
+                f"/v1/maps/{field['name']}?epoch={snapshot.epoch}&manifest=false"
+                "&statistics=unexplained&steps=0&cells=0&format=json"
+            )
+            warnings += read_warnings(one_cell)
+    return " ".join(dict.fromkeys(warnings))
+
+
 class LiveStudy(BackendEntrypoint):
     open_dataset_parameters = ("filename_or_obj", "drop_variables")
 
@@ -410,6 +465,8 @@ class LiveStudy(BackendEntrypoint):
                 "failed_run. The maps leave them out, which biases the percentiles if failure "
                 "depends on the parameters."
             )
+        if warning := _sensitivity_warning(snapshot, study):
+            labels["sensitivity_warning"] = warning
         if study["stated_error"]:
             labels["stated_error"] = study["stated_error"]["statement"]
         for place in study["places"]:

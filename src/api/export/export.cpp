@@ -122,9 +122,8 @@ std::vector<double> ascending(const std::vector<double>& values,
 std::vector<std::string> statistics_of(const Contents& contents, const study::Field& field) {
   std::vector<std::string> names;
   for (const auto kind : estimator::kStatisticKinds) {
-    for (const double argument : contents.arguments(field, kind)) {
-      names.emplace_back(about(kind).name);
-      if (about(kind).argument) names.back() += fmt::to_string(argument);
+    for (size_t i = 0; i < contents.count(field, kind); ++i) {
+      names.push_back(std::string(about(kind).name) + contents.argument_text(field, kind, i));
     }
   }
   return names;
@@ -375,6 +374,21 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   return contents;
 }
 
+std::string fetch_sensitivity_warning(ApiClient& client, const Contents& contents) {
+  std::vector<std::string> all;
+  for (const study::FieldSpec& field : contents.fields) {
+    if (field.inputs.empty()) continue;
+    const nlohmann::json one_cell = client.get(
+        fmt::format("/v1/maps/{}?epoch={}&manifest=false&statistics=unexplained&steps=0&cells=0"
+                    "&format=json",
+                    field.name, contents.epoch));
+    for (const nlohmann::json& warning : one_cell.at("sensitivity_warnings")) {
+      if (std::ranges::count(all, warning.get<std::string>()) == 0) all.push_back(warning);
+    }
+  }
+  return fmt::format("{}", fmt::join(all, " "));
+}
+
 Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options) {
   const Format format = format_of(options);
@@ -403,6 +417,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   for (const study::FieldSpec& field : contents.fields) {
     contents.at_gauges[field.name] = fetch_gauges(client, contents, field);
   }
+  contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
   if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat) {
     contents.study_id = directory.id();
     contents.made_from =

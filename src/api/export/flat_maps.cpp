@@ -13,7 +13,7 @@ std::string flat_name(const Contents& contents, const study::FieldSpec& field,
   if (!variable.axis()) return field.name + variable.suffix;
   const char* prefix = variable.kind == estimator::Statistic::Kind::kPercentile ? "p" : "";
   return fmt::format("{}_{}{}{}", field.name, prefix,
-                     contents.arguments(field, variable.kind)[index], variable.suffix);
+                     contents.argument_text(field, variable.kind, index), variable.suffix);
 }
 
 std::vector<FlatMap> flat_maps(const Contents& contents) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -25,7 +26,9 @@ struct Variable {
   // The name of that axis, or null.
   const char* axis() const { return about(kind).argument; }
   std::string units(const study::FieldSpec& field) const {
-    return plane == estimator::Plane::kRankErrorBound || about(kind).is_share ? "1" : field.units;
+    const bool in_ranks =
+        plane == estimator::Plane::kRankErrorBound && about(kind).needs == estimator::Option::kNone;
+    return in_ranks || about(kind).unitless ? "1" : field.units;
   }
 };
 
@@ -54,6 +57,31 @@ constexpr Variable kVariables[] = {
      "lower bound on the exceedance of {}"},
     {"_exceedance_upper", estimator::Statistic::Kind::kExceedance, estimator::Plane::kUpper,
      "upper bound on the exceedance of {}"},
+    {"_mean", estimator::Statistic::Kind::kMean, estimator::Plane::kEstimate,
+     "mean of {} over the runs"},
+    {"_mean_margin", estimator::Statistic::Kind::kMean, estimator::Plane::kRankErrorBound,
+     "bound on the error of the mean of {}"},
+    {"_sd", estimator::Statistic::Kind::kDeviation, estimator::Plane::kEstimate,
+     "standard deviation of {} over the runs"},
+    {"_sd_margin", estimator::Statistic::Kind::kDeviation, estimator::Plane::kRankErrorBound,
+     "bound on the error of the standard deviation of {}"},
+    {"_skewness", estimator::Statistic::Kind::kSkewness, estimator::Plane::kEstimate,
+     "skewness of {} over the runs"},
+    {"_skewness_margin", estimator::Statistic::Kind::kSkewness, estimator::Plane::kRankErrorBound,
+     "bound on the error of the skewness of {}"},
+    {"_kurtosis", estimator::Statistic::Kind::kKurtosis, estimator::Plane::kEstimate,
+     "kurtosis of {} over the runs"},
+    {"_kurtosis_margin", estimator::Statistic::Kind::kKurtosis, estimator::Plane::kRankErrorBound,
+     "bound on the error of the kurtosis of {}"},
+    {"_sensitivity", estimator::Statistic::Kind::kSensitivity, estimator::Plane::kEstimate,
+     "share of the variance of {} that is due to the input alone"},
+    {"_sensitivity_margin", estimator::Statistic::Kind::kSensitivity,
+     estimator::Plane::kRankErrorBound,
+     "likely bound on the error of the input's share of the variance of {}"},
+    {"_unexplained", estimator::Statistic::Kind::kUnexplained, estimator::Plane::kEstimate,
+     "share of the variance of {} that no input explains alone"},
+    {"_main_input", estimator::Statistic::Kind::kMainInput, estimator::Plane::kEstimate,
+     "index of the input with the largest share of the variance of {}"},
 };
 
 // All that goes into a file, apart from the maps.
@@ -75,6 +103,7 @@ struct Contents {
   std::map<std::string, std::vector<double>> at_gauges;  // by field: [percentile][step][gauge]
   std::string error_statement;
   Verdict verdict;
+  std::string sensitivity_warning;  // of all the fields
   // These are empty unless the file has all of the study's fields and percentiles.
   std::string study_id;
   std::string made_from;  // a digest of all but the epoch
@@ -82,16 +111,18 @@ struct Contents {
 
   // One for each map of this kind that a field has at each step.
   std::vector<double> arguments(const study::Field& field, estimator::Statistic::Kind kind) const {
-    switch (kind) {
-      case estimator::Statistic::Kind::kPercentile:
-        return percentiles;
-      case estimator::Statistic::Kind::kMinimum:
-      case estimator::Statistic::Kind::kMaximum:
-        return {0};
-      case estimator::Statistic::Kind::kExceedance:
-        return field.thresholds;
-    }
-    __builtin_unreachable();
+    if (!field.has(about(kind).needs)) return {};
+    if (kind == estimator::Statistic::Kind::kPercentile) return percentiles;
+    if (kind == estimator::Statistic::Kind::kExceedance) return field.thresholds;
+    std::vector<double> indices(about(kind).argument ? field.inputs.size() : 1);
+    std::iota(indices.begin(), indices.end(), 0);
+    return indices;
+  }
+  // One of those, as the API and the flat maps' names have it.
+  std::string argument_text(const study::Field& field, estimator::Statistic::Kind kind,
+                            size_t index) const {
+    if (kind == estimator::Statistic::Kind::kSensitivity) return field.inputs[index].name;
+    return about(kind).argument ? fmt::format("{}", arguments(field, kind)[index]) : "";
   }
   size_t count(const study::Field& field, estimator::Statistic::Kind kind) const {
     return arguments(field, kind).size();
@@ -123,6 +154,7 @@ inline std::vector<std::pair<const char*, std::string>> facts_about(const Conten
       {"runs", std::to_string(contents.manifest.size())},
       {"planned_runs", std::to_string(contents.planned_runs)},
       {"warning", warning_about(contents)},
+      {"sensitivity_warning", contents.sensitivity_warning},
       {"stated_error", contents.error_statement},
       {"stated_error_verdict", contents.verdict.text}};
   std::erase_if(facts, [](const auto& fact) { return fact.second.empty(); });

@@ -36,6 +36,14 @@ class NetcdfFile final : public NetcdfWriter {
          thresholds.size(), [&](size_t i) { return thresholds[i]; });
   }
 
+  void put_inputs(const study::Field& field) {
+    if (field.inputs.empty()) return;
+    std::vector<const char*> names;
+    for (const study::Input& input : field.inputs) names.push_back(input.name.c_str());
+    const int axis = define_axis(field.name + "_inputs", names.size(), NC_STRING, "input");
+    check(nc_put_var_string(id(), axis, names.data()));
+  }
+
   void put_steps(const std::string& name, const std::string& time_name, uint32_t steps,
                  const std::optional<study::TimeSpec>& time) {
     fill(define_axis(name, steps, NC_INT64, "timestep"), steps, std::identity());
@@ -80,17 +88,20 @@ class NetcdfFile final : public NetcdfWriter {
     if (own_steps && has_steps) put_steps(step, time, field.steps, field.time);
     const bool own_thresholds = field.thresholds != contents.thresholds;
     if (own_thresholds) put_thresholds(field.name + "_thresholds", field.thresholds);
+    put_inputs(field);
     const std::vector<std::string>& place = places_[field.place];
     std::vector<std::string> coordinates(place.begin() + 1, place.end());
     if (has_steps && field.time) coordinates.insert(coordinates.begin(), time);
 
     for (const Variable& variable : kVariables) {
       if (contents.count(field, variable) == 0) continue;
-      const bool by_threshold = variable.kind == estimator::Statistic::Kind::kExceedance;
+      const bool own_axis =
+          variable.kind == estimator::Statistic::Kind::kSensitivity ||
+          (variable.kind == estimator::Statistic::Kind::kExceedance && own_thresholds);
       std::vector<std::string> dimensions;
-      if (variable.axis())
-        dimensions.push_back(by_threshold && own_thresholds ? field.name + "_thresholds"
-                                                            : variable.axis());
+      if (const char* axis = variable.axis()) {
+        dimensions.push_back(own_axis ? fmt::format("{}_{}s", field.name, axis) : axis);
+      }
       if (has_steps) dimensions.push_back(step);
       dimensions.push_back(place[0]);
       const std::string name = field.name + variable.suffix;

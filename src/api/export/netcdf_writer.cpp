@@ -94,6 +94,7 @@ void NetcdfWriter::put_identity(const Contents& contents) {
   const study::Study& study = contents.study;
   const long long epoch = contents.epoch, planned_runs = contents.planned_runs;
   put_text(NC_GLOBAL, "warning", warning_about(contents));
+  put_text(NC_GLOBAL, "sensitivity_warning", contents.sensitivity_warning);
   put_text(NC_GLOBAL, "title", study.name);
   put_text(NC_GLOBAL, "source", "Quorra");
   put_text(NC_GLOBAL, "study_id", contents.study_id);

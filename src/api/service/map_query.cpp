@@ -2,6 +2,7 @@
 
 #include "api/service/layers.h"
 #include "api/service/routes.h"
+#include "api/service/sensitivity.h"
 #include "platform/http/framing.h"
 
 namespace quorra::api {
@@ -37,7 +38,8 @@ struct Patch {
 class MapQuery final : public Query {
  public:
   MapQuery(const StudyInfo& study_info, const Call& call)
-      : layout_(study_info.layout),
+      : study_info_(study_info),
+        layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
         selection_(parse_selection(study_info, layout_.fields[field_], call)),
@@ -76,12 +78,21 @@ class MapQuery final : public Query {
          {"steps", selection_.steps},
          {"shape",
           {selection_.statistics.size(), selection_.planes.size(), steps, selection_.cells()}}});
+    layers_ = plan_layers(selection_, snapshot, field_);
+    if (std::ranges::any_of(selection_.statistics, [](const estimator::Statistic& statistic) {
+          return about(statistic.kind).needs == estimator::Option::kSensitivity;
+        })) {
+      Sensitivity sensitivity = sensitivity_at(study_info_, field_, snapshot);
+      if (!layers_.questions.empty()) {
+        layers_.questions.front().map.regression = std::move(sensitivity.regression);
+      }
+      header_["sensitivity_warnings"] = sensitivity.warnings;
+    }
     const Bytes head = http::frame_header(header_);
     body_ =
         Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
 
-    layers_ = plan_layers(selection_, snapshot, field_);
     std::vector<wire::Read> parts;
     for (const Patch& patch : cut_into_patches()) {
       for (const LayerPlan::Question& asked : layers_.questions) plan_patch(patch, asked, parts);
@@ -129,7 +140,7 @@ class MapQuery final : public Query {
   bool may_be_never(size_t layer) const {
     const size_t planes = selection_.planes.size();
     return layout_.fields[field_].never &&
-           !about(selection_.statistics[layer / planes].kind).is_share &&
+           !about(selection_.statistics[layer / planes].kind).unitless &&
            selection_.planes[layer % planes] != estimator::Plane::kRankErrorBound;
   }
 
@@ -194,6 +205,7 @@ class MapQuery final : public Query {
     return list;
   }
 
+  const StudyInfo& study_info_;
   const study::Layout& layout_;
   const uint32_t field_;
   const size_t width_;

@@ -10,13 +10,27 @@ namespace {
 constexpr uint64_t kMostRows = 1 << 18;
 constexpr uint64_t kMostStatistics = 128;
 
-estimator::Statistic parse_statistic(std::string_view name) {
+double parse_input(std::string_view name, const study::Field& field) {
+  std::vector<std::string> names;
+  for (const study::Input& input : field.inputs) names.push_back(input.name);
+  return double(parse_choice(name, "input", names));
+}
+
+estimator::Statistic parse_statistic(std::string_view name, const study::Field& field) {
   for (const auto kind : estimator::kStatisticKinds) {
     const estimator::KindOfStatistic known = about(kind);
-    if (!known.argument && name == known.name) return {kind};
-    if (!known.argument || !name.starts_with(known.name)) continue;
+    if (known.argument ? !name.starts_with(known.name) : name != known.name) continue;
+    if (!field.has(known.needs)) {
+      throw http::Error(
+          400, fmt::format("{} has no {}. That needs `{}` in its table of the study file, from the "
+                           "study's start.",
+                           field.name, name,
+                           known.needs == estimator::Option::kMoments ? "moments" : "sensitivity"));
+    }
+    if (!known.argument) return {kind};
     const std::string_view text = name.substr(known.name.size());
     if (kind == estimator::Statistic::Kind::kPercentile) return {kind, parse_percentile(text)};
+    if (kind == estimator::Statistic::Kind::kSensitivity) return {kind, parse_input(text, field)};
     return {kind, parse_real(text, fmt::format("the {}", known.argument))};
   }
   throw http::Error(
@@ -107,7 +121,7 @@ Selection parse_selection(const StudyInfo& study_info, const study::Field& field
           .value_or(fmt::format("p{}", fmt::join(layout.estimator.percentiles, ",p")));
   for (const std::string_view name : http::split(statistics, ',')) {
     selection.statistic_names.emplace_back(name);
-    selection.statistics.push_back(parse_statistic(name));
+    selection.statistics.push_back(parse_statistic(name, field));
     // "Never" is above every threshold.
     estimator::Statistic& last = selection.statistics.back();
     if (field.never && last.kind == estimator::Statistic::Kind::kExceedance) {

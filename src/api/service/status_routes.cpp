@@ -17,6 +17,7 @@ struct RankFigure {
 
 constexpr RankFigure kRankFigures[] = {
     {"values_folded", &RankStats::values_folded, "values_folded_total", "Values folded."},
+    {"code_bytes", &RankStats::code_bytes, "code_bytes_total", "Bytes of log that they came to."},
     {"syncs", &RankStats::syncs, "syncs_total", "Synced writes."},
     {"sync_ns", &RankStats::sync_ns, "sync_seconds_total", "Time spent syncing.", 1e-9},
     {"bytes_received", &RankStats::bytes_received, "received_bytes_total", "Bytes received."},

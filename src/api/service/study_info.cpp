@@ -41,8 +41,11 @@ Json field_json(const study::Study& study, const study::FieldSpec& field) {
                {"gauges", field.gauges},
                {"thresholds", field.thresholds},
                {"sampling_error", field.sampling_error},
+               {"moments", field.moments},
+               {"sensitivity", Json::array()},
                {"derived", nullptr},
                {"never", field.never.has_value()}};
+  for (const study::Input& input : field.inputs) json["sensitivity"].push_back(input.name);
   if (const auto& how = field.derived) {
     json["derived"] = {{"kind", how->name()},
                        {"from", study.sources[how->source].name},

@@ -14,7 +14,11 @@ class StudyInfo {
  public:
   StudyInfo(study::Study study, study::Layout layout,
             std::optional<study::StudyDirectory> directory = {})
-      : study(std::move(study)), layout(std::move(layout)), directory_(std::move(directory)) {}
+      : study(std::move(study)), layout(std::move(layout)), directory_(std::move(directory)) {
+    for (const study::Field& field : this->layout.fields) {
+      inputs_.push_back(this->layout.spec_of(field).inputs);
+    }
+  }
 
   // The study as it was last started, since its mesh, time and units may be corrected while it
   // runs. This reads two small files.
@@ -22,6 +26,9 @@ class StudyInfo {
 
   // Throws a 404 that lists the fields.
   uint32_t field_named(const std::string& name) const;
+
+  // Of a field's sensitivity. Each remembers what it has drawn.
+  std::span<const estimator::QuantileOfRun> inputs(uint32_t field) const { return inputs_[field]; }
 
   // launch_order(), which is worked out once for each count.
   std::shared_ptr<const std::vector<RunId>> order(uint32_t runs) const;
@@ -38,6 +45,7 @@ class StudyInfo {
 
  private:
   const std::optional<study::StudyDirectory> directory_;
+  std::vector<std::vector<estimator::QuantileOfRun>> inputs_;  // by field
   mutable std::mutex latest_mutex_;
   mutable std::shared_ptr<const study::Study> latest_ = std::make_shared<study::Study>(study);
   mutable std::string latest_texts_;

@@ -91,11 +91,13 @@ class VectorReader {
       case kMinimum:
       case kMaximum:
         return exact(key);
-      case kExceedance:
+      case kExceedance: {
         const Reals most = up_to(plan.threshold);
         return shares(most, up_to(plan.surely_not_above), most, plan.runs);
+      }
+      default:
+        __builtin_unreachable();
     }
-    __builtin_unreachable();
   }
 
   static HWY_INLINE Planes read_markers(const List& list, SeriesVector<Real, kMarkers>& series,
@@ -109,8 +111,9 @@ class VectorReader {
         return exact(series.max());
       case kExceedance:
         return exceedance(list, plan);
+      default:
+        __builtin_unreachable();
     }
-    __builtin_unreachable();
   }
 
   static HWY_NOINLINE void snap(const List& list, const StatisticPlan<Real>& plan, Keys& estimate,

@@ -34,8 +34,9 @@ class Reader {
         return exact_reading<Real>(list_.key[list_.size - 1]);
       case Statistic::Kind::kExceedance:
         return exceedance(plan);
+      default:
+        __builtin_unreachable();
     }
-    __builtin_unreachable();
   }
 
  private:

@@ -293,6 +293,7 @@ struct Holding {
 // Totals since the rank's process began, and present levels.
 struct RankStats {
   uint64_t values_folded = 0;
+  uint64_t code_bytes = 0;  // that those came to
   uint64_t syncs = 0;
   uint64_t sync_ns = 0;
   uint64_t bytes_received = 0;
@@ -311,10 +312,10 @@ struct RankStats {
   uint64_t handoff_budget = 0;
   uint64_t overflow_bytes = 0;
   uint64_t overflow_budget = 0;
-  QUORRA_FIELDS(values_folded, syncs, sync_ns, bytes_received, bytes_written, checkpoints,
-                evictions, repairs, reads, reads_replayed, staged_bytes, staging_budget,
-                stored_bytes, senders, values_kept, handoff_bytes, handoff_budget, overflow_bytes,
-                overflow_budget)
+  QUORRA_FIELDS(values_folded, code_bytes, syncs, sync_ns, bytes_received, bytes_written,
+                checkpoints, evictions, repairs, reads, reads_replayed, staged_bytes,
+                staging_budget, stored_bytes, senders, values_kept, handoff_bytes, handoff_budget,
+                overflow_bytes, overflow_budget)
 };
 
 // All that a rank has to tell the leader.

@@ -36,6 +36,11 @@ const std::set<std::string> kFieldSuffixes = {"_lower",
                                               "_at_gauges",
                                               "_confidence_lower",
                                               "_confidence_upper"};
+const std::set<std::string> kMomentsSuffixes = {
+    "_mean",        "_mean_margin",        "_sd",          "_sd_margin",
+    "_skewness",    "_skewness_margin",    "_kurtosis",    "_kurtosis_margin",
+    "_sensitivity", "_sensitivity_margin", "_unexplained", "_main_input",
+    "_inputs"};
 const std::set<std::string> kPlaceSuffixes = {"_cell", "_cell_x", "_cell_y", "_cell_z"};
 
 void check_no_clash(const TomlTable& table, const std::string& name, const Study& study) {
@@ -43,7 +48,10 @@ void check_no_clash(const TomlTable& table, const std::string& name, const Study
     return name.starts_with(stem) && suffixes.contains(name.substr(stem.size()));
   };
   bool clashes = kReservedNames.contains(name);
-  for (const Field& field : study.fields) clashes |= extends(field.name, kFieldSuffixes);
+  for (const Field& field : study.fields) {
+    clashes |= extends(field.name, kFieldSuffixes);
+    clashes |= field.moments && extends(field.name, kMomentsSuffixes);
+  }
   for (const PlaceSpec& place : study.places) clashes |= extends(place.name, kPlaceSuffixes);
   if (clashes) {
     table.refuse(name, "would clash with another variable in the maps.\n  Rename the field.");
@@ -72,12 +80,56 @@ void read_precision(TomlTable& table, Field& field) {
   table.get_choice("precision", field.precision, {"float32", "float64"});
 }
 
+std::vector<Input> read_inputs(TomlTable& table, const Design& design) {
+  const std::string key = "sensitivity";
+  bool all = false;
+  std::vector<std::string> names;
+  table.is_list(key) ? table.get(key, names) : table.get(key, all);
+  if (!all && names.empty()) return {};
+  const std::vector<Input> known = inputs_of(design);
+  if (known.empty()) {
+    table.refuse(key,
+                 "needs the runs' parameters.\n  Give the study [parameters], or a design.table.");
+  }
+  std::vector<Input> inputs;
+  for (const std::string& name : all ? names_of(known) : names) {
+    const auto found = std::ranges::find(known, name, &Input::name);
+    if (found == known.end() || std::ranges::count(inputs, name, &Input::name) > 0) {
+      table.refuse(
+          key, fmt::format("cannot have \"{}\" here.\n  Name each of these at most once: {}.", name,
+                           fmt::join(names_of(known), ", ")));
+    }
+    inputs.push_back(*found);
+  }
+  if (inputs.size() > estimator::kMostInputs) {
+    table.refuse(key,
+                 fmt::format("has {} parameters.\n  List the {} that may matter most, or fewer.",
+                             inputs.size(), estimator::kMostInputs));
+  }
+  return inputs;
+}
+
+void read_moments(TomlTable& table, const Design& design, Field& field) {
+  field.inputs = read_inputs(table, design);
+  field.moments = !field.inputs.empty();
+  table.get("moments", field.moments);
+  if (!field.moments && !field.inputs.empty()) {
+    table.refuse("moments", "is false, but sensitivity needs them.\n  Remove one of the two.");
+  }
+  if (field.moments && field.never) {
+    table.refuse(field.inputs.empty() ? "moments" : "sensitivity",
+                 "cannot be had for a time that may never come, since that has no mean.\n"
+                 "  Ask for it of the peak, or of time_above.");
+  }
+}
+
 // The other keys that any field may have. `field` holds their defaults.
 void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
   table.get("units", field.units);
   table.get("sampling_error", field.sampling_error);
   read_gauges(table, study.estimator, study.place_of(field).cells, field.gauges);
   read_thresholds(table, study.estimator.kind, field.thresholds);
+  read_moments(table, study.design, field);
   table.finish();
   if (field.never && !field.thresholds.empty() && field.thresholds.back() > field.never->latest) {
     table.refuse("thresholds",

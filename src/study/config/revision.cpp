@@ -13,6 +13,18 @@ std::string shown(const std::optional<double>& number) {
   return number ? fmt::to_string(*number) : "unset";
 }
 
+// A run's quantile in a table depends on all of its rows, so none may be added.
+std::string shown(const std::vector<Input>& inputs) {
+  std::vector<std::string> names;
+  for (const Input& input : inputs) {
+    names.push_back(input.table.empty()
+                        ? input.name
+                        : fmt::format("{} ({} rows of design.table, digest {:08x})", input.name,
+                                      input.table.size(), checksum(encode(input.table)) >> 32));
+  }
+  return fmt::format("[{}]", fmt::join(names, ", "));
+}
+
 // Only what a field does not simply take from the study, so that one edit is reported once.
 Facts facts_of_fields(const Study& study) {
   Facts facts;
@@ -38,6 +50,8 @@ Facts facts_of_fields(const Study& study) {
     if (field.thresholds != study.estimator.thresholds) {
       facts[key + ".thresholds"] = fmt::format("[{}]", fmt::join(field.thresholds, ", "));
     }
+    if (field.moments) facts[key + ".moments"] = "true";
+    if (!field.inputs.empty()) facts[key + ".sensitivity"] = shown(field.inputs);
     if (!field.derived) continue;
     facts[key + ".derive"] = field.derived->name();
     facts[key + ".from"] = study.sources[field.derived->source].name;

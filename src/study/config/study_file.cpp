@@ -154,13 +154,23 @@ Study parse_study(const std::string& text, const std::string& file,
 }
 
 std::string warnings_about(const Study& study) {
+  std::string warnings;
+  for (const Field& field : study.fields) {
+    const uint32_t fewest = estimator::fewest_runs_for(field.inputs.size());
+    if (field.inputs.empty() || study.runs.count >= fewest) continue;
+    warnings += fmt::format(
+        "warning: the sensitivity of {} needs at least {} runs, so its maps will be empty.\n"
+        "  Raise runs.count, or list fewer parameters.\n",
+        field.name, fewest);
+  }
   const std::vector<double>& percentiles = study.estimator.percentiles;
-  if (percentiles.back() >= 1 || percentiles.back() < 0.5) return "";
-  return fmt::format(
-      "warning: percentiles run from 0 to 100, so [{}] all lie in the lowest hundredth of the "
-      "runs.\n"
-      "  If you meant fractions, write {:g} for {:g}.\n",
-      fmt::join(percentiles, ", "), 100 * percentiles.back(), percentiles.back());
+  if (percentiles.back() >= 1 || percentiles.back() < 0.5) return warnings;
+  return warnings + fmt::format(
+                        "warning: percentiles run from 0 to 100, so [{}] all lie in the lowest "
+                        "hundredth of the "
+                        "runs.\n"
+                        "  If you meant fractions, write {:g} for {:g}.\n",
+                        fmt::join(percentiles, ", "), 100 * percentiles.back(), percentiles.back());
 }
 
 Study read_study(const std::filesystem::path& file) {

@@ -1,1 +1,1 @@
-quorra_module(quorra_platform_base fmt::fmt Boost::headers)
+quorra_module(quorra_estimator quorra_platform_base fmt::fmt Boost::headers)

@@ -67,16 +67,15 @@ std::vector<double> sobol(uint64_t stream, size_t dimension, uint32_t count) {
   return shares;
 }
 
-// For each run, the share of the parameter's distribution that lies below its value.
-std::vector<double> shares_of(const Design& design, size_t index, uint32_t planned,
-                              uint32_t count) {
-  const uint64_t stream = substream(design.seed, design.parameters[index].name);
-  if (design.sampling == Sampling::kSobol) return sobol(stream, index, count);
-  if (design.sampling == Sampling::kMonteCarlo) return monte_carlo(stream, count);
-  return latin_hypercubes(stream, std::max(planned, 1u), count);
-}
-
 }  // namespace
+
+std::vector<double> draw_shares(Sampling sampling, uint64_t seed, std::string_view name,
+                                size_t index, uint32_t planned_runs, uint32_t count) {
+  const uint64_t stream = substream(seed, name);
+  if (sampling == Sampling::kSobol) return sobol(stream, index, count);
+  if (sampling == Sampling::kMonteCarlo) return monte_carlo(stream, count);
+  return latin_hypercubes(stream, std::max(planned_runs, 1u), count);
+}
 
 ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint32_t count) {
   ParameterTable table = design.given;
@@ -89,7 +88,8 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
   table.rows.resize(count);
   for (size_t index = 0; index < design.parameters.size(); ++index) {
     const Parameter& parameter = design.parameters[index];
-    const std::vector<double> shares = shares_of(design, index, planned_runs, count);
+    const std::vector<double> shares =
+        draw_shares(design.sampling, design.seed, parameter.name, index, planned_runs, count);
     table.names.push_back(parameter.name);
     for (uint32_t run = 0; run < count; ++run) {
       // Twelve digits: more than any input is known to, and the same from every maths library.

@@ -29,6 +29,11 @@ struct Design {
 // user's file has too few rows.
 ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint32_t count);
 
+// For each of those runs, the share of the distribution that lies below its value of the parameter
+// with this name and this index in the design.
+std::vector<double> draw_shares(Sampling sampling, uint64_t seed, std::string_view name,
+                                size_t index, uint32_t planned_runs, uint32_t count);
+
 // Runs 0 to count - 1, shuffled, because a sorted sweep is the estimator's worst case.
 std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count);
 

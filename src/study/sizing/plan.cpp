@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "estimator/moments/moments.h"
 #include "estimator/stated/promise.h"
 #include "platform/base/readable.h"
 #include "platform/os/memory.h"
@@ -32,7 +33,8 @@ constexpr double kUsualBeyondStated = 0.25;
 // Enough, for each replica, for the usual records of a batch that fills the staging.
 constexpr double kRecordsPerStagedByte = 1.0 / 6;
 constexpr double kLeastRecordBytes = 32e6;
-constexpr double kWorstRecordGrowth = 1.25;  // a value, its code and its share of a header
+// A value, its code and its share of a header; as much again for moments.
+constexpr double kWorstRecordGrowth = 1.25;
 // A checkpoint, and a settling or a reader, may each hold on to a shard that was replaced.
 constexpr uint32_t kLingeringShards = 2;
 constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
@@ -78,12 +80,19 @@ Needs needs_of(const Study& study, const Layout& layout) {
   Needs needs{.run = static_cast<double>(layout.run_bytes({0, layout.shards()})),
               .shards = layout.shards()};
   for (const Field& field : layout.fields) needs.state += state_bytes(layout, field, runs);
+  for (const Field& field : layout.fields) {
+    if (!field.moments) continue;
+    const double series = double(layout.places[field.place].cells) * field.steps;
+    needs.moments_state +=
+        series * double(estimator::moments::bytes_per_series(field.precision, field.inputs.size()));
+    needs.moments_log += series * estimator::moments::kLogBytesPerValue;
+  }
   needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
   needs.memory = needs.held + needs.run;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
   const auto [warm_up, code_bytes] = log_of(layout.estimator);
   needs.log = needs.run * std::min(runs, warm_up) +
-              code_bytes * layout.run_values({0, layout.shards()}) * runs;
+              (code_bytes * layout.run_values({0, layout.shards()}) + needs.moments_log) * runs;
   return needs;
 }
 
@@ -136,9 +145,9 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
   const double primaries = std::ceil(double(needs.shards) / ranks);
   const double run = needs.run * primaries / needs.shards;
   const double staged = std::max(run, double(staging));
-  const double records =
-      std::max({staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
-                study.server.replicas * kWorstRecordGrowth * run});
+  const double records = std::max(
+      {staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
+       study.server.replicas * kWorstRecordGrowth * run * (needs.moments_log > 0 ? 2 : 1)});
   const double shard = needs.state / needs.shards;
   const bool stated = study.estimator.kind == estimator::EstimatorKind::kStated;
   const double states = memory_for_state(primaries * shard) + kLingeringShards * shard +

@@ -16,6 +16,9 @@ struct Needs {
   double staging = 0;  // enough for every run in flight to be staged whole
   double log = 0;      // one replica's records of every run
   uint32_t shards = 1;
+  // The parts that moments and sensitivity take of `state`, and add to the log for each run.
+  double moments_state = 0;
+  double moments_log = 0;
 };
 Needs needs_of(const Study& study, const Layout& layout);
 

@@ -1,6 +1,7 @@
 // A frame is all that the page shows of one epoch: the map, the chosen cell and the manifest. It is
 // put together out of sight, and replaces the last one whole.
 import { paint } from "../map/paint.js";
+import { momentsAt } from "../panels/sensitivity.js";
 import { EpochReader } from "./epoch_reader.js";
 import { fieldNamed, nounOf, usualCutoff } from "./fields.js";
 import { QUANTITIES, evaluate } from "./quantities.js";
@@ -40,8 +41,8 @@ export class Frames {
     if (rescaling) maps.push(ask(this.#sample(field)));
 
     const isGauge = field.gauges.includes(choice.cell);
-    const [{ now, earlier, series }] = await Promise.all([
-      this.#read(maps, choice, newest, signal),
+    const [{ now, earlier, series, moments }] = await Promise.all([
+      this.#read(maps, field, choice, newest, signal),
       isGauge && held === null && this.#exactAt(choice, newest.epoch, {}, signal),
     ]);
     const { epoch, runs, manifest } = now[0];
@@ -66,7 +67,8 @@ export class Frames {
 
     const { units } = field;
     const scale = {
-      range: limited(this.#automatic.range, choice),
+      range: quantity.names ? this.#automatic.range : limited(this.#automatic.range, choice),
+      names: quantity.names?.(field),
       name: quantity.legend ?? field.name,
       palette: quantity.palette(field),
       units: quantity.units ?? units,
@@ -76,7 +78,8 @@ export class Frames {
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
     const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
     const about = { choice, field, noun: nounOf(field, this.#study), units, plane, title };
-    return { ...about, epoch, runs, manifest, scale, pictures, series, exact };
+    const warnings = now[0].sensitivity_warnings;
+    return { ...about, epoch, runs, manifest, scale, pictures, series, exact, moments, warnings };
   }
 
   // A gauge's percentiles, as [percentile][step]. As with maps, the `parameters` name an epoch only
@@ -91,14 +94,15 @@ export class Frames {
     return this.#gauge.exact;
   }
 
-  async #read(maps, choice, newest, signal) {
+  async #read(maps, field, choice, newest, signal) {
     const { compares } = QUANTITIES[choice.quantity];
     const earlier = compares ? await this.#earlier.readAt(maps, choice.reference, signal) : [];
-    const wanted = choice.cell === null ? maps : [...maps, this.#series(choice)];
+    const ofCell = choice.cell === null ? [] : [this.#series(choice), momentsAt(field, choice)];
+    const wanted = [...maps, ...ofCell.filter(Boolean)];
     const now = await (choice.held === null
       ? this.#current.readNewest(wanted, newest.epoch, signal)
       : this.#current.readAt(wanted, choice.held, signal));
-    return { now, earlier, series: now[maps.length] };
+    return { now, earlier, series: now[maps.length], moments: now[maps.length + 1] };
   }
 
   // The stride shares no factor with the number of cells, or it could follow one column of a grid.

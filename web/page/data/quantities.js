@@ -2,11 +2,16 @@
 //   ask       the statistics and planes that it needs
 //   value     a cell's value, from those layers and then, if it `compares`, the earlier epoch's
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
-//   share     whether its first layer is a share of the runs, and not in the field's units
 //   infinity  what an infinite value means, unless it is "never"
+//   unitless  how many of its first layers are not in the field's units
+//   option    optionally, what the field must have in the study file
+//   remark    optionally, what to say beside a cell's value
+//   margin, unexplained  for sensitivity: which layers those are
+//   names     optionally, what its values stand for, in place of a colour bar
 //   title, palette; and legend and units, which are by default the field's
 //   range     the ends of its colour bar, given the least and the greatest of its values
-import { counted, figure, roundRange, withUnits } from "../numbers.js";
+import { SHADES } from "../map/palettes.js";
+import { counted, figure, percent, roundRange, withUnits } from "../numbers.js";
 import { isDepth } from "./fields.js";
 
 export function statisticName(statistic) {
@@ -19,6 +24,32 @@ const fromZero = (_, high) => roundRange(0, high);
 
 // The percentile is known to float32's seven digits, but its rank is not (docs/reference/accuracy.md).
 const atResolution = (i, [bound]) => bound[i] === 2 ** -126;
+
+function aboutZero(low, high) {
+  const [, reach] = fromZero(0, Math.max(-low, high));
+  return [-reach, reach];
+}
+
+const moment = (statistic, name) => ({
+  label: name[0].toUpperCase() + name.slice(1),
+  legend: name,
+  option: "moments",
+  needs: [],
+  ask: () => ({ statistics: `${statistic},min,max`, planes: "estimate,rank_error" }),
+  unitless: 2,
+  value: (i, [estimate]) => estimate[i],
+  remark: (i, [, margin]) => (margin[i] < Infinity ? `margin ${figure(margin[i], 2)}` : ""),
+  title: ({ field }) => `${field}, ${name}`,
+});
+
+const SHARE = {
+  legend: "share of variance",
+  option: "sensitivity",
+  value: (i, [share]) => 100 * share[i],
+  units: "%",
+  palette: () => "ember",
+  range: () => [0, 100],
+};
 
 export const QUANTITIES = {
   percentile: {
@@ -45,7 +76,7 @@ export const QUANTITIES = {
     legend: "chance",
     needs: ["threshold"],
     ask: ({ threshold }) => ({ statistics: `exceed:${threshold},max` }),
-    share: true,
+    unitless: 1,
     value: (i, [chance]) => 100 * chance[i],
     title: ({ field, threshold }, units) =>
       `${field}, chance of exceeding ${withUnits(figure(threshold, 8), units)}`,
@@ -73,7 +104,7 @@ export const QUANTITIES = {
     guaranteed: true,
     ask: ({ statistic }) => ({ statistics: statistic, planes: "rank_error,estimate,lower,upper" }),
     value: (i, [bound]) => (atResolution(i, [bound]) ? 0 : 100 * bound[i]),
-    share: true,
+    unitless: 1,
     apart: atResolution,
     title: ({ field, statistic }) =>
       `${field}, guaranteed bound on the rank error of the ${statisticName(statistic)}`,
@@ -108,10 +139,63 @@ export const QUANTITIES = {
       `${field}, change in the ${statisticName(statistic)} ` +
       `since epoch ${earlier.epoch} (${counted(earlier.runs, "run")})`,
     palette: () => "balance",
-    range(low, high) {
-      const [, reach] = fromZero(0, Math.max(-low, high));
-      return [-reach, reach];
-    },
+    range: aboutZero,
+  },
+  mean: {
+    ...moment("mean", "mean"),
+    palette: (field) => (isDepth(field) ? "water" : "viridis"),
+    range: roundRange,
+  },
+  sd: { ...moment("sd", "standard deviation"), palette: () => "ember", range: fromZero },
+  skewness: {
+    ...moment("skewness", "skewness"),
+    units: "1",
+    palette: () => "balance",
+    range: aboutZero,
+  },
+  kurtosis: {
+    ...moment("kurtosis", "kurtosis"),
+    units: "1",
+    palette: () => "ember",
+    range: fromZero,
+  },
+  sensitivity: {
+    ...SHARE,
+    label: "Sensitivity",
+    needs: ["input"],
+    ask: ({ input }) => ({
+      statistics: `sensitivity:${input},unexplained,min,max`,
+      planes: "estimate,rank_error",
+    }),
+    unitless: 4,
+    margin: 1,
+    unexplained: 2,
+    remark: (i, [, margin, unexplained]) =>
+      `margin ${percent(margin[i])}; unexplained ${percent(unexplained[i])}`,
+    title: ({ field, input }) => `${field}, share of its variance that is due to ${input} alone`,
+  },
+  mainInput: {
+    label: "Input that matters most",
+    option: "sensitivity",
+    needs: [],
+    ask: () => ({ statistics: "main_input,unexplained,min,max" }),
+    unitless: 2,
+    unexplained: 1,
+    value: (i, [input]) => input[i],
+    names: (field) => field.sensitivity,
+    remark: (i, [, unexplained]) => `unexplained ${percent(unexplained[i])}`,
+    title: ({ field }) => `${field}, the input with the largest share of its variance`,
+    palette: () => "names",
+    range: () => [0, SHADES],
+  },
+  unexplained: {
+    ...SHARE,
+    label: "Unexplained share",
+    needs: [],
+    ask: () => ({ statistics: "unexplained,min,max" }),
+    unitless: 1,
+    unexplained: 0,
+    title: ({ field }) => `${field}, share of its variance that no input explains alone`,
   },
 };
 
@@ -121,7 +205,7 @@ export function evaluate(quantity, cutoff, layers, runs) {
   const values = new layers[0].constructor(layers[0].length);
   const zero = new Uint8Array(values.length).fill(1);
   for (let i = 0; i < values.length; ++i) values[i] = quantity.value(i, layers);
-  for (const layer of layers.slice(quantity.share ? 1 : 0)) {
+  for (const layer of layers.slice(quantity.unitless ?? 0)) {
     for (let i = 0; i < values.length; ++i) {
       if (!(Math.abs(layer[i]) <= cutoff)) zero[i] = 0;
       if (layer[i] === Infinity && !Number.isFinite(values[i])) values[i] = Infinity;
@@ -129,5 +213,5 @@ export function evaluate(quantity, cutoff, layers, runs) {
   }
   const apart = new Uint8Array(values.length);
   if (quantity.apart) apart.forEach((_, i) => (apart[i] = quantity.apart(i, layers, runs)));
-  return { values, zero, apart };
+  return { values, zero, apart, layers };
 }

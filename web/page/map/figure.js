@@ -59,7 +59,7 @@ export function drawFigure(context, frame, camera, study) {
     write(context, text, left + width / 2, top + height / 2, { align: "center", colour: QUIET });
   }
   drawAxes(context, frame.plane.axes, camera);
-  drawColourBar(context, frame, camera.box);
+  (frame.scale.names ? drawNames : drawColourBar)(context, frame, camera.box);
 }
 
 function write(
@@ -193,12 +193,23 @@ function drawColourBar(context, { scale, pictures, field }, box) {
   const labelLeft = right + 21 + widthOf(context, levels);
   write(context, label, labelLeft, (top + bottom) / 2, { align: "center", turn: -Math.PI / 2 });
 
-  swatches
-    .filter(([what]) => has(what))
-    .forEach(([, name, colour], i) => {
-      const swatch = [left, bottom + (i + 1) * BAR.swatchPitch, BAR.width, BAR.width];
-      context.strokeRect(...swatch);
-      Object.assign(context, { fillStyle: `rgb(${colour})` }).fillRect(...swatch);
-      write(context, name, right + 7, swatch[1] + BAR.width / 2, { font: "11px" });
-    });
+  const shown = swatches.filter(([what]) => has(what)).map((swatch) => swatch.slice(1));
+  drawSwatches(context, shown, left, bottom + BAR.swatchPitch);
+}
+
+function drawNames(context, { scale, field }, box) {
+  const swatches = scale.names.map((name, i) => [name, PALETTES[scale.palette][i]]);
+  swatches.push([zeroName(field), ZERO_COLOUR]);
+  drawSwatches(context, swatches, box.left + box.width + BAR.gap, box.top);
+}
+
+function drawSwatches(context, swatches, left, top) {
+  const textLeft = left + BAR.width + 7;
+  const room = context.canvas.width / context.getTransform().a - textLeft;
+  swatches.forEach(([name, colour], i) => {
+    const swatch = [left, top + i * BAR.swatchPitch, BAR.width, BAR.width];
+    context.strokeRect(...swatch);
+    Object.assign(context, { fillStyle: `rgb(${colour})` }).fillRect(...swatch);
+    write(context, name, textLeft, swatch[1] + BAR.width / 2, { font: "11px", room });
+  });
 }

@@ -1,6 +1,7 @@
 // The map on the page: it shows a frame, and follows the pointer. Panning and zooming
 // move the pictures that it has at once; finer ones are asked for when the hand rests.
 import { zeroName } from "../data/fields.js";
+import { QUANTITIES } from "../data/quantities.js";
 import { byId, download, sharpContext } from "../dom.js";
 import { figure, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
@@ -115,13 +116,17 @@ export class MapView {
     const reading = this.#underPointer();
     readout.hidden = !reading;
     if (!reading) return;
-    const { units, infinity } = this.#frame.scale;
-    const value =
-      (reading.value === Infinity && infinity) || withUnits(figure(reading.value, 5), units);
+    const { scale, choice } = this.#frame;
+    const value = scale.names
+      ? (scale.names[reading.value] ?? "–")
+      : (reading.value === Infinity && scale.infinity) ||
+        withUnits(figure(reading.value, 5), scale.units);
+    const more =
+      !reading.zero && QUANTITIES[choice.quantity].remark?.(reading.pixel, reading.layers);
     const remark = reading.zero ? ` (${zeroName(this.#frame.field)})` : "";
     const step = "step" in reading ? `, step ${reading.step}` : "";
     const apart = reading.apart ? "\nknown to float32's seven digits, but not its rank" : "";
-    readout.textContent = `${value}${remark}${apart}\n${this.#frame.noun} ${reading.cell}${step}`;
+    readout.textContent = `${value}${remark}${apart}${more ? `\n${more}` : ""}\n${this.#frame.noun} ${reading.cell}${step}`;
     [readout.style.left, readout.style.top] = this.#pointer.map((pixels) => `${pixels}px`);
   }
 

@@ -6,7 +6,12 @@ const EDGE_OPACITY = 215;
 const packed = (rgb) => new Uint32Array(Uint8Array.of(...rgb, 255).buffer)[0];
 
 // `patch` is described in surfaces/surface.js, and has a value for each pixel.
-export function paint(patch, { values, zero, apart }, { range: [low, high], palette }, lines) {
+export function paint(
+  patch,
+  { values, zero, apart, layers },
+  { range: [low, high], palette },
+  lines,
+) {
   const { width, height, outlines } = patch;
   const colours = Uint32Array.from(PALETTES[palette], packed);
   const [zeroColour, neverColour] = [ZERO_COLOUR, NEVER_COLOUR].map(packed);
@@ -33,7 +38,7 @@ export function paint(patch, { values, zero, apart }, { range: [low, high], pale
 
   const canvas = new OffscreenCanvas(width, height);
   canvas.getContext("2d").putImageData(image, 0, 0);
-  return { patch, values, zero, apart, canvas, below, above, zeros, nevers };
+  return { patch, values, zero, apart, layers, canvas, below, above, zeros, nevers };
 }
 
 function outlineCells({ data, width }, positions) {
@@ -46,7 +51,7 @@ function outlineCells({ data, width }, positions) {
 
 // The cell that the finest picture shows at `place`, and its value; or null.
 export function readAt(pictures, place) {
-  for (const { patch, values, zero, apart } of pictures.toReversed()) {
+  for (const { patch, values, zero, apart, layers } of pictures.toReversed()) {
     const [column, row] = [patch.width, patch.height].map((size, axis) => {
       const [low, high] = patch.extent[axis];
       return Math.floor(((place[axis] - low) / (high - low)) * size);
@@ -56,7 +61,7 @@ export function readAt(pictures, place) {
     const at = patch.positions ? patch.positions[pixel] : pixel;
     if (at < 0) return null;
     const flags = { zero: zero[pixel] === 1, apart: apart[pixel] === 1 };
-    return { ...patch.identify(at), value: values[pixel], ...flags };
+    return { ...patch.identify(at), value: values[pixel], pixel, layers, ...flags };
   }
   return null;
 }

@@ -69,7 +69,20 @@ function shadesOf(name) {
   return halves.flatMap((half) => evenShades(half, SHADES / 2));
 }
 
-// For each name, SHADES colours as [red, green, blue].
-export const PALETTES = Object.fromEntries(
-  Object.keys(PATHS).map((name) => [name, shadesOf(name)]),
+// For things that have no order. The first seven stay apart for the colour-blind.
+const DISTINCT = ["0072b2", "e69f00", "009e73", "cc79a7", "56b4e9", "d55e00", "f0e442"].map(
+  channels,
 );
+
+// They come round again darker, and then lighter.
+function distinctShade(_, i) {
+  const towards = [(c) => c, (c) => 0.5 * c, (c) => 0.5 * (c + 255)];
+  const round = Math.floor(i / DISTINCT.length) % towards.length;
+  return DISTINCT[i % DISTINCT.length].map(towards[round]).map(Math.round);
+}
+
+// For each name, SHADES colours as [red, green, blue].
+export const PALETTES = {
+  ...Object.fromEntries(Object.keys(PATHS).map((name) => [name, shadesOf(name)])),
+  names: Array.from({ length: SHADES }, distinctShade),
+};

@@ -10,8 +10,9 @@ import {
   timeAxis,
 } from "../numbers.js";
 import { Chart } from "./chart.js";
+import { momentsTables } from "./sensitivity.js";
 
-export function showCell({ series, exact, choice, field, noun, units, runs }, surface) {
+export function showCell({ series, exact, moments, choice, field, noun, units, runs }, surface) {
   fill(byId("cell-noun"), exact ? "Gauge" : { cell: "Cell", node: "Node" }[noun]);
   fill(byId("cell-place"), series ? surface.describe(choice.cell) : "");
   if (!series || runs === 0) {
@@ -28,6 +29,7 @@ export function showCell({ series, exact, choice, field, noun, units, runs }, su
     field.steps > 1 ? bands(percentiles, timeAxis(field), choice.step, label) : "",
     figures(percentiles, field, choice.step),
     field.sampling_error ? trueFigures(percentiles, series.uncounted_runs, choice.step) : "",
+    ...(moments ? momentsTables(moments, field) : []),
   );
 }
 

@@ -1,0 +1,49 @@
+#include "api/service/sensitivity.h"
+
+#include <fmt/core.h>
+
+namespace quorra::api {
+namespace {
+
+constexpr double kHarmlessUncounted = 0.01;  // of the counted runs
+
+}  // namespace
+
+Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot) {
+  const std::vector<study::Input>& inputs = study_info.layout.fields[field].inputs;
+  std::vector<estimator::InputSample> samples;
+  for (const estimator::QuantileOfRun& quantile_of : study_info.inputs(field)) {
+    estimator::InputSample sample{.table = inputs[samples.size()].table};
+    for (const RunId run : snapshot.manifest) sample.counted.push_back(quantile_of(run));
+    samples.push_back(std::move(sample));
+  }
+  auto [regression, dependent, unfairly_sampled] = estimator::regress(samples);
+
+  std::vector<std::string> warnings;
+  if (regression.inverse.empty()) {
+    warnings.push_back(fmt::format("Sensitivity needs {} runs, and {} are counted.",
+                                   estimator::fewest_runs_for(inputs.size()), regression.runs));
+  }
+  if (snapshot.uncounted > kHarmlessUncounted * regression.runs) {
+    warnings.push_back(fmt::format(
+        "Runs that are still going or have failed are left out: {}, beside {} that are counted. If "
+        "they differ from those, as slow runs often do, the shares may be further off than their "
+        "margins.",
+        snapshot.uncounted, regression.runs));
+  }
+  for (const auto& [one, other] : dependent) {
+    warnings.push_back(fmt::format(
+        "{} and {} depend on each other in these runs, so their shares cannot be told apart, and "
+        "no margin holds.",
+        inputs[one].name, inputs[other].name));
+  }
+  for (const size_t input : unfairly_sampled) {
+    warnings.push_back(fmt::format(
+        "These runs are not a fair sample of {}, as happens if it makes runs slow or makes them "
+        "fail. The shares may be further off than their margins.",
+        inputs[input].name));
+  }
+  return {std::move(regression), std::move(warnings)};
+}
+
+}  // namespace quorra::api

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "api/service/query.h"
+#include "api/service/study_info.h"
+
+namespace quorra::api {
+
+// What a field's sensitivity maps rest on at one epoch.
+struct Sensitivity {
+  estimator::Regression regression;
+  // A few sentences for each assumption that does not hold.
+  std::vector<std::string> warnings;
+};
+
+// The field has inputs.
+Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot);
+
+}  // namespace quorra::api

@@ -1,0 +1,249 @@
+// Highway compiles this file once for each instruction set, and picks the best at run time.
+#include "estimator/moments/moments.h"
+
+#include <optional>
+#include <utility>
+
+#include "estimator/moments/reading.h"
+
+// As in vector_sketch.cpp.
+#define HWY_DISABLED_TARGETS \
+  (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "estimator/moments/moments.cpp"
+#include <hwy/foreach_target.h>
+
+#include "estimator/moments/kernel-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::estimator::moments::HWY_NAMESPACE {
+namespace {
+
+using Kind = Statistic::Kind;
+
+// Reads one question's statistics, from cells that ascend.
+template <class Real>
+class Reader {
+ public:
+  Reader(const StateLayout<Real>& layout, const SlabState& state, const MapQuestion& question)
+      : runs_(state.runs()),
+        rounded_(sizeof(Real) == sizeof(float) && question.rounded),
+        summer_(layout, state, !question.regression.inverse.empty()) {
+    if (!question.regression.inverse.empty()) shares_.emplace(question.regression, layout.inputs);
+  }
+
+  HWY_FLATTEN void seek(size_t cell) {
+    if (runs_ == 0) return;
+    const size_t lane = cell % kTileCells;
+    if (cell / kTileCells != tile_)
+      sums_ = &summer_.sum(tile_ = cell / kTileCells), solved_ = false;
+    const double largest = std::max(-sums_->ranges.low[lane], sums_->ranges.high[lane]);
+    const double rounding = rounded_ && largest > 0 ? largest * 0x1p-23 + 0x1p-149 : 0;
+    series_.emplace(*sums_, lane, runs_, rounding);
+    has_shares_ = shares_ && series_->scaled_variance() > 0;
+    if (!has_shares_) return;
+    if (!std::exchange(solved_, true)) shares_->solve(*sums_);
+    shares_->choose(lane, *series_);
+  }
+
+  Figures read(const Statistic& statistic) const {
+    if (!series_) return kNoFigures;
+    switch (statistic.kind) {
+      case Kind::kMean:
+        return series_->mean();
+      case Kind::kDeviation:
+        return series_->deviation();
+      case Kind::kSkewness:
+        return series_->skewness();
+      case Kind::kKurtosis:
+        return series_->kurtosis();
+      case Kind::kSensitivity:
+        return has_shares_ ? shares_->share(size_t(statistic.argument)) : kNoFigures;
+      case Kind::kUnexplained:
+        return has_shares_ ? shares_->unexplained() : kNoFigures;
+      case Kind::kMainInput:
+        return has_shares_ ? shares_->main_input() : kNoFigures;
+      default:
+        return kNoFigures;
+    }
+  }
+
+ private:
+  const uint32_t runs_;
+  const bool rounded_;
+  Summer<Real> summer_;
+  size_t tile_ = SIZE_MAX;
+  const TileSums<Real>* sums_ = nullptr;
+  std::optional<SeriesMoments> series_;
+  std::optional<TileShares> shares_;
+  bool solved_ = false, has_shares_ = false;
+};
+
+// Bounds are rounded outwards, and NaN always has the same bits.
+template <class Real>
+Real in_plane(const Figures& figures, Plane plane) {
+  constexpr Real kInfinity = std::numeric_limits<Real>::infinity();
+  if (size_t(plane) >= figures.size() || std::isnan(figures[size_t(plane)])) {
+    return std::numeric_limits<Real>::quiet_NaN();
+  }
+  const double estimate = figures.front();
+  const double lost = plane == Plane::kRankErrorBound ? std::abs(Real(estimate) - estimate) : 0;
+  const double figure = figures[size_t(plane)] + lost;
+  if (plane == Plane::kEstimate || figure == 0 || figures.back() == 0) return Real(figure);
+  return std::nextafter(Real(figure), plane == Plane::kLower ? -kInfinity : kInfinity);
+}
+
+template <class Real>
+class MomentsSupplement final : public Supplement {
+ public:
+  explicit MomentsSupplement(const EstimatorSpec& spec) : seed_(spec.seed), inputs_(spec.inputs) {
+    QUORRA_CHECK(inputs_.size() <= kMostInputs);
+  }
+
+  size_t state_bytes(const Slab& slab, uint32_t runs) const override {
+    constexpr Precision kPrecision = sizeof(Real) == 4 ? Precision::kFloat32 : Precision::kFloat64;
+    const size_t series = runs == 0 ? 0 : layout_of(slab).tiles * kTileCells;
+    return series * bytes_per_series(kPrecision, inputs_.size());
+  }
+
+  Buffer code(const Slab& slab, const SlabState& state, uint32_t run_id,
+              const std::byte* values) const override {
+    const Layout layout = layout_of(slab);
+    thread_local Bytes coded;
+    const size_t most = CodedRun::header_bytes(layout.inputs, layout.blocks) + sizeof(Real) +
+                        layout.blocks * sizeof(TileMask) +
+                        layout.tiles * (sizeof(Levels) + sizeof(Lanes<Real>));
+    QUORRA_CHECK(most <= std::numeric_limits<BlockOffset>::max());
+    coded.resize(std::max(coded.size(), most));
+    for (size_t i = 0; i < inputs_.size(); ++i) {
+      const Quantile quantile = inputs_[i](run_id);
+      std::memcpy(&coded[i * sizeof quantile], &quantile, sizeof quantile);
+    }
+    const size_t size =
+        write_levels<Real>(layout, state.settled(), reinterpret_cast<const Real*>(values),
+                           slab.cells, dither_of(~seed_, run_id), coded.data());
+    return Buffer::copy_of(ByteView(coded).first(size));
+  }
+
+  bool is_due(const Slab& slab, const SlabState& state) const override {
+    return state.runs() == next_settling(slab.step, state.runs() - state.backlog_runs());
+  }
+
+  Settled settle(const Slab& slab, const SlabState& state) const override {
+    const Layout layout = layout_of(slab);
+    const Settled& before = state.settled();
+    Summer<Real> summer(layout, state, true);
+    Settled after{state.runs(), Buffer::allocate_pooled(layout.key_bytes())};
+    typename Layout::Slot slots = 0;
+    for (size_t tile = 0, mask = 0; tile < layout.tiles; ++tile, mask >>= 1) {
+      if (tile % kTilesPerBlock == 0) mask = summer.mask_of(tile / kTilesPerBlock);
+      const bool varies =
+          before.runs > 0 && (mask & 1 || layout.slots(before)[tile] != Layout::kConstant);
+      layout.slots(after)[tile] = varies ? slots++ : Layout::kConstant;
+    }
+    after.counts = Buffer::allocate_pooled(slots * layout.slot_bytes());
+    for (size_t tile = 0; tile < layout.tiles; ++tile) {
+      const TileSums<Real>& sums = summer.sum(tile);
+      layout.ranges(after)[tile] = sums.ranges;
+      const auto slot = layout.slots(after)[tile];
+      if (slot == Layout::kConstant) continue;
+      std::memcpy(layout.moments(after, slot), &sums.moments, sizeof sums.moments);
+      std::memcpy(layout.products(after, slot), &sums.products, layout.inputs * sizeof(Products));
+    }
+    return after;
+  }
+
+  void check(const Slab& slab, const Settled& settled) const override {
+    const Layout layout = layout_of(slab);
+    bool fits = settled.runs > 0 && settled.keys.size() == layout.key_bytes();
+    size_t slots = 0;
+    for (size_t tile = 0; fits && tile < layout.tiles; ++tile) {
+      const auto slot = layout.slots(settled)[tile];
+      fits = slot == Layout::kConstant || slot == slots++;
+    }
+    if (fits && settled.counts.size() == slots * layout.slot_bytes()) return;
+    throw CorruptData("a slab's sums do not fit it");
+  }
+
+  void check(const Slab& slab, ByteView coded) const override {
+    CodedRun(coded, inputs_.size()).check(layout_of(slab).tiles, sizeof(Real));
+  }
+
+  bool gives(const Statistic& statistic) const override {
+    const Option option = about(statistic.kind).needs;
+    return option == Option::kMoments || (option == Option::kSensitivity && !inputs_.empty());
+  }
+
+  void answer(const Slab& slab, const SlabState& state, const MapQuestion& question,
+              Bytes& out) const override {
+    check(question, state.runs());
+    const auto [first, count] = cells_asked(question, slab);
+    if (count == 0) return;
+    const size_t start = out.size();
+    out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
+    Reader<Real> reader(layout_of(slab), state, question);
+    for (size_t i = 0; i < count; ++i) {
+      reader.seek(first + i * question.stride);
+      size_t offset = start + i * sizeof(Real);
+      for (const Statistic& statistic : question.statistics) {
+        const Figures figures = reader.read(statistic);
+        for (const Plane plane : question.planes) {
+          const Real figure = in_plane<Real>(figures, plane);
+          std::memcpy(&out[offset], &figure, sizeof figure);
+          offset += count * sizeof(Real);
+        }
+      }
+    }
+  }
+
+ private:
+  using Layout = StateLayout<Real>;
+
+  Layout layout_of(const Slab& slab) const { return {slab, inputs_.size()}; }
+
+  void check(const MapQuestion& question, uint32_t runs) const {
+    if (question.stride == 0) throw UserError("a stride of 0 selects no cells. Use 1 or more.");
+    const Regression& regression = question.regression;
+    for (const auto& [kind, input] : question.statistics) {
+      if (about(kind).needs == Option::kSensitivity && regression.runs != runs) {
+        throw UserError("the question's regression is not of this epoch.");
+      }
+      if (kind == Kind::kSensitivity && !(input >= 0 && input < double(inputs_.size()))) {
+        throw UserError("the question names an unknown input.");
+      }
+    }
+    if (!regression.fits(inputs_.size())) {
+      throw UserError("the question's regression is not of this field.");
+    }
+  }
+
+  uint64_t seed_;
+  std::vector<QuantileOfRun> inputs_;
+};
+
+[[maybe_unused]] std::unique_ptr<const Supplement> make(const EstimatorSpec& spec,
+                                                        Precision precision) {
+  if (precision == Precision::kFloat64) return std::make_unique<MomentsSupplement<double>>(spec);
+  return std::make_unique<MomentsSupplement<float>>(spec);
+}
+
+}  // namespace
+}  // namespace quorra::estimator::moments::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace quorra::estimator::moments {
+
+HWY_EXPORT(make);
+
+std::unique_ptr<const Supplement> make_supplement(const EstimatorSpec& spec, Precision precision) {
+  return HWY_DYNAMIC_DISPATCH(make)(spec, precision);
+}
+
+size_t bytes_per_series(Precision precision, size_t inputs) {
+  return 3 * value_bytes(precision) + 4 * sizeof(double) + kRunsPerSettling +
+         inputs * kDegree * sizeof(float);
+}
+
+}  // namespace quorra::estimator::moments
+#endif

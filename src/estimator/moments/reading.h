@@ -1,0 +1,192 @@
+// From one tile's sums to its moments and shares, each with its stated error
+// (docs/reference/accuracy.md). Its loops over lanes are meant to become vector code.
+#pragma once
+
+#include <cmath>
+#include <limits>
+
+#include "estimator/moments/levels.h"
+#include "estimator/moments/sums.h"
+
+namespace quorra::estimator::moments {
+
+// Indexed by Plane. The last is the margin: how far the other two are from the estimate, at most.
+using Figures = std::array<double, 4>;
+constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
+constexpr Figures kNoFigures = {kUnknown, kUnknown, kUnknown, kUnknown};
+
+inline Figures between(double estimate, double lower, double upper) {
+  return {estimate, lower, upper, std::max(estimate - lower, upper - estimate)};
+}
+
+// One series. The bounds hold for certain, since no value was moved by more than `moved_`.
+class SeriesMoments {
+ public:
+  // `rounding` is the most by which a value was changed before it was given a level.
+  template <class Real>
+  SeriesMoments(const TileSums<Real>& tile, size_t lane, double runs, double rounding)
+      : low_(tile.ranges.low[lane]),
+        high_(tile.ranges.high[lane]),
+        origin_(tile.moments.origin[lane]),
+        rounding_(rounding + (low_ == high_ ? 0 : lost_in_arithmetic(std::max(-low_, high_)))),
+        unit_(1 / scale_of(low_, high_)),
+        moved_(low_ == high_
+                   ? 0
+                   : (kMostMoved * (high_ * 0.5 - low_ * 0.5) + rounding_ * 0.5) / unit_) {
+    const auto about_origin = [&](size_t power) {
+      return tile.moments.powers[power - 1][lane] / runs;
+    };
+    const double m = mean_ = about_origin(1);
+    second_ = std::max(about_origin(2) - m * m, 0.0);
+    third_ = about_origin(3) - m * (3 * about_origin(2) - 2 * m * m);
+    fourth_ = about_origin(4) - m * (4 * about_origin(3) - m * (6 * about_origin(2) - 3 * m * m));
+    fourth_ = std::max(fourth_, second_ * second_);
+  }
+
+  // In the units of the sums.
+  double scaled_mean() const { return mean_; }
+  double scaled_variance() const { return second_; }
+  double plain_kurtosis() const { return fourth_ / (second_ * second_); }
+
+  Figures mean() const {
+    if (low_ == high_) return between(low_, low_ - rounding_, low_ + rounding_);
+    const auto at = [&](double y) { return (origin_ * 0.5 + y * unit_) * 2; };
+    return between(std::clamp(at(mean_), low_, high_),
+                   std::max(at(mean_ - moved_), low_ - rounding_),
+                   std::min(at(mean_ + moved_), high_ + rounding_));
+  }
+
+  Figures deviation() const {
+    if (low_ == high_) return between(0, 0, rounding_);
+    const auto at = [&](double y) { return std::max(y, 0.0) * unit_ * 2; };
+    const double spread = std::sqrt(second_);
+    const double most = high_ * 0.5 - low_ * 0.5;
+    return between(std::min(at(spread), most), at(spread - moved_),
+                   std::min(at(spread + moved_), most + rounding_));
+  }
+
+  // Once they are centred, the movements are at most twice moved_, with a deviation of moved_.
+  Figures skewness() const {
+    if (second_ == 0) return kNoFigures;
+    const double spread = std::sqrt(second_);
+    const double slack =
+        moved_ * (3 * std::sqrt(fourth_ - second_ * second_) + moved_ * (6 * spread + 2 * moved_));
+    const auto over = [](double third, double by) { return third / (by * by * by); };
+    const double least = std::max(spread - moved_, 0.0), most = spread + moved_;
+    const double low = third_ - slack, high = third_ + slack;
+    return between(over(third_, spread), over(low, low < 0 ? least : most),
+                   over(high, high > 0 ? least : most));
+  }
+
+  Figures kurtosis() const {
+    if (second_ == 0) return kNoFigures;
+    const double spread = std::sqrt(second_), norm = std::sqrt(std::sqrt(fourth_));
+    const double slack = std::sqrt(2.0) * moved_;
+    const auto over = [](double top, double by) {
+      const double ratio = std::max(top, 0.0) / std::max(by, 0.0);
+      return std::max(ratio * ratio * ratio * ratio, 1.0);
+    };
+    return between(over(norm, spread), over(norm - slack, spread + moved_),
+                   over(norm + slack, spread - moved_));
+  }
+
+ private:
+  // It matters only where doubles are a few steps apart.
+  static double lost_in_arithmetic(double largest) { return largest * 0x1p-50 + 0x1p-1071; }
+
+  double low_, high_, origin_, rounding_;
+  double unit_, moved_;
+  double mean_ = 0, second_ = 0, third_ = 0, fourth_ = 0;
+};
+
+// Each input's share of each series' variance. The margin is fitted, not proved.
+class TileShares {
+ public:
+  // The regression has an inverse.
+  TileShares(const Regression& regression, size_t inputs) : fit_(regression), inputs_(inputs) {
+    for (size_t term = 0; term < inputs * kDegree; ++term) {
+      const double own = fit_.inverse[term * (inputs * kDegree + 1)];
+      noise_gain_[term / kDegree] += own;
+      terms_[term / kDegree] += own > 0;
+      all_terms_ += own > 0;
+    }
+  }
+
+  template <class Real>
+  void solve(const TileSums<Real>& tile) {
+    const size_t terms = inputs_ * kDegree;
+    for (size_t a = 0; a < terms; ++a) {
+      Lanes<double> sum{};
+      for (size_t b = 0; b <= a % kDegree; ++b) {
+        const double weight = fit_.orthonormal[a * kDegree + b];
+        const double mean = fit_.means[a - a % kDegree + b];
+        for (size_t lane = 0; lane < kTileCells; ++lane) {
+          sum[lane] +=
+              weight * (tile.products[a / kDegree][b][lane] - mean * tile.moments.powers[0][lane]);
+        }
+      }
+      centred_[a] = sum;
+    }
+    explained_ = {};
+    std::fill_n(squares_.begin(), inputs_, Lanes<double>{});
+    for (size_t a = 0; a < terms; ++a) {
+      Lanes<double> slope{};
+      for (size_t b = 0; b < terms; ++b) {
+        const double weight = fit_.inverse[a * terms + b];
+        for (size_t lane = 0; lane < kTileCells; ++lane) slope[lane] += weight * centred_[b][lane];
+      }
+      for (size_t lane = 0; lane < kTileCells; ++lane) {
+        explained_[lane] += slope[lane] * centred_[a][lane];
+        squares_[a / kDegree][lane] += slope[lane] * slope[lane];
+      }
+    }
+  }
+
+  // Turns to one series of the tile that was solved. It must vary.
+  void choose(size_t lane, const SeriesMoments& series) {
+    const double runs = fit_.runs;
+    const double noise =
+        std::max(runs * series.scaled_variance() - explained_[lane], 0.0) / (runs - 1 - all_terms_);
+    double whole = noise;
+    for (size_t i = 0; i < inputs_; ++i) {
+      // Noise alone gives each slope a square, which is taken off.
+      whole += shares_[i] = std::max(squares_[i][lane] - noise * noise_gain_[i], 0.0);
+    }
+    for (size_t i = 0; i < inputs_; ++i) shares_[i] /= whole;
+    unexplained_ = noise / whole;
+    kurtosis_ = std::max(series.plain_kurtosis(), 3.0);
+  }
+
+  Figures share(size_t input) const {
+    const double gain = noise_gain_[input], share = shares_[input];
+    const double margin =
+        kLeastMargin + kMarginFactor * std::sqrt(kurtosis_ * unexplained_ * (share + gain) * gain /
+                                                 std::max(terms_[input], 1.0));
+    return {share, std::max(share - margin, 0.0), std::min(share + margin, 1.0), margin};
+  }
+
+  Figures unexplained() const { return {unexplained_, kUnknown, kUnknown, kUnknown}; }
+
+  Figures main_input() const {
+    const auto most = std::max_element(shares_.begin(), shares_.begin() + inputs_);
+    return *most > 0 ? Figures{double(most - shares_.begin()), kUnknown, kUnknown, kUnknown}
+                     : kNoFigures;
+  }
+
+ private:
+  static constexpr double kLeastMargin = 0.01, kMarginFactor = 2.3;
+
+  const Regression& fit_;
+  size_t inputs_;
+  std::array<double, kMostInputs> noise_gain_{}, terms_{};
+  double all_terms_ = 0;
+  // Of the tile.
+  std::array<Lanes<double>, kMostInputs * kDegree> centred_;
+  std::array<Lanes<double>, kMostInputs> squares_;
+  Lanes<double> explained_;
+  // Of the series.
+  std::array<double, kMostInputs> shares_{};
+  double unexplained_ = 0, kurtosis_ = 0;
+};
+
+}  // namespace quorra::estimator::moments

@@ -1,0 +1,27 @@
+// The parameters of which a field maps the sensitivity, and each run's quantile of them.
+#pragma once
+
+#include "estimator/estimator.h"
+#include "study/sampling/design.h"
+
+namespace quorra::study {
+
+// All that is needed to find those quantiles, without the study's file. Fixed for the life of a
+// study.
+struct Input {
+  std::string name;
+  // If it is drawn from a distribution.
+  Sampling sampling = Sampling::kSobol;
+  uint32_t dimension = 0;  // its place among those that are
+  // If it is a column of design.table: each row's middle rank among the rows.
+  std::vector<estimator::Quantile> table;
+  QUORRA_FIELDS(name, sampling, dimension, table)
+};
+
+// In the order of draw_parameters().
+std::vector<Input> inputs_of(const Design& design);
+
+// Any thread may call the result. It draws the runs' quantiles when they are first asked for.
+estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs);
+
+}  // namespace quorra::study

@@ -1,0 +1,56 @@
+// What a sensitivity map must not be read without, and the chosen cell's moments and shares.
+import { byId, fill, html, note, table } from "../dom.js";
+import { axisLabel, figure, percent } from "../numbers.js";
+
+const MOMENTS = { mean: "mean", sd: "deviation", skewness: "skewness", kurtosis: "kurtosis" };
+
+// What to ask about the chosen cell, or null.
+export function momentsAt({ name, moments, sensitivity }, { cell, step }) {
+  if (!moments || cell === null) return null;
+  const shares = sensitivity.map((input) => `sensitivity:${input}`);
+  const statistics = [
+    ...Object.keys(MOMENTS),
+    ...shares,
+    ...(shares.length ? ["unexplained"] : []),
+  ];
+  const planes = "estimate,rank_error";
+  return { field: name, cells: cell, steps: step, statistics: statistics.join(), planes };
+}
+
+export function momentsTables({ layers }, { sensitivity, units }) {
+  const [estimate, margin] = [0, 1].map((plane) => (i) => layers[2 * i + plane][0]);
+  const moments = Object.values(MOMENTS).map((name, i) => [
+    i < 2 ? axisLabel(name, units) : name,
+    figure(estimate(i), 5),
+    margin(i) === Infinity ? "none" : figure(margin(i), 2),
+  ]);
+  const tables = [table(["", "Estimate", "Guaranteed margin"], moments)];
+  if (sensitivity.length === 0) return tables;
+  const shares = [...sensitivity, "unexplained"].map((name, i) => [
+    name,
+    percent(estimate(moments.length + i)),
+    percent(margin(moments.length + i)),
+  ]);
+  return [...tables, table(["Input", "Share of variance", "Likely margin"], shares)];
+}
+
+// Of the cells on screen that vary.
+function median({ layers, zero }, layer) {
+  const sorted = layers[layer].filter((value, i) => !zero[i] && !Number.isNaN(value)).sort();
+  return sorted[sorted.length >> 1] ?? NaN;
+}
+
+export function showSensitivity({ warnings, pictures }, { margin, unexplained }) {
+  byId("sensitivity").hidden = !warnings;
+  if (!warnings) return;
+  const typical = (layer) => percent(median(pictures.at(-1), layer));
+  fill(
+    byId("sensitivity"),
+    note(
+      `In a typical cell of this map, ${typical(unexplained)} of the variance is unexplained: it ` +
+        "is due to inputs acting together, to others that are not listed, or to sharp steps." +
+        (margin === undefined ? "" : ` The share's margin is ${typical(margin)}.`),
+    ),
+    ...warnings.map((text) => html("p", { class: "warn", role: "alert" }, text)),
+  );
+}
