@@ -96,7 +96,8 @@ class Machine:
     ) -> tuple[Json, memoryview]:
         """The answer's header, with the times of asking and of hearing, and its values."""
         asked = time.time()
-        body = (self.read if from_ranks else self.get)("maps/depth", timeout, **parameters)
+        fetch: Any = self.read if from_ranks else self.get
+        body = fetch("maps/depth", timeout, **parameters)
         (length,) = struct.unpack_from("<I", body)
         header = json.loads(body[4 : 4 + length]) | {"asked": asked, "heard": time.time()}
         return header, memoryview(body)[-(-(4 + length) // 8) * 8 :]
@@ -238,7 +239,7 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
                 news = json.loads(machine.get("attempts", 5, cursor=0))
                 ours = [a for a in news["open"] if a["owner"] == owner and a["state"] == "claimed"]
                 claims = [{key: a[key] for key in ("run", "attempt", "owner")} for a in ours]
-                request = {"claims": claims}
+                request: Json = {"claims": claims}
             else:
                 request = {"count": 1, "owner": owner}
             answer = json.loads(machine.get("claims", 5, request))
