@@ -44,6 +44,8 @@ TargetChooser::TargetChooser(const protocol::LedgerState& ledger, const Candidat
       if (shard < shards_.size()) shards_[shard].copies[id] = epoch;
     }
   }
+  for (Rank& rank : ranks_) rank.paired_hosts.resize(hosts.size());
+  paired_hosts_.assign(hosts.size(), std::vector<int>(hosts.size()));
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     if (ledger.holders(shard).empty()) continue;
     for (const RankName& name : ledger.holders(shard))
@@ -73,8 +75,18 @@ void TargetChooser::count(ShardId shard, const Ids& holders, int weight) {
     } else {
       ranks_[rank].backups += weight;
       ranks_[holders.front()].paired[rank] += weight;
+      const std::optional<uint32_t> from = ranks_[holders.front()].host, to = ranks_[rank].host;
+      if (!from || !to) continue;
+      ranks_[holders.front()].paired_hosts[*to] += weight;
+      paired_hosts_[*from][*to] += weight;
     }
   }
+}
+
+std::pair<int, int> TargetChooser::crowding(Id primary, Id backup) const {
+  const std::optional<uint32_t> from = ranks_[primary].host, to = ranks_[backup].host;
+  if (!from || !to) return {};
+  return {ranks_[primary].paired_hosts[*to], paired_hosts_[*from][*to]};
 }
 
 int TargetChooser::share(Id home, Id primary) const {
@@ -96,15 +108,19 @@ std::optional<TargetChooser::Id> TargetChooser::pick_backup(ShardId shard, const
                                                             bool urgent) const {
   const std::map<Id, Epoch>& copies = shards_[shard].copies;
   std::optional<Id> best;
-  std::tuple<bool, bool, int64_t, int, int> lowest;
+  std::tuple<bool, bool, int64_t, int, int, std::pair<int, int>> lowest;
   for (const Id id : candidates_) {
     if (among(id, holders)) continue;
     const Rank& rank = ranks_[id];
     const auto copy = copies.find(id);
     const int paired = holders.empty() ? 0 : ranks_[holders.front()].paired[id];
-    const std::tuple cost{shares_host(id, holders), rank.busy,
+    const auto crowded = holders.empty() ? std::pair(0, 0) : crowding(holders.front(), id);
+    const std::tuple cost{shares_host(id, holders),
+                          rank.busy,
                           copy == copies.end() ? 1 : -int64_t{copy->second},
-                          paired * kWorkToReceive + (urgent ? rank.rebuilding : 0), rank.backups};
+                          paired * kWorkToReceive + (urgent ? rank.rebuilding : 0),
+                          rank.backups,
+                          crowded};
     if (!best || cost < lowest) std::tie(best, lowest) = std::pair(id, cost);
   }
   return best;

@@ -57,8 +57,9 @@ class TargetChooser {
     int backups = 0;
     int arriving = 0;
     int inherited = 0;
-    int rebuilding = 0;            // its work for the shards that are short of a copy
-    std::vector<uint16_t> paired;  // how many of its primaries each rank backs up
+    int rebuilding = 0;                  // its work for the shards that are short of a copy
+    std::vector<uint16_t> paired;        // how many of its primaries each rank backs up
+    std::vector<uint16_t> paired_hosts;  // and each host
   };
   struct Shard {
     Ids holders;                 // in the ledger
@@ -69,6 +70,8 @@ class TargetChooser {
   Id id_of(const RankName& name) const;
   Holders names_of(const Ids& ids) const;
   void count(ShardId shard, const Ids& holders, int weight);
+  // How many primaries the backup's host backs up: of that rank, and of that rank's whole host.
+  std::pair<int, int> crowding(Id primary, Id backup) const;
   int share(Id home, Id primary) const;
   bool shares_host(Id rank, std::span<const Id> others) const;
   int clashes(const Ids& holders) const;
@@ -87,6 +90,7 @@ class TargetChooser {
   Ids candidates_;
   std::vector<Shard> shards_;
   std::vector<std::map<Id, int>> shares_;  // for each home, how many of its block each primary has
+  std::vector<std::vector<int>> paired_hosts_;  // the sums of those, for each host
   std::map<ShardId, Holders> moves_;
 };
 

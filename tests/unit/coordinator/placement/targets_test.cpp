@@ -1,5 +1,6 @@
 #include "coordinator/placement/targets.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -72,6 +73,16 @@ class Ranks {
       most = std::max(most, ++counts[{ledger.holders(shard)[0], ledger.holders(shard)[1]}]);
     return most;
   }
+  // The most primaries that the ranks of one host would inherit from any rank that `fails`.
+  int largest_inheritance_of_a_host(const std::function<bool(const RankName&)>& fails) const {
+    std::map<std::string, int> counts;
+    int most = 0;
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+      const Holders& holders = ledger.holders(shard);
+      if (fails(holders[0])) most = std::max(most, ++counts[ranks.at(holders[1]).host]);
+    }
+    return most;
+  }
   // The links that one run needs, if it has a sender for each rank's home shards.
   size_t flows() const {
     std::set<std::pair<RankName, RankName>> links;
@@ -99,6 +110,28 @@ TEST_F(TargetsTest, ManyRanksShareTheWorkOfOneThatFails) {
   lose("rank-7");
   EXPECT_FALSE(ledger.loads().contains("rank-7"));
   EXPECT_EQ(most_primaries(), 17);
+}
+
+TEST(Targets, ManyHostsShareTheWorkOfARankOrAHostThatFails) {
+  for (const auto& [hosts, each] : {std::pair(4, 12), {12, 4}, {40, 12}}) {
+    Ranks study(16 * hosts * each);
+    for (int i = 0; i < hosts * each; ++i)
+      study.add(fmt::format("rank-{}-{}", i / each, i % each), std::to_string(i / each));
+    for (const protocol::Place& place : study.chooser().found()) study.ledger.apply({1, {place}});
+    study.balance();
+    int of_a_rank = 0, of_a_host = 0;
+    for (const auto& [name, rank] : study.ranks) {
+      const auto is_it = [&](const RankName& other) { return other == name; };
+      const auto is_beside = [&](const RankName& other) {
+        return study.ranks.at(other).host == rank.host;
+      };
+      of_a_rank = std::max(of_a_rank, study.largest_inheritance_of_a_host(is_it));
+      if (name.ends_with("-0"))
+        of_a_host = std::max(of_a_host, study.largest_inheritance_of_a_host(is_beside));
+    }
+    EXPECT_LE(of_a_rank, 16 / (hosts - 1) + 4) << hosts << " hosts";
+    EXPECT_LE(of_a_host, 16 * each / (hosts - 1) + 6) << hosts << " hosts";
+  }
 }
 
 TEST_F(TargetsTest, CommitsDoNotWaitForAnEmptyRankToTakeEveryLostCopy) {
