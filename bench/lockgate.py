@@ -135,8 +135,12 @@ def stated_error_figures(records: Records, violations: list[str]) -> Figures:
     outside = sum(each.get("outside", 0) for each in field["percentiles"])
     if field["broken_intervals"]:
         violations.append(f"{field['broken_intervals']} intervals miss their exact quantile")
+    # The error is stated only for the planned number of runs.
+    applies = (
+        records.final["study"]["stated_error"] and len(records.manifest) == records.workload.runs
+    )
     return {
-        "cells_outside_stated_error": outside if records.final["study"]["stated_error"] else None,
+        "cells_outside_stated_error": outside if applies else None,
         "series": field["series"],
         "overflowed_series": field.get("overflowed_series"),
         "verdict_s": accuracy["seconds"],
@@ -209,7 +213,8 @@ def resource_figures(records: Records) -> Figures:
         for process in processes.values():
             role = roles[process["role"]]
             role["cpu_s"] += process["cpu_s"]
-            role["written_bytes"] += process["written_bytes"]
+            if process["role"] != "supervisor":  # whose count includes its dead children's
+                role["written_bytes"] += process["written_bytes"]
             role["peak_bytes_each"] = max(role["peak_bytes_each"], process["peak_bytes"])
         present = {process["role"] for process in processes.values()}
         kind = (

@@ -180,12 +180,12 @@ class Job:
     def __init__(self, machine: Machine, options: Json, attempt: Json) -> None:
         run, spread = attempt["run"], options["spread"]
         seconds = options["seconds"] * random.Random(run).lognormvariate(-(spread**2) / 2, spread)
-        words = {name: options[name] for name in ("family", "seed", "cells", "steps", "ranks")} | {
+        names = "family", "seed", "cells", "steps", "ranks", "partition"
+        words = {name: options[name] for name in names} | {
             "first-run": run,
             "runs": run + 1,
             "max-attempts": 1,
             "seconds": seconds,
-            "partition": "scattered",
             "fault": "die",
             "fault-share": options["deaths"],
             "fault-attempts": 3,
@@ -205,7 +205,8 @@ def has_room(jobs: list[Job], options: Json) -> bool:
     that it has sent, so the need is greatest just as some run ends."""
     room = 0.85 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     whole = 4 * options["cells"] * options["steps"]
-    fixed = 2.5e6 * options["ranks"] + 50 * options["cells"]  # as measured
+    per_cell = 50 if options["partition"] == "scattered" else 16  # as measured
+    fixed = 2.5e6 * options["ranks"] + per_cell * options["cells"]
     now, seconds = time.time(), options["seconds"]
     spans = [(job.began, max(job.due, now)) for job in jobs] + [(now, now + max(seconds, 1e-3))]
     return all(
@@ -219,7 +220,7 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
     """Claims runs and plays them, as one of --count machines, until none is left or SIGTERM."""
     study, stop = machine.study, threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    names = "family", "seed", "ranks", "seconds", "spread", "deaths"
+    names = "family", "seed", "ranks", "seconds", "spread", "deaths", "partition"
     options = {name: vars(arguments)[name] for name in names}
     options |= {"cells": study["cells"], "steps": study["steps"], "runs": study["runs"]["count"]}
     machine.record("workload", options | {"study": study})
@@ -392,7 +393,8 @@ def main() -> None:
 
     # Of the mean run; and the deviation of the logarithm of a run's time, as in the spillway.
     times = {"seconds": 300.0, "spread": 0.3}
-    add(solve, index=0, count=1, ranks=64, deaths=0.05, family="normal", seed=1, **times)
+    values = {"family": "normal", "seed": 1, "partition": "scattered"}
+    add(solve, index=0, count=1, ranks=64, deaths=0.05, **values, **times)
     add(watch, viewers=4, map_pause=10.0, read_period=0.0)
     add(meter, interface="eth0", data_dir=Path("."))
     add(note, fault="")
