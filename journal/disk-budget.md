@@ -19,6 +19,18 @@ a round of checkpoints doubles the files. It used to fill the disk, which ends t
 disk and left, its shards were copied to the others, and within 40 s five had left. None could start again, for want of room to rewrite its ledger. Now a rank over its budget
 checkpoints early, without making commits wait; it takes no copy that would not fit; and it removes a checkpoint that it could not finish.
 
+**A budget fixed at the start was not enough.** Nothing stopped a rank that was over it from filling the disk with records, after which it could neither start nor
+checkpoint, and the disk held nothing that a user could delete. And a rank that had been restarted while somebody else's files filled the disk refused copies for ever after.
+Both were found by reading, and each now has a scenario.
+
+| Option | |
+|---|---|
+| A file of spare room, deleted at the next start | The rank starts, and its first records fill the disk again. Not built. |
+| Stop at the budget that was fixed at the start | After a restart on a full disk it would stop for good. Not built. |
+| **Measure the free space, and write no records into the last of it** | Kept, in place of the budget. Such a rank is simply late, so handoffs and shedding deal with it unchanged. |
+
+A quota is invisible to this, and other programs may take the reserve. The rank then leaves as before, and needs room to come back.
+
 `scripts/bench disk` ran three ranks at a tenth of Lockgate's share, on a disk that left each 3.6 GB, so that they chose the shortest logs. One was killed after 1,200 runs.
 
 | A rank's most, in GB | Disk | Memory |

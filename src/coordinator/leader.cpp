@@ -247,6 +247,15 @@ std::string Leader::waiting_for() const {
         "--replace {}`",
         describe_ranks(ledger, missing), missing.front());
   }
+  std::vector<RankName> full;
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (rank.up() && rank.report.disk_exhausted) full.push_back(name);
+  }
+  if (!full.empty() && epochs_.held_up()) {
+    return fmt::format(
+        "room on the disks of {}, before more runs are acknowledged. Make some, or add a rank",
+        describe_ranks(ledger, full));
+  }
   if (epochs_.handoffs_full()) {
     return "late shards to catch up, since no rank has room for more handoffs. server.handoff_disk "
            "says how much each may keep";

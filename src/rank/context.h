@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/ledger/ledger.h"
+#include "rank/disk_space.h"
 #include "rank/rank.h"
 #include "rank/shard_arithmetic.h"
 #include "rank/store/shard_store.h"
@@ -28,11 +29,15 @@ struct RankContext {
   wire::Directive directive;
   wire::RankStats stats;
   std::map<Lane, size_t> jobs_running;
-  bool short_of_disk = false;  // the shards' files are over their budget
+  DiskSpace space{volume, config.disk_reserve};
 
   const RankName& name() const { return config.card.name; }
   const protocol::LedgerState& appended() const { return ledger.appended(); }
   bool is_primary(ShardId shard) const;
+  // If so, it checkpoints early and honours no pins: a reader whose pin is lost can ask again.
+  bool short_of_disk() const {
+    return !space.can_spare(double(config.handoff_bytes) - double(stats.handoff_bytes));
+  }
   // The leader's proposal, if it is for the next epoch.
   const protocol::Commit* proposal() const;
   // The leader's order to copy this shard, if any.

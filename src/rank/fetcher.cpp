@@ -26,7 +26,7 @@ SegmentLabel last_label(uint64_t study_id, ByteView records) {
 
 }  // namespace
 
-// A rank that filled its disk would leave the study, and its shards would then fill the others'.
+// A rank that ran out of disk would be shed, and its shards would then fill the others' disks.
 // So a shard rather stays short of a copy, until the leader gives this rank up for another.
 void Fetcher::find_copies_without_room() {
   const bool had_room = std::exchange(without_room_, {}).empty();
@@ -36,19 +36,15 @@ void Fetcher::find_copies_without_room() {
     const auto bytes = double(shard.store()->total_bytes());
     stored += bytes, copies += bytes > 0;
   }
-  double room = double(context_.config.shard_file_bytes) + double(context_.config.handoff_bytes) -
-                double(context_.stats.handoff_bytes) - stored;
+  double wanted = 0;
   for (const auto& [id, shard] : shards_) {
     if (!context_.copy_order(id) || context_.appended().holds(context_.name(), id)) continue;
     // It will be about as large as the others.
-    room -= std::max(stored / std::max(copies, 1.0) - double(shard.store()->total_bytes()), 0.0);
-    if (room < 0) without_room_.push_back(id);
+    wanted += std::max(stored / std::max(copies, 1.0) - double(shard.store()->total_bytes()), 0.0);
+    if (!context_.space.can_spare(wanted)) without_room_.push_back(id);
   }
   if (had_room && !without_room_.empty()) {
-    spdlog::warn(
-        "its disk has no room for a copy of shard {}. Add a rank, or make room and restart this "
-        "one",
-        without_room_.front());
+    spdlog::warn("its disk has no room for a copy of shard {}", without_room_.front());
   }
 }
 
@@ -187,7 +183,9 @@ std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fe
 }
 
 void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {
-  if (context_.loop.now() < fetch.resume_at || fetch.appending >= kMostAppending) return;
+  if (context_.loop.now() < fetch.resume_at || fetch.appending >= kMostAppending ||
+      context_.space.exhausted())
+    return;
   if (const auto request = next_record(shard, fetch);
       request && std::exchange(fetch.asked, request->proposal) != request->proposal) {
     peers_.at(fetch.source).channel->send(*request);

@@ -22,6 +22,8 @@ class Fetcher {
   // The bytes that have arrived of a checkpoint that the shard needs in order to catch up; or 0.
   uint64_t downloaded(const Shard& shard) const;
   bool is_downloading(ShardId shard) const;
+  // Whether a copy that the leader has ordered waits for room on the disk.
+  bool lacks_room() const { return !without_room_.empty(); }
   const HandoffFetcher& handoffs() const { return handoffs_; }
 
  private:

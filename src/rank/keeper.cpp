@@ -136,7 +136,7 @@ uint64_t Keeper::most_bytes(ShardId shard) const {
 
 bool Keeper::has_disk_for(uint64_t bytes) const {
   return file_bytes_ + arriving_bytes_ + bytes <= context_.config.handoff_bytes &&
-         files_.size() + arrivals_.size() < kMostHandoffs;
+         !context_.space.exhausted() && files_.size() + arrivals_.size() < kMostHandoffs;
 }
 
 // Each handoff is given room for all its values at once, so that none waits for another.

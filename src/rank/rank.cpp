@@ -41,6 +41,7 @@ class RankNode : public Rank {
                  [this] { reconcile_.request(); },
                  [this](const std::string& problem) { fail(problem); }},
         incarnation_(loop.random()),
+        shards_(recover_shards()),
         replica_(context_),
         inbound_(network, {std::bind_front(&RankNode::hear_inbound, this),
                            [this](protocol::ChannelId channel_id) {
@@ -54,15 +55,24 @@ class RankNode : public Rank {
     context_.stats.staging_budget = config.staging_bytes;
     context_.stats.handoff_budget = config.handoff_bytes;
     context_.stats.overflow_budget = config.overflow_bytes;
-    for (auto& [id, store] : ShardStore::recover(context_.volume)) {
-      if (id < config.layout.shards()) shards_.try_emplace(id, context_, id, store);
-    }
     spdlog::info("found {} shards, and a ledger of {} entries that reaches epoch {}",
                  shards_.size(), context_.ledger.head().index, context_.appended().epoch());
     context_.changed();
   }
 
  private:
+  // It comes before the ledger is rewritten, since it removes half-written files, and so makes
+  // room.
+  Shards recover_shards() {
+    LedgerFile::check_owner(context_.volume.disk, context_.config.study_id, context_.name());
+    Shards shards;
+    for (auto& [id, store] : ShardStore::recover(context_.volume)) {
+      if (id < context_.config.layout.shards()) shards.try_emplace(id, context_, id, store);
+    }
+    context_.space.measure();
+    return shards;
+  }
+
   void greet_leader() {
     leader_.send(wire::Hello{{context_.config.card, incarnation_}});
     last_report_.clear();
@@ -214,7 +224,7 @@ class RankNode : public Rank {
   // not keep a draining rank from retiring.
   bool serves_a_pin(const Shard& shard) const {
     const protocol::LedgerState& ledger = context_.appended();
-    return !ledger.retired(context_.name()) && !context_.short_of_disk &&
+    return !ledger.retired(context_.name()) && !context_.short_of_disk() &&
            std::ranges::any_of(context_.directive.pins, [&](Epoch pin) {
              return pin < ledger.epoch() && pin <= shard.stored() &&
                     shard.store()->recipe(ledger, pin);
@@ -336,6 +346,7 @@ class RankNode : public Rank {
                         .refused = refused_,
                         .record_budget = context_.config.record_bytes,
                         .most_senders = most_senders(),
+                        .disk_exhausted = context_.space.exhausted() || fetcher_.lacks_room(),
                         .unreachable = fetcher_.unreachable(),
                         .problem = problem_};
     context_.stats.overflow_bytes = 0;
@@ -399,8 +410,8 @@ class RankNode : public Rank {
 
   RankContext context_;
   const uint64_t incarnation_;
-  LedgerReplica replica_;
   Shards shards_;
+  LedgerReplica replica_;
   protocol::InboundChannels inbound_;
   Intake intake_{context_, inbound_};
   Keeper keeper_{context_, inbound_};

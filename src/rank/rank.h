@@ -27,9 +27,7 @@ struct RankConfig {
   uint64_t overflow_bytes = UINT64_MAX;
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = study::kUsualLogRatio;
-  // Beyond this many bytes of checkpoints and logs, it checkpoints early and honours no pins. It
-  // takes no new copy that would need more than this and what handoffs leave unused.
-  uint64_t shard_file_bytes = UINT64_MAX;
+  uint64_t disk_reserve = 0;  // see DiskSpace
   size_t descriptor_limit = SIZE_MAX;
   // Called once, when the rank has nothing more to do and its process should end. `failure` is
   // empty if the rank has been drained; otherwise the process should be started again later.

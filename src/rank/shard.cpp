@@ -70,7 +70,8 @@ void Shard::load(bool urgent) {
 bool Shard::can_prepare(const protocol::Commit& proposal) const {
   const std::optional<Label> label = loaded(context_.appended());
   return !live_.busy() && label && label->epoch + 1 == proposal.epoch &&
-         !in_memory(proposal.epoch, proposal.proposal) && !(log_overgrown() && checkpoint_due());
+         !context_.space.exhausted() && !in_memory(proposal.epoch, proposal.proposal) &&
+         !(log_overgrown() && checkpoint_due());
 }
 
 void Shard::prepare(const protocol::Commit& proposal, const std::vector<RunValues>& runs,
@@ -138,7 +139,7 @@ double Shard::log_excess() const {
 // Commits never wait for a checkpoint that is early because the disk is short.
 bool Shard::log_long_enough() const {
   const double early = (context_.config.checkpoint_log_ratio - study::kLeastLogRatio) * stagger();
-  return log_excess() >= (context_.short_of_disk ? std::min(-early, 0.0) : 0);
+  return log_excess() >= (context_.short_of_disk() ? std::min(-early, 0.0) : 0);
 }
 
 bool Shard::log_overgrown() const { return log_excess() >= study::kMostLogExcess; }
@@ -196,8 +197,9 @@ void Shard::truncate(std::span<const Epoch> pins) {
   ++deletions_;
   context_.run(
       Lane::kBackground,
-      [&disk = context_.volume.disk, names] {
+      [&disk = context_.volume.disk, &space = context_.space, names] {
         for (const std::string& name : names) disk.remove(name);
+        space.measure();
       },
       lifetime_.guard([this](bool) { --deletions_; }));
 }

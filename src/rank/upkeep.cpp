@@ -8,6 +8,7 @@ namespace {
 constexpr char kSpeedTestFile[] = "probe";
 constexpr double kScrubBytesPerSecond = 8e6;
 constexpr int kSpeedTestPasses = 256;
+constexpr Duration kMeasuringPeriod = 5s;  // of the disk's free space
 
 // The shard after `last`, going round.
 Shard& next_after(Shards& shards, ShardId& last) {
@@ -29,6 +30,7 @@ void Upkeep::reconcile() {
 }
 
 void Upkeep::start_due_work() {
+  measure_space();
   if (shards_.empty()) return;
   // Until a leader has spoken, the rank does not know which epochs readers have pinned.
   if (context_.directive.term != 0) {
@@ -55,13 +57,19 @@ void Upkeep::speed_test(Bytes test_payload, Task done) {
   });
 }
 
-// A reader whose pin is lost can ask again, but a rank whose disk is full leaves the study.
+void Upkeep::measure_space() {
+  if (context_.loop.now() < measure_at_) return;
+  measure_at_ = Time::max();
+  context_.run(
+      Lane::kBackground, [&space = context_.space] { space.measure(); },
+      [this](bool) {
+        measure_at_ = context_.loop.now() + (context_.short_of_disk() ? 0s : kMeasuringPeriod);
+      });
+}
+
 void Upkeep::truncate() {
-  uint64_t bytes = 0;
-  for (const auto& [id, shard] : shards_) bytes += shard.store()->total_bytes();
-  context_.short_of_disk = bytes > context_.config.shard_file_bytes;
   std::span<const Epoch> pins = context_.directive.pins;
-  if (context_.short_of_disk) pins = {};
+  if (context_.short_of_disk()) pins = {};
   for (auto& [id, shard] : shards_) shard.truncate(pins);
 }
 

@@ -18,6 +18,7 @@ class Upkeep {
   void speed_test(Bytes test_payload, Task done);
 
  private:
+  void measure_space();
   void truncate();
   void checkpoint_next();
   void scrub_next();
@@ -29,6 +30,7 @@ class Upkeep {
   Epoch seen_epoch_ = 0;
   ShardId last_scrubbed_ = 0;
   Time scrub_at_;
+  Time measure_at_;
 };
 
 }  // namespace quorra::rank

@@ -38,7 +38,7 @@ void RankMachine::start() {
                                .overflow_bytes = overflow_bytes,
                                .checkpoint_log_ratio = checkpoint_log_ratio.value_or(
                                    cluster_.shape.checkpoint_log_ratio),
-                               .shard_file_bytes = shard_file_bytes,
+                               .disk_reserve = disk_reserve.value_or(cluster_.shape.disk_reserve),
                                .descriptor_limit = cluster_.shape.rank_descriptors,
                                .on_exit = [this](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {

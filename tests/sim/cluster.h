@@ -45,8 +45,8 @@ class RankMachine {
 
   // Its budgets, from the next start().
   uint64_t overflow_bytes = UINT64_MAX;
-  uint64_t shard_file_bytes = UINT64_MAX;
   std::optional<double> checkpoint_log_ratio;  // or else the shape's
+  std::optional<uint64_t> disk_reserve;        // likewise
   // Optional. Used once, by the next start(), just before recovery begins.
   Task before_recovery;
 

@@ -35,6 +35,7 @@ struct Shape {
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   uint64_t record_bytes = 1 << 30;   // each rank's budget
   uint64_t handoff_bytes = 1 << 30;  // likewise
+  uint64_t disk_reserve = 0;
   double checkpoint_log_ratio = 0.5;
   bool high_water_mark_rises =
       true;  // or else the high-water mark knows only that the study has begun

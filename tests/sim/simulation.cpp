@@ -61,6 +61,7 @@ Shape random_shape(uint64_t seed) {
     shape.second_steps = dice.between(1, shape.steps);
     shape.fields_swapped = dice.chance(0.5);
   }
+  if (dice.chance(0.5)) shape.disk_reserve = dice.between(1000, 20'000);
   return shape;
 }
 

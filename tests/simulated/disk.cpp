@@ -21,7 +21,7 @@ class SimulatedDisk::Handle final : public File {
   void append(std::span<const ByteView> pieces) override {
     Bytes joined;
     for (const ByteView piece : pieces) joined.insert(joined.end(), piece.begin(), piece.end());
-    const uint64_t room = disk_.capacity - std::min(disk_.capacity, disk_.used_bytes());
+    const uint64_t room = disk_.free_bytes();
     const auto end = joined.begin() + std::min<uint64_t>(joined.size(), room);
     const auto middle = joined.begin() + (end - joined.begin()) / 2;
     inode_->data.insert(inode_->data.end(), joined.begin(), middle);

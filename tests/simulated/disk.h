@@ -42,6 +42,7 @@ class SimulatedDisk final : public Disk {
   void reopen();
 
   std::vector<std::string> list() const override;
+  uint64_t free_bytes() const override { return capacity - std::min(capacity, used_bytes()); }
   std::shared_ptr<File> open(const std::string& name) override;
   std::shared_ptr<File> create(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;

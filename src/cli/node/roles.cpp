@@ -69,7 +69,7 @@ void be_rank(Node& node) {
        .handoff_bytes = budget.handoffs,
        .overflow_bytes = study::overflow_of_rank(study, needs, machine, share),
        .checkpoint_log_ratio = budget.log_ratio,
-       .shard_file_bytes = budget.shard_files,
+       .disk_reserve = budget.reserve,
        .descriptor_limit = descriptor_limit(),
        .on_exit = [&](const std::string& failure) {
          ending = failure;

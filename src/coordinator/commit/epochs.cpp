@@ -196,6 +196,12 @@ bool Epochs::worth_waiting(size_t ready) {
   return quick && ready < enough && now - *ready_since_ < kLinger;
 }
 
+bool Epochs::held_up() const {
+  return blocked() || std::ranges::any_of(attempts_.sealed(), [this](Token token) {
+           return context_.now() - attempts_.sealed_at(token) > 3 * hedge();
+         });
+}
+
 std::vector<RankName> Epochs::short_of_memory() const {
   std::vector<RankName> names;
   for (const auto& [name, rank] : sessions_.views()) {

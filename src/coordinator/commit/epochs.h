@@ -36,6 +36,8 @@ class Epochs {
   bool was_passed_over(const RankName& rank) const { return lateness_.was_passed_over(rank); }
   // No run could be committed now, even with handoffs.
   bool blocked() const { return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty(); }
+  // That, or some run has waited for longer than a hedge and its handoffs should take.
+  bool held_up() const;
   // Some run waits for a late copy, for want of room in the keepers' budgets.
   bool handoffs_full() const { return sound_ && plan_.budget_full(); }
   // How many runs a second recent commits could sustain; 0 until known.

@@ -38,6 +38,8 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual std::vector<std::string> list() const = 0;
+  // As far as the file system tells: a quota may end it sooner.
+  virtual uint64_t free_bytes() const = 0;
   // Throws CorruptData if there is no such file.
   virtual std::shared_ptr<File> open(const std::string& name) = 0;
   // Replaces any file of that name.

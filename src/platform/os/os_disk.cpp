@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <thread>
@@ -43,6 +44,12 @@ class OsDisk final : public Disk {
     if (error) throw_disk_error("list", path_, error.value());
     std::ranges::sort(names);
     return names;
+  }
+
+  uint64_t free_bytes() const override {
+    struct statvfs status;
+    const bool known = fstatvfs(directory_.get(), &status) == 0 && status.f_blocks > 0;
+    return known ? uint64_t(status.f_bavail) * status.f_frsize : UINT64_MAX;
   }
 
   std::shared_ptr<File> open(const std::string& name) override { return open_with(name, 0); }

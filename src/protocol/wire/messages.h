@@ -339,12 +339,14 @@ struct Report {
   uint64_t record_bytes_per_run = 0;     // the most in any primary shard's last fold; 0 before any
   std::optional<uint64_t> most_senders;  // links from solvers, for which it has descriptors
   bool overflow_spent = false;           // its states take more than it has room for
+  bool disk_exhausted = false;           // it takes no records, or not a copy that it was told to
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, caught_up, holdings, whole,
                 handoffs, handoffs_shut, folded, prepared, refused, record_budget,
-                record_bytes_per_run, most_senders, overflow_spent, unreachable, problem, stats)
+                record_bytes_per_run, most_senders, overflow_spent, disk_exhausted, unreachable,
+                problem, stats)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -38,6 +38,15 @@ Bytes next_frame(Decoder& decoder) {
   return std::move(frame.contents);
 }
 
+void skip_owner(Decoder& decoder, uint64_t study_id, const RankName& rank) {
+  const auto owner = decode<Owner>(next_frame(decoder));
+  if (owner.study_id == study_id && owner.rank == rank) return;
+  throw UserError(
+      fmt::format("the directory of {} belongs to {} of {} study, so it was left untouched.\n"
+                  "  Give this rank its own directory, or an empty one.",
+                  rank, owner.rank, owner.study_id == study_id ? "this" : "another"));
+}
+
 Bytes contents_of(const File& file) {
   Bytes contents(file.size());
   file.read(0, contents);
@@ -64,18 +73,20 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   disk.sync_names();
 }
 
+void LedgerFile::check_owner(Disk& disk, uint64_t study_id, const RankName& rank) try {
+  const Bytes contents = contents_of(disk);
+  Decoder decoder(contents);
+  skip_owner(decoder, study_id, rank);
+} catch (const CorruptData&) {
+  // The file is missing or damaged, and names no owner.
+}
+
 Term LedgerFile::read(ByteView contents, uint64_t study_id, const RankName& rank,
                       protocol::Ledger& ledger) {
   Term promised = 0;
   try {
     Decoder decoder(contents);
-    const auto owner = decode<Owner>(next_frame(decoder));
-    if (owner.study_id != study_id || owner.rank != rank) {
-      throw UserError(
-          fmt::format("the directory of {} belongs to {} of {} study, so it was left untouched.\n"
-                      "  Give this rank its own directory, or an empty one.",
-                      rank, owner.rank, owner.study_id == study_id ? "this" : "another"));
-    }
+    skip_owner(decoder, study_id, rank);
     while (!decoder.rest().empty()) {
       const auto update = decode<Update>(next_frame(decoder));
       promised = std::max(promised, update.promised);

@@ -22,6 +22,8 @@ class LedgerFile {
   // or damaged frame is lost, as on an old disk. Throws UserError if the disk is someone else's.
   LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
 
+  // Throws that UserError too, and writes nothing.
+  static void check_owner(Disk& disk, uint64_t study_id, const RankName& rank);
   // Merges a file's contents into `ledger` in the same way, and returns the promise in them.
   static Term read(ByteView contents, uint64_t study_id, const RankName& rank,
                    protocol::Ledger& ledger);

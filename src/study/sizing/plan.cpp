@@ -47,8 +47,9 @@ constexpr double kHandoffRuns = 96;
 constexpr double kLeastHandoffBytes = 2e9;     // since small runs may end by the dozen each second
 constexpr double kFreeDiskForHandoffs = 0.25;  // the shards' own files matter more
 constexpr double kUsableDisk = 0.95;           // the rest is for the ledger, etcd and text logs
-constexpr double kCheckpointsUnderWay = 3;     // one that a rank writes, and two that it fetches
-constexpr double kEpochsUntilTruncation = 2;   // one to learn of a checkpoint, and one to fetch it
+constexpr double kLedgerBytes = 64e6;
+constexpr double kCheckpointsUnderWay = 3;    // one that a rank writes, and two that it fetches
+constexpr double kEpochsUntilTruncation = 2;  // one to learn of a checkpoint, and one to fetch it
 
 // The primary also keeps the codes of the runs that it has classified.
 double with_records(const Study& study, double staging) {
@@ -195,7 +196,9 @@ RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, do
          left_by(disk.log_ratio + kStep) >= double(disk.handoffs)) {
     disk.log_ratio += kStep;
   }
-  disk.shard_files = uint64_t(std::max(kUsableDisk * room - double(disk.handoffs), 0.0));
+  disk.reserve =
+      uint64_t(std::min((1 - kUsableDisk) * room / 2,
+                        kLedgerBytes + kCheckpointsUnderWay * needs.state / needs.shards));
   return disk;
 }
 

@@ -66,7 +66,7 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
 struct RankDisk {
   double log_ratio = 0;
   uint64_t handoffs = 0;
-  uint64_t shard_files = 0;  // all the rest
+  uint64_t reserve = 0;  // for checkpoints and the ledger, should the disk run short
 };
 RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, double room);
 // What the study file says, or else the least that disk_of_rank() will choose.

@@ -146,8 +146,8 @@ TEST(Commit, RanksWithoutRoomForADeadRanksShardsStayInTheStudy) {
   study.complete_runs(0, 50);
   study.world.run_for(5s);
   for (RankMachine& rank : study.ranks) {
-    rank.shard_file_bytes = shard_file_bytes(rank);
-    rank.disk().capacity = rank.disk().used_bytes() + rank.shard_file_bytes / 3;
+    rank.disk_reserve = shard_file_bytes(rank) / 6;
+    rank.disk().capacity = rank.disk().used_bytes() + shard_file_bytes(rank) / 3;
     rank.node().kill();
     rank.start();
   }
@@ -164,23 +164,71 @@ TEST(Commit, RanksWithoutRoomForADeadRanksShardsStayInTheStudy) {
   study.complete_runs(50, 60);
 }
 
+// No rank fails, so each can still be read, and can supply its shards to a new one.
+TEST(Commit, StudyThatOutgrowsEveryDiskWaitsAndSaysSo) {
+  for (const uint32_t ranks : {1, 2, 3}) {
+    constexpr uint64_t kReserve = 20'000;
+    SimulatedStudy study(
+        {.ranks = ranks, .replicas = std::min(ranks, 2u), .disk_reserve = kReserve});
+    study.complete_runs(0, 3);
+    for (RankMachine& rank : study.ranks)
+      rank.disk().capacity = rank.disk().used_bytes() + kReserve / 2;
+    study.world.run_for(10s);
+
+    Solver& solver = study.launch(3);
+    study.await("the disks to be named",
+                [&] { return study.complaint().find("room on the disks") != std::string::npos; });
+    for (int second = 0; second < 120; ++second) {
+      study.world.run_for(1s);
+      for (RankMachine& rank : study.ranks) ASSERT_TRUE(rank.node().running());
+    }
+    EXPECT_THAT(study.complaint(), HasSubstr("room on the disks"));
+    for (RankMachine& rank : study.ranks) {
+      rank.node().kill();
+      rank.start();
+    }
+    EXPECT_THAT(study.query().manifest, SizeIs(3));
+
+    for (RankMachine& rank : study.ranks) rank.disk().capacity = UINT64_MAX;
+    study.finish(solver);
+    study.complete_runs(4, 10);
+  }
+}
+
+TEST(Commit, RankThatWasStartedOnAFullDiskTakesCopiesOnceThereIsRoom) {
+  SimulatedStudy study({.ranks = 3, .runs = 60, .handoff_bytes = 1});
+  study.complete_runs(0, 50);
+  RankMachine& rank = study.ranks[1];
+  rank.disk_reserve = 20'000;
+  rank.disk().capacity = rank.disk().used_bytes() + *rank.disk_reserve;
+  rank.node().kill();
+  rank.start();
+  study.world.run_for(5s);
+
+  rank.disk().capacity = UINT64_MAX;
+  study.ranks[0].destroy();
+  study.complete_runs(50, 60);
+  EXPECT_THAT(study.query().manifest, SizeIs(60));
+  study.await_rest();
+}
+
 TEST(Commit, RankThatIsShortOfDiskCheckpointsEarly) {
-  const auto bytes_with = [](uint64_t budget) {
+  const auto bytes_with = [](uint64_t capacity) {
     SimulatedStudy study({.ranks = 2, .runs = 200, .checkpoint_log_ratio = 1e6});
     RankMachine& rank = study.ranks.front();
-    rank.shard_file_bytes = budget;
+    rank.disk().capacity = capacity;
     rank.node().kill();
     rank.start();
     study.complete_runs(0, 200);
     return shard_file_bytes(rank);
   };
-  EXPECT_LT(bytes_with(1), bytes_with(UINT64_MAX) / 2);
+  EXPECT_LT(bytes_with(Shape().handoff_bytes), bytes_with(UINT64_MAX) / 2);
 }
 
 TEST(Reading, PinGivesWayBeforeTheDiskIsFull) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   for (RankMachine& rank : study.ranks) {
-    rank.shard_file_bytes = 1;
+    rank.disk().capacity = study.shape.handoff_bytes;
     rank.node().kill();
     rank.start();
   }

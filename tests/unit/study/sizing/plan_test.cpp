@@ -21,8 +21,8 @@ TEST(DiskOfRank, ASmallerDiskStillHoldsHandoffsAndItsPartOfADeadRanksShards) {
     const RankDisk disk = disk_of_rank({}, kNeeds, kRanks, room);
     EXPECT_LT(disk.log_ratio, kUsualLogRatio);
     EXPECT_GT(disk.handoffs, 4 * kNeeds.run / kRanks);
-    EXPECT_LE(shard_files_of_rank({}, kNeeds, kRanks - 1, disk.log_ratio), disk.shard_files);
-    EXPECT_LT(disk.shard_files + disk.handoffs, room);
+    const double files = shard_files_of_rank({}, kNeeds, kRanks - 1, disk.log_ratio);
+    EXPECT_LE(files + disk.handoffs + 2 * disk.reserve, room);
   }
 }
 
