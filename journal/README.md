@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, what was tried and measured, and the wrong guesses.
 [docs/internals/architecture.md](../docs/internals/architecture.md) says what the system is; this says why. Read the first
 two, and then whichever part you mean to change. Entries keep the words of their day, and the glossary
-[translates the older ones](../docs/glossary.md#former-names).
+[translates the older ones](tree-and-words.md#former-names).
 
 ## The design
 

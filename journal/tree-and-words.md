@@ -22,7 +22,7 @@ everywhere would be noise. The first had a price: clang-format 14 garbles the cl
 maintains those comments at all.
 
 **The words.** Each word was given one meaning, and the literature's word was taken where there is one. The glossary
-[lists the changes](../docs/glossary.md#former-names). Names that users or files depend on were left, so the ledger file is still called
+listed the changes, which are now [below](#former-names). Names that users or files depend on were left, so the ledger file is still called
 `marks` on disk, and the high-water mark is still in `witness/`. Five proposals were not taken.
 
 | Proposal | Why not |
@@ -54,3 +54,30 @@ Each figure is the median, with the range. This is the unpaced study, not the re
 
 The server costs what it did. Acknowledgments were a little slower in all three trials, though an earlier series of 0.1.0
 alone ranged from 2.3 to 3.0 s. We have not looked for a cause.
+
+## Former names
+
+The journal is history, so its older entries keep the words of their day.
+
+| Then | Now | Then | Now |
+|---|---|---|---|
+| ballast | test payload | notice board | replicated map |
+| blank | empty (a rank's disk), wiped (an etcd member) | offer | `OpenStream` (a sender's), join ticket (etcd's) |
+| bulk | payload | pardon | reset of failures |
+| bundle | segment | patience | timeout |
+| courier | `AsyncTransport` | pinned attempt | unbuffered attempt |
+| decided | appended | presence | node status |
+| decisive set | safe quorum | probe | speed test (a rank's), `StatisticPlan` (the estimator's) |
+| duty | node spec | reign, spell | term |
+| electorate | voter set | roll call | confirmation round |
+| enlist | register | roster (the leader's, etcd's) | `RankSessions`, `EtcdPeers` |
+| errand | `LeaderRequest` | scout | `LeaderFinder` |
+| feed | `RankStream` | seat | member slot |
+| gateway | `EtcdClient`, `RouteContext` | site, siting, staffing | host config, host options, assignment |
+| inquiry | query | strike | failed attempt |
+| keeper (of etcd) | member manager | strip | `SeriesVector` |
+| lineup | `MarkerEditor` | tenure | server mode |
+| mandate | leadership | terms (a solver's) | `AttachConfig` |
+| marked, marks | persisted, ledger file | vigil | `Waiter` |
+| vouched | caught up | visitor | inbound channel |
+| witness (a file) | high-water mark | witness (the estimator's) | observed value |
