@@ -27,6 +27,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
 - [Changing the voters](changing-voters.md): why the leader first asks for a sign of life.
 - [Voters are nominated first](nominating-voters.md): why no takeover waits for a rank that only etcd has heard of.
+- [Voters across hosts](voters-across-hosts.md): why holding a shard no longer gives a vote.
 - [Voting a leader out](voting-out.md): noticing its silence in 2 s, while asking etcd less.
 - [Timers that outlast outages](timers-across-outages.md): finding dead runs while leaders keep failing.
 - [Failover](failover.md): where its seconds went, and why one rank received every lost copy.

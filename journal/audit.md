@@ -445,5 +445,5 @@ start no rank at all. On a host that has ranks, `quorra down` repeats its order 
 an export may rightly start its own host while someone starts the others.
 
 **The status said that all was well too early.** A host came back after its shards had been moved, and another was cut off half a second later. The first
-had no shard yet, and so no vote, and the study waited for 120 s, until the cut ended. `fully_replicated` now waits for such a rank's first shard. That is too
-cautious in a study that has both a spare and a busy rank, and the wait itself remains.
+had no shard yet, and so no vote, and the study waited for 120 s, until the cut ended. We first made `fully_replicated` wait for such a rank's
+first shard. Now [the host votes at once](voters-across-hosts.md).

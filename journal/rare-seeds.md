@@ -51,6 +51,18 @@ off, so nothing seemed to hold the study back. We tried counting that wait as wo
 limit while most ranks have such a shard. Of 100 variations, 6 failed with neither, 6 and 5 with one, and 4 with both. With every
 checkpoint delayed by 15 s, the keepers never had more than 18 runs' worth, with or without them. Neither was kept.
 
+## A black link beside the last fault
+
+Seed 1804 of 4efa70c made one rank deaf, and required a run within a hedge and 2 s. But another rank's link to the leader had just gone black, and it
+dialled again only 2 s later. That is two absent ranks, so the test was at fault. Our first mend struck only with the two mildest faults for 3 s after any
+link went black, which no longer tried this case at all.
+
+Now every kind is struck. The limit is four hedges, as for any two ranks, only while another rank still waits on a black link that it dialled to someone
+other than the victim. That was so in 1 of 2,400 seeds. In a scenario of that case, the longest wait in 160 studies was 3.1 s.
+
+We also blackened a rank's links before every last fault of 1,600 seeds. Three runs waited over 6 s, all in studies of three ranks whose victim was cut from the other
+ranks. Two ranks of three look like a busy study, which hands nothing off. We left that, and such a study has the 10 s of a failover.
+
 ## What the seeds never reached
 
 30,000 fresh seeds passed at c08e0e7, with late shards. Reading the simulation against the list of what must work showed why that

@@ -101,8 +101,9 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
   if (remaining.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", remaining.shards);
   if (remaining.handoffs) fmt::print("Waiting for late shards to catch up\n");
   std::fflush(stdout);
-  for (; remaining.votes || remaining.handoffs; remaining = ask_to_leave(api, ranks)) {
+  while (remaining.shards > 0 || remaining.votes || remaining.handoffs) {
     std::this_thread::sleep_for(kPoll);
+    remaining = ask_to_leave(api, ranks);
   }
   // A takeover asks for their votes until a later entry records that they were given up.
   ask_to_leave(api, ranks);

@@ -120,7 +120,7 @@ void Leader::step() {
   if (takeover_.complete()) step_after_takeover();
   if (resigned_) return;
   const bool proving = readers_.step(++sequence_);
-  if (takeover_.complete() && founded()) direct_ranks(voters_.wants_reports() || proving);
+  if (takeover_.complete() && founded()) direct_ranks(voter_check_.wants_reports() || proving);
 }
 
 void Leader::step_after_takeover() {
@@ -137,7 +137,7 @@ void Leader::step_after_takeover() {
     if (context_.serving()) attempts_.step();
     epochs_.step();
     placement_.step();
-    arbiters_.step();
+    voters_.step();
     record_silent_ranks();
     if (context_.serving()) epochs_.propose_if_ready();
   } else if (!std::exchange(founding_, true)) {
@@ -281,7 +281,8 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   const protocol::LedgerState& ledger = context_.appended();
   RankHealth health{
       .card = rank.hello.card, .problem = rank.report.problem, .stats = rank.report.stats};
-  bool current = rank.report.caught_up;
+  // One that could not yet be given a vote must not pass for a host that is back.
+  bool current = rank.report.caught_up && sessions_.follows(rank) && !voters_.lags(name);
   for (const wire::Holding& holding : rank.report.holdings) {
     if (holding.shard >= ledger.shards() || !ledger.holds(name, holding.shard)) continue;
     ++(ledger.holders(holding.shard).front() == name ? health.primaries : health.backups);
@@ -313,9 +314,10 @@ void Leader::describe(Health& health) const {
   health.published = published_index();
   health.epoch = context_.published().epoch();
   health.committed = context_.published().at(health.epoch).runs;
-  // Until a host that has returned votes again, the study may not survive the loss of another.
+  // Whoever waits for this goes on to take a rank or a host away.
   health.fully_replicated =
-      health.serving && placement_.fully_replicated() && !placement_.is_taking_in_a_rank() &&
+      health.serving && placement_.fully_replicated() && placement_.spans_hosts() &&
+      voters_.settled() &&
       std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
         return sessions_.at(holder.first).up() && sessions_.at(holder.first).channel_id != 0;
       });

@@ -4,10 +4,10 @@
 #include <string>
 
 #include "coordinator/commit/epochs.h"
-#include "coordinator/log/arbiters.h"
 #include "coordinator/log/election.h"
 #include "coordinator/log/readers.h"
 #include "coordinator/log/takeover.h"
+#include "coordinator/log/voter_chooser.h"
 #include "coordinator/placement/placement.h"
 #include "coordinator/placement/stragglers.h"
 
@@ -55,9 +55,9 @@ class Leader {
   Readers readers_{context_, sessions_, sequencer_, etcd_};
   Attempts attempts_{context_, sessions_, sequencer_};
   Epochs epochs_{context_, sessions_, sequencer_, attempts_};
-  VoterCheck voters_{context_, sessions_, sequencer_};
-  Placement placement_{context_, sessions_, sequencer_, voters_};
-  Arbiters arbiters_{context_, sessions_, sequencer_, voters_};
+  Placement placement_{context_, sessions_, sequencer_};
+  VoterCheck voter_check_{context_, sessions_, sequencer_};
+  VoterChooser voters_{context_, sessions_, sequencer_, voter_check_};
   Stragglers stragglers_{context_, sessions_, epochs_, placement_};
 
   bool resigned_ = false;

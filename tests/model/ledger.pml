@@ -181,7 +181,7 @@ inline append(c) {
   (QUORUM_OF(set, co[c].answered) && HIDING(set, co[c].answered, co[c].doubted) < QUORUM(set))
 #endif
 
-/* That every holder has persisted the entry too is left out, so any voter may be an arbiter. */
+/* Only the voters need persist an entry. Which ranks hold shards plays no part. */
 inline publish_if_persisted(c) {
   at = co[c].head;
 #ifdef WITHOUT_QUORUM_OF_VOTES

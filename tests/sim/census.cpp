@@ -125,6 +125,8 @@ Tally Census::tally() const {
   note("with resting solvers", seen_.rest);
   note("whose leader changed while solvers rested", seen_.new_leader_with_rests);
   note("whose leader changed with handoffs outstanding", seen_.new_leader_with_handoffs);
+  note("that lost a host as soon as all was said to be well", seen_.host_lost);
+  note("that lost one of uneven hosts", seen_.host_lost && shape.ranks_on_first_host > 0);
   note("that shed a rank", seen_.shed);
   note("in which a late primary woke during its replacement", seen_.primary_woke);
   note("in which a run too big to keep met a late shard", seen_.unbuffered_waited);

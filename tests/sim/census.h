@@ -12,6 +12,7 @@ class Census {
  public:
   Census(SimulatedStudy& study, Workload& workload);
 
+  void note_lost_host() { seen_.host_lost = true; }
   // Every situation, with 1 if it arose and 0 if not.
   Tally tally() const;
 
@@ -20,7 +21,7 @@ class Census {
     bool handoff_fetched = false, handoff_from_several_machines = false;
     bool sparse_part = false, sparse_handoff = false;
     bool rest = false, new_leader_with_rests = false, new_leader_with_handoffs = false;
-    bool shed = false, primary_woke = false, unbuffered_waited = false;
+    bool shed = false, primary_woke = false, unbuffered_waited = false, host_lost = false;
     bool budget_full = false, record_refused = false, overflow = false, overflow_spent = false;
   };
   // A rank as it was when the leader last called it up.

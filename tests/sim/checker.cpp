@@ -327,7 +327,9 @@ std::string Checker::crowding(const protocol::LedgerState& ledger) const {
       return fmt::format("shard {} is on {} of {} hosts", shard, own.size(), hosts.size());
   }
   // That comes first, and a small host may then get all the backups.
-  if (cluster_.shape.ranks_per_host > 1 && cluster_.shape.replicas > 2) return {};
+  const Shape& shape = cluster_.shape;
+  if (std::max(shape.ranks_per_host, shape.ranks_on_first_host) > 1 && shape.replicas > 2)
+    return {};
   for (const auto& [primary, shards] : ledger.primaries()) {
     std::map<RankName, size_t> backed_up;
     for (ShardId shard : shards) {

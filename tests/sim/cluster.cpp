@@ -18,7 +18,7 @@ uint64_t seed_offset() {
 RankMachine::RankMachine(Cluster& cluster, size_t index)
     : cluster_(cluster),
       name_(fmt::format("rank-{}", index)),
-      host_(fmt::format("host-rank-{}", index - index % cluster.shape.ranks_per_host)),
+      host_(cluster.shape.host_of_rank(index)),
       disk_(cluster.world),
       node_(&cluster.add_node(name_)) {}
 

@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kFailover = 10s;
 // A run that can be handed off needs no failover, but only a hedge and this.
 constexpr Duration kTransfer = 2s;
-constexpr Duration kTimeToRedial = 3s;
 
 enum class Kind {
   kKilled,
@@ -54,11 +53,9 @@ void inflict(SimulatedStudy& study, Kind kind, Node& node) {
 }
 
 // With the usual hedge and budget, and a host to spare: no handoff is worse spread than the copies.
-// No other rank may be late with a load, or still be waiting on a link that has gone black, since
-// two of a few ranks are given four hedges.
+// No other rank may be late with a load, since two of a few ranks are given four hedges.
 bool can_hand_off(const SimulatedStudy& study, const coordinator::Health& health) {
   if (std::ranges::any_of(study.nodes, &Node::still_delayed)) return false;
-  if (study.fabric.last_blackened > study.world.now() - kTimeToRedial) return false;
   const Shape& shape = study.shape;
   std::set<std::string> hosts;
   for (const coordinator::RankHealth& rank : health.ranks) {
@@ -68,10 +65,16 @@ bool can_hand_off(const SimulatedStudy& study, const coordinator::Health& health
          shape.handoff_bytes == Shape().handoff_bytes;
 }
 
-}  // namespace
+// Then the run waits for two ranks, and not for one.
+bool another_rank_has_a_black_link(SimulatedStudy& study, const Node& victim) {
+  return std::ranges::any_of(study.ranks, [&](const RankMachine& rank) {
+    const std::set<Address> peers = study.fabric.dialled_in_vain(rank.node());
+    return &rank.node() != &victim && peers.size() > peers.count(victim.address());
+  });
+}
 
-void fail_one_node_for_good(SimulatedStudy& study) {
-  World& world = study.world;
+// Makes room for one more run, and returns how many ranks are to stay.
+size_t extend(SimulatedStudy& study) {
   const Shape& shape = study.shape;
   size_t staying = 0;
   study.submit({protocol::Settings{shape.runs + 1, shape.runs + 1, 1000}},
@@ -80,6 +83,75 @@ void fail_one_node_for_good(SimulatedStudy& study) {
                    return rank.node().running() && !ledger.members().at(rank.name()).draining;
                  });
                });
+  return staying;
+}
+
+// The hosts of the ranks that the status calls up, once for each.
+std::multiset<std::string> hosts_up(SimulatedStudy& study) {
+  std::multiset<std::string> hosts;
+  for (const coordinator::RankHealth& rank : study.status().ranks) {
+    if (rank.state == coordinator::RankHealth::State::kUp) hosts.insert(rank.card.host);
+  }
+  return hosts;
+}
+
+// Returns what brings it back.
+Task take_away(SimulatedStudy& study, const std::string& host) {
+  const bool unplugged = study.world.chance(0.5);
+  spdlog::info("LAST FAULT: {} is {}", host, unplugged ? "unplugged" : "cut off");
+  std::vector<RankMachine*> taken;
+  for (RankMachine& rank : study.ranks) {
+    if (rank.host() != host || !rank.node().running()) continue;
+    unplugged ? rank.cut_power() : study.fabric.isolate(rank.node().address());
+    taken.push_back(&rank);
+  }
+  return [&study, taken, unplugged] {
+    for (RankMachine* rank : taken)
+      unplugged ? rank->start() : study.fabric.rejoin(rank->node().address());
+  };
+}
+
+}  // namespace
+
+bool fail_one_host_for_good(SimulatedStudy& study) {
+  World& world = study.world;
+  const auto any_of = [&](const std::multiset<std::string>& hosts) {
+    return *std::next(hosts.begin(), static_cast<ptrdiff_t>(world.below(hosts.size())));
+  };
+  if (study.shape.replicas == 1 || extend(study) < 2 || hosts_up(study).empty()) return false;
+  std::string arriving;
+  if (world.chance(0.3)) {
+    arriving = study.add_rank().host();
+  } else {
+    arriving = any_of(hosts_up(study));
+    const Task bring_back = take_away(study, arriving);
+    study.await("a host to be missed", [&] { return !hosts_up(study).contains(arriving); });
+    world.run_for(world.around(world.chance(0.5) ? 10ms : 3s));
+    bring_back();
+  }
+  study.await("the status to say that all is well", [&] {
+    return study.status().fully_replicated && hosts_up(study).contains(arriving);
+  });
+
+  const std::multiset<std::string> hosts = hosts_up(study);
+  const std::string victim = any_of(hosts);
+  if (std::set(hosts.begin(), hosts.end()).size() < 3 ||
+      hosts.size() - hosts.count(victim) < study.shape.replicas) {
+    return false;
+  }
+  take_away(study, victim);
+  if (study.shape.coordinators > 1 && world.chance(0.3)) study.leader()->node().cut_power();
+  Solver& solver = study.launch(study.shape.runs);
+  study.await(
+      "a host's failover", [&] { return solver.counted(); }, kFailover);
+  study.query();
+  return true;
+}
+
+void fail_one_node_for_good(SimulatedStudy& study) {
+  World& world = study.world;
+  const Shape& shape = study.shape;
+  const size_t staying = extend(study);
   CoordinatorMachine* leader = study.leader();
   const bool spare_leader = leader && shape.coordinators > 1;
   const bool spare_rank = shape.replicas > 1 && staying > shape.replicas;
@@ -90,14 +162,18 @@ void fail_one_node_for_good(SimulatedStudy& study) {
   const bool on_a_rank = spare_rank && (!spare_leader || world.chance(0.6));
   const bool hands_off = on_a_rank && leader && can_hand_off(study, leader->health());
   Node& node = on_a_rank ? world.pick(study.ranks).node() : leader->node();
+  // Two ranks are given four hedges. If they are more than half, the study passes for a busy one.
+  const bool two = another_rank_has_a_black_link(study, node);
+  const bool hedged = hands_off && (!two || hosts_up(study).size() >= 4);
   inflict(study, static_cast<Kind>(world.below(hands_off ? kKinds : kKindsOfFailover)), node);
   const Time deadline = world.now() + kFailover;
-  if (hands_off) {
+  if (hedged) {
     study.await(
         "the last run to be computed", [&] { return solver.sealed(); }, kFailover);
     // An earlier fault may yet cost the leader its lease.
     const coordinator::Health before = leader->health();
-    study.world.run_until([&] { return solver.counted(); }, before.hedge + kTransfer);
+    study.world.run_until([&] { return solver.counted(); },
+                          (two ? 4 : 1) * before.hedge + kTransfer);
     if (!solver.counted() && before.serving && leader->health().term == before.term)
       throw Violation("progress", "a run waited for one rank. " + study.complaint());
   }

@@ -22,6 +22,12 @@ study::Layout Shape::layout() const {
   return layout;
 }
 
+std::string Shape::host_of_rank(size_t index) const {
+  const size_t first =
+      index < ranks_on_first_host ? 0 : index - (index - ranks_on_first_host) % ranks_per_host;
+  return "host-rank-" + std::to_string(first);
+}
+
 uint64_t Shape::staging_bytes() const {
   return staged_runs * layout().run_bytes({0, (shards + ranks - 1) / ranks});
 }

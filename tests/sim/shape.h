@@ -16,6 +16,7 @@ struct Shape {
   uint64_t seed = 1;
   uint32_t ranks = 3;
   uint32_t ranks_per_host = 1;
+  uint32_t ranks_on_first_host = 0;  // if it differs
   uint32_t replicas = 2;
   uint32_t coordinators = 2;
   uint32_t runs = 12;
@@ -47,6 +48,7 @@ struct Shape {
   size_t coordinator_descriptors = SIZE_MAX;
 
   study::Layout layout() const;
+  std::string host_of_rank(size_t index) const;
   uint64_t staging_bytes() const;
   // What the attempt sends. No two attempts send the same, even at one run.
   double value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) const;

@@ -117,6 +117,11 @@ void SimulatedStudy::await_rest() {
   throw Violation("bounded and replicated at rest", untidiness + ". " + complaint());
 }
 
+coordinator::Health SimulatedStudy::status() {
+  const CoordinatorMachine* machine = leader();
+  return machine ? machine->health() : coordinator::Health{};
+}
+
 std::string SimulatedStudy::complaint() {
   std::string all;
   for (const CoordinatorMachine& machine : coordinators) all += machine.health().waiting_for;

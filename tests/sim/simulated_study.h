@@ -42,6 +42,8 @@ class SimulatedStudy : public Cluster {
   // Until every copy is whole, no disk keeps more than it should, and no rank is slowed or
   // restarting.
   void await_rest();
+  // What the leader says, if there is one.
+  coordinator::Health status();
   // What any coordinator says that it is waiting for.
   std::string complaint();
   void cut_all_power();

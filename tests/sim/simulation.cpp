@@ -62,6 +62,8 @@ Shape random_shape(uint64_t seed) {
     shape.fields_swapped = dice.chance(0.5);
   }
   if (dice.chance(0.5)) shape.disk_reserve = dice.between(1000, 20'000);
+  if (shape.ranks > 3 && dice.chance(0.15))
+    shape.ranks_on_first_host = dice.between(2, shape.ranks - 2);
   return shape;
 }
 
@@ -104,7 +106,7 @@ Nemesis::Temper random_temper(SimulatedStudy& study) {
   return study.world.chance(0.06) ? Nemesis::Temper::kReckless : Nemesis::Temper::kMixed;
 }
 
-void see_it_through(SimulatedStudy& study, Workload& workload) {
+void see_it_through(SimulatedStudy& study, Workload& workload, Census& census) {
   workload.await_end(240s);
   study.await("every solver to hear its outcome",
               [&] { return workload.running_solvers().empty(); });
@@ -120,6 +122,11 @@ void see_it_through(SimulatedStudy& study, Workload& workload) {
     study.query();
   } else if (study.world.chance(0.5)) {
     fail_one_node_for_good(study);
+  } else {
+    study.await(
+        "the status to say that it is at rest", [&] { return study.status().fully_replicated; },
+        10s);
+    if (fail_one_host_for_good(study)) census.note_lost_host();
   }
 }
 
@@ -149,13 +156,13 @@ Verdict simulate(uint64_t seed, bool trace, bool moments) {
   const Duration stormy = study.world.between(5, 30) * 1s;
   Workload workload(study, random_load(study, stormy));
   Nemesis nemesis(study, workload, random_temper(study));
-  const Census census(study, workload);
+  Census census(study, workload);
   Verdict verdict;
   bool stopped = false;
   try {
     study.world.run_for(stormy);
     nemesis.relent();
-    see_it_through(study, workload);
+    see_it_through(study, workload, census);
   } catch (const Violation& violation) {
     stopped = may_stop(study, violation);
     if (!stopped) verdict.violation = violation.what();

@@ -25,6 +25,8 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   void close();
   void reset();
   void blacken();
+  bool is_dialled_in_vain() const { return dialled_ && black_ && !closed_; }
+  const std::string& remote() const { return remote_; }
 
  private:
   class Handle;
@@ -57,6 +59,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   Time last_arrival_;
   Time last_heard_;
   bool closed_;
+  bool dialled_ = false;
   bool opened_ = false;
   bool pumping_ = false;
   bool black_ = false;
@@ -80,6 +83,7 @@ class Endpoint::Handle final : public Link {
 
 std::unique_ptr<Link> Endpoint::open(Node& node, const std::string& remote) {
   const auto end = std::make_shared<Endpoint>(node, remote);
+  end->dialled_ = true;
   if (!end->closed_) end->launch({Frame::Kind::kOpen});
   return end->handle();
 }
@@ -237,10 +241,17 @@ void Fabric::reset_links(const Node& node, double probability) {
 }
 
 void Fabric::blacken_links(const Node& node, double probability) {
-  last_blackened = world_.now();
   for (const auto& end : endpoints_of(node)) {
     if (world_.chance(probability)) end->blacken();
   }
+}
+
+std::set<std::string> Fabric::dialled_in_vain(const Node& node) {
+  std::set<std::string> remotes;
+  for (const auto& end : endpoints_of(node)) {
+    if (end->is_dialled_in_vain()) remotes.insert(end->remote());
+  }
+  return remotes;
 }
 
 void Fabric::plug_in(Node& node) { QUORRA_CHECK(nodes_.emplace(node.address(), &node).second); }

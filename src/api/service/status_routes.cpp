@@ -136,7 +136,9 @@ http::Response metrics(RouteContext& context, const protocol::LedgerState* ledge
   const coordinator::Health health = context.health();
   Exposition out;
   out.single("serving", "1 if a leader is answering.", ledger != nullptr);
-  out.single("fully_replicated", "1 if every shard has all its copies.", health.fully_replicated);
+  out.single("fully_replicated",
+             "1 if the copies and the voters are complete, and spread over the hosts.",
+             health.fully_replicated);
   if (ledger) {
     const Json runs = context.count_runs(*ledger);
     out.single("epoch", "The newest published epoch.", ledger->epoch());

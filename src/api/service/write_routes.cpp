@@ -238,7 +238,7 @@ void post_drain(RouteContext& context, const CallPtr& call) {
                      {"handoffs", handoffs},
                      {"draining", ledger.members().at(rank).draining},
                      {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
-                     {"votes", ledger.loads().contains(rank) || ledger.arbiters().contains(rank)}});
+                     {"votes", ledger.voters().contains(rank)}});
   };
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     if (!ledger.members().contains(drain.rank)) {

@@ -27,8 +27,8 @@ std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
 
 }  // namespace
 
-// A later epoch would have been persisted by a quorum of the newest ledger's voters, which includes
-// a holder.
+// A later epoch would have been persisted by a quorum of the newest ledger's voters, and stored
+// by its holders.
 bool maps_file_is_current(const study::StudyDirectory& directory) {
   const std::optional<uint64_t> high_water_mark = study::FileHighWaterMark(directory, "").read();
   if (!high_water_mark) return false;
@@ -47,12 +47,18 @@ bool maps_file_is_current(const study::StudyDirectory& directory) {
     if (ledger.head().index > newest.head().index) newest = std::move(ledger);
   }
   const auto was_seen = [&](const auto& holder) { return seen.contains(holder.first); };
+  const auto met_every_quorum = [&](const protocol::VoterSet& each) {
+    const size_t read = std::ranges::count_if(
+        each.voters, [&](const RankName& name) { return seen.contains(name); });
+    return read >= each.meets_every_quorum(1);  // one replica has the smallest quorums
+  };
   const protocol::LedgerState& state = newest.appended();
   const api::RunSummary summary{state.settings().run_count, failed_runs(state)};
   // An epoch's number is not enough: a study that goes back to a backup reaches it again.
   const std::string bookmark = api::bookmark_of(newest.head_at(state.at(state.epoch()).index));
   return !seen.empty() && newest.head().index >= *high_water_mark && state.epoch() == highest &&
          std::ranges::all_of(state.loads(), was_seen) &&
+         std::ranges::all_of(newest.voter_sets(), met_every_quorum) &&
          api::bookmark_in_maps_file(directory, study::read_study(directory), summary) == bookmark;
 }
 

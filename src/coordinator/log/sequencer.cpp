@@ -36,17 +36,20 @@ bool Sequencer::append_due() {
   if (!voter_sets.empty() && ledger.nominations().front().voters != voter_sets.back().voters) {
     return true;  // the new voters take over with the next entry
   }
+  const uint64_t published = ledger.published().index();
+  if (voter_sets.size() == 1 && voter_sets.front().from <= published &&
+      ledger.entry(ledger.head().index).published < voter_sets.front().from) {
+    return true;  // until an entry records that they have, a takeover still needs the old ones
+  }
   if (!queue_.empty()) {
     const bool due = idle >= gathering(ledger.appended().running().size());
     if (!due) wake_.request();
     return due;
   }
-  const uint64_t published = ledger.published().index();
   if (idle < quiet_after(ledger.appended().running().size()) || published < ledger.head().index)
     return false;
   const protocol::Entry& last = ledger.entry(published);
-  return !last.operations.empty() || last.published + 1 < published ||
-         (!voter_sets.empty() && voter_sets.back().from == published);
+  return !last.operations.empty() || last.published + 1 < published;
 }
 
 void Sequencer::append_if_due() {

@@ -25,7 +25,7 @@ class Sequencer {
 
   bool is_appended(Ticket ticket) const { return ticket <= appended_; }
   bool is_published(Ticket ticket) const { return ticket <= published_; }
-  // Whether the epoch, the placement or the set of arbiters is about to change.
+  // Whether the epoch, the placement or the set of voters is about to change.
   bool reshaping() const { return !is_appended(last_reshaping_); }
   // Voters that are down, and without which nothing more can be published.
   std::vector<RankName> missing_voters() const;

@@ -13,7 +13,6 @@ constexpr Duration kSignsExpire = 1s;
 bool VoterCheck::allows(const std::set<RankName>& voters) {
   const std::span<const protocol::VoterSet> earlier = context_.ledger.voter_sets();
   const std::vector<RankName>& present = context_.ledger.nominations().back().voters;
-  if (std::ranges::equal(voters, present)) return true;
   // The change could not be published until they are back, and who knows who else is gone by then.
   if (!sequencer_.missing_voters().empty()) return false;
 

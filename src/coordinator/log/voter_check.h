@@ -15,8 +15,8 @@ class VoterCheck {
   VoterCheck(const LeaderContext& context, const RankSessions& sessions, const Sequencer& sequencer)
       : context_(context), sessions_(sessions), sequencer_(sequencer) {}
 
-  // Whether an operation that leads to these voters may be submitted now. If not, ask again at each
-  // step. Every `Place` and `Appoint` that was submitted must have been appended.
+  // Whether these voters may be appointed now, in place of others. If not, ask again at each step.
+  // Every `Appoint` that was submitted must have been appended.
   bool allows(const std::set<RankName>& voters);
   // Whether, since the last call, there is a new reason to have every rank report.
   bool wants_reports() { return std::exchange(wants_reports_, false); }

@@ -104,16 +104,20 @@ void Placement::balance() {
   }
 }
 
-bool Placement::is_taking_in_a_rank() const {
+bool Placement::spans_hosts() const {
   const protocol::LedgerState& ledger = context_.appended();
-  const bool balanced =
-      targets_.empty() && balance_again_at_ == Time::max() && chosen_for_ == rank_states();
-  const auto awaits_shards = [&](const auto& member) {
-    const RankName& name = member.first;
-    const RankView& rank = sessions_.at(name);
-    return rank.up() && !is_leaving(name) && !ledger.loads().contains(name);
-  };
-  return !balanced && std::ranges::any_of(ledger.members(), awaits_shards);
+  std::set<std::string_view> hosts;
+  for (const auto& [name, member] : ledger.members()) {
+    if (sessions_.at(name).up() && !is_leaving(name)) hosts.insert(member.card.host);
+  }
+  if (hosts.size() < 2 || context_.config.replicas < 2) return true;
+  const auto host_of = [this](const RankName& name) -> auto& { return sessions_.at(name).host(); };
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const Holders& holders = ledger.holders(shard);
+    if (std::ranges::adjacent_find(holders, std::not_equal_to(), host_of) == holders.end())
+      return false;
+  }
+  return true;
 }
 
 // A change of source restarts a download, so an epoch or two does not put one rank before another.
@@ -161,7 +165,9 @@ bool Placement::is_ready(ShardId shard, const Holders& target) const {
     const RankView& rank = sessions_.at(name);
     if (!rank.up() && ledger.holds(name, shard) && name != target.front())
       return true;  // irreplaceable
-    if (!is_current(shard, name) || rank.holding(shard)->unchecked) return false;
+    // A rank that has yet to learn that it lost the shard does not call its copy unchecked.
+    if (!sessions_.informed(rank) || !is_current(shard, name) || rank.holding(shard)->unchecked)
+      return false;
     return !must_load || name != target.front() || rank.holding(shard)->loaded == ledger.epoch();
   });
 }
@@ -186,21 +192,6 @@ void Placement::order_copies(ShardId shard, const Holders& target, const RankNam
   }
 }
 
-std::set<RankName> Placement::voters_after_moves() const {
-  const protocol::LedgerState& ledger = context_.appended();
-  std::map<RankName, uint32_t> loads = ledger.loads();
-  for (const auto& [shard, target] : targets_) {
-    if (!is_ready(shard, target)) continue;
-    for (const RankName& rank : target) ++loads[rank];
-    for (const RankName& rank : ledger.holders(shard)) --loads[rank];
-  }
-  std::set<RankName> voters = ledger.arbiters();
-  for (const auto& [rank, shards] : loads) {
-    if (shards > 0) voters.insert(rank);
-  }
-  return voters;
-}
-
 // Any backup may take over, however late it is, provided that it can catch up without the primary.
 void Placement::replace_failed_primary(ShardId shard, const Holders& target) {
   const Holders& holders = context_.appended().holders(shard);
@@ -221,7 +212,7 @@ void Placement::replace_failed_primary(ShardId shard, const Holders& target) {
   sequencer_.submit(protocol::Place{shard, std::move(promoted)});
 }
 
-void Placement::step_shard(ShardId shard, bool may_move) {
+void Placement::step_shard(ShardId shard) {
   const Holders& holders = context_.appended().holders(shard);
   const auto is_current = std::bind_front(&Placement::is_current, this, shard);
   if (std::ranges::count_if(holders, is_current) < context_.config.replicas)
@@ -234,7 +225,7 @@ void Placement::step_shard(ShardId shard, bool may_move) {
   QUORRA_CHECK(std::ranges::count(target, target.front()) == 1);
   order_copies(shard, target, *source);
 
-  if (may_move && planned != targets_.end() && is_ready(shard, target)) {
+  if (planned != targets_.end() && is_ready(shard, target)) {
     spdlog::info("moved shard {} from {} to {}, after {:.1f} s", shard, fmt::join(holders, "+"),
                  fmt::join(target, "+"), seconds(context_.now() - moving_since_.at(shard)));
     sequencer_.submit(protocol::Place{shard, target});
@@ -260,8 +251,7 @@ void Placement::step() {
   orders_.clear();
   short_.clear();
   lost_.clear();
-  const bool may_move = !targets_.empty() && voters_.allows(voters_after_moves());
-  for (ShardId shard = 0; shard < ledger.shards(); ++shard) step_shard(shard, may_move);
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) step_shard(shard);
   watch_progress();
   log_finished_copies();
   settled_ = informed && targets_.empty() && short_.empty() && !was_short;

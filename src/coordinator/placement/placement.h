@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "coordinator/copies.h"
-#include "coordinator/log/voter_check.h"
+#include "coordinator/log/sequencer.h"
 #include "coordinator/placement/copy_watch.h"
 #include "coordinator/placement/targets.h"
 
@@ -16,9 +16,8 @@ namespace quorra::coordinator {
 // once they are current. Only a failed primary is replaced at once, by one of its backups.
 class Placement {
  public:
-  Placement(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer,
-            VoterCheck& voters)
-      : context_(context), sessions_(sessions), sequencer_(sequencer), voters_(voters) {}
+  Placement(LeaderContext& context, const RankSessions& sessions, Sequencer& sequencer)
+      : context_(context), sessions_(sessions), sequencer_(sequencer) {}
 
   // Submits the study's first placement, on the ranks that are up.
   void found();
@@ -30,8 +29,8 @@ class Placement {
   // All that the rank should be copying or loading, if none of it has advanced for a long time.
   std::span<const wire::Copy> stuck_copies(const RankName& rank) const;
   bool fully_replicated() const { return short_.empty(); }
-  // A working rank holds nothing, and so has no vote, but is about to be given shards.
-  bool is_taking_in_a_rank() const;
+  // No shard has all its copies on one host, unless no rank of another could take one.
+  bool spans_hosts() const;
   bool settled() const { return settled_ && !sequencer_.reshaping(); }
   // Shards with fewer current copies than they should have; and of those, with no sufficient one.
   const std::vector<ShardId>& short_of_copies() const { return short_; }
@@ -54,15 +53,12 @@ class Placement {
   void watch_progress();
   void log_finished_copies();
   bool is_ready(ShardId shard, const Holders& target) const;
-  // The voters that there would be after every move that is ready.
-  std::set<RankName> voters_after_moves() const;
   void replace_failed_primary(ShardId shard, const Holders& target);
-  void step_shard(ShardId shard, bool may_move);
+  void step_shard(ShardId shard);
 
   LeaderContext& context_;
   const RankSessions& sessions_;
   Sequencer& sequencer_;
-  VoterCheck& voters_;
   const Copies copies_{context_.appended(), sessions_.views()};
   std::map<ShardId, Holders> targets_;
   std::string chosen_for_;

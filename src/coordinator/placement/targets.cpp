@@ -181,7 +181,7 @@ TargetChooser::Ids TargetChooser::replace_missing(ShardId shard, Ids holders, bo
     if (urgent) ranks_[*next].rebuilding += kWorkToReceive;
     holders.push_back(*next);
   }
-  // With nobody to take its place, a holder stays: it may come back, and it is still a voter.
+  // With nobody to take its place, a holder stays, since it may come back.
   for (const Id rank : present) {
     if (holders.size() < replicas_ && !among(rank, holders)) holders.push_back(rank);
   }

@@ -122,10 +122,10 @@ struct Amend {
   QUORRA_FIELDS(run_count, concurrency, max_attempts, paused)
 };
 
-// Names the arbiters: ranks that vote on the ledger even if they hold no shard.
+// Nominates the ranks that are to vote on the ledger. Until the first, the founding holders do.
 struct Appoint {
-  std::vector<RankName> arbiters;
-  QUORRA_FIELDS(arbiters)
+  std::vector<RankName> voters;
+  QUORRA_FIELDS(voters)
 };
 
 // How long a live attempt has been silent, leaving out the study's own outages. The next leader

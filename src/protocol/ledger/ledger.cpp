@@ -33,7 +33,8 @@ void Ledger::append(Entry entry) {
   heads_.push_back(next_head(head(), entry));
   appended_.apply(entry);
   if (appended_.placement_version() == head().index && !appended_.loads().empty()) {
-    add_if_changed(nominations_, VoterSet::of(appended_));
+    const std::set<RankName>& voters = appended_.voters();
+    add_if_changed(nominations_, {head().index, {voters.begin(), voters.end()}});
   }
   if (!nominations_.empty()) {
     add_if_changed(voter_sets_,

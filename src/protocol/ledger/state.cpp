@@ -79,7 +79,7 @@ std::span<const ShardId> LedgerState::held_shards(const RankName& rank) const {
 bool LedgerState::retired(const RankName& rank) const {
   const auto found = members_.find(rank);
   return found != members_.end() && found->second.draining && !loads_.contains(rank) &&
-         !arbiters_.contains(rank);
+         !voters_.contains(rank);
 }
 
 void LedgerState::apply(const Register& registration) {
@@ -110,7 +110,10 @@ void LedgerState::apply(const Place& place) {
   if (!placement_[place.shard].empty()) {
     unlist(primaries_, placement_[place.shard].front(), place.shard);
   }
-  if (homes_[place.shard].empty()) homes_[place.shard] = place.holders.front();
+  if (homes_[place.shard].empty()) {  // the study is being founded
+    homes_[place.shard] = place.holders.front();
+    voters_.insert(distinct.begin(), distinct.end());
+  }
   placement_[place.shard] = place.holders;
   for (const RankName& rank : place.holders) {
     ++loads_[rank];
@@ -268,8 +271,9 @@ void LedgerState::apply(const ResetFailures& reset) {
 
 void LedgerState::apply(const Appoint& appoint) {
   const auto is_member = [this](const RankName& rank) { return members_.contains(rank); };
-  if (loads_.empty() || !std::ranges::all_of(appoint.arbiters, is_member)) return;
-  arbiters_ = {appoint.arbiters.begin(), appoint.arbiters.end()};
+  if (loads_.empty() || appoint.voters.empty() || !std::ranges::all_of(appoint.voters, is_member))
+    return;
+  voters_ = {appoint.voters.begin(), appoint.voters.end()};
   placement_version_ = index_;
 }
 

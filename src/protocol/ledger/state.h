@@ -103,10 +103,11 @@ class LedgerState {
   // Both ascending.
   std::span<const ShardId> primary_shards(const RankName& rank) const;
   std::span<const ShardId> held_shards(const RankName& rank) const;
-  const std::set<RankName>& arbiters() const { return arbiters_; }
+  // The last to be nominated. Ledger::voter_sets() says when they take over.
+  const std::set<RankName>& voters() const { return voters_; }
   // Whether the rank is draining, and has given up all its shards and its vote.
   bool retired(const RankName& rank) const;
-  // The index of the last entry that changed a shard's holders, the arbiters or a rank's address.
+  // The index of the last entry that changed a shard's holders, the voters or a rank's address.
   uint64_t placement_version() const { return placement_version_; }
 
  private:
@@ -152,7 +153,7 @@ class LedgerState {
   std::map<RankName, uint32_t> loads_;
   Primaries primaries_;
   std::map<RankName, std::vector<ShardId>> held_;
-  std::set<RankName> arbiters_;
+  std::set<RankName> voters_;
   uint64_t placement_version_ = 0;
 };
 

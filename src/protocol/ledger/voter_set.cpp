@@ -4,12 +4,6 @@
 
 namespace quorra::protocol {
 
-VoterSet VoterSet::of(const LedgerState& state) {
-  std::set<RankName> voters = state.arbiters();
-  for (const auto& [name, shards] : state.loads()) voters.insert(name);
-  return {state.index(), {voters.begin(), voters.end()}};
-}
-
 size_t VoterSet::quorum(uint32_t replicas) const {
   return std::max(voters.size() / 2 + 1, std::min<size_t>(voters.size(), replicas));
 }

@@ -10,9 +10,7 @@ namespace quorra::protocol {
 // docs/internals/protocol.md argues for these rules.
 struct VoterSet {
   uint64_t from = 0;
-  std::vector<RankName> voters;  // the holders of any shard, and the arbiters
-
-  static VoterSet of(const LedgerState& state);
+  std::vector<RankName> voters;  // sorted
 
   // The size of a quorum: a majority, and also more ranks than may lose their disks at once.
   size_t quorum(uint32_t replicas) const;

@@ -184,6 +184,23 @@ TEST_P(OneRank, LosesItsShardsWithinSecondsAndNoOtherRankIsShed) {
 INSTANTIATE_TEST_SUITE_P(LateShards, OneRank, testing::ValuesIn(kFaults),
                          [](const auto& fault) { return fault.param.name; });
 
+// Seed 1804 of 4efa70c. A rank whose links swallow everything is as absent as the deaf one, until
+// it dials again.
+TEST(LateShards, DeafRankAndAnotherOnBlackLinksDelayARunByNoMoreThanFourHedges) {
+  for (const uint32_t replicas : {2, 3}) {
+    for (const double share : {0.5, 1.0}) {
+      LateStudy study({.ranks = 6, .replicas = replicas});
+      study.fabric.blacken_links(study.ranks[3].node(), share);
+      cut_from_servers(study, study.ranks[1].node(), false, true);
+      study.keep_pace(20);
+      EXPECT_LT(study.longest_wait(), 4s);
+
+      repair(study, study.ranks[1]);
+      study.expect_recovery();
+    }
+  }
+}
+
 TEST(LateShards, HostOfSeveralRanksIsNotWaitedForAndNoHandoffRestsOnOneHost) {
   for (const size_t lost_host : {0, 2, 3}) {
     LateStudy study({.ranks = 12, .ranks_per_host = 3});

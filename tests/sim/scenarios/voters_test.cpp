@@ -26,12 +26,12 @@ TEST(Voters, SpareThatDiesWhileAHolderIsMissingIsNotNeededOnceThatIsBack) {
 }
 
 // After a power cut nobody is caught up, so two voters of three would be too few.
-TEST(Voters, TakeoverDoesNotWaitForAnArbiterThatOnlyEtcdHasHeardOf) {
+TEST(Voters, TakeoverDoesNotWaitForAVoterThatOnlyEtcdHasHeardOf) {
   SimulatedStudy study({.ranks = 2, .shards = 1});
   study.complete_runs(0, 2);
   RankMachine& spare = study.add_rank();
   study.await("its appointment", [&] {
-    return Autopsy(study, Autopsy::Scope::kPresent).ledger().appended().arbiters().size() == 3;
+    return Autopsy(study, Autopsy::Scope::kPresent).ledger().appended().voters().size() == 3;
   });
   study.cut_all_power();
   spare.destroy();
@@ -42,18 +42,17 @@ TEST(Voters, TakeoverDoesNotWaitForAnArbiterThatOnlyEtcdHasHeardOf) {
   study.complete_runs(2, 4);
 }
 
-TEST(Voters, ArbiterIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
+TEST(Voters, SpareIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
   SimulatedStudy study({.ranks = 3, .shards = 1});
   study.complete_runs(0, 2);
-  RankName backup, arbiter;
+  RankName backup, spare;
   study.submit({}, [&](const protocol::LedgerState& ledger) {
     backup = ledger.holders(0).back();
-    for (const RankName& name : ledger.arbiters()) {
-      if (!ledger.loads().contains(name)) arbiter = name;
+    for (const RankName& name : ledger.voters()) {
+      if (!ledger.loads().contains(name)) spare = name;
     }
   });
-  const Address away =
-      std::ranges::find(study.ranks, arbiter, &RankMachine::name)->node().address();
+  const Address away = std::ranges::find(study.ranks, spare, &RankMachine::name)->node().address();
   study.fabric.isolate(away);
   study.world.run_for(2s);
   std::ranges::find(study.ranks, backup, &RankMachine::name)->destroy();
@@ -72,20 +71,20 @@ TEST(Voters, LeadersPauseIsNoSignOfLifeFromARank) {
     study.world.run_for(2s + phase);
     const auto ledger = [&] { return Autopsy(study).ledger().appended(); };
     const std::vector<RankName> holders = ledger().holders(0);
-    RankName arbiter;
+    RankName spare;
     for (RankMachine& rank : study.ranks) {
       if (rank.name() == holders.back()) rank.cut_power();
-      if (std::ranges::count(holders, rank.name()) == 0) arbiter = rank.name();
+      if (std::ranges::count(holders, rank.name()) == 0) spare = rank.name();
     }
-    study.viewer.submit({protocol::Drain{arbiter}}, [](const auto&, auto&) {});
-    study.await("the drain to begin", [&] { return ledger().members().at(arbiter).draining; });
+    study.viewer.submit({protocol::Drain{spare}}, [](const auto&, auto&) {});
+    study.await("the drain to begin", [&] { return ledger().members().at(spare).draining; });
 
     Node& leader = study.leader()->node();
     leader.pause();
     study.world.run_for(980ms);
     leader.resume();
     study.world.run_for(2s);
-    EXPECT_TRUE(ledger().arbiters().contains(arbiter)) << "the dead backup's vote is now needed";
+    EXPECT_TRUE(ledger().voters().contains(spare)) << "the dead backup's vote is now needed";
   }
 }
 

@@ -99,17 +99,19 @@ TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
   EXPECT_TRUE(published.appended().appended(1, 7));
 }
 
-TEST_F(LedgerTest, AnArbiterVotesWithoutShardsAndRetiresOnlyOnceDismissed) {
-  append({Register{{"a"}}, Register{{"b"}}, Place{0, {"a"}}, Appoint{{"b"}}, Drain{"b"}});
+TEST_F(LedgerTest, ARankMayVoteWithoutShardsAndRetiresOnlyOnceDismissed) {
+  append({Register{{"a"}}, Register{{"b"}}, Place{0, {"a"}}, Appoint{{"a", "b"}}, Drain{"b"}});
   EXPECT_THAT(ledger.voter_sets().back().voters, ElementsAre("a", "b"));
   EXPECT_FALSE(ledger.appended().retired("b"));
   append({Appoint{}});
+  EXPECT_FALSE(ledger.appended().retired("b")) << "a study was left without voters";
+  append({Appoint{{"a"}}});
   EXPECT_TRUE(ledger.appended().retired("b"));
 }
 
 TEST_F(LedgerTest, NewVotersWaitUntilAnEntryRecordsTheirNominationAsPublished) {
   append({Register{{"a"}}, Register{{"b"}}, Place{0, {"a"}}, Place{1, {"a"}}});
-  append({Place{0, {"b"}}, Place{1, {"b"}}});
+  append({Place{0, {"b"}}, Place{1, {"b"}}, Appoint{{"b"}}});
   ledger.publish_through(3);
   EXPECT_THAT(ledger.nominations().front().voters, ElementsAre("b"));
   EXPECT_THAT(ledger.voter_sets().back().voters, ElementsAre("a"));

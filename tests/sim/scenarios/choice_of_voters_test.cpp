@@ -1,4 +1,4 @@
-// Ranks without shards help a small study to vote, and never get in its way.
+// Spares help a small study to vote and never get in its way, and no host is needed for a quorum.
 #include <gmock/gmock.h>
 
 #include "sim/simulated_study.h"
@@ -22,18 +22,18 @@ RankMachine& primary(SimulatedStudy& study) {
   return rank_named(study, ledger_of(study).holders(0).front());
 }
 
-RankMachine& arbiter_without_shards(SimulatedStudy& study) {
+RankMachine& voter_without_shards(SimulatedStudy& study) {
   const protocol::LedgerState ledger = ledger_of(study);
-  for (const RankName& name : ledger.arbiters()) {
+  for (const RankName& name : ledger.voters()) {
     if (!ledger.loads().contains(name)) return rank_named(study, name);
   }
-  throw Violation("progress", "no spare is an arbiter");
+  throw Violation("progress", "no spare votes");
 }
 
 // It still talks, but its disk does not answer for as long as any test waits.
 void hang_disk(RankMachine& rank) { rank.node().work_time = 24h; }
 
-TEST(Arbiters, SlowRankThatGaveUpTheOnlyCopiesIsNotNeeded) {
+TEST(ChoiceOfVoters, SlowRankThatGaveUpTheOnlyCopiesIsNotNeeded) {
   SimulatedStudy study({.ranks = 2, .replicas = 1, .runs = 40});
   study.complete_runs(0, 2);
   RankMachine& slow = study.ranks[0];
@@ -45,7 +45,7 @@ TEST(Arbiters, SlowRankThatGaveUpTheOnlyCopiesIsNotNeeded) {
   study.complete_runs(30, 32);
 }
 
-TEST(Arbiters, HolderWithAHungDiskLosesItsVoteToAnother) {
+TEST(ChoiceOfVoters, HolderWithAHungDiskLosesItsVoteToAnother) {
   SimulatedStudy study({.ranks = 4, .shards = 8});
   study.complete_runs(0, 2);
   hang_disk(study.ranks[0]);
@@ -57,10 +57,10 @@ TEST(Arbiters, HolderWithAHungDiskLosesItsVoteToAnother) {
   study.complete_runs(4, 6);
 }
 
-TEST(Arbiters, SpareWithAHungDiskLosesItsVoteToAnother) {
+TEST(ChoiceOfVoters, SpareWithAHungDiskLosesItsVoteToAnother) {
   SimulatedStudy study({.ranks = 4, .shards = 1});
   study.complete_runs(0, 2);
-  hang_disk(arbiter_without_shards(study));
+  hang_disk(voter_without_shards(study));
   study.complete_runs(2, 4);
   study.world.run_for(30s);
 
@@ -68,7 +68,7 @@ TEST(Arbiters, SpareWithAHungDiskLosesItsVoteToAnother) {
   study.complete_runs(4, 6);
 }
 
-TEST(Arbiters, SmallMeshSurvivesAnyOneHostOfThree) {
+TEST(ChoiceOfVoters, SmallMeshSurvivesAnyOneHostOfThree) {
   for (size_t host = 0; host < 3; ++host) {
     for (uint64_t seed = 1; seed <= 5; ++seed) {
       SimulatedStudy study({.seed = seed, .ranks = 6, .ranks_per_host = 2, .shards = 1});
@@ -81,7 +81,59 @@ TEST(Arbiters, SmallMeshSurvivesAnyOneHostOfThree) {
   }
 }
 
-TEST(Arbiters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
+void unplug(SimulatedStudy& study, const std::string& host) {
+  for (RankMachine& rank : study.ranks) {
+    if (rank.host() == host) rank.cut_power();
+  }
+}
+
+TEST(ChoiceOfVoters, HostWithHalfOfTheRanksOrMoreIsNotNeeded) {
+  for (const auto [ranks, on_first, replicas] : {std::array{4U, 2U, 2U}, {7, 5, 2}, {7, 4, 3}}) {
+    for (const size_t lost : {0U, ranks - 1}) {
+      SimulatedStudy study(
+          {.ranks = ranks, .ranks_on_first_host = on_first, .replicas = replicas, .shards = 14});
+      study.complete_runs(0, 2);
+      study.await("all to be well", [&] { return study.status().fully_replicated; });
+      unplug(study, study.ranks[lost].host());
+      study.complete_runs(2, 4);
+    }
+  }
+}
+
+// The audit met this. Copying is slow here, so the host is still without shards.
+TEST(ChoiceOfVoters, HostThatReturnsVotesBeforeItHoldsAnything) {
+  SimulatedStudy study({.ranks = 6, .ranks_per_host = 2, .shards = 12});
+  study.complete_runs(0, 2);
+  unplug(study, study.ranks[0].host());
+  study.world.run_for(10s);
+  ASSERT_THAT(ledger_of(study).loads(), SizeIs(4));
+
+  for (const size_t rank : {0, 1}) study.ranks[rank].node().background_delay = 20s;
+  study.start_all();
+  study.world.run_for(1s);
+  ASSERT_THAT(ledger_of(study).loads(), SizeIs(4));
+  EXPECT_TRUE(study.status().fully_replicated) << "a move that only evens the load is no shortage";
+  unplug(study, study.ranks[2].host());
+  study.complete_runs(2, 4);
+}
+
+TEST(ChoiceOfVoters, StudyIsNotFullyReplicatedWhileAShardCouldLeaveItsOnlyHost) {
+  SimulatedStudy study({.ranks = 2, .ranks_on_first_host = 2});
+  study.complete_runs(0, 2);
+  study.await("all to be well on one host", [&] { return study.status().fully_replicated; });
+  study.add_rank();
+  study.add_rank();
+  study.await("all to be well on three", [&] {
+    const coordinator::Health status = study.status();
+    return status.fully_replicated && status.ranks.size() == 4 &&
+           status.ranks[3].state == coordinator::RankHealth::State::kUp &&
+           status.ranks[2].state == coordinator::RankHealth::State::kUp;
+  });
+  unplug(study, study.ranks[0].host());
+  study.complete_runs(2, 4);
+}
+
+TEST(ChoiceOfVoters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
   SimulatedStudy study({.ranks = 3});
   study.complete_runs(0, 2);
   study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());
@@ -97,11 +149,11 @@ TEST(Arbiters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
   study.complete_runs(4, 6);
 }
 
-TEST(Arbiters, OneThatDiedOrRetiredIsNotNeededForAColdStart) {
+TEST(ChoiceOfVoters, OneThatDiedOrRetiredIsNotNeededForAColdStart) {
   for (const bool drained : {false, true}) {
     SimulatedStudy study({.ranks = 3, .shards = 1});
     study.complete_runs(0, 2);
-    RankMachine& leaving = arbiter_without_shards(study);
+    RankMachine& leaving = voter_without_shards(study);
     if (drained) {
       study.submit({protocol::Drain{leaving.name()}});
       study.await("it to retire", [&] { return leaving.retired(); });
@@ -118,13 +170,13 @@ TEST(Arbiters, OneThatDiedOrRetiredIsNotNeededForAColdStart) {
   }
 }
 
-TEST(Arbiters, SpareThatHasFallenSilentIsNotAppointed) {
+TEST(ChoiceOfVoters, SpareThatHasFallenSilentIsNotAppointed) {
   SimulatedStudy study({.ranks = 4, .shards = 1});
   study.complete_runs(0, 2);
-  const std::set<RankName> arbiters = ledger_of(study).arbiters();
-  RankMachine& leaving = arbiter_without_shards(study);
+  const std::set<RankName> voters = ledger_of(study).voters();
+  RankMachine& leaving = voter_without_shards(study);
   RankMachine& spare = *std::ranges::find_if(
-      study.ranks, [&](const RankMachine& rank) { return !arbiters.contains(rank.name()); });
+      study.ranks, [&](const RankMachine& rank) { return !voters.contains(rank.name()); });
   leaving.kill();
   spare.cut_power();
   study.world.run_for(2s);
@@ -136,11 +188,11 @@ TEST(Arbiters, SpareThatHasFallenSilentIsNotAppointed) {
   study.complete_runs(2, 3);
 }
 
-TEST(Arbiters, LeaderThatHearsOneVoterOfThreeMakesWay) {
+TEST(ChoiceOfVoters, LeaderThatHearsOneVoterOfThreeMakesWay) {
   SimulatedStudy study({.ranks = 4, .shards = 1});
   study.complete_runs(0, 2);
   const Address leader = study.leader()->node().address();
-  for (const RankMachine* rank : {&primary(study), &arbiter_without_shards(study)}) {
+  for (const RankMachine* rank : {&primary(study), &voter_without_shards(study)}) {
     study.fabric.cut(rank->node().address(), leader);
   }
   study.complete_runs(2, 4);

@@ -1,0 +1,40 @@
+# Voters across hosts
+
+**The problem.** The voters were the holders of shards, and enough spares to make 2 x `replicas` - 1. So the loss of one host
+could stop a study on three, in two ways.
+
+- [The audit](audit.md#two-late-findings-of-030) cut off a host just after another had returned. That one had no shards yet, and so no
+  votes. The study waited until the cut ended. At Lockgate's size, the window is as long as a shard takes to copy.
+- A host with half of the holders was always needed. Four ranks on three hosts are enough for that, and the documents promised
+  otherwise. No test had such hosts.
+
+**The options.** The first and the last were built.
+
+| Option | Outcome |
+|---|---|
+| Have `fully_replicated` wait for the returned rank's first shard | It ended the audit's hang, and neither wait. It also read false during any move in a study with a spare. Deleted. |
+| Let every working rank vote | It does nothing for uneven hosts, and [a needless voter can enlarge the quorum](quorums-of-few.md). |
+| Add spares from other hosts, and let holders vote as before | Enough for the host that returns, but not for uneven hosts, which have no spares. |
+| **Only `Appoint` names voters, and no host gets half of them** | Kept. |
+
+It needs no new argument for safety: the ledger's model lets any entry name any voters, and knows nothing of holders. A `Place` no longer changes
+the voters, so placement no longer asks for signs of life, and the word "arbiter" went.
+
+**What it costs.** Hosts with 4, 1 and 1 ranks have three voters, where they had six. They can now lose any host, but no longer any two ranks. And
+a host that returns is still needed for the few round trips in which it catches up and is appointed. The status says so meanwhile.
+
+**The check.** Some seeds now end by letting a host return or join. At the first moment when the status says that all is well, they
+take any host away, sometimes with the leader, and require an acknowledgment within 10 s.
+
+## Wrong guesses
+
+- **That the voters have changed once the new ones have published an entry.** 13 of the first 2,400 seeds lost the leader just then, and its successor
+  waited for the old voters. No entry had yet recorded that publication, and a quiet ledger added one only after 250 ms. It now does
+  at once, and the status waits for it.
+- **That the status need only compare the voters with the choice.** Nine of the next 17,000 seeds failed. In four, a rank was shown as up before it had persisted
+  what it had missed, and so before it could be chosen. It now shows as `catching-up`. In five, a rank returned while its dismissal was on the way to etcd, and in a later one, while the entry that gave it effect was.
+- **That the sign of life before a move served only the voters.** Its round trip had also hidden a defect. A rank that wakes
+  from a pause reports its copies as a holder would, until it learns that it has lost them. Without that delay, a shard moved back to a damaged copy on the
+  strength of such a report, and `ShardsDoNotMoveBackToLeftoversThatAreDamaged` failed. A move now needs a report that knows the present placement.
+- **That choosing the voters once a tick would do.** `SmallMeshSurvivesAnyOneHostOfThree` loses a host 0.1 s after the study begins to serve, and failed. The leader also chooses whenever
+  a rank becomes ready.

@@ -1,0 +1,148 @@
+#include "coordinator/log/voter_chooser.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "study/timeouts.h"
+
+namespace quorra::coordinator {
+namespace {
+
+constexpr Duration kTimeToPersist = 5s;
+
+size_t fewest_wanted(uint32_t replicas) { return 2 * size_t{replicas} - 1; }
+
+bool is_ready(const RankView& rank) { return rank.up() && rank.report.caught_up; }
+
+auto fullest(const auto& counts) {
+  return *std::ranges::max_element(counts, {}, [](const auto& host) { return host.second; });
+}
+
+}  // namespace
+
+void VoterChooser::step() {
+  const protocol::LedgerState& ledger = context_.appended();
+  const Time now = context_.now();
+  if (sequencer_.reshaping()) return;
+  // Steps are too frequent to choose at each, but a rank that returns must not wait for a tick.
+  const std::pair outline(ledger.placement_version(),
+                          std::ranges::count_if(std::views::values(sessions_.views()), is_ready));
+  if (outline == content_with_ && now - content_at_ < study::kLeaderTick) return;
+  if (now - checked_at_ >= kTimeToPersist) {
+    checked_at_ = now;
+    overdue_index_ = std::exchange(index_when_checked_, context_.ledger.head().index);
+  }
+  const Voters chosen = choose();
+  if (chosen == ledger.voters()) {
+    content_at_ = now;
+    content_with_ = outline;
+  } else if (check_.allows(chosen)) {
+    spdlog::info("appointing {} voters, on {} hosts", chosen.size(), count_by_host(chosen).size());
+    last_appointment_ = sequencer_.submit(protocol::Appoint{{chosen.begin(), chosen.end()}});
+  }
+}
+
+bool VoterChooser::settled() const {
+  const protocol::Ledger& ledger = context_.ledger;
+  const Voters chosen = choose();
+  // Takeovers and later entries go by what the ledger records as published.
+  const uint64_t recorded = ledger.entry(ledger.published().index()).published;
+  const auto are_chosen = [&](const protocol::VoterSet& each) {
+    return each.from <= recorded && std::ranges::equal(each.voters, chosen);
+  };
+  const auto view_of = [this](const RankName& name) -> auto& { return sessions_.at(name); };
+  return sequencer_.is_appended(last_appointment_) &&
+         std::ranges::all_of(ledger.nominations(), are_chosen) &&
+         std::ranges::all_of(ledger.voter_sets(), are_chosen) &&
+         std::ranges::all_of(chosen, is_ready, view_of);
+}
+
+const std::string& VoterChooser::host_of(const RankName& name) const {
+  return context_.appended().members().at(name).card.host;
+}
+
+VoterChooser::HostCounts VoterChooser::count_by_host(const Voters& voters) const {
+  HostCounts counts;
+  for (const RankName& name : voters) ++counts[host_of(name)];
+  return counts;
+}
+
+bool VoterChooser::lags(const RankName& name) const {
+  return sessions_.persisted(sessions_.at(name)) < overdue_index_;
+}
+
+// A rank that is given no shards because of its speed or its links to other ranks can still vote.
+bool VoterChooser::may_vote(const RankName& name) const {
+  const RankView& rank = sessions_.at(name);
+  const protocol::LedgerState& ledger = context_.appended();
+  if (ledger.members().at(name).draining || !rank.report.problem.empty()) return false;
+  if (ledger.voters().contains(name)) return !rank.down() || sessions_.follows(rank);
+  return sessions_.follows(rank) && rank.report.caught_up && sessions_.heard_lately(rank);
+}
+
+const RankName* VoterChooser::best_spare(
+    const Voters& chosen, const std::function<bool(const RankName&)>& eligible) const {
+  const protocol::LedgerState& ledger = context_.appended();
+  HostCounts counts = count_by_host(chosen);
+  const auto demerits = [&](const RankName& name) {
+    return std::tuple(lags(name), counts[host_of(name)], !ledger.voters().contains(name));
+  };
+  const RankName* best = nullptr;
+  for (const auto& [name, member] : ledger.members()) {
+    if (chosen.contains(name) || !may_vote(name) || !eligible(name)) continue;
+    if (!best || demerits(name) < demerits(*best)) best = &name;
+  }
+  return best;
+}
+
+// Outvotes the fullest host with spares if it can, and otherwise takes votes from that host.
+// Returns nothing if some host has half of the votes whatever is done.
+std::optional<VoterChooser::Voters> VoterChooser::spread_over_hosts(Voters voters) const {
+  const auto [crowded, most] = fullest(count_by_host(voters));
+  const auto is_there = [this, host = crowded](const RankName& name) {
+    return host_of(name) == host;
+  };
+  const auto helps = [&](const RankName& name) { return !is_there(name) && !lags(name); };
+  while (voters.size() <= 2 * most) {
+    const RankName* spare = best_spare(voters, helps);
+    if (!spare) break;
+    voters.insert(*spare);
+  }
+  if (voters.size() > 2 * most) return voters;
+
+  std::vector<RankName> there;
+  std::ranges::copy_if(voters, std::back_inserter(there), is_there);
+  std::ranges::stable_sort(there, {}, [this](const RankName& name) {
+    return std::tuple(!may_vote(name), lags(name), !context_.appended().voters().contains(name));
+  });
+  for (; !there.empty() && voters.size() <= 2 * there.size(); there.pop_back())
+    voters.erase(there.back());
+  if (voters.size() < fewest_wanted(context_.config.replicas) ||
+      voters.size() <= 2 * fullest(count_by_host(voters)).second) {
+    return std::nullopt;
+  }
+  return voters;
+}
+
+VoterChooser::Voters VoterChooser::choose() const {
+  const protocol::LedgerState& ledger = context_.appended();
+  const uint32_t replicas = context_.config.replicas;
+  Voters chosen;
+  // A holder that is down keeps its vote as long as its shards, since most outages are short.
+  for (const auto& [name, shards] : ledger.loads()) {
+    if (ledger.voters().contains(name) || may_vote(name)) chosen.insert(chosen.end(), name);
+  }
+  while (chosen.size() < fewest_wanted(replicas)) {
+    const RankName* spare = best_spare(chosen, [](const RankName&) { return true; });
+    if (!spare) break;
+    chosen.insert(*spare);
+  }
+  // The ledger must be on no fewer disks than the shards are.
+  if (chosen.size() < std::min<size_t>(replicas, ledger.loads().size())) return ledger.voters();
+  // With one replica, a host takes the only copies of shards with it anyway.
+  return replicas == 1 ? chosen : spread_over_hosts(chosen).value_or(chosen);
+}
+
+}  // namespace quorra::coordinator
