@@ -58,10 +58,9 @@ dialled again only 2 s later. That is two absent ranks, so the test was at fault
 link went black, which no longer tried this case at all.
 
 Now every kind is struck. The limit is four hedges, as for any two ranks, only while another rank still waits on a black link that it dialled to someone
-other than the victim. That was so in 1 of 2,400 seeds. In a scenario of that case, the longest wait in 160 studies was 3.1 s.
+other than the victim. Seeds seldom draw that, so a scenario strikes it, and allows 4 s.
 
-We also blackened a rank's links before every last fault of 1,600 seeds. Three runs waited over 6 s, all in studies of three ranks whose victim was cut from the other
-ranks. Two ranks of three look like a busy study, which hands nothing off. We left that, and such a study has the 10 s of a failover.
+A study of three ranks has the 10 s of a failover instead. With two of them absent it looks like a busy study, which hands nothing off. We left that.
 
 ## What the seeds never reached
 

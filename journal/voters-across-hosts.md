@@ -20,21 +20,26 @@ could stop a study on three, in two ways.
 It needs no new argument for safety: the ledger's model lets any entry name any voters, and knows nothing of holders. A `Place` no longer changes
 the voters, so placement no longer asks for signs of life, and the word "arbiter" went.
 
-**What it costs.** Hosts with 4, 1 and 1 ranks have three voters, where they had six. They can now lose any host, but no longer any two ranks. And
-a host that returns is still needed for the few round trips in which it catches up and is appointed. The status says so meanwhile.
+**What it costs.** Hosts with 4, 1 and 1 ranks have three voters, where they had six. They can now lose any host, but no longer any two ranks.
+And three voters that have all just restarted need each other, so such a study resumes only with all three, or with `--replace`. A host that returns
+is still needed for the few round trips in which it catches up and is appointed. The status says so meanwhile.
+
+An older ledger's `Appoint` named only some of the voters, so the versions of the files and of the protocol both went up.
 
 **The check.** Some seeds now end by letting a host return or join. At the first moment when the status says that all is well, they
-take any host away, sometimes with the leader, and require an acknowledgment within 10 s.
+take any host away, sometimes with the leader, and require an acknowledgment within 10 s. The `FullyReplicated` scenarios test the flag
+itself. We took its conditions out one at a time, and the first version of those scenarios missed four of five, because simulated copies are made in no time.
+They now hold the copies up with a cut. Only the condition that every holder is connected has no test, since the others follow it within a step.
 
 ## Wrong guesses
 
-- **That the voters have changed once the new ones have published an entry.** 13 of the first 2,400 seeds lost the leader just then, and its successor
+- **That the voters have changed once the new ones have published an entry.** Some seeds lost the leader just then, and its successor
   waited for the old voters. No entry had yet recorded that publication, and a quiet ledger added one only after 250 ms. It now does
   at once, and the status waits for it.
-- **That the status need only compare the voters with the choice.** Nine of the next 17,000 seeds failed. In four, a rank was shown as up before it had persisted
-  what it had missed, and so before it could be chosen. It now shows as `catching-up`. In five, a rank returned while its dismissal was on the way to etcd, and in a later one, while the entry that gave it effect was.
+- **That the status need only compare the voters with the choice.** Seeds failed in two ways. A rank was shown as up before it had persisted
+  what it had missed, and so before it could be chosen. It now shows as `catching-up`. Or a rank returned while its dismissal was on the way to etcd. The status now waits for that too.
 - **That the sign of life before a move served only the voters.** Its round trip had also hidden a defect. A rank that wakes
   from a pause reports its copies as a holder would, until it learns that it has lost them. Without that delay, a shard moved back to a damaged copy on the
   strength of such a report, and `ShardsDoNotMoveBackToLeftoversThatAreDamaged` failed. A move now needs a report that knows the present placement.
-- **That choosing the voters once a tick would do.** `SmallMeshSurvivesAnyOneHostOfThree` loses a host 0.1 s after the study begins to serve, and failed. The leader also chooses whenever
+- **That choosing the voters once a tick would do.** `SmallMeshSurvivesAnyOneHostOfThree` loses a host just after the study begins to serve, and failed. The leader also chooses whenever
   a rank becomes ready.

@@ -169,6 +169,16 @@ BUGS_FOR_TESTS = {
             "shown without etcd's confirmation",
         ),
     ),
+    "saying that all is well before the voters have changed": (
+        "scenarios_test",
+        "FullyReplicated.*",
+        Bug(
+            "coordinator/leader.cpp",
+            "voters_.settled() &&",
+            "",
+            "FAILED  ] FullyReplicated.WaitsUntilEvenANewLeader",
+        ),
+    ),
     "dropping every idle page when none fits": (
         "platform_base_test",
         "BufferPool.KeepsTheBuffersInSteadyUseWhileOddSizesComeAndGo",

@@ -111,6 +111,7 @@ std::optional<VoterChooser::Voters> VoterChooser::spread_over_hosts(Voters voter
     voters.insert(*spare);
   }
   if (voters.size() > 2 * most) return voters;
+  if (count_by_host(voters).size() < 3) return std::nullopt;
 
   std::vector<RankName> there;
   std::ranges::copy_if(voters, std::back_inserter(there), is_there);

@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 4\n";
+constexpr std::string_view kIdentityHeading = "quorra identity, format 5\n";
 constexpr size_t kShortestSecret = 32;
 
 template <class T>

@@ -117,22 +117,6 @@ TEST(ChoiceOfVoters, HostThatReturnsVotesBeforeItHoldsAnything) {
   study.complete_runs(2, 4);
 }
 
-TEST(ChoiceOfVoters, StudyIsNotFullyReplicatedWhileAShardCouldLeaveItsOnlyHost) {
-  SimulatedStudy study({.ranks = 2, .ranks_on_first_host = 2});
-  study.complete_runs(0, 2);
-  study.await("all to be well on one host", [&] { return study.status().fully_replicated; });
-  study.add_rank();
-  study.add_rank();
-  study.await("all to be well on three", [&] {
-    const coordinator::Health status = study.status();
-    return status.fully_replicated && status.ranks.size() == 4 &&
-           status.ranks[3].state == coordinator::RankHealth::State::kUp &&
-           status.ranks[2].state == coordinator::RankHealth::State::kUp;
-  });
-  unplug(study, study.ranks[0].host());
-  study.complete_runs(2, 4);
-}
-
 TEST(ChoiceOfVoters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
   SimulatedStudy study({.ranks = 3});
   study.complete_runs(0, 2);
