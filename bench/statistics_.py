@@ -7,7 +7,9 @@ from dataclasses import dataclass
 from typing import Callable
 
 from harness import Figures, note, run_benchmark
+from harness.kept_values import measure_kept_values
 from harness.moments import measure_moments
+from harness.sampling import measure_stopping, measure_true_percentiles
 from harness.sensitivity import measure_sensitivity
 from support.cluster import BUILD
 
@@ -25,6 +27,9 @@ _PARTS: dict[str, Callable[[Options], Figures]] = {
     "sensitivity": lambda options: measure_sensitivity(
         options.trials, options.seed, options.scratch
     ),
+    "kept-values": lambda options: measure_kept_values(options.seed, options.scratch),
+    "true-percentiles": lambda options: measure_true_percentiles(options.seed, options.scratch),
+    "stopping": lambda options: measure_stopping(3 * options.trials, options.seed, options.scratch),
 }
 
 

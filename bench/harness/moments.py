@@ -1,7 +1,7 @@
 """Served moments against the exact ones, and what they add to the log."""
 
 from concurrent.futures import ThreadPoolExecutor
-from typing import Callable, Iterable
+from typing import Callable, Iterable, Optional
 
 import numpy as np
 
@@ -16,8 +16,12 @@ _RUNS = 4000
 _SERIES = 1024  # of each family
 
 
-def send_runs(study: Study, fields_of: Callable[[int], Iterable[tuple[str, Array]]]) -> None:
-    """Every run of a study that has one step, a few at a time."""
+def send_runs(
+    study: Study,
+    fields_of: Callable[[int], Iterable[tuple[str, Array]]],
+    runs: Optional[range] = None,
+) -> None:
+    """Those runs, or else all, of a study that has one step, a few at a time."""
 
     def solve(run: int) -> None:
         with quorra.attach(np.arange(study.workload.cells), dir=study.cluster.dir, run=run) as one:
@@ -25,7 +29,7 @@ def send_runs(study: Study, fields_of: Callable[[int], Iterable[tuple[str, Array
                 one.send(field, 0, values)
 
     with ThreadPoolExecutor(16) as pool:
-        list(pool.map(solve, range(study.workload.runs)))
+        list(pool.map(solve, runs or range(study.workload.runs)))
 
 
 def _families(seed: int) -> dict[str, Array]:

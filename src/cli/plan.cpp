@@ -11,6 +11,7 @@
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
 #include "study/config/study_file.h"
+#include "study/kept_values.h"
 #include "study/sizing/forecast.h"
 
 namespace quorra::cli {
@@ -100,6 +101,8 @@ json plan_of(const study::Study& study, const Options& options) {
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
           {"stated_error", study::error_statement(layout.estimator)},
+          {"kept_values", study::kept_values_statement(layout, study.runs.count)},
+          {"stopping", study::stopping_statement(study)},
           {"why_not_on_this_machine", why_not_here(study, needs)}};
 }
 
@@ -124,9 +127,10 @@ void print_plan(const study::Study& study, const Options& options, const json& p
     const double all = plan[key].get<double>() * study.server.ranks;
     return std::vector<std::string>{what, size(key) + per, readable_bytes(all) + per};
   };
-  fmt::print("{}: {} runs of {} each; {} in all, which is never stored.\n", study.name,
-             study.runs.count, size("run_bytes"),
-             readable_bytes(plan["run_bytes"].get<double>() * study.runs.count));
+  fmt::print("{}: {} runs of {} each; {} in all, {}.\n", study.name, study.runs.count,
+             size("run_bytes"), readable_bytes(plan["run_bytes"].get<double>() * study.runs.count),
+             plan["kept_values"] == "" ? "which is never stored" : "of which a part is stored");
+  fmt::print("{}{}", paragraph(plan["kept_values"]), paragraph(plan["stopping"]));
   fmt::print("If a run takes {:g} s (--run-time), the study takes {}.\n\n", options.run_time_s,
              readable_time(plan["duration_s"]));
   fmt::print(

@@ -86,12 +86,18 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
   const std::string statement = study::error_statement(directory.layout().estimator);
   const json failed = api.get("/v1/runs?state=failed")["runs"];
   const json counts = api.get("/v1/attempts")["runs"];
+  std::string tolerances = exported.tolerance_verdict;
+  if (counts["total"] < study.runs.count && ending.outcome != launcher::Ending::Outcome::kBroken) {
+    tolerances +=
+        fmt::format(" So the study stopped at {} of its {} runs. To go on, lower a tolerance.",
+                    shown(counts["total"]), study.runs.count);
+  }
   const auto report = [&](size_t most_failures) {
-    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}",
+    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}{}",
                        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
                        shown(counts["committed"]), shown(counts["total"]),
                        shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
-                       paragraph(ending.core_time), paragraph(statement),
+                       paragraph(tolerances), paragraph(ending.core_time), paragraph(statement),
                        paragraph(kept ? verdict.text : ""), readable_accuracy(accuracy));
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));

@@ -425,6 +425,34 @@ class SlabEstimator final : public Estimator {
     Encoder(out).put(kept_series(state, question.first_cell, question.end_cell));
   }
 
+  void answer(const State& state, const ConfidenceQuestion& question, Bytes& out) const {
+    const auto exist = [&](ConfidenceRanks two) {
+      return std::max(two.lower, two.upper) <= state.runs;
+    };
+    if (question.ranks.size() != spec_.percentiles.size() ||
+        !std::ranges::all_of(question.ranks, exist)) {
+      throw UserError("the question's ranks do not fit the study.");
+    }
+    std::vector<Statistic> statistics;
+    for (const double p : spec_.percentiles)
+      statistics.push_back({Statistic::Kind::kPercentile, p});
+    const auto plans = plans_for(statistics, state.runs, question.rounded);
+    std::vector<TileReading<Real>> readings(plans.size());
+    std::vector<Confidence> found;
+    for (auto& [cell, values] : kept_series(state, 0, UINT64_MAX)) {
+      std::ranges::sort(values);
+      if (values.empty() || values.front() == values.back()) continue;
+      read(state, cell - state.slab.first_cell - cell % kTileCells, 1, cell % kTileCells + 1, plans,
+           readings);
+      for (size_t i = 0; const auto [lower, upper] : question.ranks) {
+        found.push_back({lower > 0 ? values[lower - 1] : -INFINITY,
+                         readings[i++][size_t(Plane::kEstimate)][cell % kTileCells],
+                         upper > 0 ? values[upper - 1] : INFINITY});
+      }
+    }
+    Encoder(out).put(found);
+  }
+
   std::vector<KeptSeries> kept_series(const State& state, uint64_t first, uint64_t end) const {
     const std::span<const uint32_t> kept = state.kept;
     const Buffer values = kept_values(state.whole, kept.size());

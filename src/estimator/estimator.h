@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "estimator/confidence.h"
 #include "estimator/moments/regression.h"
 #include "estimator/slab_state.h"
 #include "estimator/statistic.h"
@@ -61,6 +62,7 @@ struct EstimatorSpec {
   // These are a field's alone, and are not encoded. Sensitivity to any inputs needs moments.
   bool moments = false;
   std::vector<QuantileOfRun> inputs;
+  uint64_t longest_period = UINT64_MAX;  // the sample has at least one series in so many
 };
 
 // Consecutive cells of one field at one step. Each cell is one series of values, one for each run.
@@ -126,7 +128,21 @@ struct KeptSeries {
   QUORRA_FIELDS(cell, values)
 };
 
-using Question = std::variant<MapQuestion, AccuracyQuestion, KeptQuestion>;
+// Answered with an encoded std::vector<Confidence>, as [series][percentile of the study], for the
+// kept series that vary.
+struct ConfidenceQuestion {
+  std::vector<ConfidenceRanks> ranks;  // for each percentile
+  bool rounded = false;                // as in MapQuestion
+  QUORRA_FIELDS(ranks, rounded)
+};
+struct Confidence {
+  double lower = 0;     // the value of that rank, or infinite
+  double estimate = 0;  // as in the map
+  double upper = 0;
+  QUORRA_FIELDS(lower, estimate, upper)
+};
+
+using Question = std::variant<MapQuestion, AccuracyQuestion, KeptQuestion, ConfidenceQuestion>;
 
 // The runs of one fold(), in manifest order, and after them any that are likely to follow.
 class RunSource {

@@ -20,6 +20,7 @@ KeptCells::KeptCells(const EstimatorSpec& spec, Precision precision, size_t byte
   const double kept_bytes =
       std::max(spec.planned_runs, kFewestRunsToPlanFor) * double(value_bytes(precision));
   period_ = static_cast<uint64_t>(std::ceil(kept_bytes / (kSampleShare * bytes_per_series)));
+  period_ = std::clamp<uint64_t>(spec.longest_period, 1, period_);
 }
 
 std::vector<uint32_t> KeptCells::in(const Slab& slab) const {

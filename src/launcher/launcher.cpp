@@ -470,6 +470,8 @@ std::optional<Ending> Launcher::ending() {
                               "been lost. Mend this, and run the study again.",
                               how_it_gives_up(), refusal->what())};
   }
+  const bool leaving = !is_first() && too_late_for(config_.end);
+  if (book_.waiting().empty() && !leaving && stops_.may_go_on(book_)) return std::nullopt;
   if (!is_first()) return ending_of_further();
   if (!book_.open().empty()) return std::nullopt;
   const bool finished = book_.waiting().empty();

@@ -17,6 +17,7 @@
 #include "launcher/run_book.h"
 #include "launcher/scheduler.h"
 #include "launcher/servers.h"
+#include "launcher/stops.h"
 #include "launcher/workspace.h"
 #include "study/study.h"
 
@@ -102,6 +103,7 @@ class Launcher {
   Scheduler& scheduler_;
   Workspace& workspace_;
   RunBook book_;
+  Stops stops_{config_.runs, servers_};
   FailureStreak streak_;
   Pacer pacer_;
   std::optional<uint64_t> paced_claims_;

@@ -80,6 +80,13 @@ class HttpServers : public Servers {
     post_in_parts("/v1/retries", "runs", runs);
   }
 
+  ToleranceVerdict judge() override {
+    const json answer = call_("/v1/tolerances", nullptr);
+    return {answer.at("runs"), answer.at("met"), answer.at("verdict")};
+  }
+
+  void extend(uint32_t run_count) override { call_("/v1/settings", {{"run_count", run_count}}); }
+
  private:
   std::vector<json> post_in_parts(const std::string& target, const std::string& key,
                                   const json& list) {

@@ -20,6 +20,12 @@ struct AttemptNews {
   double commit_capacity = 0;
 };
 
+struct ToleranceVerdict {
+  uint32_t runs = 0;  // in the manifest that was judged
+  bool met = false;
+  std::string text;
+};
+
 // Each call is tried once, and throws ApiError. One that throws may yet take effect.
 class Servers {
  public:
@@ -30,6 +36,9 @@ class Servers {
   virtual std::vector<protocol::Attempt> claim(const std::vector<protocol::Claim>& claims) = 0;
   virtual void fence(const std::vector<protocol::Fence>& fences) = 0;
   virtual void reset_failures(const std::vector<RunId>& runs) = 0;
+  // The newest epoch.
+  virtual ToleranceVerdict judge() = 0;
+  virtual void extend(uint32_t run_count) = 0;
 };
 
 // Does what ApiClient::post() does; or get(), if the body is null.

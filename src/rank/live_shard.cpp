@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "rank/kept_values.h"
 #include "study/state_memory.h"
 
 namespace quorra::rank {
@@ -16,7 +17,7 @@ constexpr size_t kRunsOfWork = 32;
 
 // A record in the making.
 struct Codes {
-  Codes(size_t slabs, size_t groups) : table(slabs), pieces(groups) {}
+  Codes(size_t sections, size_t groups) : table(sections), pieces(groups) {}
 
   std::vector<Section> table;
   std::vector<std::vector<Buffer>> pieces;  // by group
@@ -118,12 +119,16 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
   const auto after = std::make_shared<ShardState>(ShardState{next});
   after->slabs.resize(layout.slabs());
   const std::vector<SlabGroup> groups = arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));
-  const auto codes = std::make_shared<Codes>(layout.slabs(), groups.size());
+  const size_t kept = layout.kept_bytes({id_, id_ + 1}) > 0 ? runs.size() : 0;
+  const size_t parts = groups.size() + (kept > 0);
+  const auto codes = std::make_shared<Codes>(layout.slabs() + kept, parts);
 
   auto fold = [&arithmetic, id = id_, before = last_, after, ahead = ahead_of(runs), runs,
                foresight = foresight_, groups, codes, most_bytes](size_t part) {
-    auto pieces =
-        arithmetic.fold(id, groups[part], runs, ahead, *foresight, *before, *after, codes->table);
+    auto pieces = part < groups.size() ? arithmetic.fold(id, groups[part], runs, ahead, *foresight,
+                                                         *before, *after, codes->table)
+                                       : kept_sections(arithmetic.layout(), id, runs,
+                                                       std::span(codes->table).last(runs.size()));
     for (const Buffer& piece : pieces) codes->bytes += piece.size();
     if (codes->bytes <= most_bytes) codes->pieces[part] = std::move(pieces);
   };
@@ -148,7 +153,7 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
     }
     done(std::move(folded));
   };
-  context_.run_parts(Lane::kCompute, groups.size(), std::move(fold), lifetime_.guard(finish));
+  context_.run_parts(Lane::kCompute, parts, std::move(fold), lifetime_.guard(finish));
 }
 
 void LiveShard::undo() {

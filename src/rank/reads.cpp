@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rank/kept_values.h"
+
 namespace quorra::rank {
 namespace {
 
@@ -56,6 +58,27 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, const St
   }
 }
 
+bool asks_for_kept_values(const wire::Read& read, const study::Layout& layout, uint32_t runs) {
+  const auto& [first_run, count, first_cell, cells, stride] = read.values.value();
+  const study::Place& place = layout.place_of(read.field);
+  const uint64_t end_cell = place.first_cell(read.shard + 1);
+  return layout.fields[read.field].keep_values && uint64_t{first_run} + count <= runs &&
+         first_cell >= place.first_cell(read.shard) && first_cell < end_cell && cells > 0 &&
+         uint64_t{cells - 1} * stride < end_cell - first_cell &&
+         1.0 * read.steps.size() * count * cells * sizeof(double) <= kMostQueuedBytes;
+}
+
+void read_kept_values(const study::Layout& layout, const wire::Read& read, const Recipe& recipe,
+                      Reply& reply) {
+  const wire::KeptRange& range = read.values.value();
+  reply.payload =
+      KeptValues(layout, read.shard, recipe, range.first_run, range.first_run + range.runs)
+          .select(read);
+  for (size_t step = 0; step < read.steps.size(); ++step) {
+    reply.answer.sizes.push_back(static_cast<uint32_t>(reply.payload.size() / read.steps.size()));
+  }
+}
+
 }  // namespace
 
 void answer_read(RankContext& context, protocol::InboundChannels& inbound, const Shards& shards,
@@ -79,7 +102,13 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
     return refuse(Status::kUnavailable, "it has no copy of that epoch");
   }
   const Shard& shard = found->second;
-  const StatePtr state = shard.in_memory(read.epoch, read.proposal);
+  if (read.values) {
+    if (!asks_for_kept_values(read, layout, ledger.at(read.epoch).runs)) {
+      return refuse(Status::kBadQuestion, "no such kept values");
+    }
+    read.epoch = std::max(read.epoch, shard.store()->stored(ledger));  // which has them all too
+  }
+  const StatePtr state = read.values ? nullptr : shard.in_memory(read.epoch, read.proposal);
   const std::optional<Recipe> recipe = state ? Recipe{} : shard.store()->recipe(ledger, read.epoch);
   if (!recipe) {
     return read.epoch < shard.checkpoint_epoch()
@@ -87,12 +116,13 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
                : refuse(Status::kUnavailable, "its copy is still catching up");
   }
   ++context.stats.reads;
-  context.stats.reads_replayed += !state;
+  context.stats.reads_replayed += !state && !read.values;
   const auto reply = std::make_shared<Reply>(Reply{{read.id}});
   context.run(
       Lane::kQuery,
       [&arithmetic = context.arithmetic, read = std::move(read), state, recipe, reply] {
-        compute(arithmetic, read, state, *recipe, *reply);
+        read.values ? read_kept_values(arithmetic.layout(), read, *recipe, *reply)
+                    : compute(arithmetic, read, state, *recipe, *reply);
       },
       [&inbound, reader, reply, refuse](bool sound) {
         if (!sound) return refuse(Status::kUnavailable, "its copy is damaged");

@@ -80,6 +80,7 @@ class Shard {
   void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;
   bool log_long_enough() const;  // for a checkpoint
+  double bytes_allowed_for_kept_values(Epoch checkpoint) const;
   double stagger() const;
 
   RankContext& context_;
@@ -88,6 +89,7 @@ class Shard {
   // The state's size after one run, and what each further run adds. They take long to work out.
   const uint64_t first_state_bytes_ = context_.arithmetic.state_bytes(id_, 1);
   const uint64_t state_growth_ = context_.arithmetic.state_bytes(id_, 2) - first_state_bytes_;
+  const uint64_t kept_bytes_ = context_.config.layout.kept_bytes({id_, id_ + 1});  // of one run
   Epoch stored_ = 0;
   LiveShard live_{context_, id_};
   uint64_t foresight_version_ = 0;

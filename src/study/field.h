@@ -70,9 +70,11 @@ struct Field {
   std::vector<double> thresholds;  // likewise
   bool moments = false;
   std::vector<Input> inputs;  // of its sensitivity, which needs moments
-  SlabIndex first_slab = 0;   // set when its Layout is cut
+  bool keep_values = false;
+  std::optional<double> tolerance;  // its size may be revised, so read that from the Study
+  SlabIndex first_slab = 0;         // set when its Layout is cut
   QUORRA_FIELDS(name, precision, place, steps, derived, never, gauges, thresholds, moments, inputs,
-                first_slab)
+                keep_values, tolerance, first_slab)
 
   bool has(estimator::Option option) const {
     using enum estimator::Option;

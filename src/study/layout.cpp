@@ -12,6 +12,8 @@ constexpr uint64_t kMostSeriesPerShard = 2 << 20;
 // Every shard costs a sync in each epoch, which is not worth paying for a few series.
 constexpr uint64_t kFewestSeriesPerShard = 4096;
 constexpr uint64_t kFewestShardsPerRank = 4;
+// The sample on which a tolerance is judged. If a twentieth of it is ever wet, that is still 100.
+constexpr uint64_t kSeriesToJudge = 2048;
 
 uint64_t divide_up(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 
@@ -75,6 +77,9 @@ estimator::EstimatorSpec Layout::spec_of(const Field& field) const {
   for (const Input& input : field.inputs) {
     spec.inputs.push_back(quantiles_of(input, spec.seed, spec.planned_runs));
   }
+  if (field.tolerance) {
+    spec.longest_period = divide_up(places[field.place].cells * field.steps, kSeriesToJudge);
+  }
   return spec;
 }
 
@@ -94,6 +99,15 @@ uint64_t Layout::run_bytes(ShardRange range) const {
   for (const Field& field : fields) {
     bytes +=
         places[field.place].cells_in(range) * field.steps * estimator::value_bytes(field.precision);
+  }
+  return bytes;
+}
+
+uint64_t Layout::kept_bytes(ShardRange range) const {
+  uint64_t bytes = 0;
+  for (const Field& field : fields) {
+    if (!field.keep_values) continue;
+    bytes += places[field.place].cells_in(range) * field.steps * value_bytes(field.precision);
   }
   return bytes;
 }

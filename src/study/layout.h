@@ -89,6 +89,8 @@ struct Layout {
   // One run's values in `range`, over all fields and steps: how many, and their size.
   uint64_t run_values(ShardRange range) const;
   uint64_t run_bytes(ShardRange range) const;
+  // The part of that which is in fields with keep_values.
+  uint64_t kept_bytes(ShardRange range) const;
   // How many times a run calls send, which measures its progress.
   uint32_t sends() const;
 };

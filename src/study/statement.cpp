@@ -43,4 +43,27 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
                     estimator::kRiskPerSeries);
 }
 
+std::string stopping_statement(const Study& study) {
+  if (study.runs.stop_at.empty()) return "";
+  std::vector<std::string> tolerances;
+  for (const FieldSpec& field : study.fields) {
+    if (!field.tolerance) continue;
+    tolerances.push_back(
+        fmt::format("{} for {}", with_units(*field.tolerance, field.units), field.name));
+  }
+  return fmt::format(
+      "The study ends after {} runs, and not {}, if every true percentile is then within its "
+      "tolerance of the map ({}), with 95% confidence, in {:g}% of a sample of the series that "
+      "vary. "
+      "At each of those counts it waits for the last run to end, which leaves cores idle for up to "
+      "the length of a run.",
+      fmt::join(study.runs.stop_at, " or "), study.runs.count, fmt::join(tolerances, ", "),
+      kSeriesWithinTolerance);
+}
+
+std::string with_units(double value, const std::string& units) {
+  return fmt::format("{:.{}g}{}", value, value < 1000 ? 3 : 6,
+                     units.empty() || units == "1" ? "" : " " + units);
+}
+
 }  // namespace quorra::study

@@ -3,11 +3,18 @@
 
 #include <string>
 
-#include "estimator/estimator.h"
+#include "study/study.h"
 
 namespace quorra::study {
 
 // The promise and its assumptions, as a paragraph on one line. Empty unless an error is stated.
 std::string error_statement(const estimator::EstimatorSpec& spec);
+
+// The percentage of a field's sampled series that must be within its tolerance.
+constexpr double kSeriesWithinTolerance = 95;
+// When the study is to stop, in words. Empty unless it has runs.stop_at.
+std::string stopping_statement(const Study& study);
+// Such as "0.05 m".
+std::string with_units(double value, const std::string& units);
 
 }  // namespace quorra::study

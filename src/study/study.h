@@ -77,6 +77,13 @@ struct RunsSpec {
   std::optional<RunOrder> order;
   uint32_t window = 0;
   std::vector<uint64_t> extensions;
+  std::vector<uint32_t> stop_at;  // ascending, and none above `count`
+
+  // The run count to which the study goes from this one, or from 0 when it begins.
+  uint32_t count_after(uint32_t runs) const {
+    const auto next = std::ranges::upper_bound(stop_at, runs);
+    return next == stop_at.end() ? count : *next;
+  }
 };
 
 // [server]

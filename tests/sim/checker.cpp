@@ -268,11 +268,24 @@ const Bytes& Checker::expected(Epoch epoch, ShardId shard, SlabIndex slab) {
   return answer;
 }
 
+Bytes Checker::sent(const wire::KeptRange& range, SlabIndex slab) const {
+  Bytes values;
+  for (const Token token : std::span(manifest_).subspan(range.first_run, range.runs)) {
+    for (uint64_t cell = range.first_cell; cell < range.first_cell + range.cells; ++cell) {
+      const double value = cluster_.shape.value_of(attempts_.at(token).run, token, slab, cell);
+      cluster_.layout.value_bytes_of(slab) == sizeof(float) ? Encoder(values).put(float(value))
+                                                            : Encoder(values).put(value);
+    }
+  }
+  return values;
+}
+
 void Checker::answered(const wire::Read& read, ByteView answer) {
   Bytes right;
   for (uint32_t step : read.steps) {
-    const Bytes& part =
-        expected(read.epoch, read.shard, cluster_.layout.slab_index(read.field, step));
+    const SlabIndex slab = cluster_.layout.slab_index(read.field, step);
+    const Bytes part =
+        read.values ? sent(*read.values, slab) : expected(read.epoch, read.shard, slab);
     right.insert(right.end(), part.begin(), part.end());
   }
   require(std::ranges::equal(answer, right), "bit for bit",
@@ -356,7 +369,7 @@ std::string Checker::untidiness() const {
   const protocol::LedgerState& ledger = disks.ledger().appended();
   // Only the runs that have been shown earn any room.
   const auto runs = static_cast<uint32_t>(manifest_.size());
-  uint64_t state = 0;
+  uint64_t state = layout.kept_bytes({0, 1}) * runs;
   for (SlabIndex slab = 0; slab < layout.slabs(); ++slab) {
     const study::Field& field = layout.fields[layout.field_of(slab)];
     const estimator::Precision precision = field.precision;

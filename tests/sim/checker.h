@@ -89,6 +89,7 @@ class Checker {
   void check_manifest(const protocol::LedgerState& ledger);
   bool may_meet_another_mesh(const AttemptRecord& attempt) const;
   void settle(Token token, Epoch fate);
+  Bytes sent(const wire::KeptRange& range, SlabIndex slab) const;
   const Bytes& expected(Epoch epoch, ShardId shard, SlabIndex slab);
 
   Cluster& cluster_;

@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   uint64_t count = 1;
   uint64_t most_failures = 10;
   bool trace = false;
+  bool keep_values = false;
   bool twice = false;
   bool tally = false;
   bool moments = false;
@@ -34,6 +35,7 @@ int main(int argc, char** argv) {
   app.add_option("--count", count, "How many seeds");
   app.add_option("--most-failures", most_failures, "Stop after this many");
   app.add_flag("--trace", trace, "Print every fault, message and log line");
+  app.add_flag("--keep-values", keep_values, "Have the studies keep every value");
   app.add_flag("--twice", twice, "Check that each seed replays exactly");
   app.add_flag("--tally", tally, "Count the faults of each kind");
   app.add_flag("--moments", moments, "Give the studies moments and sensitivity");
@@ -50,9 +52,9 @@ int main(int argc, char** argv) {
   uint64_t seed = first;
   for (; seed < first + count && failures < most_failures; ++seed) {
     last_words = fmt::format("seed {}: crash\n", seed);
-    Verdict verdict = quorra::simulated::simulate(seed, trace, moments);
-    if (twice &&
-        quorra::simulated::simulate(seed, false, moments).fingerprint != verdict.fingerprint) {
+    Verdict verdict = quorra::simulated::simulate(seed, trace, moments, keep_values);
+    if (twice && quorra::simulated::simulate(seed, false, moments, keep_values).fingerprint !=
+                     verdict.fingerprint) {
       verdict.violation = "exact replay: the second history differs";
     }
     if (!verdict.violation.empty()) {

@@ -12,6 +12,7 @@ study::Layout Shape::layout() const {
   layout.fields.resize(fields);
   for (study::Field& field : layout.fields) field.moments = moments;
   if (moments) layout.fields[0].inputs = {{"inflow"}};
+  for (study::Field& field : layout.fields) field.keep_values = keep_values;
   if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);
   // So few slots that even a short study has rounds, full gaps and overflow.

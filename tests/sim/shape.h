@@ -33,6 +33,7 @@ struct Shape {
   bool dry = false;          // most cells are 0 in most runs, and some in all
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input
+  bool keep_values = false;  // of every field
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   uint64_t record_bytes = 1 << 30;   // each rank's budget
   uint64_t handoff_bytes = 1 << 30;  // likewise

@@ -45,11 +45,12 @@ std::optional<View> SimulatedStudy::try_view(Duration timeout, Duration pin) {
   return *view;
 }
 
-std::optional<Bytes> SimulatedStudy::try_read(const View& view, ShardId shard, uint32_t field) {
+std::optional<Bytes> SimulatedStudy::try_read(const View& view, ShardId shard, uint32_t field,
+                                              decltype(&Viewer::read) read) {
   const auto maps = std::make_shared<std::optional<Bytes>>();
   const auto waiting = std::make_shared<size_t>(view.holders[shard].size());
   for (const Address& holder : view.holders[shard]) {
-    viewer.read(view, shard, field, holder, [=](wire::Answer::Status status, ByteView answer) {
+    (viewer.*read)(view, shard, field, holder, [=](wire::Answer::Status status, ByteView answer) {
       if (status == wire::Answer::Status::kOk) maps->emplace(answer.begin(), answer.end());
       --*waiting;
     });
@@ -62,9 +63,12 @@ std::optional<Snapshot> SimulatedStudy::try_read(const View& view) {
   Snapshot snapshot{view.manifest};
   for (ShardId shard = 0; shard < layout.shards(); ++shard) {
     for (uint32_t field = 0; field < layout.fields.size(); ++field) {
-      const std::optional<Bytes> maps = try_read(view, shard, field);
-      if (!maps) return std::nullopt;
-      snapshot.maps.insert(snapshot.maps.end(), maps->begin(), maps->end());
+      for (const auto read : {&Viewer::read, &Viewer::read_kept}) {
+        if (read == &Viewer::read_kept && !keeps_values(shard, field)) continue;
+        const std::optional<Bytes> maps = try_read(view, shard, field, read);
+        if (!maps) return std::nullopt;
+        snapshot.maps.insert(snapshot.maps.end(), maps->begin(), maps->end());
+      }
     }
   }
   return snapshot;

@@ -9,7 +9,7 @@ namespace quorra::simulated {
 
 struct Snapshot {
   std::vector<RunId> manifest;
-  Bytes maps;
+  Bytes maps;  // and any kept values
 };
 
 class SimulatedStudy : public Cluster {
@@ -29,7 +29,13 @@ class SimulatedStudy : public Cluster {
   std::optional<View> try_view(Duration timeout, Duration pin = {});
   // Every map of the view, from whichever holders have it. Nothing if some shard cannot be had.
   std::optional<Snapshot> try_read(const View& view);
-  std::optional<Bytes> try_read(const View& view, ShardId shard, uint32_t field);
+  std::optional<Bytes> try_read(const View& view, ShardId shard, uint32_t field,
+                                decltype(&Viewer::read) read = &Viewer::read);
+  // Whether the shard has any cells of the field, and keeps their values.
+  bool keeps_values(ShardId shard, uint32_t field) const {
+    return layout.fields[field].keep_values &&
+           layout.place_of(field).cells_in({shard, shard + 1}) > 0;
+  }
   // The newest maps. It tries again until it has them.
   Snapshot query();
   // Repeats the operations until a leader has published them, and passes on what it then shows.

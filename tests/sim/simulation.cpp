@@ -145,8 +145,10 @@ bool may_stop(SimulatedStudy& study, const Violation& violation) {
   });
 }
 
-Verdict simulate(uint64_t seed, bool trace, bool moments) {
-  SimulatedStudy study(moments ? with_moments(random_shape(seed)) : random_shape(seed));
+Verdict simulate(uint64_t seed, bool trace, bool moments, bool keep_values) {
+  Shape drawn = moments ? with_moments(random_shape(seed)) : random_shape(seed);
+  drawn.keep_values = keep_values;
+  SimulatedStudy study(drawn);
   const Shape& shape = study.shape;
   spdlog::info("{} ranks ({} a host), {} replicas, {} shards, {} runs, staging for {}, {}",
                shape.ranks, shape.ranks_per_host, shape.replicas, shape.shards, shape.runs,

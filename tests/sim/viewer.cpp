@@ -38,9 +38,22 @@ void Viewer::view(Duration pin, std::function<void(const View&)> done) {
 void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address& holder,
                   std::function<void(wire::Answer::Status, ByteView)> done) {
   wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
-  read.steps.resize(cluster_.layout.fields[field].steps);
-  std::iota(read.steps.begin(), read.steps.end(), 0);
   read.question = checker_.question(view.epoch, shard, field);
+  send(read, holder, std::move(done));
+}
+
+void Viewer::read_kept(const View& view, ShardId shard, uint32_t field, const Address& holder,
+                       std::function<void(wire::Answer::Status, ByteView)> done) {
+  const estimator::Slab slab = cluster_.layout.slab(shard, cluster_.layout.slab_index(field, 0));
+  wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
+  read.values = {0, checker_.epochs()[view.epoch].runs, slab.first_cell, slab.cells};
+  send(read, holder, std::move(done));
+}
+
+void Viewer::send(wire::Read read, const Address& holder,
+                  std::function<void(wire::Answer::Status, ByteView)> done) {
+  read.steps.resize(cluster_.layout.fields[read.field].steps);
+  std::iota(read.steps.begin(), read.steps.end(), 0);
   const auto receive = [this, read, done](wire::Message& message, Buffer payload) {
     if (!std::holds_alternative<wire::Answer>(message)) throw CorruptData("not an answer");
     const wire::Answer::Status status = std::get<wire::Answer>(message).status;

@@ -28,8 +28,14 @@ class Viewer {
   // All steps of one field. If the holder stays silent, `done` is never called.
   void read(const View& view, ShardId shard, uint32_t field, const Address& holder,
             std::function<void(wire::Answer::Status, ByteView)> done);
+  // Likewise its kept values, which the shard must have.
+  void read_kept(const View& view, ShardId shard, uint32_t field, const Address& holder,
+                 std::function<void(wire::Answer::Status, ByteView)> done);
 
  private:
+  void send(wire::Read read, const Address& holder,
+            std::function<void(wire::Answer::Status, ByteView)> done);
+
   Cluster& cluster_;
   Checker& checker_;
   Node& node_;

@@ -131,8 +131,10 @@ void Workload::browse(const View& view) {
   for (const View* chosen : {&view, &std::as_const(world.pick(views_))}) {
     const auto shard = static_cast<ShardId>(world.below(view.holders.size()));
     for (const Address& holder : view.holders[shard]) {
-      study_.viewer.read(*chosen, shard, world.below(study_.shape.fields), holder,
-                         [](auto, auto) {});
+      const auto field = static_cast<uint32_t>(world.below(study_.shape.fields));
+      study_.viewer.read(*chosen, shard, field, holder, [](auto, auto) {});
+      if (!study_.keeps_values(shard, field)) continue;
+      study_.viewer.read_kept(*chosen, shard, field, holder, [](auto, auto) {});
     }
   }
 }

@@ -530,3 +530,26 @@ def test_a_sensitivity_map_comes_with_its_margin_what_is_unexplained_and_its_war
     check_map(page, maps.depth_sd.values.reshape(10, 16), 16, 10)
     page.click(0.5, 0.95)
     assert {"kurtosis", "inflow", "unexplained"} <= {row[0] for row in page.rows("cell-body")}
+
+
+def test_the_page_shows_sampling_errors_and_tolerances_and_saves_kept_values(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    depth = {"units": "m", "sampling_error": True, "keep_values": True, "tolerance": 1000}
+    changes = {"fields": {"depth": depth}, "percentiles": [50], "runs": {"stop_at": [10]}}
+    cluster = make_cluster({**GRID, **changes}).up()
+    play(cluster, range(10))
+    maps = quorra.open(cluster.dir).isel(step=2, percentile=0)
+    page.open(page_link(cluster) + "#quantity=samplingError&cell=7&step=2")
+    page.wait_for_text("tolerances", "With 10 runs, depth meets its tolerance of 1000 m")
+    page.wait_for_text("convergence-body", "With 10 runs")  # the map has then found its size
+    page.settle()
+
+    lower, upper = maps.depth_confidence_lower, maps.depth_confidence_upper
+    error = np.maximum(upper - maps.depth, maps.depth - lower)
+    check_map(page, np.reshape(np.asarray(error), (20, 50)), 50, 20)
+    shown = [number(word) for word in page.rows("cell-body")[-1][1].split(" to ")]
+    assert shown == pytest.approx([float(lower[7]), float(upper[7])], rel=DIGITS)
+    saved = page.saved("#cell-save", "test-epoch10-depth-7.csv").decode().splitlines()
+    table = np.loadtxt(saved, delimiter=",", skiprows=1)
+    np.testing.assert_array_equal(table[:, [0, 3]].T, [maps.run, maps.depth_values[:, 7]])

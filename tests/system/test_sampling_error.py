@@ -1,10 +1,15 @@
 """Confidence intervals for the true percentiles, and studies that stop once those are narrow."""
 
+import subprocess
+
 import numpy as np
+import pytest
 import xarray
 from scipy import stats
 
 import quorra
+from support.cluster import QUORRA
+from support.studies import ENSEMBLE, synthetic_study
 from support.viewer import Viewer
 
 CELLS = 600
@@ -68,3 +73,73 @@ def test_a_file_has_confidence_intervals_only_if_they_are_asked_for(make_cluster
     with xarray.open_dataset(cluster.home / "more.nc") as more:
         median = more.sel(percentile=50, step=0, cell=5)
         np.testing.assert_allclose([median["depth" + end] for end in ENDS], [0, 7], rtol=1e-6)
+
+
+def stopping_study(make_cluster, tolerance: float, changes: dict = {}):
+    runs = {"stop_at": [12, 36]}
+    study = {"percentiles": [50], "fields": {"depth": {"tolerance": tolerance}}, "runs": runs}
+    return make_cluster(synthetic_study(48, changes={**study, **changes}))
+
+
+def sampling_error(runs: int) -> float:
+    """What the exact medians of the first runs would be judged to have."""
+    steps, cells = (index.ravel() for index in np.indices((ENSEMBLE.steps, ENSEMBLE.cells)))
+    ordered = np.sort(ENSEMBLE.values(range(runs), cells, steps), axis=0)
+    low, high = stats.binom.ppf([0.025, 0.975], runs, 0.5).astype(int)
+    median = ordered[runs // 2 - 1]
+    return np.quantile(np.maximum(median - ordered[low - 1], ordered[high] - median), 0.95)
+
+
+def test_a_study_stops_at_the_first_count_that_meets_its_tolerance_whoever_dies(make_cluster):
+    tolerance = np.sqrt(sampling_error(12) * sampling_error(36))
+    cluster = stopping_study(make_cluster, tolerance, {"error": 2})
+    plan = " ".join(
+        subprocess.check_output([QUORRA, "plan", cluster.study_file], text=True).split()
+    )
+    running = cluster.start_run()
+    cluster.wait_for_committed(10)
+    cluster.kill(cluster.leader()["name"])
+    cluster.kill("launcher")
+
+    assert running.wait() == 0
+
+    assert "ends after 12 or 36 runs" in plan and "Once 12 or 36 or 48 runs are counted" in plan
+    report = " ".join((cluster.dir / "report.txt").read_text().split())
+    assert "stopped at 36 of its 48 runs" in report
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        assert sorted(maps.run.values) == list(range(36))
+        assert "depth meets its tolerance" in maps.attrs["tolerance_verdict"]
+        assert maps.attrs["tolerance_verdict"] in report
+        assert maps.attrs["stated_error_verdict"].startswith(
+            "Every cell is within the stated error."
+        )
+    assert "36 of 36 runs counted" in cluster.run().stdout
+
+    cluster.revise({"fields": {"depth": {"tolerance": tolerance / 10}}})
+    assert "48 of 48 runs counted" in cluster.run().stdout
+    assert "does not meet" in quorra.open(cluster.up().dir).attrs["tolerance_verdict"]
+    judged = Viewer(cluster).json("/v1/tolerances")["fields"]["depth"]
+    assert judged["errors"][0] == pytest.approx(sampling_error(48), rel=0.1)
+
+
+@pytest.mark.parametrize(
+    "changes, words",
+    [
+        ({"fields": {"depth": {}}}, "needs a field with a `tolerance`"),
+        ({"percentiles": [50, 95]}, "set no limit to the true p95"),
+        ({"runs": {"stop_at": [500]}}, "must lie from 1 to runs.count"),
+        ({"design": {"table": "sorted.csv"}}, "Shuffle the table's rows"),
+        ({"design": {"table": "shuffled.csv"}}, ""),
+    ],
+)
+def test_counts_that_could_not_soundly_be_judged_are_refused(make_cluster, changes, words):
+    cluster = stopping_study(make_cluster, 1)
+    cluster.revise({"runs": {"count": 400}})
+    cluster.revise(changes)
+    for name, step in (("sorted", 1), ("shuffled", 151)):
+        rows = "".join(f"{run * step % 400},mesh{run % 3}\n" for run in range(400))
+        (cluster.home / f"{name}.csv").write_text("inflow,mesh\n" + rows)
+
+    plan = subprocess.run([QUORRA, "plan", cluster.study_file], capture_output=True, text=True)
+
+    assert words in plan.stderr and bool(plan.returncode) == bool(words)

@@ -14,10 +14,12 @@ import { counted } from "./numbers.js";
 import { showCell } from "./panels/cell.js";
 import { showConnection } from "./panels/connection.js";
 import { ConvergencePanel, showStatedError } from "./panels/convergence.js";
+import { offerKeptValues } from "./panels/kept_values.js";
 import { showManifest } from "./panels/manifest.js";
 import { RunsPanel } from "./panels/runs.js";
 import { showSensitivity } from "./panels/sensitivity.js";
 import { ServersPanel } from "./panels/servers.js";
+import { TolerancesPanel } from "./panels/tolerances.js";
 import { openSurface } from "./surfaces/surface.js";
 
 const RESTS_PER_POLL = 10;
@@ -50,6 +52,8 @@ class Page {
 
     while (!this.monitor.served) await sleep(50);
     poll(500, () => this.#convergence.update());
+    const tolerances = new TolerancesPanel(this.#api);
+    poll(1000, () => tolerances.update(this.study, this.monitor.served));
     poll(5000, () => this.#keepEpochs());
     const behind = () => this.choice.held === null && this.frame?.epoch < this.monitor.served.epoch;
     this.loader.run((signal) => this.#load(signal), behind);
@@ -137,6 +141,7 @@ class Page {
     byId("map").ariaBusy = frame.choice !== this.choice;
     showCell(frame, this.surfaces.get(frame.field.place));
     showSensitivity(frame, QUANTITIES[frame.choice.quantity]);
+    offerKeptValues(frame, this.study, this.#api);
     showManifest(frame, this.study, this.monitor.served.runs.total);
     this.#convergence.show(frame);
     showControls(this);

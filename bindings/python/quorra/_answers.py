@@ -88,6 +88,8 @@ def _study(study: Any) -> bool:
         sampling_error=_one_of(True, False),
         moments=_one_of(True, False),
         sensitivity=_list(_text),
+        keep_values=_one_of(True, False),
+        tolerance=_optional(_real(0)),
         gauges=_list(_whole(0, _MOST_CELLS)),
     )
     return (
@@ -137,6 +139,7 @@ _ROUTES: dict[str, Test] = {
     "/v1/snapshot": _snapshot,
     "/v1/status": _object(nodes=_list(_node)),
     "/v1/study": _study,
+    "/v1/tolerances": _object(verdict=_text),
 }
 
 

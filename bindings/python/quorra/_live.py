@@ -184,10 +184,14 @@ def _labels(meaning: str, units: str = "") -> dict[str, str]:
     return {"long_name": meaning, "units": units} if units else {"long_name": meaning}
 
 
-def _covers(cells: Indices, most: int) -> Iterator[tuple[slice, range]]:
+def _among(cover: range, wanted: Indices) -> Any:
+    return slice(None) if len(cover) == wanted.size else (wanted - cover.start) // cover.step
+
+
+def _covers(cells: Indices, most: int, strided: bool = True) -> Iterator[tuple[slice, range]]:
     """Cuts `cells` into pieces, each with a range of at most `most` cells that includes it."""
     gaps = np.diff(cells)
-    stride = int(np.gcd.reduce(gaps)) or 1
+    stride = strided and int(np.gcd.reduce(gaps)) or 1
     breaks = np.flatnonzero(gaps > _WORTHWHILE_GAP * stride) + 1
     for first, end in zip([0, *breaks], [*breaks, cells.size]):
         while first < end:
@@ -211,6 +215,13 @@ def _read_maps(
         f"&statistics={','.join(statistics[i] for i in chosen)}"
     )
     fill = functools.partial(_fill, values, steps, cells, common, field["name"], snapshot.epoch)
+    return _by_the_quickest_way(snapshot, values, fill)
+
+
+def _by_the_quickest_way(
+    snapshot: Snapshot, values: NDArray[Any], fill: Callable[..., NDArray[Any]]
+) -> NDArray[Any]:
+    """`fill` fills the values, given a way to read and the most bytes to ask for at once."""
 
     def read_by_size(target: str, **expected: Any) -> NDArray[Any]:
         bulk = math.prod(expected["shape"]) * values.itemsize >= _BULK_BYTES
@@ -234,8 +245,7 @@ def _fill(
 ) -> NDArray[Any]:
     most = max(1, request_bytes // (len(values) * values.itemsize))
     for piece, cover in _covers(cells, most):
-        whole = len(cover) == piece.stop - piece.start
-        picked: Any = slice(None) if whole else (cells[piece] - cover.start) // cover.step
+        picked = _among(cover, cells[piece])
         at_once = min(most // len(cover), _MOST_LISTED_STEPS)
         for first in range(0, steps.size, at_once):
             some = slice(first, first + at_once)
@@ -249,6 +259,38 @@ def _fill(
             )
             values[:, some, piece] = answer[:, 0][..., picked]
     return values
+
+
+def _read_kept(snapshot: Snapshot, field: Any, *indices: Indices) -> Any:
+    """The indices are into the manifest, the steps if the field has that axis, and the cells."""
+    runs, cells = indices[0], indices[-1]
+    steps = indices[1] if len(indices) == 3 else np.array([0])
+    values = np.empty((runs.size, steps.size, cells.size), field["precision"])
+
+    def fill(read: Callable[..., NDArray[Any]], request_bytes: int) -> NDArray[Any]:
+        # The ranks read every step, and the cells in between.
+        most = max(1, request_bytes // (field["steps"] * values.itemsize))
+        for piece, cover in _covers(cells, most):
+            at_once = max(1, most // (cover.stop - cover.start))
+            for rows, places in _covers(runs, at_once, strided=False):
+                for first in range(0, steps.size, _MOST_LISTED_STEPS):
+                    some = slice(first, first + _MOST_LISTED_STEPS)
+                    answer = read(
+                        f"/v1/values/{field['name']}?epoch={snapshot.epoch}"
+                        f"&runs={places.start}:{places.stop}"
+                        f"&steps={','.join(map(str, steps[some]))}"
+                        f"&cells={cover.start}:{cover.stop}:{cover.step}",
+                        field=field["name"],
+                        epoch=snapshot.epoch,
+                        run_ids=snapshot.manifest[places.start : places.stop],
+                        dtype=values.dtype.name,
+                        shape=[len(places), steps[some].size, len(cover)],
+                    )
+                    answer = answer[_among(places, runs[rows])]
+                    values[rows, some, piece] = answer[..., _among(cover, cells[piece])]
+        return values
+
+    return _by_the_quickest_way(snapshot, values, fill).reshape([one.size for one in indices])
 
 
 def _prefix(place: str) -> str:
@@ -325,6 +367,13 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         read_lasting = snapshot.lasting(name + suffix, read_live)
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
         variables[name + suffix] = array.variable(tuple(shape), meaning.format(name), units)
+    if field["keep_values"]:
+        shape = {"run": len(snapshot.manifest), **sizes}
+        read_kept = functools.partial(_read_kept, snapshot, field)
+        read_lasting = snapshot.lasting(f"{name}_values", read_kept)
+        array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
+        meaning = f"{name} in each run"
+        variables[f"{name}_values"] = array.variable(tuple(shape), meaning, field["units"])
     if field["gauges"]:
         shared = field["place"] == "mesh" and field["gauges"] == study["gauges"]
         gauge = "gauge" if shared else f"{name}_gauges"
@@ -467,6 +516,9 @@ class LiveStudy(BackendEntrypoint):
             )
         if warning := _sensitivity_warning(snapshot, study):
             labels["sensitivity_warning"] = warning
+        if any(field["tolerance"] is not None for field in study["fields"]):
+            judged = api.json(f"/v1/tolerances?epoch={snapshot.epoch}")
+            labels["tolerance_verdict"] = judged["verdict"]
         if study["stated_error"]:
             labels["stated_error"] = study["stated_error"]["statement"]
         for place in study["places"]:

@@ -230,6 +230,12 @@ const std::map<std::string_view, void (*)(const json&)> kChecks = {
     {"/v1/settings", check_settings},
     {"/v1/snapshot", check_snapshot},
     {"/v1/status", check_status},
+    {"/v1/tolerances",
+     [](const json& answer) {
+       whole(answer, "runs", kMostRuns);
+       flag(answer, "met");
+       text(answer, "verdict");
+     }},
 };
 
 }  // namespace

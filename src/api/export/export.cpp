@@ -169,6 +169,9 @@ study::ParameterTable parameters_of(const std::vector<RunId>& runs, const study:
 uint64_t map_bytes(const Contents& contents) {
   uint64_t bytes = 0;
   for (const study::FieldSpec& field : contents.fields) {
+    bytes += estimator::value_bytes(field.precision) *
+             (field.keep_values ? contents.manifest.size() : 0) *
+             contents.study.place_of(field).cells * field.steps;
     for (const Variable& variable : kVariables) {
       bytes += estimator::value_bytes(field.precision) * contents.count(field, variable) *
                contents.study.place_of(field).cells * field.steps;
@@ -182,6 +185,21 @@ void check_room(const fs::path& file, uint64_t bytes) {
   if (bytes <= available) return;
   throw std::runtime_error(fmt::format("it needs {:.3g} GB, and its disk has {:.3g} GB free",
                                        bytes / 1e9, available / 1e9));
+}
+
+// A rank reads all of a shard's cells and steps for each run, so a block has them all.
+void plan_kept_blocks(const study::FieldSpec& field, const study::Place& place, size_t runs,
+                      std::vector<Block>& blocks) {
+  const size_t run_bytes =
+      estimator::value_bytes(field.precision) * place.shard_cells * field.steps;
+  const size_t at_once = kBlockBytes / run_bytes + 1;
+  for (size_t cell = 0; cell < place.cells; cell += place.shard_cells) {
+    for (size_t run = 0; run < runs; run += at_once) {
+      blocks.push_back({field, 0, field.steps, cell,
+                        std::min<size_t>(place.shard_cells, place.cells - cell), run,
+                        std::min(at_once, runs - run)});
+    }
+  }
 }
 
 // Blocks follow shards, because a rank rebuilds an epoch that has passed one shard at a time.
@@ -200,6 +218,8 @@ std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& la
                           std::min(cells, all_cells - cell)});
       }
     }
+    if (field.keep_values)
+      plan_kept_blocks(field, layout.places[field.place], contents.manifest.size(), blocks);
   }
   return blocks;
 }
@@ -288,6 +308,12 @@ class BlockFetcher {
 
   std::string target_of(const Block& block) const {
     const size_t step = contents_.steps_skipped(block.field) + block.first_step;
+    if (block.runs > 0) {
+      return fmt::format("/v1/values/{}?epoch={}&runs={}:{}&steps={}:{}&cells={}:{}",
+                         block.field.name, contents_.epoch, block.first_run,
+                         block.first_run + block.runs, step, step + block.steps, block.first_cell,
+                         block.first_cell + block.cells);
+    }
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
         "&planes={}&steps={}:{}&cells={}:{}",
@@ -297,6 +323,15 @@ class BlockFetcher {
   }
 
   ByteView values_in(const Buffer& answer, const Block& block) const try {
+    if (block.runs > 0) {
+      const auto first = contents_.manifest.begin() + std::ptrdiff_t(block.first_run);
+      return read_map(answer.view(),
+                      {{"field", block.field.name},
+                       {"epoch", contents_.epoch},
+                       {"run_ids", std::vector(first, first + std::ptrdiff_t(block.runs))},
+                       {"dtype", estimator::name_of(block.field.precision)},
+                       {"shape", {block.runs, block.steps, block.cells}}});
+    }
     const std::vector<std::string> statistics = statistics_of(contents_, block.field);
     return read_map(
         answer.view(),
@@ -311,6 +346,7 @@ class BlockFetcher {
   }
 
   void store(const Block& block, ByteView values) {
+    if (block.runs > 0) return file_.write_kept(block, values.data());
     const size_t layer_bytes =
         block.steps * block.cells * estimator::value_bytes(block.field.precision);
     for (const Variable& variable : kVariables) {
@@ -361,6 +397,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
     field.sampling_error |= options.sampling_error;
+    field.keep_values &= !format.flat;
     if (options.step) cut_down_to_step(field, *options.step);
   }
   if (format.flat) keep_fields_that_share_axes(contents, !options.fields.empty());
@@ -394,12 +431,12 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const Format format = format_of(options);
   const bool as_xdmf = format.is_xdmf();
   Contents contents = plan_contents(directory, study, options, format);
-  check_room(options.file, map_bytes(contents));
   const ApiAccess access = api_access(directory);
   const study::Layout& layout = directory.layout();
   const nlohmann::json snapshot = ApiClient(access, kTimeout).get("/v1/snapshot");
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
+  check_room(options.file, map_bytes(contents));
   contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
@@ -416,6 +453,9 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   ApiClient client(access, kTimeout);
   for (const study::FieldSpec& field : contents.fields) {
     contents.at_gauges[field.name] = fetch_gauges(client, contents, field);
+    if (!field.tolerance || !contents.tolerance_verdict.empty()) continue;
+    contents.tolerance_verdict =
+        client.get(fmt::format("/v1/tolerances?epoch={}", contents.epoch)).at("verdict");
   }
   contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
   if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat) {
@@ -435,8 +475,13 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (as_xdmf) fs::remove(options.file);  // it describes other arrays
   draft.move_into_place();
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
-  return {contents.epoch,          contents.manifest.size(), fs::file_size(arrays),
-          warning_about(contents), contents.verdict,         accuracy};
+  return {contents.epoch,
+          contents.manifest.size(),
+          fs::file_size(arrays),
+          warning_about(contents),
+          contents.verdict,
+          contents.tolerance_verdict,
+          accuracy};
 }
 
 }  // namespace

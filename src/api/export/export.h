@@ -30,7 +30,8 @@ struct Exported {
   uint64_t bytes = 0;
   std::string warning;  // empty unless runs have failed, or cells miss the stated error
   Verdict verdict;
-  nlohmann::json accuracy;  // from /v1/accuracy, if the verdict needed it
+  std::string tolerance_verdict;  // empty if no field has a tolerance
+  nlohmann::json accuracy;        // from /v1/accuracy, if the verdict needed it
 };
 
 // Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file

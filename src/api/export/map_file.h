@@ -104,6 +104,7 @@ struct Contents {
   std::string error_statement;
   Verdict verdict;
   std::string sensitivity_warning;  // of all the fields
+  std::string tolerance_verdict;
   // These are empty unless the file has all of the study's fields and percentiles.
   std::string study_id;
   std::string made_from;  // a digest of all but the epoch
@@ -156,7 +157,8 @@ inline std::vector<std::pair<const char*, std::string>> facts_about(const Conten
       {"warning", warning_about(contents)},
       {"sensitivity_warning", contents.sensitivity_warning},
       {"stated_error", contents.error_statement},
-      {"stated_error_verdict", contents.verdict.text}};
+      {"stated_error_verdict", contents.verdict.text},
+      {"tolerance_verdict", contents.tolerance_verdict}};
   std::erase_if(facts, [](const auto& fact) { return fact.second.empty(); });
   return facts;
 }
@@ -168,6 +170,9 @@ struct Block {
   size_t steps = 0;
   size_t first_cell = 0;
   size_t cells = 0;
+  // If there are any, the block is of these runs' kept values, and not of the maps.
+  size_t first_run = 0;
+  size_t runs = 0;
 };
 
 // Everything throws std::runtime_error. One thread at a time may use all such files.
@@ -177,6 +182,8 @@ class MapFile {
   // `values` are [step][cell]. `index` is along the variable's axis, or 0.
   virtual void write(const Block& block, const Variable& variable, size_t index,
                      const std::byte* values) = 0;
+  // `values` are [run][step][cell]. The flat formats have no place for them.
+  virtual void write_kept(const Block&, const std::byte* /*values*/) { QUORRA_CHECK(false); }
   virtual void close() = 0;
 };
 

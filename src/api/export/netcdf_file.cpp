@@ -29,6 +29,14 @@ class NetcdfFile final : public NetcdfWriter {
     check(nc_put_vara(id(), map, start.data(), count.data(), values));
   }
 
+  void write_kept(const Block& block, const std::byte* values) override {
+    const auto [map, has_steps] = maps_.at(block.field.name + "_values");
+    std::vector<size_t> start = {block.first_run}, count = {block.runs};
+    if (has_steps) start.push_back(block.first_step), count.push_back(block.steps);
+    start.push_back(block.first_cell), count.push_back(block.cells);
+    check(nc_put_vara(id(), map, start.data(), count.data(), values));
+  }
+
  private:
   void put_thresholds(const std::string& name, const std::vector<double>& thresholds) {
     if (thresholds.empty()) return;
@@ -111,6 +119,17 @@ class NetcdfFile final : public NetcdfWriter {
       maps_[name] = {map, has_steps};
       check(nc_def_var_chunking(id(), map, NC_CONTIGUOUS, nullptr));
       put_text(map, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
+    }
+    if (field.keep_values) {
+      std::vector<std::string> dimensions = {"run", step, place[0]};
+      if (!has_steps) std::erase(dimensions, step);
+      const int values = define(field.name + "_values", type_of(field), dimensions,
+                                field.name + " in each run", field.units);
+      maps_[field.name + "_values"] = {values, has_steps};
+      // An axis of no runs is an unlimited one.
+      if (!contents.manifest.empty())
+        check(nc_def_var_chunking(id(), values, NC_CONTIGUOUS, nullptr));
+      put_text(values, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
     }
     const int estimate = maps_[field.name].id;
     put_text(estimate, "ancillary_variables",

@@ -9,7 +9,6 @@
 namespace quorra::api {
 namespace {
 
-constexpr std::string_view kMapsPath = "/v1/maps/";
 constexpr std::chrono::milliseconds kLeaderTimeout = 3s;
 
 std::shared_ptr<const Placement> placement_in(const Json& answer, const study::Layout& layout) {
@@ -71,15 +70,18 @@ Buffer MapReader::get(const std::string& target) try {
   http::parse_target(target, request);
   Call call(std::move(request), [](const http::Response&) {});
   const std::optional<uint64_t> epoch = call.number("epoch", UINT32_MAX);
-  if (!call.request.path.starts_with(kMapsPath) || !epoch) {
-    throw http::Error(400, "only a map at a named epoch can be read from the ranks.");
+  const std::string& path = call.request.path;
+  const std::string route = path.substr(0, path.rfind('/') + 1);
+  if ((route != "/v1/maps/" && route != "/v1/values/") || !epoch) {
+    throw http::Error(400, "only maps and values at a named epoch can be read from the ranks.");
   }
-  call.argument = call.request.path.substr(kMapsPath.size());
+  call.argument = path.substr(route.size());
   if (!snapshot_ || snapshot_->epoch != *epoch) {
     learn_of(*epoch, call.text(kBookmarkParameter).value_or(""));
   }
 
-  const std::unique_ptr<Query> query = map_query(study_info_, call);
+  const std::unique_ptr<Query> query =
+      (route == "/v1/maps/" ? map_query : values_query)(study_info_, call);
   std::optional<http::Error> failure;
   gatherer_.start({.epoch = snapshot_->epoch,
                    .proposal = snapshot_->proposal,

@@ -54,9 +54,11 @@ class ConvergenceQuery final : public Query {
   ConvergenceQuery(const StudyInfo& study_info, const Call& call)
       : layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
-        period_(std::max(1u, layout_.estimator.planned_runs) *
-                estimator::value_bytes(layout_.fields[field_].precision)),
-        wanted_(std::clamp(kWantedValues * sizeof(float) / period_, kFewestSeries, kMostSeries)) {}
+        series_bytes_(std::max(1u, layout_.estimator.planned_runs) *
+                      estimator::value_bytes(layout_.fields[field_].precision)),
+        period_(std::min(series_bytes_, layout_.spec_of(layout_.fields[field_]).longest_period)),
+        wanted_(std::clamp(kWantedValues * sizeof(float) / series_bytes_, kFewestSeries,
+                           kMostSeries)) {}
 
   size_t memory(const Snapshot& snapshot) const override {
     return std::min(kMostAnswerBytes, 4 * wanted_ * snapshot.manifest.size() * sizeof(double));
@@ -137,6 +139,7 @@ class ConvergenceQuery final : public Query {
 
   const study::Layout& layout_;
   const uint32_t field_;
+  const uint64_t series_bytes_;
   const uint64_t period_;  // about one cell in so many keeps its values
   const uint64_t wanted_;
   size_t runs_ = 0;

@@ -31,6 +31,8 @@ class Query {
   virtual ~Query() = default;
 
   virtual std::string content_type() const { return "application/json"; }
+  // Whatever its answer depends on that is neither in the request nor in the epoch.
+  virtual std::string premises() const { return ""; }
   // The most memory that it will need. Throws http::Error if that is unreasonable.
   virtual size_t memory(const Snapshot& snapshot) const = 0;
   // The Reads to send, which are called its parts. The snapshot outlives the query.

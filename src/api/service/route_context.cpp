@@ -113,13 +113,14 @@ void RouteContext::gather(const CallPtr& call, MakeQuery make, Snapshot snapshot
       return after({}, call, [=, this] { answer_query(call, make); });
     call->fail({503, "too many answers are being gathered or sent. Ask again, or for less."});
   };
-  std::string question = question_of(call->request);
+  std::unique_ptr<Query> query = make(study_info, *call);
+  std::string question = question_of(call->request) + query->premises();
   if (call->text("box")) {  // which means other cells once the grid has been corrected
     for (const auto now = study_info.latest(); const study::PlaceSpec& place : now->places) {
       question += Json(place.mesh.value_or(study::MeshSpec()).value_shape()).dump();
     }
   }
-  answer_cache_.get(question, std::move(snapshot), make(study_info, *call), receive, ask_again);
+  answer_cache_.get(question, std::move(snapshot), std::move(query), receive, ask_again);
 }
 
 void RouteContext::offload(const CallPtr& call, Task step) {

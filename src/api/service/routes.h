@@ -30,6 +30,8 @@ void post_drain(RouteContext& context, const CallPtr& call);
 std::unique_ptr<Query> map_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> accuracy_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> gauge_query(const StudyInfo& study_info, const Call& call);
+std::unique_ptr<Query> values_query(const StudyInfo& study_info, const Call& call);
+std::unique_ptr<Query> tolerance_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> convergence_query(const StudyInfo& study_info, const Call& call);
 
 }  // namespace quorra::api

@@ -69,6 +69,8 @@ const std::vector<Route> kRoutes = {
      "/v1/gauges/",
      {"cell", "gauges", "steps", "percentiles", "values", "epoch"},
      answer_query<gauge_query>},
+    {"GET", "/v1/values/", {"runs", "steps", "cells", "epoch"}, answer_query<values_query>},
+    {"GET", "/v1/tolerances", {"epoch"}, answer_query<tolerance_query>},
     {"GET", "/v1/convergence/", {"epoch"}, answer_query<convergence_query>},
     {"GET", "/v1/runs", {"state", "first", "limit"}, get_runs},
     {"GET", "/v1/runs/", {}, get_runs},

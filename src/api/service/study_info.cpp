@@ -43,6 +43,8 @@ Json field_json(const study::Study& study, const study::FieldSpec& field) {
                {"sampling_error", field.sampling_error},
                {"moments", field.moments},
                {"sensitivity", Json::array()},
+               {"keep_values", field.keep_values},
+               {"tolerance", field.tolerance ? Json(*field.tolerance) : Json()},
                {"derived", nullptr},
                {"never", field.never.has_value()}};
   for (const study::Input& input : field.inputs) json["sensitivity"].push_back(input.name);
@@ -132,6 +134,8 @@ Json StudyInfo::describe() const {
     description["fields"].push_back(field_json(*now, field));
   }
   description["thresholds"] = layout.estimator.thresholds;
+  description["stop_at"] = study.runs.stop_at;
+  description["stopping"] = study::stopping_statement(*now);
   description["stated_error"] = nullptr;
   if (const std::string statement = study::error_statement(layout.estimator); !statement.empty()) {
     const estimator::StatedError& stated = layout.estimator.stated;

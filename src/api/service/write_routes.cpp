@@ -2,6 +2,7 @@
 
 #include "api/service/routes.h"
 #include "study/directory/claim.h"
+#include "study/kept_values.h"
 #include "study/sampling/design.h"
 
 namespace quorra::api {
@@ -128,6 +129,9 @@ void check_run_count(uint32_t count, const protocol::Settings& present,
         estimator::make_estimator(study_info.layout.spec_of(field), field.precision)->max_runs();
     if (count > most)
       throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
+  }
+  if (const std::string why = why_too_many_kept_values(study_info.layout, count); !why.empty()) {
+    throw http::Error(400, why);
   }
   const study::ParameterTable& given = study_info.study.design.given;
   if (!given.names.empty() && count > given.rows.size()) {

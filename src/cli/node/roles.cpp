@@ -117,7 +117,7 @@ void be_coordinator(Node& node) {
       {.card = card,
        .layout = node.directory().layout(),
        .replicas = study.server.replicas,
-       .settings = {study.runs.count, study.runs.concurrency, study.runs.max_attempts},
+       .settings = {study.runs.count_after(0), study.runs.concurrency, study.runs.max_attempts},
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
        .step_timeout = study.runs.step_timeout,

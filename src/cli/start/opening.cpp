@@ -95,6 +95,17 @@ std::vector<cluster::HostConfig> server_host_configs(const cluster::Roster& rost
   return host_configs;
 }
 
+// For ranks that have stored nothing yet. Their logs can be fitted to a disk, but kept values
+// cannot.
+void check_room_for_kept_values(const study::StudyDirectory& directory, const study::Study& study,
+                                const cluster::HostConfig& host_config, study::Share share) {
+  const study::Needs needs = study::needs_of(study, directory.layout());
+  if (needs.kept == 0) return;
+  const fs::path data =
+      host_config.data_dir.empty() ? directory.path() : fs::path(host_config.data_dir);
+  study::check_disk(study, needs, study::this_machine(data), share);
+}
+
 }  // namespace
 
 study::StudyDirectory open_or_create(const fs::path& path, const study::Study& study,
@@ -155,6 +166,8 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   if (founding) {
     set_count(roster, cluster::Role::kRank, host_options.ranks.value_or(study.server.ranks),
               host_configs);
+    const uint32_t ranks = cluster::active(roster, cluster::Role::kRank, here.host).size();
+    check_room_for_kept_values(directory, study, here, {ranks, study.server.ranks});
   } else if (study.server.ranks != ranks_before) {
     set_count(roster, cluster::Role::kRank, study.server.ranks, host_configs);
   }
@@ -183,6 +196,8 @@ void check_room(const study::StudyDirectory& directory, const cluster::Roster& r
   study::check_memory(study, study::needs_of(study, directory.layout()),
                       study::this_machine(directory.path()),
                       {here, std::max(all, study.server.ranks)});
+  check_room_for_kept_values(directory, study, host_config,
+                             {more, std::max(all, study.server.ranks)});
   study::check_descriptor_limit(descriptor_limit());
   if (here == 0) return;
   const size_t needed = study::descriptors_needed(study, directory.layout(),

@@ -103,14 +103,15 @@ void StartedStudy::apply_changes() {
   const study::RunsSpec& runs = study_.runs;
   const protocol::Settings applied = roster_->applied_settings().value_or(protocol::Settings{});
   json changes = json::object();
-  if (runs.count != applied.run_count) {
+  const uint32_t count = runs.count_after(0);  // from which the launcher goes on, with stop_at
+  if (count != applied.run_count) {
     const json now = api.post("/v1/settings", changes);
-    changes["run_count"] = std::max(runs.count, now["run_count"].get<uint32_t>());
+    changes["run_count"] = std::max(count, now["run_count"].get<uint32_t>());
   }
   if (runs.concurrency != applied.concurrency) changes["concurrency"] = runs.concurrency;
   if (runs.max_attempts != applied.max_attempts) changes["max_attempts"] = runs.max_attempts;
   if (!changes.empty()) api.post("/v1/settings", changes);
-  roster_->set_applied({runs.count, runs.concurrency, runs.max_attempts});
+  roster_->set_applied({count, runs.concurrency, runs.max_attempts});
 
   for (const cluster::NodeSpec& spec : roster_->specs()) {
     if (spec.role != cluster::Role::kRank || spec.state != cluster::NodeSpec::State::kLeaving)

@@ -416,6 +416,16 @@ struct NotHeld {
 
 // ---- A reader and any holder ----
 
+// Some places in the manifest, and evenly spaced cells of one shard.
+struct KeptRange {
+  uint32_t first_run = 0;
+  uint32_t runs = 0;
+  uint64_t first_cell = 0;
+  uint32_t cells = 0;
+  uint32_t stride = 1;
+  QUORRA_FIELDS(first_run, runs, first_cell, cells, stride)
+};
+
 // Puts one question to some steps of one field of one shard, at a published epoch. The newest
 // epochs come from a primary's memory; others, and all of a backup's, are rebuilt from disk.
 // Readers bound how many they have outstanding, and keep each answer to tens of megabytes.
@@ -430,7 +440,9 @@ struct Read {
   // A MapQuestion is asked `rows` times, each `row_pitch` cells further on, and the answers joined.
   uint32_t rows = 1;
   uint64_t row_pitch = 0;
-  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch)
+  // In place of the question, for a field with keep_values. Each step's answer is [run][cell].
+  std::optional<KeptRange> values;
+  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch, values)
 };
 
 // The payload is the estimator's answer for each step, joined.

@@ -1,6 +1,6 @@
 // Log records, checkpoints and handoffs share one format, the segment: a header, a table, and one
-// section for each slab. Each section has its own checksum, so one slab can be read alone
-// (docs/internals/formats.md).
+// section for each slab. Each section has its own checksum, so one slab can be read alone.
+// Sections of kept values may follow (docs/internals/formats.md).
 #pragma once
 
 #include <span>

@@ -76,7 +76,7 @@ bool ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file
     if (header->total_bytes() > file->size() - offset) break;
     auto segment = std::make_shared<StoredSegment>(file, name, offset, *header, volume_.study_id);
     offset += segment->bytes();
-    if (header->label.shard != shard_ || header->sections != volume_.slabs || !segment->verify()) {
+    if (header->label.shard != shard_ || header->sections < volume_.slabs || !segment->verify()) {
       ++volume_.damage_found;
       continue;
     }

@@ -111,7 +111,8 @@ void state_assumptions(TomlTable table, Study& study) {
     }
     return;
   }
-  std::set<uint32_t> counts{runs.count};
+  std::set<uint32_t> counts(runs.stop_at.begin(), runs.stop_at.end());
+  counts.insert(runs.count);
   for (const uint64_t count : runs.extensions) {
     if (count > UINT32_MAX) table.refuse("extensions", "lists more runs than a study can have.");
     if (count > runs.count) counts.insert(static_cast<uint32_t>(count));
@@ -121,7 +122,7 @@ void state_assumptions(TomlTable table, Study& study) {
   // Only Quorra's own launcher is known to shuffle. And no shuffle mixes an extension with the runs
   // before it, so only runs that Quorra draws are known to be like those.
   const bool drawn = !study.design.parameters.empty() && study.design.given.names.empty();
-  const bool shuffled = !runs.command.empty() && (drawn || *counts.rbegin() == runs.count);
+  const bool shuffled = !runs.command.empty() && (drawn || counts.size() == 1);
   if (runs.order.value_or(shuffled ? RunOrder::kShuffled : RunOrder::kAny) == RunOrder::kAny) {
     if (runs.window == 0) return;
     table.refuse("window",

@@ -35,7 +35,8 @@ const std::set<std::string> kFieldSuffixes = {"_lower",
                                               "_gauges",
                                               "_at_gauges",
                                               "_confidence_lower",
-                                              "_confidence_upper"};
+                                              "_confidence_upper",
+                                              "_values"};
 const std::set<std::string> kMomentsSuffixes = {
     "_mean",        "_mean_margin",        "_sd",          "_sd_margin",
     "_skewness",    "_skewness_margin",    "_kurtosis",    "_kurtosis_margin",
@@ -126,6 +127,11 @@ void read_moments(TomlTable& table, const Design& design, Field& field) {
 // The other keys that any field may have. `field` holds their defaults.
 void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
   table.get("units", field.units);
+  table.get("keep_values", field.keep_values);
+  field.tolerance = read_number(table, "tolerance");
+  if (field.tolerance && !(*field.tolerance >= 0 && std::isfinite(*field.tolerance))) {
+    table.refuse("tolerance", "must be a number from 0 up, in the field's units.");
+  }
   table.get("sampling_error", field.sampling_error);
   read_gauges(table, study.estimator, study.place_of(field).cells, field.gauges);
   read_thresholds(table, study.estimator.kind, field.thresholds);
@@ -155,6 +161,10 @@ FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
   read_options(table, study, field);
   if (source.fill_value && !source.missing) {
     table.refuse("fill_value", "needs `missing`, to say what it stands for, such as 0 for dry.");
+  }
+  if (!keep && (field.keep_values || field.tolerance)) {
+    table.refuse(field.tolerance ? "tolerance" : "keep_values",
+                 "has no meaning with keep = false.\n  Give it to a field that is mapped.");
   }
   study.sources.push_back(source);
   if (keep) study.fields.push_back(field);

@@ -52,6 +52,8 @@ Facts facts_of_fields(const Study& study) {
     }
     if (field.moments) facts[key + ".moments"] = "true";
     if (!field.inputs.empty()) facts[key + ".sensitivity"] = shown(field.inputs);
+    if (field.keep_values) facts[key + ".keep_values"] = "true";
+    if (field.tolerance) facts[key + ".tolerance"] = "set";
     if (!field.derived) continue;
     facts[key + ".derive"] = field.derived->name();
     facts[key + ".from"] = study.sources[field.derived->source].name;
@@ -81,6 +83,7 @@ Facts fixed_facts(const Study& study) {
                                                                : "shuffled"},
                  {"runs.window", runs.window ? fmt::to_string(runs.window) : "unset"},
                  {"runs.extensions", fmt::format("[{}]", fmt::join(runs.extensions, ", "))},
+                 {"runs.stop_at", fmt::format("[{}]", fmt::join(runs.stop_at, ", "))},
                  {"seed", fmt::to_string(estimator.seed)},
                  {"gauges", fmt::format("[{}]", fmt::join(estimator.gauges, ", "))},
                  {"server.tls", fmt::to_string(study.server.tls)}};

@@ -11,6 +11,7 @@
 #include "study/config/error_keys.h"
 #include "study/config/field_keys.h"
 #include "study/config/geometry.h"
+#include "study/config/stop_keys.h"
 #include "study/config/toml_table.h"
 
 namespace quorra::study {
@@ -67,6 +68,7 @@ RunsSpec read_runs(TomlTable table) {
   if (table.has("order")) table.get_choice("order", runs.order.emplace(), {"shuffled", "any"});
   table.get("window", runs.window, 1, kMostRuns);
   table.get("extensions", runs.extensions);
+  read_stop_at(table, runs);
   table.finish({"count"});
   if (runs.scheduler == SchedulerKind::kPacked && !table.has("concurrency")) {
     table.refuse(
@@ -150,6 +152,7 @@ Study parse_study(const std::string& text, const std::string& file,
   study.estimator.planned_runs = study.runs.count;
   read_gauges(top, study.estimator, study.places[0].cells, study.estimator.gauges);
   read_fields(top, study);
+  check_stop_at(runs, study);
   return study;
 }
 

@@ -11,6 +11,7 @@
 #include "platform/base/readable.h"
 #include "platform/os/memory.h"
 #include "study/descriptors.h"
+#include "study/kept_values.h"
 #include "study/log_limits.h"
 #include "study/staged_runs.h"
 #include "study/state_memory.h"
@@ -90,6 +91,7 @@ Needs needs_of(const Study& study, const Layout& layout) {
   }
   needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
   needs.memory = needs.held + needs.run;
+  needs.kept = double(layout.kept_bytes({0, layout.shards()})) * runs;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
   const auto [warm_up, code_bytes] = log_of(layout.estimator);
   needs.log = needs.run * std::min(runs, warm_up) +
@@ -145,10 +147,12 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
                           unsigned threads) {
   const double primaries = std::ceil(double(needs.shards) / ranks);
   const double run = needs.run * primaries / needs.shards;
+  const double kept = needs.kept / study.runs.count * primaries / needs.shards;
   const double staged = std::max(run, double(staging));
-  const double records = std::max(
-      {staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
-       study.server.replicas * kWorstRecordGrowth * run * (needs.moments_log > 0 ? 2 : 1)});
+  const double records =
+      std::max({staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
+                study.server.replicas * (kWorstRecordGrowth * run + kept) *
+                    (needs.moments_log > 0 ? 2 : 1)});
   const double shard = needs.state / needs.shards;
   const bool stated = study.estimator.kind == estimator::EstimatorKind::kStated;
   const double states = memory_for_state(primaries * shard) + kLingeringShards * shard +
@@ -172,7 +176,8 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
   const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
   const double files = shard * (copies * (1 + mean_log) + std::min(copies, kCheckpointsUnderWay)) +
                        part * kEpochsUntilTruncation * kRecordsPerStagedByte * epoch;
-  return std::min(files, part * (needs.log + needs.state));
+  const double kept = copies * (1 + 2 * kLogPerKeptByte) + std::min(copies, kCheckpointsUnderWay);
+  return std::min(files, part * (needs.log + needs.state)) + kept * needs.kept / needs.shards;
 }
 
 double least_log_ratio(const Study& study) {
@@ -286,11 +291,15 @@ void check_disk(const Study& study, const Needs& needs, const Machine& machine, 
       fmt::format("the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "
                   "free.\n  Name a larger disk with --data-dir, or {}.",
                   share.here, readable_bytes(least), readable_bytes(machine.free_disk),
-                  least_log_ratio(study) > kLeastLogRatio ? "lower server.checkpoint_log_ratio"
-                                                          : "use more machines (--hosts)"));
+                  needs.kept > needs.state                  ? "keep fewer values (keep_values)"
+                  : least_log_ratio(study) > kLeastLogRatio ? "lower server.checkpoint_log_ratio"
+                                                            : "use more machines (--hosts)"));
 }
 
 void check_run_count(const Layout& layout, uint32_t runs) {
+  if (const std::string why = why_too_many_kept_values(layout, runs); !why.empty()) {
+    throw UserError(why + " Nothing was started.");
+  }
   for (const Field& field : layout.fields) {
     const uint32_t most =
         estimator::make_estimator(layout.spec_of(field), field.precision)->max_runs();

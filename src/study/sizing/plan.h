@@ -15,6 +15,7 @@ struct Needs {
   double memory = 0;   // the least that works: `held`, and one run staged
   double staging = 0;  // enough for every run in flight to be staged whole
   double log = 0;      // one replica's records of every run
+  double kept = 0;     // one replica's kept values, which are not in `log`
   uint32_t shards = 1;
   // The parts that moments and sensitivity take of `state`, and add to the log for each run.
   double moments_state = 0;

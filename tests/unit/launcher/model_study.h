@@ -71,10 +71,12 @@ class ModelStudy : Servers, Scheduler, Workspace {
   std::optional<size_t> allocation;            // its slots
   bool loses_next_claim_answer = false;
   std::optional<StartRefused> refusal;
+  size_t enough_runs = SIZE_MAX;  // to meet the tolerances
 
   protocol::LedgerState own_ledger{1};
   protocol::LedgerState& ledger = own_ledger;
   std::vector<JobId> started;
+  std::vector<size_t> judged;  // the run counts
   size_t refused = 0;
   size_t most_jobs = 0;
   std::vector<double> acknowledgment_waits;
@@ -159,6 +161,17 @@ class ModelStudy : Servers, Scheduler, Workspace {
   }
   void reset_failures(const std::vector<RunId>& runs) override {
     for (RunId run : runs) submit(protocol::ResetFailures{run});
+  }
+
+  ToleranceVerdict judge() override {
+    require_servers();
+    QUORRA_CHECK(ledger.running().empty());
+    judged.push_back(committed());
+    return {static_cast<uint32_t>(committed()), committed() >= enough_runs};
+  }
+  void extend(uint32_t run_count) override {
+    require_servers();
+    submit(protocol::Amend{.run_count = run_count});
   }
 
   size_t room() const override {

@@ -1,0 +1,122 @@
+#include <fmt/core.h>
+
+#include "api/service/routes.h"
+#include "api/service/selection.h"
+#include "platform/http/framing.h"
+
+namespace quorra::api {
+namespace {
+
+// Of a rank's disk, where a run's values are read whole, however few of them are wanted.
+constexpr uint64_t kPartBytes = 8 << 20;
+constexpr size_t kBytesPerListedNumber = 12;
+
+class ValuesQuery final : public Query {
+ public:
+  ValuesQuery(const StudyInfo& study_info, const Call& call)
+      : layout_(study_info.layout),
+        index_(study_info.field_named(call.argument)),
+        field_(layout_.fields[index_]),
+        width_(value_bytes(field_.precision)),
+        selection_(parse_selection(study_info, field_, call)),
+        cells_(selection_.rows.at(0)),
+        runs_text_(call.text("runs")) {
+    if (field_.keep_values) return;
+    throw http::Error(404, fmt::format("{} does not keep its values. Only its gauges do: see "
+                                       "/v1/gauges, or keep_values in the study file.",
+                                       field_.name));
+  }
+
+  std::string content_type() const override { return http::kFramedType; }
+
+  size_t memory(const Snapshot& snapshot) const override {
+    const uint64_t runs = runs_in(snapshot).count, steps = selection_.steps.size();
+    const double bytes = 1.0 * runs * steps * cells_.count * width_;
+    if (bytes > kMostAnswerBytes) {
+      throw http::Error(413, "that is too much for one answer. Ask for fewer runs or cells.");
+    }
+    return static_cast<size_t>(bytes) + (runs + steps) * kBytesPerListedNumber;
+  }
+
+  std::vector<wire::Read> plan(const Snapshot& snapshot) override {
+    const Range runs = runs_in(snapshot);
+    const size_t steps = selection_.steps.size();
+    const auto ids = std::span(snapshot.manifest).subspan(runs.first, runs.count);
+    Json header = snapshot.describe(false);
+    header.update({{"field", field_.name},
+                   {"dtype", estimator::name_of(field_.precision)},
+                   {"run_ids", std::vector(ids.begin(), ids.end())},
+                   {"steps", selection_.steps},
+                   {"shape", {runs.count, steps, cells_.count}}});
+    const Bytes head = http::frame_header(header);
+    body_ = Buffer::allocate(head.size() + runs.count * steps * cells_.count * width_);
+    values_ = std::ranges::copy(head, body_.data()).out;
+
+    std::vector<wire::Read> parts;
+    const study::Place& place = layout_.place_of(index_);
+    for (uint64_t done = 0, cells; done < cells_.count && steps > 0; done += cells) {
+      const uint64_t first = cells_.at(done);
+      const ShardId shard = place.shard_of(first);
+      cells = std::min(cells_.count - done,
+                       (place.first_cell(shard + 1) - first - 1) / cells_.stride + 1);
+      const uint64_t at_once = kPartBytes / layout_.kept_bytes({shard, shard + 1}) + 1;
+      for (uint64_t run = 0; run < runs.count; run += at_once) {
+        const wire::KeptRange range{uint32_t(runs.at(run)),
+                                    uint32_t(std::min(at_once, runs.count - run)), first,
+                                    uint32_t(cells), uint32_t(cells_.stride)};
+        parts.push_back(
+            {.shard = shard, .field = index_, .steps = selection_.steps, .values = range});
+        targets_.push_back({range, run, done});
+      }
+    }
+    return parts;
+  }
+
+  void take(size_t part, size_t step_index, ByteView answer) override {
+    const auto& [range, first_run, position] = targets_[part];
+    const size_t bytes = range.cells * width_;
+    if (answer.size() != range.runs * bytes) throw CorruptData("kept values have the wrong size");
+    for (size_t run = 0; run < range.runs; ++run) {
+      const size_t row = (first_run + run) * selection_.steps.size() + step_index;
+      std::byte* to = values_ + (row * cells_.count + position) * width_;
+      std::memcpy(to, &answer[run * bytes], bytes);
+      study::show_never(field_, {to, bytes});
+    }
+  }
+
+  Buffer finish() override { return body_; }
+
+ private:
+  // Where a part's answer goes, among the runs and the cells that were asked for.
+  struct Target {
+    wire::KeptRange range;
+    uint64_t first_run;
+    uint64_t position;
+  };
+
+  Range runs_in(const Snapshot& snapshot) const {
+    const size_t size = snapshot.manifest.size();
+    const Range runs = runs_text_ ? parse_range(*runs_text_, "runs", size) : Range{0, size};
+    if (runs.stride == 1 && runs.first + runs.count <= size && runs.first <= size) return runs;
+    throw http::Error(400, "runs is a range of places in the manifest, first:end, with no stride.");
+  }
+
+  const study::Layout& layout_;
+  const uint32_t index_;
+  const study::Field& field_;
+  const size_t width_;
+  const Selection selection_;
+  const Range cells_;
+  const std::optional<std::string> runs_text_;
+  Buffer body_;
+  std::byte* values_ = nullptr;
+  std::vector<Target> targets_;
+};
+
+}  // namespace
+
+std::unique_ptr<Query> values_query(const StudyInfo& study_info, const Call& call) {
+  return std::make_unique<ValuesQuery>(study_info, call);
+}
+
+}  // namespace quorra::api

@@ -1,0 +1,28 @@
+// For a field that keeps its values: saves those of the chosen cell, beside each run's parameters.
+import { unframe } from "../data/api.js";
+import { byId, download } from "../dom.js";
+
+const quoted = (text) => (/[",\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text);
+
+export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
+  const button = byId("cell-save");
+  button.hidden = !field.keep_values || choice.cell === null || runs === 0;
+  button.onclick = async () => {
+    const [answer, listed] = await Promise.all([
+      api.bytes(`values/${field.name}`, { epoch, cells: choice.cell }),
+      api.json("runs", { state: "committed" }),
+    ]);
+    const { header, array } = unframe(answer);
+    const values = array(header);
+    const parameters = new Map(listed.runs.map((one) => [one.run, one.parameters]));
+    const { steps } = header;
+    const columns = steps.length > 1 ? steps.map((step) => `${field.name}_${step}`) : [field.name];
+    const rows = header.run_ids.map((run, i) => [
+      run,
+      ...study.parameters.map((name) => quoted(String(parameters.get(run)[name]))),
+      ...values.subarray(i * steps.length, (i + 1) * steps.length),
+    ]);
+    const lines = [["run", ...study.parameters, ...columns], ...rows].map((row) => `${row}\n`);
+    download(`${study.name}-epoch${epoch}-${field.name}-${choice.cell}.csv`, new Blob(lines));
+  };
+}
