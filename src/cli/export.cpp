@@ -57,6 +57,9 @@ Command::Action define(CLI::App& app) {
           ->allow_extra_args(false),
       app.add_flag("--sampling-error", options->sampling_error,
                    "Also the 95% confidence interval for each true percentile"),
+      app.add_flag("--without-values", options->without_values,
+                   "Leave out each run's values (keep_values)")
+          ->needs(file),
       app.add_option("--exceed", options->thresholds,
                      "Also the probability of exceeding these values")
           ->delimiter(',')

@@ -87,7 +87,9 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
   const json failed = api.get("/v1/runs?state=failed")["runs"];
   const json counts = api.get("/v1/attempts")["runs"];
   std::string tolerances = exported.tolerance_verdict;
-  if (counts["total"] < study.runs.count && ending.outcome != launcher::Ending::Outcome::kBroken) {
+  using enum launcher::Ending::Outcome;
+  if (counts["total"] < study.runs.count && counts["committed"] > 0 &&
+      (ending.outcome == kComplete || ending.outcome == kSomeFailed)) {
     tolerances +=
         fmt::format(" So the study stopped at {} of its {} runs. To go on, lower a tolerance.",
                     shown(counts["total"]), study.runs.count);

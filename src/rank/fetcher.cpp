@@ -147,7 +147,11 @@ uint64_t Fetcher::downloaded(const Shard& shard) const {
   const auto fetch = fetches_.find(shard.id());
   if (fetch == fetches_.end()) return 0;
   const std::optional<Download>& download = fetch->second.download;
-  return download && download->epoch > shard.stored() ? download->offset : 0;
+  if (!download || download->epoch <= shard.stored()) return 0;
+  const uint64_t run_bytes = context_.config.layout.kept_bytes({shard.id(), shard.id() + 1});
+  return run_bytes *
+             download->archives_from.value_or(context_.appended().at(download->epoch).runs) +
+         download->offset;
 }
 
 bool Fetcher::is_downloading(ShardId shard) const {
@@ -207,11 +211,17 @@ void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
   }
 }
 
-void Fetcher::ask_for_part(ShardId shard, const Fetch& fetch) {
-  const Download& download = *fetch.download;
-  peers_.at(fetch.source)
-      .channel->send(wire::GetCheckpoint{shard, download.epoch, download.offset, urgent(shard),
-                                         fetch.distrusts_checkpoint && download.offset == 0});
+void Fetcher::ask_for_part(ShardId shard, Fetch& fetch) {
+  Download& download = *fetch.download;
+  protocol::Channel& channel = *peers_.at(fetch.source).channel;
+  const protocol::LedgerState& ledger = context_.appended();
+  download.archives_from.reset();
+  if (const Epoch archived = fetch.store->archived(ledger); archived < download.epoch) {
+    download.archives_from = ledger.at(archived).runs;
+    return channel.send(wire::GetArchives{shard, *download.archives_from, urgent(shard)});
+  }
+  channel.send(wire::GetCheckpoint{shard, download.epoch, download.offset, urgent(shard),
+                                   fetch.distrusts_checkpoint && download.offset == 0});
 }
 
 void Fetcher::receive(const RankName& from, wire::Message& message, Buffer payload) {
@@ -226,6 +236,9 @@ void Fetcher::receive(const RankName& from, wire::Message& message, Buffer paylo
                  },
                  [&](const wire::CheckpointPart& part) {
                    if (Fetch* fetch = fetch_for(part.shard)) receive(*fetch, part, payload);
+                 },
+                 [&](const wire::Archives& archives) {
+                   if (Fetch* fetch = fetch_for(archives.shard)) receive(*fetch, archives, payload);
                  },
                  [&](const wire::NotHeld& not_held) {
                    Fetch* fetch = fetch_for(not_held.shard);
@@ -251,17 +264,18 @@ void Fetcher::receive(Fetch& fetch, const wire::Record& record, Buffer payload) 
   fetch.asked = 0;
   ++fetch.appending;
   Shard& shard = shards_.at(record.shard);
-  shard.append(std::move(payload), fetch.lifetime.guard([this, &shard, &fetch](bool sound) {
-    --fetch.appending;
-    sound ? ask_for_record(shard, fetch) : back_off(fetch);
-  }));
+  shard.append(SegmentKind::kRecord, std::move(payload), Lane::kCommitDisk,
+               fetch.lifetime.guard([this, &shard, &fetch](bool sound) {
+                 --fetch.appending;
+                 sound ? ask_for_record(shard, fetch) : back_off(fetch);
+               }));
   ask_for_record(shard, fetch);
 }
 
 void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer payload) {
   std::optional<Download>& download = fetch.download;
-  if (!download || download->epoch != part.epoch || download->offset != part.offset ||
-      std::exchange(download->writing, true)) {
+  if (!download || download->archives_from || download->epoch != part.epoch ||
+      download->offset != part.offset || std::exchange(download->writing, true)) {
     return;
   }
   download->offset += payload.size();
@@ -273,12 +287,9 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
     if (last && !store->adopt(std::exchange(*draft, {}))) throw CorruptData("a damaged checkpoint");
   };
   const auto go_on = [this, id = part.shard, draft, last](bool sound) {
-    const auto found = fetches_.find(id);
-    if (found == fetches_.end() || !found->second.download ||
-        found->second.download->draft != draft) {
-      return discard(draft);
-    }
-    Fetch& fetch = found->second;
+    Fetch* const found = still_downloading(id, draft);
+    if (!found) return discard(draft);
+    Fetch& fetch = *found;
     fetch.download->writing = false;
     if (!last) return ask_for_part(id, fetch);
     fetch.download.reset();
@@ -286,6 +297,38 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
     if (!sound) back_off(fetch);
   };
   context_.run(urgent(part.shard) ? Lane::kCommitDisk : Lane::kBackground, write, go_on);
+}
+
+void Fetcher::receive(Fetch& fetch, const wire::Archives& archives, Buffer payload) {
+  std::optional<Download>& download = fetch.download;
+  if (!download || download->archives_from != archives.first_run ||
+      std::exchange(download->writing, true)) {
+    return;
+  }
+  const auto go_on = [this, archives, draft = download->draft](bool) {
+    Fetch* const fetch = still_downloading(archives.shard, draft);
+    if (!fetch) return discard(draft);
+    fetch->download->writing = false;
+    const protocol::LedgerState& ledger = context_.appended();
+    // They were damaged, or reach beyond this rank's ledger.
+    const bool useless = ledger.at(fetch->store->archived(ledger)).runs <= archives.first_run;
+    if (useless) back_off(*fetch);
+    // A copy that lacked only archives has the checkpoint already.
+    const SegmentPtr held = fetch->store->checkpoint(ledger, ledger.epoch());
+    if (useless || (held && held->label().epoch >= fetch->download->epoch))
+      return end_download(*fetch);
+    ask_for_part(archives.shard, *fetch);
+  };
+  shards_.at(archives.shard)
+      .append(SegmentKind::kArchive, std::move(payload),
+              urgent(archives.shard) ? Lane::kCommitDisk : Lane::kBackground, go_on);
+}
+
+Fetcher::Fetch* Fetcher::still_downloading(ShardId shard,
+                                           const std::shared_ptr<ShardStore::Draft>& draft) {
+  const auto found = fetches_.find(shard);
+  if (found == fetches_.end() || !found->second.download) return nullptr;
+  return found->second.download->draft == draft ? &found->second : nullptr;
 }
 
 void Fetcher::back_off(Fetch& fetch) { fetch.resume_at = context_.loop.now() + kRetryPause; }

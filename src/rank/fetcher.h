@@ -9,9 +9,9 @@
 
 namespace quorra::rank {
 
-// Pulls records and checkpoints from other ranks. This one mechanism replicates each proposal,
-// truncates a backup's log, repairs an old or damaged copy, and fills a new holder. Handoffs share
-// its channels.
+// Pulls records, archives and checkpoints from other ranks. This one mechanism replicates each
+// proposal, truncates a backup's log, repairs an old or damaged copy, and fills a new holder.
+// Handoffs share its channels.
 class Fetcher {
  public:
   Fetcher(RankContext& context, Shards& shards) : context_(context), shards_(shards) {}
@@ -19,7 +19,8 @@ class Fetcher {
   void reconcile();
   // The ranks that this one has been unable to fetch from for some seconds.
   std::vector<RankName> unreachable() const;
-  // The bytes that have arrived of a checkpoint that the shard needs in order to catch up; or 0.
+  // The bytes that have arrived of a checkpoint that the shard needs in order to catch up, and of
+  // its archives; or 0.
   uint64_t downloaded(const Shard& shard) const;
   bool is_downloading(ShardId shard) const;
   // Whether a copy that the leader has ordered waits for room on the disk.
@@ -33,9 +34,12 @@ class Fetcher {
     Time redial_at;
     std::optional<Time> failing_since;
   };
+  // Of a checkpoint, and first of any archives without which that would not count.
   struct Download {
     Epoch epoch = 0;
     uint64_t offset = 0;
+    std::optional<uint32_t>
+        archives_from;  // the run that was last asked for, until the checkpoint is
     bool writing = false;
     std::shared_ptr<ShardStore::Draft> draft = std::make_shared<ShardStore::Draft>();
   };
@@ -59,11 +63,14 @@ class Fetcher {
   void hang_up(const RankName& rank);
   bool urgent(ShardId shard) const;
   void ask_for_record(const Shard& shard, Fetch& fetch);
-  void ask_for_part(ShardId shard, const Fetch& fetch);
+  void ask_for_part(ShardId shard, Fetch& fetch);
   std::optional<wire::GetRecord> next_record(const Shard& shard, const Fetch& fetch) const;
   void receive(const RankName& from, wire::Message& message, Buffer payload);
   void receive(Fetch& fetch, const wire::Record& record, Buffer payload);
   void receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer payload);
+  void receive(Fetch& fetch, const wire::Archives& archives, Buffer payload);
+  // Null if that download has ended.
+  Fetch* still_downloading(ShardId shard, const std::shared_ptr<ShardStore::Draft>& draft);
   void download_if_due(const Shard& shard, Fetch& fetch);
   void back_off(Fetch& fetch);
   void end_download(Fetch& fetch);

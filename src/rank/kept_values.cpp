@@ -15,6 +15,41 @@ size_t kept_slab_bytes(const study::Layout& layout, ShardId shard, const study::
   return layout.places[field.place].cells_in({shard, shard + 1}) * value_bytes(field.precision);
 }
 
+// Calls `visit` with each place in the manifest from `first` to `end` that the segment has, and
+// with that run's section.
+void for_each_run(const study::Layout& layout, const StoredSegment& segment, uint32_t first,
+                  uint32_t end,
+                  const std::function<void(uint32_t, const Section&, const Buffer&)>& visit) {
+  const SegmentLabel& label = segment.label();
+  const size_t run_bytes = layout.kept_bytes({label.shard, label.shard + 1});
+  const std::vector<StoredSegment::Extent> extents = segment.extents();
+  const auto own =
+      std::span(extents).subspan(label.kind == SegmentKind::kRecord ? layout.slabs() : 0);
+  const auto earlier = static_cast<uint32_t>(label.runs - own.size());
+  end = std::min(end, label.runs);
+  try {
+    if (first < earlier) throw CorruptData("a segment lacks some runs' kept values");
+    Buffer window;
+    uint64_t start = 0;
+    for (uint32_t run = first; run < end; ++run) {
+      const auto& [section, offset] = own[run - earlier];
+      if (section.bytes != run_bytes) throw CorruptData("kept values have the wrong size");
+      if (offset + run_bytes > start + window.size()) {
+        start = offset;
+        window =
+            segment.read_part(start, std::min(own[end - 1 - earlier].offset + run_bytes - start,
+                                              (kBytesAtOnce / run_bytes + 1) * run_bytes));
+      }
+      const Buffer values = window.slice(offset - start, run_bytes);
+      section.verify(values.view());
+      visit(run, section, values);
+    }
+  } catch (const CorruptData&) {
+    segment.set_damaged();
+    throw;
+  }
+}
+
 }  // namespace
 
 std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
@@ -35,103 +70,73 @@ std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
   return sections.finish();
 }
 
-KeptValues::KeptValues(const study::Layout& layout, ShardId shard, const Recipe& recipe,
-                       uint32_t first_run, uint32_t end_run)
-    : layout_(layout), shard_(shard), run_bytes_(layout.kept_bytes({shard, shard + 1})) {
-  if (run_bytes_ == 0) return;
-  uint32_t runs = 0;
-  if (recipe.checkpoint) {
-    add(recipe.checkpoint, std::exchange(runs, recipe.checkpoint->label().runs), first_run,
-        end_run);
-  }
-  for (const SegmentPtr& record : recipe.records) {
-    add(record, std::exchange(runs, record->label().runs), first_run, end_run);
-  }
-  QUORRA_CHECK(runs_.size() == end_run - first_run);
-}
-
-void KeptValues::add(const SegmentPtr& segment, uint32_t runs_before, uint32_t first_run,
-                     uint32_t end_run) {
-  const uint32_t runs_after = segment->label().runs;
-  if (runs_after <= first_run || runs_before >= end_run) return;
-  const std::vector<StoredSegment::Extent> extents = segment->extents();
-  const auto own = std::span(extents).subspan(layout_.slabs());
-  const auto fits = [this](const auto& extent) { return extent.section.bytes == run_bytes_; };
-  if (runs_before + own.size() != runs_after || !std::ranges::all_of(own, fits)) {
-    segment->set_damaged();
-    throw CorruptData("a segment's kept values do not fit its runs");
-  }
-  for (uint32_t run = std::max(runs_before, first_run); run < std::min(runs_after, end_run);
-       ++run) {
-    runs_.push_back({segment, own[run - runs_before]});
+void archive_kept_values(const study::Layout& layout, uint64_t study_id,
+                         std::span<const SegmentPtr> records, ShardStore& store) {
+  std::vector<Section> table;
+  std::vector<Buffer> pieces(1);  // the first is for the preface
+  for (const SegmentPtr& record : records) {
+    SegmentLabel label = record->label();
+    for_each_run(layout, *record, label.runs - (record->sections() - layout.slabs()), label.runs,
+                 [&](uint32_t, const Section& section, const Buffer& values) {
+                   table.push_back({section.bytes, section.checksum});
+                   pieces.push_back(values);
+                 });
+    if (record != records.back() && table.size() * pieces.back().size() < kBytesAtOnce) continue;
+    label.kind = SegmentKind::kArchive;
+    pieces[0] = segment_preface(study_id, label, table);
+    const SegmentHeader header = parse_header(study_id, pieces[0].view());
+    store.archive({&header, 1}, pieces);
+    table.clear();
+    pieces.resize(1);
   }
 }
 
-void KeptValues::read(const std::function<void(size_t, const Buffer&)>& visit) const {
-  for (size_t first = 0, end = 0; first < runs_.size(); first = end) {
-    const auto& [segment, start] = runs_[first];
-    const auto follows = [&, &start = start](size_t run) {
-      return runs_[run].segment == runs_[first].segment &&
-             runs_[run].extent.offset == start.offset + (run - first) * run_bytes_;
-    };
-    end = first + 1;
-    while (end < runs_.size() && (end - first) * run_bytes_ < kBytesAtOnce && follows(end)) ++end;
-    const Buffer sections = segment->read_part(start.offset, (end - first) * run_bytes_);
-    try {
-      for (size_t run = first; run < end; ++run) {
-        runs_[run].extent.section.verify(
-            sections.view().subspan((run - first) * run_bytes_, run_bytes_));
-      }
-    } catch (const CorruptData&) {
-      segment->set_damaged();
-      throw;
-    }
-    visit(first, sections);
+std::optional<std::vector<SegmentPtr>> find_kept_values(const ShardStore& store,
+                                                        const protocol::LedgerState& ledger,
+                                                        const wire::KeptRange& range) {
+  const Epoch archived = store.archived(ledger);
+  std::vector<SegmentPtr> segments = store.archives(ledger, range.first_run);
+  std::ranges::move(store.records(ledger, archived, ledger.epoch()), std::back_inserter(segments));
+  std::vector<SegmentPtr> found;
+  uint32_t next = range.first_run;
+  for (const SegmentPtr& segment : segments) {
+    const SegmentLabel& label = segment->label();
+    if (next >= range.first_run + range.runs) break;
+    // The archives may have changed between the two calls above.
+    if (label.kind == SegmentKind::kRecord && ledger.at(label.epoch - 1).runs > next) break;
+    if (label.runs <= next) continue;
+    found.push_back(segment);
+    next = label.runs;
   }
+  if (next < range.first_run + range.runs) return std::nullopt;
+  return found;
 }
 
-std::vector<Section> KeptValues::rows() const {
-  std::vector<Section> rows;
-  for (const Run& run : runs_)
-    rows.push_back({run.extent.section.bytes, run.extent.section.checksum});
-  return rows;
-}
-
-void KeptValues::copy(ShardStore& store, const ShardStore::Draft& draft) const {
-  std::vector<Buffer> pieces;
-  size_t bytes = 0;
-  read([&](size_t first, const Buffer& sections) {
-    pieces.push_back(sections);
-    bytes += sections.size();
-    if (bytes < kBytesAtOnce && first + sections.size() / run_bytes_ < runs_.size()) return;
-    store.extend(draft, std::exchange(pieces, {}));
-    bytes = 0;
-  });
-}
-
-Buffer KeptValues::select(const wire::Read& asked) const {
-  const wire::KeptRange& range = asked.values.value();
-  const study::Field& field = layout_.fields[asked.field];
+Buffer select_kept_values(const study::Layout& layout, const wire::Read& read,
+                          std::span<const SegmentPtr> segments) {
+  const wire::KeptRange& range = read.values.value();
+  const study::Field& field = layout.fields[read.field];
   const size_t width = value_bytes(field.precision), row = range.cells * width;
-  size_t origin = (range.first_cell - layout_.place_of(asked.field).first_cell(shard_)) * width;
-  for (const study::Field& earlier : std::span(layout_.fields).first(asked.field)) {
-    origin += kept_slab_bytes(layout_, shard_, earlier) * earlier.steps;
+  const size_t together = range.stride == 1 ? row : width;
+  size_t origin = (range.first_cell - layout.place_of(read.field).first_cell(read.shard)) * width;
+  for (const study::Field& earlier : std::span(layout.fields).first(read.field)) {
+    origin += kept_slab_bytes(layout, read.shard, earlier) * earlier.steps;
   }
-  const size_t slab_bytes = kept_slab_bytes(layout_, shard_, field);
-  const Buffer answer = Buffer::allocate(asked.steps.size() * runs_.size() * row);
-  read([&](size_t first, const Buffer& sections) {
-    for (size_t run = 0; run < sections.size() / run_bytes_; ++run) {
-      for (size_t i = 0; i < asked.steps.size(); ++i) {
-        const std::byte* from =
-            sections.data() + run * run_bytes_ + origin + asked.steps[i] * slab_bytes;
-        std::byte* to = answer.data() + (i * runs_.size() + first + run) * row;
-        const size_t together = range.stride == 1 ? row : width;
-        for (size_t at = 0; at < row; at += together) {
-          std::memcpy(to + at, from + at * range.stride, together);
-        }
+  const size_t slab_bytes = kept_slab_bytes(layout, read.shard, field);
+  const Buffer answer = Buffer::allocate(read.steps.size() * range.runs * row);
+  const auto pick = [&](uint32_t run, const Section&, const Buffer& values) {
+    for (size_t i = 0; i < read.steps.size(); ++i) {
+      const std::byte* from = values.data() + origin + read.steps[i] * slab_bytes;
+      std::byte* to = answer.data() + (i * range.runs + run - range.first_run) * row;
+      for (size_t at = 0; at < row; at += together) {
+        std::memcpy(to + at, from + at * range.stride, together);
       }
     }
-  });
+  };
+  for (uint32_t next = range.first_run; const SegmentPtr& segment : segments) {
+    for_each_run(layout, *segment, std::exchange(next, segment->label().runs),
+                 range.first_run + range.runs, pick);
+  }
   return answer;
 }
 

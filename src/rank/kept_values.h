@@ -1,6 +1,10 @@
 // The values of the fields that have `keep_values`. They are never in a shard's state, only in its
-// files: after its slabs' sections, a record has one more for each run of its epoch, and a
-// checkpoint one for each run of the manifest. So whatever copies a shard, copies them.
+// files. After its slabs' sections, a record has one more for each run of its epoch. Before a
+// checkpoint lets those records go, their values are copied to archives, which stay for good. So
+// each value is written twice, however long the study (journal/kept-values.md).
+//
+// What reads a segment here blocks, needs a few megabytes, and throws CorruptData having set that
+// segment as damaged.
 #pragma once
 
 #include "rank/staged_run.h"
@@ -12,36 +16,17 @@ namespace quorra::rank {
 std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
                                   std::span<const RunValues> runs, std::span<Section> rows);
 
-// The kept values of some consecutive runs of the manifest, in one shard's files. Everything
-// blocks, needs little memory, and throws CorruptData having set the segment at fault as damaged.
-class KeptValues {
- public:
-  // The recipe reaches `end_run`. There are no sections if the shard keeps no values.
-  KeptValues(const study::Layout& layout, ShardId shard, const Recipe& recipe, uint32_t first_run,
-             uint32_t end_run);
+// Copies the values of consecutive records to new archives.
+void archive_kept_values(const study::Layout& layout, uint64_t study_id,
+                         std::span<const SegmentPtr> records, ShardStore& store);
 
-  // For a new checkpoint: the last rows of its table, and then their sections.
-  std::vector<Section> rows() const;
-  void copy(ShardStore& store, const ShardStore::Draft& draft) const;
+// The archives and records with these runs' values, or nothing if one is missing. Never blocks.
+std::optional<std::vector<SegmentPtr>> find_kept_values(const ShardStore& store,
+                                                        const protocol::LedgerState& ledger,
+                                                        const wire::KeptRange& range);
 
-  // The values of `read`, which is for these runs and for cells of this shard, as
-  // [step][run][cell].
-  Buffer select(const wire::Read& read) const;
-
- private:
-  struct Run {
-    SegmentPtr segment;
-    StoredSegment::Extent extent;
-  };
-
-  void add(const SegmentPtr& segment, uint32_t runs_before, uint32_t first_run, uint32_t end_run);
-  // Calls `visit` with the sections in order, some at a time, and the index of the first.
-  void read(const std::function<void(size_t first, const Buffer& sections)>& visit) const;
-
-  const study::Layout& layout_;
-  const ShardId shard_;
-  const size_t run_bytes_;
-  std::vector<Run> runs_;
-};
+// The answer to `read` from the segments that were found for it, as [step][run][cell].
+Buffer select_kept_values(const study::Layout& layout, const wire::Read& read,
+                          std::span<const SegmentPtr> segments);
 
 }  // namespace quorra::rank

@@ -34,7 +34,7 @@ class RankNode : public Rank {
       : context_{loop,
                  network,
                  config,
-                 {disk, config.study_id, config.layout.slabs()},
+                 {disk, config.study_id, config.layout.slabs(), config.layout.keeping_shards()},
                  [this] {
                    reconcile_.request(rest_between_passes(context_.appended().running().size()));
                  },
@@ -155,6 +155,7 @@ class RankNode : public Rank {
             [&](const wire::Alive&) { supplier_.greet(channel_id); },
             [&](const wire::GetRecord& request) { supplier_.receive(channel_id, request); },
             [&](const wire::GetCheckpoint& request) { supplier_.receive(channel_id, request); },
+            [&](const wire::GetArchives& request) { supplier_.receive(channel_id, request); },
             [&](wire::Read& read) {
               answer_read(context_, inbound_, shards_, channel_id, std::move(read));
             },

@@ -68,12 +68,9 @@ bool asks_for_kept_values(const wire::Read& read, const study::Layout& layout, u
          1.0 * read.steps.size() * count * cells * sizeof(double) <= kMostQueuedBytes;
 }
 
-void read_kept_values(const study::Layout& layout, const wire::Read& read, const Recipe& recipe,
-                      Reply& reply) {
-  const wire::KeptRange& range = read.values.value();
-  reply.payload =
-      KeptValues(layout, read.shard, recipe, range.first_run, range.first_run + range.runs)
-          .select(read);
+void read_kept_values(const study::Layout& layout, const wire::Read& read,
+                      std::span<const SegmentPtr> segments, Reply& reply) {
+  reply.payload = select_kept_values(layout, read, segments);
   for (size_t step = 0; step < read.steps.size(); ++step) {
     reply.answer.sizes.push_back(static_cast<uint32_t>(reply.payload.size() / read.steps.size()));
   }
@@ -102,32 +99,36 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
     return refuse(Status::kUnavailable, "it has no copy of that epoch");
   }
   const Shard& shard = found->second;
+  const auto reply = std::make_shared<Reply>(Reply{{read.id}});
+  Task work;
   if (read.values) {
     if (!asks_for_kept_values(read, layout, ledger.at(read.epoch).runs)) {
       return refuse(Status::kBadQuestion, "no such kept values");
     }
-    read.epoch = std::max(read.epoch, shard.store()->stored(ledger));  // which has them all too
-  }
-  const StatePtr state = read.values ? nullptr : shard.in_memory(read.epoch, read.proposal);
-  const std::optional<Recipe> recipe = state ? Recipe{} : shard.store()->recipe(ledger, read.epoch);
-  if (!recipe) {
-    return read.epoch < shard.checkpoint_epoch()
-               ? refuse(Status::kGone, "that epoch is no longer kept")
-               : refuse(Status::kUnavailable, "its copy is still catching up");
+    const auto segments = find_kept_values(*shard.store(), ledger, *read.values);
+    if (!segments) return refuse(Status::kUnavailable, "its copy is still catching up");
+    work = [&layout, read = std::move(read), segments, reply] {
+      read_kept_values(layout, read, *segments, *reply);
+    };
+  } else {
+    const StatePtr state = shard.in_memory(read.epoch, read.proposal);
+    const std::optional<Recipe> recipe =
+        state ? Recipe{} : shard.store()->recipe(ledger, read.epoch);
+    if (!recipe) {
+      return read.epoch < shard.checkpoint_epoch()
+                 ? refuse(Status::kGone, "that epoch is no longer kept")
+                 : refuse(Status::kUnavailable, "its copy is still catching up");
+    }
+    context.stats.reads_replayed += !state;
+    work = [&arithmetic = context.arithmetic, read = std::move(read), state, recipe, reply] {
+      compute(arithmetic, read, state, *recipe, *reply);
+    };
   }
   ++context.stats.reads;
-  context.stats.reads_replayed += !state && !read.values;
-  const auto reply = std::make_shared<Reply>(Reply{{read.id}});
-  context.run(
-      Lane::kQuery,
-      [&arithmetic = context.arithmetic, read = std::move(read), state, recipe, reply] {
-        read.values ? read_kept_values(arithmetic.layout(), read, *recipe, *reply)
-                    : compute(arithmetic, read, state, *recipe, *reply);
-      },
-      [&inbound, reader, reply, refuse](bool sound) {
-        if (!sound) return refuse(Status::kUnavailable, "its copy is damaged");
-        inbound.send(reader, reply->answer, {reply->payload});
-      });
+  context.run(Lane::kQuery, std::move(work), [&inbound, reader, reply, refuse](bool sound) {
+    if (!sound) return refuse(Status::kUnavailable, "its copy is damaged");
+    inbound.send(reader, reply->answer, {reply->payload});
+  });
 }
 
 }  // namespace quorra::rank

@@ -106,28 +106,26 @@ void Shard::log(ProposalId proposal, std::vector<Buffer> record) {
       lifetime_.guard([this](bool) { --logging_; }));
 }
 
-void Shard::append(Buffer records, RankContext::Done done) {
-  const auto verify_and_append = [store = store_, &volume = context_.volume, id = id_, records,
-                                  limit = log_file_limit()] {
+void Shard::append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Done done) {
+  const auto verify_and_append = [store = store_, &volume = context_.volume, id = id_, kind,
+                                  segments, limit = log_file_limit()] {
     std::vector<SegmentHeader> headers;
-    for (ByteView rest = records.view(); !rest.empty();) {
+    for (ByteView rest = segments.view(); !rest.empty();) {
       const SegmentHeader header = verify_segment(volume.study_id, rest);
-      if (header.label.kind != SegmentKind::kRecord || header.label.shard != id ||
-          header.sections < volume.slabs) {
-        throw CorruptData("not a record of this shard");
+      if (header.label.kind != kind || !volume.fits(header, id)) {
+        throw CorruptData("not the segment that was asked for");
       }
       headers.push_back(header);
       rest = rest.subspan(header.total_bytes());
     }
-    store->append(headers, {&records, 1}, limit);
+    if (kind == SegmentKind::kArchive) return store->archive(headers, {&segments, 1});
+    store->append(headers, {&segments, 1}, limit);
   };
-  context_.run(Lane::kCommitDisk, verify_and_append, std::move(done));
+  context_.run(lane, verify_and_append, std::move(done));
 }
 
 uint64_t Shard::log_file_limit() const {
-  const uint32_t runs = std::min(context_.config.layout.estimator.planned_runs, kMostRunsInLog);
-  return uint64_t(study::kLogFileShare * double(first_state_bytes_) +
-                  study::kLogPerKeptByte * double(kept_bytes_ * runs));
+  return uint64_t(study::kLogFileShare * double(first_state_bytes_));
 }
 
 // A log with no checkpoint before it may be as big as both would be.
@@ -136,18 +134,7 @@ double Shard::log_excess() const {
   const double allowed = context_.config.checkpoint_log_ratio * stagger() + (last == 0);
   const uint32_t runs = context_.appended().at(context_.appended().epoch()).runs;
   const uint64_t state_bytes = first_state_bytes_ + state_growth_ * (std::max(runs, 1u) - 1);
-  return (double(store_->log_bytes_after(last)) - bytes_allowed_for_kept_values(last)) /
-             double(state_bytes) -
-         allowed;
-}
-
-// A checkpoint frees none of the kept values in the log, and must write all the earlier ones again.
-double Shard::bytes_allowed_for_kept_values(Epoch checkpoint) const {
-  if (kept_bytes_ == 0) return 0;
-  const protocol::LedgerState& ledger = context_.appended();
-  const uint32_t saved = ledger.at(checkpoint).runs;
-  const uint32_t logged = ledger.at(std::clamp(stored_, checkpoint, ledger.epoch())).runs - saved;
-  return double(kept_bytes_) * (logged + study::kLogPerKeptByte * saved);
+  return double(store_->log_bytes_after(last)) / double(state_bytes) - allowed;
 }
 
 // Commits never wait for a checkpoint that is early because the disk is short.
@@ -170,14 +157,22 @@ double Shard::stagger() const {
   return checkpoint_epoch() == 0 ? double(id_ % study::kStaggers + 1) / study::kStaggers : 1;
 }
 
+std::optional<std::vector<SegmentPtr>> Shard::unarchived(Epoch epoch) const {
+  const Epoch archived = std::min(epoch, store_->archived(context_.appended()));
+  std::vector<SegmentPtr> records = store_->records(context_.appended(), archived, epoch);
+  if (archived + records.size() < epoch) return std::nullopt;
+  return records;
+}
+
 bool Shard::checkpoint_due() const {
   const std::optional<Label> state = loaded(context_.ledger.published());
   const Epoch last = checkpoint_epoch();
   if (!state || state->epoch <= last) return false;
-  // Only another holder can make up for kept values that the files lack.
-  if (kept_bytes_ > 0 && store_->stored(context_.appended()) < state->epoch) return false;
   // The files are damaged, but memory is not; unless a late fold's record is still being synced.
-  if (logging_ == 0 && store_->stored(context_.appended()) < state->epoch) return true;
+  if (store_->stored(context_.appended()) < state->epoch) {
+    if (!unarchived(state->epoch)) return false;  // only another holder has those values
+    if (logging_ == 0) return true;
+  }
   return log_long_enough() || outgrown_elsewhere_ == last ||
          state->runs - context_.appended().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
 }
@@ -185,12 +180,12 @@ bool Shard::checkpoint_due() const {
 void Shard::write_checkpoint(Task done) {
   const Label label = loaded(context_.ledger.published()).value();
   const auto write = [store = store_, state = in_memory(label.epoch, label.proposal), id = id_,
-                      files = kept_bytes_ > 0 ? store_->recipe(context_.appended(), label.epoch) : Recipe{}, &arithmetic = context_.arithmetic, study_id = context_.config.study_id] {
+                      records = unarchived(label.epoch), &arithmetic = context_.arithmetic,
+                      study_id = context_.config.study_id] {
+    if (!records) return;  // one has just been found damaged
+    archive_kept_values(arithmetic.layout(), study_id, *records, *store);
     const auto [epoch, proposal, runs] = state->label;
     std::vector<Section> table(arithmetic.layout().slabs());
-    if (!files) return;
- const KeptValues kept(arithmetic.layout(), id, *files, 0, runs);
- for (auto r : kept.rows()) table.push_back(r);
     const auto preface =
         [&, label = SegmentLabel{SegmentKind::kCheckpoint, id, epoch, proposal, runs}] {
           return segment_preface(study_id, label, table);
@@ -201,7 +196,6 @@ void Shard::write_checkpoint(Task done) {
       if (draft.file->size() == 0) store->extend(draft, {{zeros(preface().size())}});
       store->extend(draft, pieces);
     });
-kept.copy(*store, draft);
     draft.file->overwrite(0, preface().view());
     store->adopt(draft);
   };

@@ -39,8 +39,9 @@ class Shard {
   // In the last fold, even if it overflowed.
   uint64_t record_bytes_per_run() const { return record_bytes_per_run_; }
   uint64_t overflow_bytes() const { return live_.overflow_bytes(); }
-  // Checks and logs records from another holder. `done` is told whether they were sound.
-  void append(Buffer records, RankContext::Done done);
+  // Checks and stores records, or archives, from another holder. `done` is told whether they were
+  // sound.
+  void append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Done done);
 
   bool checkpoint_due() const;
   // How far the log has grown beyond the size at which a checkpoint falls due, in multiples of the
@@ -80,7 +81,9 @@ class Shard {
   void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;
   bool log_long_enough() const;  // for a checkpoint
-  double bytes_allowed_for_kept_values(Epoch checkpoint) const;
+  // The records whose kept values must be archived before a checkpoint of this epoch can count, or
+  // nothing if one is missing.
+  std::optional<std::vector<SegmentPtr>> unarchived(Epoch epoch) const;
   double stagger() const;
 
   RankContext& context_;
@@ -89,7 +92,6 @@ class Shard {
   // The state's size after one run, and what each further run adds. They take long to work out.
   const uint64_t first_state_bytes_ = context_.arithmetic.state_bytes(id_, 1);
   const uint64_t state_growth_ = context_.arithmetic.state_bytes(id_, 2) - first_state_bytes_;
-  const uint64_t kept_bytes_ = context_.config.layout.kept_bytes({id_, id_ + 1});  // of one run
   Epoch stored_ = 0;
   LiveShard live_{context_, id_};
   uint64_t foresight_version_ = 0;

@@ -10,6 +10,14 @@ constexpr uint64_t kTransferBytes = 4 << 20;
 // A transfer's records are read by this many threads, since each read waits for the disk.
 constexpr size_t kMostReaders = 4;
 
+// The first is sent whatever its size.
+void cut_to_one_transfer(std::vector<SegmentPtr>& segments) {
+  size_t count = 1;
+  uint64_t bytes = segments[0]->bytes();
+  while (count < segments.size() && (bytes += segments[count]->bytes()) <= kTransferBytes) ++count;
+  segments.resize(count);
+}
+
 }  // namespace
 
 void Supplier::receive(protocol::ChannelId channel_id, const wire::GetRecord& request) {
@@ -51,12 +59,10 @@ bool Supplier::answer(protocol::ChannelId channel_id, const wire::GetRecord& req
 
 void Supplier::send_from_log(protocol::ChannelId channel_id, const Shard& shard, SegmentPtr first) {
   const protocol::LedgerState& ledger = context_.appended();
-  std::vector<SegmentPtr> records{first};
-  uint64_t bytes = first->bytes();
-  for (SegmentPtr& next : shard.store()->records(ledger, first->label().epoch, ledger.epoch())) {
-    if ((bytes += next->bytes()) > kTransferBytes) break;
-    records.push_back(std::move(next));
-  }
+  std::vector<SegmentPtr> records =
+      shard.store()->records(ledger, first->label().epoch, ledger.epoch());
+  records.insert(records.begin(), first);
+  cut_to_one_transfer(records);
   const auto pieces = std::make_shared<std::vector<Buffer>>(records.size());
   const size_t readers = std::min(kMostReaders, records.size());
   context_.run_parts(
@@ -96,6 +102,25 @@ void Supplier::receive(protocol::ChannelId channel_id, const wire::GetCheckpoint
         inbound_.send_bulk(
             channel_id, wire::CheckpointPart{request.shard, request.epoch, request.offset, bytes},
             {*part});
+      });
+}
+
+void Supplier::receive(protocol::ChannelId channel_id, const wire::GetArchives& request) {
+  std::vector<SegmentPtr> archives;
+  if (const auto shard = shards_.find(request.shard); shard != shards_.end()) {
+    archives = shard->second.store()->archives(context_.appended(), request.first_run);
+  }
+  if (archives.empty()) return inbound_.send(channel_id, not_held(request.shard));
+  cut_to_one_transfer(archives);
+  const auto pieces = std::make_shared<std::vector<Buffer>>();
+  context_.run(
+      request.urgent ? Lane::kCommitDisk : Lane::kBackground,
+      [archives, pieces] {
+        for (const SegmentPtr& archive : archives) pieces->push_back(archive->read_whole());
+      },
+      [this, channel_id, request, pieces](bool sound) {
+        if (!sound) return inbound_.send(channel_id, not_held(request.shard));
+        inbound_.send_bulk(channel_id, wire::Archives{request.shard, request.first_run}, *pieces);
       });
 }
 

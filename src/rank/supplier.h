@@ -7,7 +7,7 @@
 
 namespace quorra::rank {
 
-// Hands this rank's records and checkpoints to the ranks that fetch them.
+// Hands this rank's records, archives and checkpoints to the ranks that fetch them.
 class Supplier {
  public:
   Supplier(RankContext& context, protocol::InboundChannels& inbound, Shards& shards)
@@ -15,6 +15,7 @@ class Supplier {
 
   void receive(protocol::ChannelId channel_id, const wire::GetRecord& request);
   void receive(protocol::ChannelId channel_id, const wire::GetCheckpoint& request);
+  void receive(protocol::ChannelId channel_id, const wire::GetArchives& request);
   void greet(protocol::ChannelId channel_id) { waiting_.try_emplace(channel_id); }
   void forget(protocol::ChannelId channel_id) { waiting_.erase(channel_id); }
   void reconcile();

@@ -112,6 +112,12 @@ uint64_t Layout::kept_bytes(ShardRange range) const {
   return bytes;
 }
 
+ShardId Layout::keeping_shards() const {
+  ShardId count = 0;
+  while (count < shards() && kept_bytes({count, count + 1}) > 0) ++count;
+  return count;
+}
+
 uint32_t Layout::sends() const {
   uint32_t count = 0;
   for (const Source& source : sources) count += source.steps;

@@ -91,6 +91,8 @@ struct Layout {
   uint64_t run_bytes(ShardRange range) const;
   // The part of that which is in fields with keep_values.
   uint64_t kept_bytes(ShardRange range) const;
+  // The shards that have any of that are the first so many.
+  ShardId keeping_shards() const;
   // How many times a run calls send, which measures its progress.
   uint32_t sends() const;
 };

@@ -13,11 +13,6 @@ constexpr double kMostLogExcess = 0.5;
 // One of the log's files. It is removed only when all of it is older than the checkpoint.
 constexpr double kLogFileShare = 0.25;
 
-// A log may grow by this much more for each byte of kept values in its checkpoint, so that the run
-// count about doubles between checkpoints, and each value is written only a few times. One of its
-// files has room for the same share of the kept values that it can come to hold.
-constexpr double kLogPerKeptByte = 1.0 / 8;
-
 // First checkpoints fall due at this many different times, and so later ones never come in a wave.
 constexpr uint32_t kStaggers = 16;
 

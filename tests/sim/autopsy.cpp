@@ -42,7 +42,7 @@ Autopsy::Autopsy(const Cluster& cluster, Scope scope)
     if (is_newer(persisted.head(), ledger_.head())) ledger_ = std::move(persisted);
   }
   for (auto& [name, copy] : copies) {
-    rank::Volume volume{copy, kStudyId, cluster.layout.slabs()};
+    rank::Volume volume{copy, kStudyId, cluster.layout.slabs(), cluster.layout.keeping_shards()};
     for (const auto& [shard, store] : rank::ShardStore::recover(volume)) {
       stored_[{name, shard}] = store->stored(ledger_.appended());
     }

@@ -397,7 +397,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
     field.sampling_error |= options.sampling_error;
-    field.keep_values &= !format.flat;
+    field.keep_values &= !format.flat && !options.without_values;
     if (options.step) cut_down_to_step(field, *options.step);
   }
   if (format.flat) keep_fields_that_share_axes(contents, !options.fields.empty());
@@ -458,7 +458,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
         client.get(fmt::format("/v1/tolerances?epoch={}", contents.epoch)).at("verdict");
   }
   contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
-  if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat) {
+  if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat &&
+      !options.without_values) {
     contents.study_id = directory.id();
     contents.made_from =
         digest_of_sources(directory, study, {contents.planned_runs, contents.failed});

@@ -20,6 +20,7 @@ struct ExportOptions {
   std::vector<double>
       thresholds;  // for maps of the probability of exceeding each, besides the study's
   bool sampling_error = false;  // for every field, and not only those that ask for it
+  bool without_values = false;  // leaves out those of keep_values
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
 };

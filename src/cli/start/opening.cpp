@@ -95,15 +95,10 @@ std::vector<cluster::HostConfig> server_host_configs(const cluster::Roster& rost
   return host_configs;
 }
 
-// For ranks that have stored nothing yet. Their logs can be fitted to a disk, but kept values
-// cannot.
-void check_room_for_kept_values(const study::StudyDirectory& directory, const study::Study& study,
-                                const cluster::HostConfig& host_config, study::Share share) {
-  const study::Needs needs = study::needs_of(study, directory.layout());
-  if (needs.kept == 0) return;
-  const fs::path data =
-      host_config.data_dir.empty() ? directory.path() : fs::path(host_config.data_dir);
-  study::check_disk(study, needs, study::this_machine(data), share);
+study::Machine machine_of_ranks(const study::StudyDirectory& directory,
+                                const cluster::HostConfig& host_config) {
+  return study::this_machine(host_config.data_dir.empty() ? directory.path()
+                                                          : fs::path(host_config.data_dir));
 }
 
 }  // namespace
@@ -151,7 +146,7 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   std::vector<cluster::HostConfig> host_configs =
       server_host_configs(roster, study, host_options, asked_host_config(study, host_options));
   const bool founding = !roster.study_texts();
-  const uint32_t ranks_before = last_started(directory, roster).server.ranks;
+  const study::Study before = last_started(directory, roster);
 
   for (const cluster::HostConfig& host_config : host_configs)
     cluster::configure_host(roster, host_config);
@@ -166,12 +161,18 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   if (founding) {
     set_count(roster, cluster::Role::kRank, host_options.ranks.value_or(study.server.ranks),
               host_configs);
-    const uint32_t ranks = cluster::active(roster, cluster::Role::kRank, here.host).size();
-    check_room_for_kept_values(directory, study, here, {ranks, study.server.ranks});
-  } else if (study.server.ranks != ranks_before) {
+  } else if (study.server.ranks != before.server.ranks) {
     set_count(roster, cluster::Role::kRank, study.server.ranks, host_configs);
   }
   check_room(directory, roster, study, here, 0);
+  // Hosts that are started together, and have no data folders, all write to the study's directory.
+  const bool one_disk = !host_options.hosts.empty() && here.data_dir.empty();
+  const uint32_t on_this_disk =
+      one_disk ? study.server.ranks
+               : cluster::active(roster, cluster::Role::kRank, here.host).size();
+  study::check_room_for_kept_values(study, directory.layout(), founding ? 0 : before.runs.count,
+                                    machine_of_ranks(directory, here),
+                                    {on_this_disk, study.server.ranks});
   directory.revise(study);
   study::MeshFingerprints meshes = roster.study_texts().value_or(cluster::StudyTexts()).meshes;
   meshes.resize(study.places.size());
@@ -196,8 +197,9 @@ void check_room(const study::StudyDirectory& directory, const cluster::Roster& r
   study::check_memory(study, study::needs_of(study, directory.layout()),
                       study::this_machine(directory.path()),
                       {here, std::max(all, study.server.ranks)});
-  check_room_for_kept_values(directory, study, host_config,
-                             {more, std::max(all, study.server.ranks)});
+  study::check_room_for_kept_values(study, directory.layout(), 0,
+                                    machine_of_ranks(directory, host_config),
+                                    {more, std::max(all, study.server.ranks)});
   study::check_descriptor_limit(descriptor_limit());
   if (here == 0) return;
   const size_t needed = study::descriptors_needed(study, directory.layout(),

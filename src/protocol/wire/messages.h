@@ -408,6 +408,21 @@ struct CheckpointPart {
   QUORRA_FIELDS(shard, epoch, offset, file_bytes)
 };
 
+// Answered by Archives or NotHeld.
+struct GetArchives {
+  ShardId shard = 0;
+  uint32_t first_run = 0;  // a place in the manifest
+  bool urgent = false;     // as in Copy
+  QUORRA_FIELDS(shard, first_run, urgent)
+};
+
+// The payload is one or more whole archives, in order, of which the first has that run's values.
+struct Archives {
+  ShardId shard = 0;
+  uint32_t first_run = 0;
+  QUORRA_FIELDS(shard, first_run)
+};
+
 struct NotHeld {
   ShardId shard = 0;
   Epoch checkpoint = 0;  // the sender's newest
@@ -460,11 +475,12 @@ struct Answer {
   QUORRA_FIELDS(id, status, reason, sizes)
 };
 
-using Message = std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress,
-                             Rest, Abandon, Outcome, GetRoutes, OpenStream, Grant, Values, Alive,
-                             Hello, Lead, GetEntries, Entries, Directive, Report, Record, GetRecord,
-                             GetCheckpoint, CheckpointPart, NotHeld, Read, Answer, SpeedTest,
-                             WhoLeads, Behind, StepTimer, HandOff, GetHandoff, Handoff>;
+using Message =
+    std::variant<Redirect, Coordinators, Attach, Routes, Admitted, RetryLater, Progress, Rest,
+                 Abandon, Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello, Lead,
+                 GetEntries, Entries, Directive, Report, Record, GetRecord, GetCheckpoint,
+                 CheckpointPart, NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind, StepTimer,
+                 HandOff, GetHandoff, Handoff, GetArchives, Archives>;
 
 }  // namespace quorra::protocol::wire
 

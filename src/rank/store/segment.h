@@ -1,6 +1,7 @@
 // Log records, checkpoints and handoffs share one format, the segment: a header, a table, and one
 // section for each slab. Each section has its own checksum, so one slab can be read alone.
-// Sections of kept values may follow (docs/internals/formats.md).
+// A record's sections of kept values follow, and an archive has only those
+// (docs/internals/formats.md).
 #pragma once
 
 #include <span>
@@ -15,6 +16,7 @@ enum class SegmentKind : uint32_t {
   kRecord = 0x31524c51,      // "QLR1": the codes that take each slab through one epoch
   kCheckpoint = 0x31504351,  // "QCP1": each slab's state at one epoch
   kHandoff = 0x314f4851,     // "QHO1": one attempt's values for each slab
+  kArchive = 0x31524151,     // "QAR1": the kept values of the runs of some consecutive epochs
 };
 
 struct SegmentLabel {

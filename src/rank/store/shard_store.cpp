@@ -31,20 +31,38 @@ std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64
   }
 }
 
-// The first offset from this one on at which a record might begin, or else the file's size.
-uint64_t find_record_magic(const File& file, uint64_t offset) {
-  const Bytes magic = encode(SegmentKind::kRecord);
+// The first offset from this one on at which a record or an archive might begin, or else the file's
+// size.
+uint64_t find_magic(const File& file, uint64_t offset) {
+  const Bytes magic = encode(SegmentKind::kRecord), other = encode(SegmentKind::kArchive);
   for (Bytes chunk; offset + magic.size() <= file.size();
        offset += chunk.size() - magic.size() + 1) {
     chunk.resize(std::min<uint64_t>(1 << 16, file.size() - offset));
     file.read(offset, chunk);
-    const size_t found = text_of(chunk).find(text_of(magic));
+    const size_t found =
+        std::min(text_of(chunk).find(text_of(magic)), text_of(chunk).find(text_of(other)));
     if (found != std::string_view::npos) return offset + found;
   }
   return file.size();
 }
 
 }  // namespace
+
+bool Volume::fits(const SegmentHeader& header, ShardId shard) const {
+  const bool keeps = shard < keeping_shards;
+  if (header.label.shard != shard) return false;
+  switch (header.label.kind) {
+    case SegmentKind::kRecord:
+      return header.sections >= slabs && header.sections - slabs <= (keeps ? header.label.runs : 0);
+    case SegmentKind::kCheckpoint:
+      return header.sections == slabs;
+    case SegmentKind::kArchive:
+      return keeps && header.sections <= header.label.runs;
+    case SegmentKind::kHandoff:
+      break;
+  }
+  return false;
+}
 
 std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volume) {
   std::map<ShardId, std::shared_ptr<ShardStore>> stores;
@@ -59,7 +77,16 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
     const std::shared_ptr<File> file = volume.disk.open(name);
     file->sync();
     file->drop_cache();
-    if (!store->scan(name, file)) volume.disk.remove(name);
+    if (!store->scan(name, file)) {
+      volume.disk.remove(name);
+    } else if (const StoredFile& stored = store->files_.at(name);
+               stored.segments[0]->label().kind == SegmentKind::kArchive &&
+               stored.bytes == file->size()) {
+      // It is sound throughout. Archives are never removed, so each restart would cost a
+      // descriptor.
+      store->archive_.file = file;
+      store->archive_.name = name;
+    }
   }
   volume.disk.sync_names();
   return stores;
@@ -70,13 +97,13 @@ bool ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file
   for (uint64_t offset = 0; offset < file->size();) {
     const std::optional<SegmentHeader> header = header_at(*file, offset, volume_.study_id);
     if (!header) {  // torn or damaged; later records may still be sound
-      offset = find_record_magic(*file, offset + 1);
+      offset = find_magic(*file, offset + 1);
       continue;
     }
     if (header->total_bytes() > file->size() - offset) break;
     auto segment = std::make_shared<StoredSegment>(file, name, offset, *header, volume_.study_id);
     offset += segment->bytes();
-    if (header->label.shard != shard_ || header->sections < volume_.slabs || !segment->verify()) {
+    if (!volume_.fits(*header, shard_) || !segment->verify()) {
       ++volume_.damage_found;
       continue;
     }
@@ -96,13 +123,49 @@ void ShardStore::index(const std::shared_ptr<File>& file, SegmentPtr segment) {
   const SegmentLabel& label = segment->label();
   if (label.kind == SegmentKind::kCheckpoint) {
     checkpoints_.emplace(label.epoch, segment);
+  } else if (label.kind == SegmentKind::kArchive) {
+    archives_.emplace(label.epoch, segment);
   } else {
     records_.emplace_hint(records_.end(), std::pair(label.epoch, label.proposal), segment);
     if (log_size_ && label.epoch > log_size_->after) log_size_->bytes += segment->bytes();
   }
 }
 
+void ShardStore::follow_archives(const protocol::LedgerState& ledger) const {
+  const uint64_t reports = StoredSegment::damage_reports();
+  if (std::exchange(chain_damage_reports_, reports) != reports) chain_.clear();
+  const auto counts = [&](const SegmentPtr& archive) {
+    return !archive->damaged() &&
+           ledger.appended(archive->label().epoch, archive->label().proposal);
+  };
+  const auto end = [this] { return chain_.empty() ? SegmentLabel{} : chain_.back()->label(); };
+  while (!chain_.empty() && !counts(chain_.back())) chain_.pop_back();
+  for (auto it = archives_.upper_bound(end().epoch); it != archives_.end(); ++it) {
+    const auto& [epoch, next] = *it;
+    if (epoch > end().epoch && next->label().runs - next->sections() <= end().runs &&
+        counts(next)) {
+      chain_.push_back(next);
+    }
+  }
+}
+
+Epoch ShardStore::archived(const protocol::LedgerState& ledger) const {
+  if (shard_ >= volume_.keeping_shards) return UINT32_MAX;
+  const std::lock_guard lock(mutex_);
+  follow_archives(ledger);
+  return chain_.empty() ? 0 : chain_.back()->label().epoch;
+}
+
+std::vector<SegmentPtr> ShardStore::archives(const protocol::LedgerState& ledger,
+                                             uint32_t first_run) const {
+  const std::lock_guard lock(mutex_);
+  follow_archives(ledger);
+  const auto runs_of = [](const SegmentPtr& archive) { return archive->label().runs; };
+  return {std::ranges::upper_bound(chain_, first_run, {}, runs_of), chain_.end()};
+}
+
 SegmentPtr ShardStore::checkpoint(const protocol::LedgerState& ledger, Epoch epoch) const {
+  epoch = std::min(epoch, archived(ledger));
   const std::lock_guard lock(mutex_);
   for (auto it = checkpoints_.upper_bound(epoch); it != checkpoints_.begin();) {
     const SegmentPtr& segment = (--it)->second;
@@ -206,6 +269,7 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
   const auto needed = [&](const SegmentPtr& segment) {
     const Epoch epoch = segment->label().epoch;
     if (segment->damaged()) return false;
+    if (segment->label().kind == SegmentKind::kArchive) return true;
     if (segment->label().kind == SegmentKind::kCheckpoint) {
       return epoch > newest || kept.contains(epoch);
     }
@@ -216,12 +280,14 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
   const std::lock_guard lock(mutex_);
   std::set<std::string> names;
   for (const auto& [name, stored] : files_) {
-    if (name != log_name_ && std::ranges::none_of(stored.segments, needed)) names.insert(name);
+    if (name == log_.name || name == archive_.name) continue;
+    if (std::ranges::none_of(stored.segments, needed)) names.insert(name);
   }
   if (names.empty()) return {};
   const auto goes = [&](const auto& entry) { return names.contains(entry.second->file_name()); };
   std::erase_if(checkpoints_, goes);
   std::erase_if(records_, goes);
+  std::erase_if(archives_, goes);
   for (const std::string& name : names) total_bytes_ -= files_.extract(name).mapped().bytes;
   reach_.reset();
   log_size_.reset();
@@ -234,29 +300,49 @@ std::string ShardStore::new_file_name(std::string_view kind) {
 
 void ShardStore::append(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces,
                         uint64_t file_limit) {
-  const std::lock_guard writing(writing_);
+  const std::lock_guard writing(log_.writing);
+  append_to(log_, headers, pieces, file_limit);
+}
+
+void ShardStore::archive(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces) {
+  const std::lock_guard writing(archive_.writing);
+  const auto is_held = [this](const SegmentHeader& header) {
+    const std::lock_guard lock(mutex_);
+    const auto [first, end] = archives_.equal_range(header.label.epoch);
+    return std::any_of(first, end, [&](const auto& entry) {
+      const StoredSegment& held = *entry.second;
+      return !held.damaged() && held.label().proposal == header.label.proposal &&
+             held.sections() >= header.sections;
+    });
+  };
+  // A second copy would never be removed.
+  if (!std::ranges::all_of(headers, is_held)) append_to(archive_, headers, pieces, UINT64_MAX);
+}
+
+void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
+                           std::span<const Buffer> pieces, uint64_t file_limit) {
   if (destroyed_) return;
-  std::shared_ptr<File> log = std::move(log_);  // if anything fails, it is never used again
-  if (!log) {
-    const std::string name = new_file_name("log");
-    log = volume_.disk.create(name);
+  std::shared_ptr<File> file = std::move(tail.file);  // if anything fails, it is never used again
+  if (!file) {
+    const std::string name = new_file_name(tail.suffix);
+    file = volume_.disk.create(name);
     volume_.disk.sync_names();
     const std::lock_guard lock(mutex_);
-    log_name_ = name;
+    tail.name = name;
   }
-  uint64_t offset = log->size();
-  log->append(views_of(pieces));
-  log->sync();
+  uint64_t offset = file->size();
+  file->append(views_of(pieces));
+  file->sync();
   for (const SegmentHeader& header : headers) {
-    index(log, std::make_shared<StoredSegment>(log, log_name_, offset, header, volume_.study_id));
+    index(file, std::make_shared<StoredSegment>(file, tail.name, offset, header, volume_.study_id));
     offset += header.total_bytes();
     volume_.bytes_written += header.total_bytes();
   }
   if (offset < file_limit) {
-    log_ = std::move(log);
+    tail.file = std::move(file);
   } else {
     const std::lock_guard lock(mutex_);
-    log_name_.clear();
+    tail.name.clear();
   }
 }
 
@@ -279,7 +365,7 @@ bool ShardStore::adopt(const Draft& draft) {
   draft.file->sync();
   volume_.disk.sync_names();
   bool adopted = scan(draft.name, draft.file);
-  const std::lock_guard writing(writing_);
+  const std::lock_guard writing(log_.writing);
   adopted = adopted && !destroyed_;
   if (!adopted) volume_.disk.remove(draft.name);
   return adopted;
@@ -294,9 +380,10 @@ void ShardStore::scrub() {
   const std::vector<std::string> listed = volume_.disk.list();
   for (const auto& [name, stored] : files) {
     const bool vanished = std::ranges::find(listed, name) == listed.end();
-    if (vanished) {
-      const std::lock_guard writing(writing_);
-      if (name == log_name_) log_.reset();
+    for (Tail* tail : {&log_, &archive_}) {
+      if (!vanished) break;
+      const std::lock_guard writing(tail->writing);
+      if (name == tail->name) tail->file.reset();
     }
     stored.file->drop_cache();
     for (const SegmentPtr& segment : stored.segments) {
@@ -310,9 +397,10 @@ void ShardStore::scrub() {
 }
 
 void ShardStore::destroy() {
-  const std::lock_guard writing(writing_);
+  const std::scoped_lock writing(log_.writing, archive_.writing);
   destroyed_ = true;
-  log_.reset();
+  log_.file.reset();
+  archive_.file.reset();
   std::map<std::string, StoredFile> files;
   {
     const std::lock_guard lock(mutex_);
@@ -320,6 +408,8 @@ void ShardStore::destroy() {
     total_bytes_ = 0;
     checkpoints_.clear();
     records_.clear();
+    archives_.clear();
+    chain_.clear();
     reach_.reset();
     log_size_.reset();
   }

@@ -19,9 +19,13 @@ struct Volume {
   Disk& disk;
   uint64_t study_id = 0;
   uint32_t slabs = 0;
+  ShardId keeping_shards = 0;           // the first so many have kept values
   std::atomic<uint64_t> next_file = 0;  // file names are never reused
   std::atomic<uint64_t> bytes_written = 0;
   std::atomic<uint64_t> damage_found = 0;
+
+  // Whether a segment with this header could be in that shard's files.
+  bool fits(const SegmentHeader& header, ShardId shard) const;
 };
 
 // How to rebuild a shard at some epoch: a checkpoint (null at epoch 0), then records in order.
@@ -30,9 +34,9 @@ struct Recipe {
   std::vector<SegmentPtr> records;
 };
 
-// One shard's checkpoints and log. It stores every record that it is given, even of a proposal that
-// later fails; the ledger says which of them count. Thread-safe. The methods that take a ledger
-// never block, and the rest do, and may throw DiskError.
+// One shard's checkpoints, log and archives (rank/kept_values.h). It stores every record that it is
+// given, even of a proposal that later fails; the ledger says which of them count. Thread-safe. The
+// methods that take a ledger never block, and the rest do, and may throw DiskError.
 class ShardStore {
  public:
   // A checkpoint file on its way to the disk. It counts for nothing until it is adopted.
@@ -47,12 +51,16 @@ class ShardStore {
 
   // The last appended epoch that the files rebuild.
   Epoch stored(const protocol::LedgerState& ledger) const;
-  // The newest checkpoint at or before `epoch`, or null.
+  // The newest checkpoint at or before both `epoch` and archived(), or null.
   SegmentPtr checkpoint(const protocol::LedgerState& ledger, Epoch epoch) const;
   // The records of the epochs after `after`, as far as `through` or the first that is missing.
   std::vector<SegmentPtr> records(const protocol::LedgerState& ledger, Epoch after,
                                   Epoch through) const;
   std::optional<Recipe> recipe(const protocol::LedgerState& ledger, Epoch epoch) const;
+  // The last epoch up to which archives have all the shard's kept values; any, if it keeps none.
+  Epoch archived(const protocol::LedgerState& ledger) const;
+  // Those archives in order, from the one with this place in the manifest. They may overlap.
+  std::vector<SegmentPtr> archives(const protocol::LedgerState& ledger, uint32_t first_run) const;
   // Forgets the files that are needed neither from the newest checkpoint on nor for a pinned epoch,
   // and returns their names for removal. Pins are honoured in order, up to a bound.
   std::vector<std::string> truncate(const protocol::LedgerState& ledger,
@@ -68,6 +76,8 @@ class ShardStore {
   // A new log file is begun when the last has reached `file_limit` bytes.
   void append(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces,
               uint64_t file_limit);
+  // Likewise whole archives, which all go to one file.
+  void archive(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces);
   Draft begin_checkpoint();
   void extend(const Draft& draft, std::span<const Buffer> pieces);
   // Syncs the draft, reads it back, and makes it one of the shard's checkpoints. If it is not a
@@ -96,6 +106,17 @@ class ShardStore {
     uint64_t bytes = 0;
   };
 
+  // The file to which segments of one kind are being appended, and which is never truncated.
+  struct Tail {
+    std::string_view suffix;
+    std::mutex writing;  // held across disk writes; taken before mutex_
+    std::shared_ptr<File> file;
+    std::string name;  // changed only under both mutexes
+  };
+
+  void append_to(Tail& tail, std::span<const SegmentHeader> headers, std::span<const Buffer> pieces,
+                 uint64_t file_limit);
+  void follow_archives(const protocol::LedgerState& ledger) const;  // under mutex_
   std::string new_file_name(std::string_view kind);
   // Indexes the sound segments in a synced file, and returns whether there were any.
   bool scan(const std::string& name, const std::shared_ptr<File>& file);
@@ -104,20 +125,22 @@ class ShardStore {
   Volume& volume_;
   const ShardId shard_;
 
-  std::mutex writing_;  // held across disk writes; taken before mutex_
-  std::shared_ptr<File> log_;
-  bool destroyed_ = false;
+  Tail log_{"log"};
+  Tail archive_{"archive"};
+  bool destroyed_ = false;  // changed only while both are locked
 
   mutable std::mutex mutex_;
-  std::string log_name_;  // the file being appended to, which is never truncated
   std::map<std::string, StoredFile> files_;
   uint64_t total_bytes_ = 0;  // of those
   // A segment may have been stored twice, and then either copy will do.
   std::multimap<Epoch, SegmentPtr> checkpoints_;
   std::multimap<std::pair<Epoch, ProposalId>, SegmentPtr> records_;
-  // A rank asks two questions of every shard after every event, so their answers are kept up.
+  std::multimap<Epoch, SegmentPtr> archives_;
+  // A rank asks these questions of every shard after every event, so their answers are kept up.
   mutable std::optional<Reach> reach_;
   mutable std::optional<LogSize> log_size_;
+  mutable std::vector<SegmentPtr> chain_;  // archives, from run 0 on without a gap
+  mutable uint64_t chain_damage_reports_ = 0;
 };
 
 }  // namespace quorra::rank

@@ -29,6 +29,7 @@ class StoredSegment {
         study_id_(study_id) {}
 
   const SegmentLabel& label() const { return header_.label; }
+  uint32_t sections() const { return header_.sections; }
   uint64_t bytes() const { return header_.total_bytes(); }
   const std::string& file_name() const { return file_name_; }
   bool damaged() const { return damaged_; }

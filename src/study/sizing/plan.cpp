@@ -174,10 +174,10 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
   const double mean_log = (log_ratio + kMostLogExcess + kLogFileShare) *
                           (1 + 1 / std::min<double>(copies, kStaggers)) / 2;
   const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
+  const double record_share = kRecordsPerStagedByte + needs.kept / study.runs.count / needs.run;
   const double files = shard * (copies * (1 + mean_log) + std::min(copies, kCheckpointsUnderWay)) +
-                       part * kEpochsUntilTruncation * kRecordsPerStagedByte * epoch;
-  const double kept = copies * (1 + 2 * kLogPerKeptByte) + std::min(copies, kCheckpointsUnderWay);
-  return std::min(files, part * (needs.log + needs.state)) + kept * needs.kept / needs.shards;
+                       part * kEpochsUntilTruncation * record_share * epoch;
+  return std::min(files, part * (needs.log + needs.kept + needs.state)) + part * needs.kept;
 }
 
 double least_log_ratio(const Study& study) {
@@ -294,6 +294,21 @@ void check_disk(const Study& study, const Needs& needs, const Machine& machine, 
                   needs.kept > needs.state                  ? "keep fewer values (keep_values)"
                   : least_log_ratio(study) > kLeastLogRatio ? "lower server.checkpoint_log_ratio"
                                                             : "use more machines (--hosts)"));
+}
+
+void check_room_for_kept_values(const Study& study, const Layout& layout, uint32_t runs_before,
+                                const Machine& machine, Share share) {
+  if (layout.keeping_shards() == 0 || runs_before >= study.runs.count) return;
+  const Needs needs = needs_of(study, layout);
+  if (runs_before == 0) return check_disk(study, needs, machine, share);
+  const double more = needs.kept * (1 - 1.0 * runs_before / study.runs.count) *
+                      std::min(study.server.replicas, share.all) * share.fraction();
+  if (more <= machine.free_disk) return;
+  throw UserError(
+      fmt::format("the study cannot grow to {} runs: the kept values of the new ones need {} of "
+                  "disk here, and {} is free.\n"
+                  "  It was not extended. Lower runs.count, or make room.",
+                  study.runs.count, readable_bytes(more), readable_bytes(machine.free_disk)));
 }
 
 void check_run_count(const Layout& layout, uint32_t runs) {

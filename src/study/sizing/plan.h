@@ -86,6 +86,10 @@ std::string descriptor_warning(size_t needed, size_t limit);
 // Each throws a UserError that names the settings to change.
 void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share);
 void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share);
+// Logs can be fitted to a disk, but kept values cannot. The ranks have room for `runs_before`
+// runs'.
+void check_room_for_kept_values(const Study& study, const Layout& layout, uint32_t runs_before,
+                                const Machine& machine, Share share);
 void check_descriptor_limit(size_t limit);
 void check_run_count(const Layout& layout, uint32_t runs);
 
