@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Callable
 
 from harness import Figures, note, run_benchmark
-from harness.kept_values import measure_kept_values
+from harness.kept_values import measure_cost_of_keeping, measure_kept_values
 from harness.moments import measure_moments
 from harness.sampling import measure_stopping, measure_true_percentiles
 from harness.sensitivity import measure_sensitivity
@@ -28,6 +28,7 @@ _PARTS: dict[str, Callable[[Options], Figures]] = {
         options.trials, options.seed, options.scratch
     ),
     "kept-values": lambda options: measure_kept_values(options.seed, options.scratch),
+    "cost-of-keeping": lambda options: measure_cost_of_keeping(options.seed, options.scratch),
     "true-percentiles": lambda options: measure_true_percentiles(options.seed, options.scratch),
     "stopping": lambda options: measure_stopping(3 * options.trials, options.seed, options.scratch),
 }

@@ -9,27 +9,43 @@ import quorra
 from harness.study import Study
 from harness.workload import Figures, Workload
 
+_RUNS = 4000
 _CALM_RUNS = 3600
 
 
-def _calm_costs(study: Study) -> Figures:
-    study.play(range(_CALM_RUNS))
-    study.meter.sample()
-    copies = _CALM_RUNS * study.workload.run_bytes * study.workload.replicas
+def _costs(workload: Workload, keep_values: bool, log_ratio: float) -> Figures:
+    peak = {"derive": "peak", "from": "depth", "keep_values": keep_values}
+    changes = {"fields": {"peak": peak}, "server": {"checkpoint_log_ratio": log_ratio}}
+    with Study(workload, changes) as study:
+        study.play()
+        study.meter.sample()
+        peaks = workload.runs * workload.cells * 4 * workload.replicas
+        return {
+            "written": study.rank_totals()["bytes_written"] / peaks,
+            "most_disk": study.meter.disk_peak_bytes / peaks,
+            "rank_memory_bytes": max(usage.peak_bytes for usage in study.meter.usages("rank")),
+            "server_cpu_s": study.meter.total().cpu_s,
+        }
+
+
+def measure_cost_of_keeping(seed: int, scratch: str) -> Figures:
+    """Lockgate's peak, on fewer cells. Sizes are in multiples of all the replicas' kept values."""
+    workload = Workload(_RUNS, 2048, 120, ranks=2, concurrency=8, seed=seed, scratch=scratch)
     return {
-        "written_per_byte_sent": study.rank_totals()["bytes_written"] / copies,
-        "disk_peak_per_byte_sent": study.meter.disk_peak_bytes / copies,
-        "rank_memory_bytes": max(usage.peak_bytes for usage in study.meter.usages("rank")),
-        "server_cpu_s": study.meter.total().cpu_s,
+        f"costs_of_{logs}_logs": {
+            "without": _costs(workload, False, ratio),
+            "with_kept_values": _costs(workload, True, ratio),
+        }
+        for logs, ratio in (("usual", 2), ("short", 0.25))
     }
 
 
 def measure_kept_values(seed: int, scratch: str) -> Figures:
-    workload = Workload(4000, 65_536, 1, ranks=3, concurrency=32, seed=seed, scratch=scratch)
-    with Study(workload) as study:
-        without = _calm_costs(study)
-    with Study(workload, {"fields": {"depth": {"keep_values": True}}}) as study:
-        with_them = _calm_costs(study)
+    workload = Workload(_RUNS, 32_768, 1, ranks=3, concurrency=32, seed=seed, scratch=scratch)
+    # Logs so long that their values fill several archives.
+    changes = {"fields": {"depth": {"keep_values": True}}, "server": {"checkpoint_log_ratio": 16}}
+    with Study(workload, changes) as study:
+        study.play(range(_CALM_RUNS))
         hosts = study.start_runs(rate=40, fault="die", fault_at="end", fault_share=0.1)
         study.wait_for_acknowledged(100, hosts)
         with study.cluster.held_down("rank-1") as data:
@@ -49,7 +65,5 @@ def measure_kept_values(seed: int, scratch: str) -> Figures:
     return {
         "checked_kept_values": kept.size,
         "kept_values_read_bytes_per_s": kept.nbytes / seconds,
-        "costs_with_kept_values": with_them,
-        "costs_without_kept_values": without,
         "broken_statements": broken,
     }

@@ -1,4 +1,4 @@
-"""How often confidence intervals hold the true percentiles, also after a study has stopped early."""
+"""How often confidence intervals hold the true percentiles, also once a study stops early."""
 
 import itertools
 from typing import Callable

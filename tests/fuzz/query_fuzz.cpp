@@ -12,7 +12,7 @@ namespace quorra {
 namespace {
 
 constexpr api::RouteContext::MakeQuery kQueries[] = {api::map_query, api::accuracy_query,
-                                                     api::gauge_query, api::convergence_query};
+                                                     api::gauge_query, api::convergence_query, api::values_query, api::tolerance_query};
 const study::Layout& layout() { return small_study().layout; }
 
 float label(uint64_t cell, uint32_t step) { return cell * layout().fields[0].steps + step; }
@@ -58,6 +58,7 @@ void fuzz(ByteView input) try {
   http::parse_target(target, request);
   api::Call call(request, [](const http::Response&) {});
   call.argument = "depth";
+  if (make == api::values_query && call.text("box")) return;  // its route refuses that
 
   const api::Snapshot snapshot{.epoch = 1, .manifest = {4, 0, 2}};
   const std::unique_ptr<api::Query> query = make(small_study(), call);
@@ -70,7 +71,7 @@ void fuzz(ByteView input) try {
     }
   }
   const Buffer body = query->finish();
-  if (query->content_type() == http::kFramedType) {
+  if (make == api::map_query && query->content_type() == http::kFramedType) {
     check_labels(api::parse_selection(small_study(), layout().fields[0], call), body.view());
   }
 } catch (const http::Error&) {
@@ -86,7 +87,8 @@ std::vector<Bytes> fuzz_seeds() {
           seed(0, "/?box=0:21,0:10:3,2&format=json"),
           seed(1, "/?stride=2", encode(estimator::AccuracySummary{.percentiles = {{50}}})),
           seed(2, "/?cell=7&percentiles=1,50&values=true", kept),
-          seed(3, "/", kept)};
+          seed(3, "/", kept), seed(4, "/?runs=1:3&cells=7", Bytes(8)),
+ seed(5, "/", encode(std::vector<estimator::Confidence>(5, {1, 2, 4})))};
 }
 
 }  // namespace quorra

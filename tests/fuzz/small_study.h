@@ -14,7 +14,7 @@ inline const api::StudyInfo& small_study() {
         cells = 1050
         steps = 3
         gauges = [7, 900]
-        fields.depth = {}
+        fields.depth = {keep_values = true, tolerance = 0.1}
         mesh.shape = [21, 10, 5]
         parameters.inflow = {distribution = "uniform", min = 1, max = 2}
         runs = {count = 6, concurrency = 3, max_attempts = 2}

@@ -42,6 +42,9 @@ BUGS = {
         "bit for bit",
         "--moments",
     ),
+    "keeping another run's values": Bug(
+        "rank/kept_values.cpp", "= run.of(", "= runs[0].of(", "bit for bit", "--keep-values"
+    ),
     # A half-filled slot is put aside, and given uncleared to the next attempt that needs one.
     "keeping a dead attempt's steps": Bug(
         "rank/staging.cpp",

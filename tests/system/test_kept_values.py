@@ -56,6 +56,9 @@ def test_the_values_outlive_dead_runs_a_lost_disk_and_a_restore(make_cluster):
     some = {"run": [41, 2, 3], "step": [3, 1], "cell": slice(5, 900, 7)}
     xarray.testing.assert_identical(live.depth_values.isel(some), saved.isel(some))
     xarray.testing.assert_identical(live.depth_values, saved)
+    copy.quorra("export", copy.home / "small.nc", "--without-values")
+    with xarray.open_dataset(copy.home / "small.nc") as small:
+        assert "peak" in small and "peak_values" not in small
 
 
 def test_an_old_epoch_has_its_own_runs_and_a_time_that_never_comes_is_infinite(make_cluster):
@@ -103,7 +106,7 @@ def test_the_example_finds_what_drives_the_peak(make_cluster):
         "roughness": {"distribution": "lognormal", "median": 0.02, "sigma": 0.15},
     }
     fields = {"depth": {}, "peak": FIELDS["peak"]}
-    changes = {"cells": 16, "steps": 1, "fields": fields, "parameters": parameters}
+    changes: dict = {"cells": 16, "steps": 1, "fields": fields, "parameters": parameters}
     cluster = make_cluster({**changes, "runs": {"count": 64}}).up()
     for run in Viewer(cluster).json("/v1/runs")["runs"]:
         with quorra.attach(np.arange(16), dir=cluster.dir, run=run["run"]) as attempt:

@@ -322,24 +322,24 @@ void ShardStore::archive(std::span<const SegmentHeader> headers, std::span<const
 void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
                            std::span<const Buffer> pieces, uint64_t file_limit) {
   if (destroyed_) return;
-  std::shared_ptr<File> file = std::move(tail.file);  // if anything fails, it is never used again
-  if (!file) {
+  std::shared_ptr<File> log = std::move(tail.file);  // if anything fails, it is never used again
+  if (!log) {
     const std::string name = new_file_name(tail.suffix);
-    file = volume_.disk.create(name);
+    log = volume_.disk.create(name);
     volume_.disk.sync_names();
     const std::lock_guard lock(mutex_);
     tail.name = name;
   }
-  uint64_t offset = file->size();
-  file->append(views_of(pieces));
-  file->sync();
+  uint64_t offset = log->size();
+  log->append(views_of(pieces));
+  log->sync();
   for (const SegmentHeader& header : headers) {
-    index(file, std::make_shared<StoredSegment>(file, tail.name, offset, header, volume_.study_id));
+    index(log, std::make_shared<StoredSegment>(log, tail.name, offset, header, volume_.study_id));
     offset += header.total_bytes();
     volume_.bytes_written += header.total_bytes();
   }
   if (offset < file_limit) {
-    tail.file = std::move(file);
+    tail.file = std::move(log);
   } else {
     const std::lock_guard lock(mutex_);
     tail.name.clear();

@@ -118,6 +118,60 @@ TEST_F(ShardStoreTest, TruncationKeepsOnlyWhatThePresentAndThePinsNeed) {
   EXPECT_EQ(disk.list().size(), 3);
 }
 
+// Each epoch has one run.
+class ArchiveTest : public ShardStoreTest {
+ protected:
+  ArchiveTest() { volume.keeping_shards = 1; }
+
+  void archive(Epoch after, Epoch through) {
+    const Buffer values = Buffer::copy_of(bytes_of("one run's values"));
+    std::vector<Buffer> pieces(through - after + 1, values);
+    pieces[0] = segment_preface(kStudy, {SegmentKind::kArchive, 0, through, proposal_of(through), through},
+                                std::vector(through - after, Section::of(values.view())));
+    const SegmentHeader header = parse_header(kStudy, pieces[0].view());
+    store->archive({&header, 1}, pieces);
+  }
+};
+
+TEST_F(ArchiveTest, ACheckpointCountsOnlyOnceEveryEarlierValueIsArchived) {
+  checkpoint(6);
+  archive(0, 2);
+  archive(4, 6);
+  truncate({});
+  EXPECT_EQ(store->stored(state()), 0);
+  archive(1, 4);  // as another primary cut them
+  EXPECT_EQ(store->stored(state()), 6);
+  EXPECT_EQ(store->archives(state(), 2).size(), 2);
+}
+
+TEST_F(ArchiveTest, AnyFlippedBitCostsOneArchive) {
+  for (const Epoch epoch : {2, 4, 6}) archive(epoch - 2, epoch);
+  const auto sound = disk.image();
+  const auto& [name, contents] = *sound.begin();
+  for (size_t bit = 0; bit < 8 * contents.size(); ++bit) {
+    auto damaged = sound;
+    damaged[name][bit / 8] ^= std::byte(1 << bit % 8);
+    disk.restore(damaged);
+    restart();
+    const Epoch before = 2 * (bit / 8 / (contents.size() / 3));
+    ASSERT_EQ(store->archived(state()), before) << "bit " << bit;
+    archive(before, before + 2);
+    ASSERT_EQ(store->archived(state()), 6) << "bit " << bit;
+  }
+}
+
+TEST_F(ArchiveTest, NeitherRestartsNorRepeatsAddToTheFiles) {
+  for (Epoch epoch = 1; epoch <= 8; ++epoch) {
+    archive(epoch - 1, epoch);
+    const uint64_t bytes = disk.used_bytes();
+    restart();
+    archive(epoch - 1, epoch);
+    EXPECT_EQ(disk.used_bytes(), bytes);
+  }
+  EXPECT_EQ(store->archived(state()), 8);
+  EXPECT_EQ(disk.list().size(), 1);
+}
+
 TEST_F(ShardStoreTest, AnotherStudysFilesCountForNothing) {
   log_through(3, kOneFile);
   volume.study_id = kStudy + 1;
