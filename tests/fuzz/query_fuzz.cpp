@@ -11,8 +11,9 @@
 namespace quorra {
 namespace {
 
-constexpr api::RouteContext::MakeQuery kQueries[] = {api::map_query, api::accuracy_query,
-                                                     api::gauge_query, api::convergence_query, api::values_query, api::tolerance_query};
+constexpr api::RouteContext::MakeQuery kQueries[] = {api::map_query,    api::accuracy_query,
+                                                     api::gauge_query,  api::convergence_query,
+                                                     api::values_query, api::tolerance_query};
 const study::Layout& layout() { return small_study().layout; }
 
 float label(uint64_t cell, uint32_t step) { return cell * layout().fields[0].steps + step; }
@@ -87,8 +88,9 @@ std::vector<Bytes> fuzz_seeds() {
           seed(0, "/?box=0:21,0:10:3,2&format=json"),
           seed(1, "/?stride=2", encode(estimator::AccuracySummary{.percentiles = {{50}}})),
           seed(2, "/?cell=7&percentiles=1,50&values=true", kept),
-          seed(3, "/", kept), seed(4, "/?runs=1:3&cells=7", Bytes(8)),
- seed(5, "/", encode(std::vector<estimator::Confidence>(5, {1, 2, 4})))};
+          seed(3, "/", kept),
+          seed(4, "/?runs=1:3&cells=7", Bytes(8)),
+          seed(5, "/", encode(std::vector<estimator::Confidence>(5, {1, 2, 4})))};
 }
 
 }  // namespace quorra

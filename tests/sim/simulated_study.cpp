@@ -46,14 +46,15 @@ std::optional<View> SimulatedStudy::try_view(Duration timeout, Duration pin) {
 }
 
 std::optional<Bytes> SimulatedStudy::try_read(const View& view, ShardId shard, uint32_t field,
-                                              decltype(&Viewer::read) read) {
+                                              std::optional<uint32_t> kept_from) {
   const auto maps = std::make_shared<std::optional<Bytes>>();
   const auto waiting = std::make_shared<size_t>(view.holders[shard].size());
   for (const Address& holder : view.holders[shard]) {
-    (viewer.*read)(view, shard, field, holder, [=](wire::Answer::Status status, ByteView answer) {
+    const auto take = [=](wire::Answer::Status status, ByteView answer) {
       if (status == wire::Answer::Status::kOk) maps->emplace(answer.begin(), answer.end());
       --*waiting;
-    });
+    };
+    viewer.read(view, shard, field, holder, take, kept_from);
   }
   world.run_until([&] { return *waiting == 0; }, 500ms);
   return *maps;
@@ -63,9 +64,13 @@ std::optional<Snapshot> SimulatedStudy::try_read(const View& view) {
   Snapshot snapshot{view.manifest};
   for (ShardId shard = 0; shard < layout.shards(); ++shard) {
     for (uint32_t field = 0; field < layout.fields.size(); ++field) {
-      for (const auto read : {&Viewer::read, &Viewer::read_kept}) {
-        if (read == &Viewer::read_kept && !keeps_values(shard, field)) continue;
-        const std::optional<Bytes> maps = try_read(view, shard, field, read);
+      std::vector<std::optional<uint32_t>> reads(1);
+      for (uint32_t run = 0; keeps_values(shard, field) && run < view.manifest.size();
+           run += Viewer::kKeptRunsAtOnce) {
+        reads.emplace_back(run);
+      }
+      for (const std::optional<uint32_t> kept_from : reads) {
+        const std::optional<Bytes> maps = try_read(view, shard, field, kept_from);
         if (!maps) return std::nullopt;
         snapshot.maps.insert(snapshot.maps.end(), maps->begin(), maps->end());
       }

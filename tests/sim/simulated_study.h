@@ -30,7 +30,7 @@ class SimulatedStudy : public Cluster {
   // Every map of the view, from whichever holders have it. Nothing if some shard cannot be had.
   std::optional<Snapshot> try_read(const View& view);
   std::optional<Bytes> try_read(const View& view, ShardId shard, uint32_t field,
-                                decltype(&Viewer::read) read = &Viewer::read);
+                                std::optional<uint32_t> kept_from = {});
   // Whether the shard has any cells of the field, and keeps their values.
   bool keeps_values(ShardId shard, uint32_t field) const {
     return layout.fields[field].keep_values &&

@@ -36,24 +36,17 @@ void Viewer::view(Duration pin, std::function<void(const View&)> done) {
 }
 
 void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address& holder,
-                  std::function<void(wire::Answer::Status, ByteView)> done) {
+                  std::function<void(wire::Answer::Status, ByteView)> done,
+                  std::optional<uint32_t> kept_from) {
   wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
-  read.question = checker_.question(view.epoch, shard, field);
-  send(read, holder, std::move(done));
-}
-
-void Viewer::read_kept(const View& view, ShardId shard, uint32_t field, const Address& holder,
-                       std::function<void(wire::Answer::Status, ByteView)> done) {
-  const estimator::Slab slab = cluster_.layout.slab(shard, cluster_.layout.slab_index(field, 0));
-  wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
-  read.values = {0, checker_.epochs()[view.epoch].runs, slab.first_cell, slab.cells};
-  send(read, holder, std::move(done));
-}
-
-void Viewer::send(wire::Read read, const Address& holder,
-                  std::function<void(wire::Answer::Status, ByteView)> done) {
-  read.steps.resize(cluster_.layout.fields[read.field].steps);
+  read.steps.resize(cluster_.layout.fields[field].steps);
   std::iota(read.steps.begin(), read.steps.end(), 0);
+  read.question = checker_.question(view.epoch, shard, field);
+  if (kept_from) {
+    const estimator::Slab slab = cluster_.layout.slab(shard, cluster_.layout.slab_index(field, 0));
+    const uint32_t runs = std::min<uint32_t>(kKeptRunsAtOnce, view.manifest.size() - *kept_from);
+    read.values = {*kept_from, runs, slab.first_cell, slab.cells};
+  }
   const auto receive = [this, read, done](wire::Message& message, Buffer payload) {
     if (!std::holds_alternative<wire::Answer>(message)) throw CorruptData("not an answer");
     const wire::Answer::Status status = std::get<wire::Answer>(message).status;

@@ -25,17 +25,14 @@ class Viewer {
   // answers, which may be none.
   void submit(const std::vector<protocol::Operation>& operations, LedgerReader reader);
   void view(Duration pin, std::function<void(const View&)> done);
-  // All steps of one field. If the holder stays silent, `done` is never called.
+  // All steps of one field. If the holder stays silent, `done` is never called. With `kept_from`,
+  // it reads not the maps but the kept values of a few runs, from that place in the manifest.
+  static constexpr uint32_t kKeptRunsAtOnce = 5;
   void read(const View& view, ShardId shard, uint32_t field, const Address& holder,
-            std::function<void(wire::Answer::Status, ByteView)> done);
-  // Likewise its kept values, which the shard must have.
-  void read_kept(const View& view, ShardId shard, uint32_t field, const Address& holder,
-                 std::function<void(wire::Answer::Status, ByteView)> done);
+            std::function<void(wire::Answer::Status, ByteView)> done,
+            std::optional<uint32_t> kept_from = {});
 
  private:
-  void send(wire::Read read, const Address& holder,
-            std::function<void(wire::Answer::Status, ByteView)> done);
-
   Cluster& cluster_;
   Checker& checker_;
   Node& node_;

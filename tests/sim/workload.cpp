@@ -134,7 +134,9 @@ void Workload::browse(const View& view) {
       const auto field = static_cast<uint32_t>(world.below(study_.shape.fields));
       study_.viewer.read(*chosen, shard, field, holder, [](auto, auto) {});
       if (!study_.keeps_values(shard, field)) continue;
-      study_.viewer.read_kept(*chosen, shard, field, holder, [](auto, auto) {});
+      const auto first = static_cast<uint32_t>(world.below(chosen->manifest.size() + 1));
+      study_.viewer.read(
+          *chosen, shard, field, holder, [](auto, auto) {}, first);
     }
   }
 }

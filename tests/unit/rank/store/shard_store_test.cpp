@@ -126,8 +126,9 @@ class ArchiveTest : public ShardStoreTest {
   void archive(Epoch after, Epoch through) {
     const Buffer values = Buffer::copy_of(bytes_of("one run's values"));
     std::vector<Buffer> pieces(through - after + 1, values);
-    pieces[0] = segment_preface(kStudy, {SegmentKind::kArchive, 0, through, proposal_of(through), through},
-                                std::vector(through - after, Section::of(values.view())));
+    pieces[0] =
+        segment_preface(kStudy, {SegmentKind::kArchive, 0, through, proposal_of(through), through},
+                        std::vector(through - after, Section::of(values.view())));
     const SegmentHeader header = parse_header(kStudy, pieces[0].view());
     store->archive({&header, 1}, pieces);
   }
