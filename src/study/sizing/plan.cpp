@@ -91,7 +91,8 @@ Needs needs_of(const Study& study, const Layout& layout) {
   }
   needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
   needs.memory = needs.held + needs.run;
-  needs.kept = double(layout.kept_bytes({0, layout.shards()})) * runs;
+  needs.kept_of_run = double(layout.kept_bytes({0, layout.shards()}));
+  needs.kept = needs.kept_of_run * runs;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
   const auto [warm_up, code_bytes] = log_of(layout.estimator);
   needs.log = needs.run * std::min(runs, warm_up) +
@@ -147,7 +148,7 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
                           unsigned threads) {
   const double primaries = std::ceil(double(needs.shards) / ranks);
   const double run = needs.run * primaries / needs.shards;
-  const double kept = needs.kept / study.runs.count * primaries / needs.shards;
+  const double kept = needs.kept_of_run * primaries / needs.shards;
   const double staged = std::max(run, double(staging));
   const double records =
       std::max({staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
@@ -174,7 +175,7 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
   const double mean_log = (log_ratio + kMostLogExcess + kLogFileShare) *
                           (1 + 1 / std::min<double>(copies, kStaggers)) / 2;
   const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
-  const double record_share = kRecordsPerStagedByte + needs.kept / study.runs.count / needs.run;
+  const double record_share = kRecordsPerStagedByte + needs.kept_of_run / needs.run;
   const double files = shard * (copies * (1 + mean_log) + std::min(copies, kCheckpointsUnderWay)) +
                        part * kEpochsUntilTruncation * record_share * epoch;
   return std::min(files, part * (needs.log + needs.kept + needs.state)) + part * needs.kept;
@@ -301,7 +302,7 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
   if (layout.keeping_shards() == 0 || runs_before >= study.runs.count) return;
   const Needs needs = needs_of(study, layout);
   if (runs_before == 0) return check_disk(study, needs, machine, share);
-  const double more = needs.kept * (1 - 1.0 * runs_before / study.runs.count) *
+  const double more = needs.kept_of_run * (study.runs.count - runs_before) *
                       std::min(study.server.replicas, share.all) * share.fraction();
   if (more <= machine.free_disk) return;
   throw UserError(

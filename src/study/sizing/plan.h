@@ -16,6 +16,7 @@ struct Needs {
   double staging = 0;  // enough for every run in flight to be staged whole
   double log = 0;      // one replica's records of every run
   double kept = 0;     // one replica's kept values, which are not in `log`
+  double kept_of_run = 0;
   uint32_t shards = 1;
   // The parts that moments and sensitivity take of `state`, and add to the log for each run.
   double moments_state = 0;

@@ -38,5 +38,23 @@ TEST(CheckDisk, RefusesOnlyADiskThatIsTooSmallForTheShortestLogs) {
   EXPECT_THROW(check_disk({}, kNeeds, {.free_disk = 12e9}, {1, kRanks}), UserError);
 }
 
+TEST(CheckDisk, KeptValuesNeedRoomAtTheStartAndForAnExtension) {
+  Study study;
+  study.places = {{"mesh", 1'000'000}};
+  study.fields.emplace_back().keep_values = true;
+  study.fields[0].steps = 1;
+  study.estimator.planned_runs = study.runs.count = 10'000;
+  study.server.ranks = 4;
+  const auto check = [&](uint32_t runs_before, double free_disk) {  // two replicas come to 80 GB
+    check_room_for_kept_values(study, study.fresh_layout(), runs_before, {.free_disk = free_disk},
+                               {4, 4});
+  };
+  EXPECT_NO_THROW(check(0, 85e9));
+  EXPECT_THROW(check(0, 79e9), UserError);
+  EXPECT_NO_THROW(check(9000, 9e9));
+  EXPECT_THROW(check(9000, 7e9), UserError);
+  EXPECT_NO_THROW(check(10'000, 0));
+}
+
 }  // namespace
 }  // namespace quorra::study
