@@ -85,7 +85,9 @@ class Meter:
         with self._lock:
             for node in running:
                 process = psutil.Process(node["pid"])
-                helpers = process.children() if node["role"] == "etcd" else []
+                # Once etcd runs, its node gives that pid, and not its member manager's.
+                is_etcd = node["role"] == "etcd" and process.name() == "etcd"
+                helpers = process.parents()[:1] if is_etcd else []
                 self._nodes |= dict.fromkeys([process, *helpers], (node["role"], node["name"]))
 
     def sample(self) -> None:
