@@ -61,8 +61,8 @@ void Leader::receive(protocol::ChannelId channel_id, wire::Message& message) {
           },
           [&](const wire::Hello& hello) { sessions_.receive(channel_id, hello); },
           [&](wire::Report& report) {
+            if (!report.heartbeat) context_.changed();
             sessions_.receive(channel_id, report);
-            context_.changed();
           },
           [&](const wire::Entries& entries) {
             takeover_.receive(channel_id, entries);

@@ -171,6 +171,7 @@ void RankSessions::direct(RankView& rank, wire::Directive directive, bool always
   rank.directive_sent = std::move(news);
   rank.directive_sent_at = context_.now();
   directive.sequence = sequence;
+  directive.wants_report = always;
   context_.inbound.send(rank.channel_id, std::move(directive));
 }
 

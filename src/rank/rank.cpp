@@ -87,8 +87,7 @@ class RankNode : public Rank {
   }
 
   void hear_leader(wire::Message& message) {
-    context_.changed();
-    if (!problem_.empty()) return;
+    if (!problem_.empty()) return context_.changed();
     std::visit(protocol::Overloaded{
                    [&](const wire::Lead& lead) {
                      replica_.promise(lead.term);
@@ -97,11 +96,13 @@ class RankNode : public Rank {
                        lead_ = lead;
                      }
                      last_report_.clear();
+                     context_.changed();
                    },
                    [&](const wire::GetEntries& request) {
                      leader_.send(wire::Entries{replica_.synced_promise(),
                                                 context_.ledger.excerpt_after(request.after)});
                    },
+                   // The rank follows them once they are synced, or at its next tick.
                    [&](const wire::Entries& entries) {
                      if (replica_.follows(entries.term)) replica_.receive(entries.excerpt);
                    },
@@ -117,7 +118,7 @@ class RankNode : public Rank {
   }
 
   void obey(wire::Directive& directive) {
-    const wire::Directive& last = context_.directive;
+    wire::Directive& last = context_.directive;
     if (!replica_.follows(directive.term) || !context_.ledger.extends(directive.published) ||
         (directive.term == last.term && directive.sequence < last.sequence)) {
       return;
@@ -125,7 +126,10 @@ class RankNode : public Rank {
     context_.ledger.publish_through(directive.published.index);
     carry_over_pins(last, directive);
     if (proposal_id(directive) != proposal_id(last)) context_.hurry();
-    context_.directive = std::move(directive);
+    if (directive.wants_report) last_report_.clear();
+    last.sequence = directive.sequence;
+    if (directive.wants_report || encode(directive) != encode(last)) context_.changed();
+    last = std::move(directive);
   }
 
   void carry_over_pins(const wire::Directive& last, wire::Directive& next) {
@@ -166,9 +170,7 @@ class RankNode : public Rank {
 
   void tick() {
     ++ticks_;
-    if (ticks_ % (study::kReportPeriod / study::kRankTick) == 0) {
-      last_report_.clear();  // the report is also the heartbeat
-    }
+    heartbeat_due_ = ticks_ % (study::kReportPeriod / study::kRankTick) == 0;
     reconcile();
     if (!problem_.empty()) return;
     upkeep_.start_due_work();
@@ -338,7 +340,6 @@ class RankNode : public Rank {
     wire::Report report{.promised = replica_.synced_promise(),
                         .confirmation_round =
                             lead_.term == replica_.synced_promise() ? lead_.confirmation_round : 0,
-                        .sequence = replica_.follows(directive.term) ? directive.sequence : 0,
                         .head = context_.ledger.head(),
                         .persisted = replica_.persisted(),
                         .caught_up = is_caught_up(),
@@ -370,11 +371,13 @@ class RankNode : public Rank {
     std::ranges::sort(report.whole);
     if (const protocol::Commit* proposal = context_.proposal())
       report_preparation(*proposal, report);
-    if (Bytes news = encode(report); news != last_report_) {
-      last_report_ = std::move(news);
-      report.stats = stats();
-      leader_.send(report);
-    }
+    Bytes news = encode(report);
+    report.heartbeat = news == last_report_;
+    if (!std::exchange(heartbeat_due_, false) && report.heartbeat) return;
+    last_report_ = std::move(news);
+    report.sequence = replica_.follows(directive.term) ? directive.sequence : 0;
+    report.stats = stats();
+    leader_.send(report);
   }
 
   wire::RankStats stats() const {
@@ -427,7 +430,8 @@ class RankNode : public Rank {
   ProposalId refused_ = 0;
   std::vector<Epoch> inherited_pins_;
   Time inherited_until_;
-  Bytes last_report_;  // without its statistics
+  Bytes last_report_;  // without its sequence and its statistics
+  bool heartbeat_due_ = false;
   uint64_t ticks_ = 0;
   Deferred reconcile_{context_.loop, [this] { reconcile(); }, kReconcileDelay};
   Ticker ticker_{context_.loop, study::kRankTick, [this] { tick(); }};

@@ -31,6 +31,9 @@ static_assert(kLeaderHeartbeat % kLeaderTick == 0s && kReportPeriod % kRankTick 
 
 constexpr Duration kLeaseLifetime = 4s;
 constexpr Duration kLeaseRenewalPeriod = 1s;
+// While nobody is looking for the leader, a standby renews its own only when less than this is
+// left.
+constexpr Duration kStandbyLeaseMargin = 2500ms;
 // How often a coordinator reads who leads: while all is well, and while that is in question.
 constexpr Duration kCalmPollPeriod = 2s;
 constexpr Duration kUrgentPollPeriod = 250ms;
@@ -44,6 +47,8 @@ constexpr Duration kAbstention = 6s;
 
 static_assert(4 * kLeaseRenewalPeriod <= kLeaseLifetime,
               "A leader must keep its lease although three renewals in a row fail.");
+static_assert(2 * kLeaseRenewalPeriod < kStandbyLeaseMargin,
+              "A standby that is elected must keep its lease although one renewal fails.");
 static_assert(kCalmPollPeriod < kEtcdSilence,
               "A coordinator must not think etcd silent merely because it has not asked.");
 static_assert(kLeaderTick < kLeaderPausedAfter,

@@ -25,6 +25,8 @@ class Forecast {
  private:
   uint32_t done() const { return times_.size() - 1; }
   Duration step_time(Time now) const;
+  // How long before its end a run is due, if it lasts for `life`.
+  Duration notice(Duration life) const;
 
   std::vector<Time> times_;  // by the number of steps done
   uint32_t steps_;

@@ -68,7 +68,8 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
                   // file system cannot preallocate, it uses sparse files.
                   .forbid_preallocation = true,
                   // Whenever Go has work, a thread of its own wakes every 20 microseconds.
-                  .timer_slack = 4ms});
+                  // With this much slack, etcd's many timers also fall due together.
+                  .timer_slack = 50ms});
 }
 
 void MemberProcess::wipe() {

@@ -19,6 +19,8 @@ constexpr Duration kTimerPeriod = 1s;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;
 constexpr size_t kMostQueuedForRest = 4 << 10;  // or its solver is not reading
+// A solver's pace drifts, so it is timed over once or twice this span.
+constexpr Duration kPaceMemory = 10s;
 constexpr size_t kLongestReason = 4000;
 constexpr char kNoDescriptors[] = "the servers have no file descriptors to spare";
 
@@ -134,7 +136,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
 // A run is wide awake long before it needs the leader, and before any timeout could fence it.
 Duration Attempts::rest_for(Token token, const Watch& watch) const {
   const CoordinatorConfig& config = context_.config;
-  const auto [began, first] = watch.first_progress.value();
+  const auto [began, first] = watch.timed_from.value();
   if (watches_.size() <= study::kRunsDue || watch.slabs_sent <= first ||
       watch.slabs_sent >= config.layout.sends() || watch.sealed_at || watch.fencing ||
       !heartbeat_ || context_.appended().find(token)->unbuffered) {
@@ -151,7 +153,13 @@ Duration Attempts::rest_for(Token token, const Watch& watch) const {
 }
 
 void Attempts::offer_rest(Token token, Watch& watch) {
-  if (!watch.first_progress) watch.first_progress = {context_.now(), watch.slabs_sent};
+  if (!watch.timed_from)
+    watch.timed_from = watch.next_timed_from = {context_.now(), watch.slabs_sent};
+  const Milestone latest{watch.last_progress, watch.slabs_sent};
+  if (latest.at - watch.next_timed_from.at >= kPaceMemory &&
+      latest.slabs_sent > watch.next_timed_from.slabs_sent) {
+    watch.timed_from = std::exchange(watch.next_timed_from, latest);
+  }
   if (std::exchange(watch.resting_until, {})) context_.inbound.send(watch.channel_id, *heartbeat_);
   const Duration rest = rest_for(token, watch);
   if (rest <= study::kSolverHeartbeat ||
@@ -351,10 +359,7 @@ void Attempts::fence(Token token, std::string reason, bool counts, bool bad_inpu
 void Attempts::fence_the_dead() {
   follow_ledger();
   fit_unbuffered_to_staging();
-  hang_up_on_silent_callers();
-  if (in_order_for(std::min(study::kTimeToReconnect, context_.config.silence_timeout))) {
-    for (const auto& [token, watch] : watches_) fence_if_overdue(token, watch);
-  }
+  if (context_.now() >= next_look_) look_for_the_overdue();
   if (context_.now() - timers_saved_at_ >= kTimerPeriod) {
     timers_saved_at_ = context_.now();
     for (const auto& [token, watch] : watches_) {
@@ -366,7 +371,19 @@ void Attempts::fence_the_dead() {
   std::ranges::stable_partition(sealed_, [this](Token token) { return in_touch(token); });
 }
 
-void Attempts::fence_if_overdue(Token token, const Watch& watch) {
+// This walks every attempt, so it is done only once a second, or when a timeout is due sooner.
+void Attempts::look_for_the_overdue() {
+  const CoordinatorConfig& config = context_.config;
+  hang_up_on_silent_callers();
+  if (!in_order_for(std::min(study::kTimeToReconnect, config.silence_timeout))) return;
+  next_look_ = context_.now() +
+               std::min({kTimerPeriod, config.silence_timeout / 2, config.step_timeout / 2});
+  for (const auto& [token, watch] : watches_) {
+    next_look_ = std::min(next_look_, fence_if_overdue(token, watch));
+  }
+}
+
+Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
   const CoordinatorConfig& config = context_.config;
   // A sealed attempt is waiting on the servers, so it gets longer.
   const Duration stall =
@@ -384,6 +401,7 @@ void Attempts::fence_if_overdue(Token token, const Watch& watch) {
                       seconds(stall), watch.slabs_sent, config.layout.sends()),
           true);
   }
+  return std::min(watch.silent_since + config.silence_timeout, watch.last_progress + stall);
 }
 
 // Only a live solver can be fenced for its lack of progress, so it can keep that timer itself.

@@ -61,6 +61,10 @@ class Attempts {
     std::optional<Time> told_to_wait;      // until it asks again
     std::optional<wire::Abandon> abandon;  // until it has been submitted
   };
+  struct Milestone {
+    Time at;
+    uint32_t slabs_sent = 0;
+  };
   // One live attempt.
   struct Watch {
     protocol::ChannelId channel_id = 0;
@@ -69,8 +73,9 @@ class Attempts {
     bool admitted_here = false;
     Time silent_since;  // this and the next are moved on by each outage
     Time last_progress;
-    std::optional<Time> resting_until;                        // until its solver next speaks
-    std::optional<std::pair<Time, uint32_t>> first_progress;  // when, and the slabs sent by then
+    std::optional<Time> resting_until;    // until its solver next speaks
+    std::optional<Milestone> timed_from;  // for its pace
+    Milestone next_timed_from;
     uint32_t slabs_sent = 0;
     uint64_t routes_version = 0;  // of the last that its solver was sent
     wire::HandOff order;          // likewise
@@ -94,7 +99,9 @@ class Attempts {
   // Whether a live solver has had this long to reach this leader, with nothing out of order.
   bool in_order_for(Duration span) const { return context_.now() - in_order_since_ > span; }
   void excuse_progress(Watch& watch, Duration span) const;
-  void fence_if_overdue(Token token, const Watch& watch);
+  void look_for_the_overdue();
+  // Returns when it will be overdue, unless it is heard from.
+  Time fence_if_overdue(Token token, const Watch& watch);
   Duration rest_for(Token token, const Watch& watch) const;
   void offer_rest(Token token, Watch& watch);
   void send_step_timer(const Watch& watch);
@@ -114,6 +121,7 @@ class Attempts {
   Time last_unbuffered_at_;  // when an unbuffered attempt was last seen to be live
   const Time began_ = context_.now();
   Time in_order_since_ = began_;
+  Time next_look_;  // for attempts that are overdue
   Time timers_saved_at_;
   Sequencer::Ticket timers_ticket_ = 0;
   std::optional<LinkRoom> link_room_;  // in this step

@@ -21,19 +21,31 @@ Election::Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task c
       store_(store),
       card_(std::move(card)),
       changed_(std::move(changed)),
-      lease_ticker_(loop, study::kLeaseRenewalPeriod, [this] { keep_lease(); }),
-      poll_ticker_(loop, study::kUrgentPollPeriod, [this] {
-        if (!in_touch()) leader_.reset();
-        if (!lease_is_fresh()) keep_lease();
-        const bool calm = leadership_ || (leader_ && leader_->address != card_.address && !sought_);
-        sought_ = false;
-        if (!calm || loop_.now() - *last_answer_ >= study::kCalmPollPeriod) poll();
-      }) {
+      lease_ticker_(loop, study::kLeaseRenewalPeriod,
+                    [this] {
+                      // A call to etcd is dear, and a standby has little to lose with its lease.
+                      const Duration left = lease_fresh_until_ - loop_.now();
+                      if (!is_calm_standby() || left < study::kStandbyLeaseMargin) keep_lease();
+                    }),
+      poll_ticker_(loop, study::kUrgentPollPeriod,
+                   [this] {
+                     if (!in_touch()) leader_.reset();
+                     if (!lease_is_fresh()) keep_lease();
+                     const bool calm = leadership_ || is_calm_standby();
+                     sought_ = false;
+                     if (!calm || loop_.now() - *last_answer_ > study::kCalmPollPeriod) poll();
+                   }),
+      // It falls due with a renewal, so etcd wakes once for both.
+      calm_poll_ticker_(loop, study::kCalmPollPeriod, [this] { poll(); }) {
   loop_.after({}, lifetime_.guard([this] { keep_lease(); }));
 }
 
 bool Election::in_touch() const {
   return last_answer_ && loop_.now() - *last_answer_ < study::kEtcdSilence;
+}
+
+bool Election::is_calm_standby() const {
+  return !leadership_ && leader_ && leader_->address != card_.address && !sought_;
 }
 
 void Election::resign(Duration pause) {

@@ -63,6 +63,7 @@ class Election {
     Time heard;
   };
 
+  bool is_calm_standby() const;
   bool leader_is_cut_off() const;
   bool leader_is_voted_out() const;
   void keep_lease();
@@ -94,6 +95,7 @@ class Election {
   bool sought_ = false;
   Ticker lease_ticker_;
   Ticker poll_ticker_;
+  Ticker calm_poll_ticker_;
   Lifetime lifetime_;
 };
 

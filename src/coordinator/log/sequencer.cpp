@@ -42,9 +42,10 @@ bool Sequencer::append_due() {
     return true;  // until an entry records that they have, a takeover still needs the old ones
   }
   if (!queue_.empty()) {
-    const bool due = idle >= gathering(ledger.appended().running().size());
-    if (!due) wake_.request();
-    return due;
+    const Time due = last_append_ + gathering(ledger.appended().running().size());
+    if (context_.now() >= due) return true;
+    wake_.request_by(due);
+    return false;
   }
   if (idle < quiet_after(ledger.appended().running().size()) || published < ledger.head().index)
     return false;

@@ -46,7 +46,7 @@ class Sequencer {
   std::map<uint64_t, Ticket> last_ticket_of_entry_;
   bool appending_ = false;
   Time last_append_;
-  Deferred wake_{context_.loop, [this] { context_.changed(); }, 10ms};
+  Deferred wake_{context_.loop, [this] { context_.changed(); }};
 };
 
 }  // namespace quorra::coordinator

@@ -74,10 +74,10 @@ int Client::on_close(void* self, int socket) {
 
 int Client::on_timer(void*, long milliseconds, void* self) {
   Client& client = *static_cast<Client*>(self);
-  client.timer_.emplace();
+  client.timer_.reset();
   if (milliseconds < 0) return 0;
-  client.loop_.after(std::chrono::milliseconds(milliseconds),
-                     client.timer_->guard([&client] { client.act(CURL_SOCKET_TIMEOUT, 0); }));
+  client.timer_.emplace(client.loop_, std::chrono::milliseconds(milliseconds),
+                        [&client] { client.act(CURL_SOCKET_TIMEOUT, 0); });
   return 0;
 }
 

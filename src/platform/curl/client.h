@@ -3,7 +3,7 @@
 #include <map>
 
 #include "platform/curl/transfer.h"
-#include "platform/os/os_loop.h"
+#include "platform/os/timer.h"
 
 namespace quorra::inline platform::curl {
 
@@ -50,7 +50,7 @@ class Client {
   const Tls tls_;
   void* const multi_;
   std::map<int, std::unique_ptr<Watch>> watches_;
-  std::optional<Lifetime> timer_;
+  std::optional<Timer> timer_;
 };
 
 }  // namespace quorra::inline platform::curl

@@ -44,6 +44,9 @@ class Loop {
   virtual void after(Duration delay, Task task) = 0;
   // Runs `work`, which must not throw, on another thread and in no set order; then `done` here.
   virtual void offload(Lane lane, Task work, Task done) = 0;
+  // How long a Ticker waits for its next tick. That may be up to half a period more or less than
+  // one, so that tickers fall due together and wake the thread only once.
+  virtual Duration until_tick(Duration period) const { return period; }
 };
 
 // Between half of `delay` and all of it, so that nodes that saw the same fault do not act in step.
@@ -75,7 +78,7 @@ class Ticker {
 
  private:
   void arm(Loop& loop, Duration period, Task task) {
-    loop.after(period, lifetime_.guard([this, &loop, period, task] {
+    loop.after(loop.until_tick(period), lifetime_.guard([this, &loop, period, task] {
       arm(loop, period, task);
       task();
     }));
@@ -93,10 +96,13 @@ class Deferred {
   // The call also waits until `rest` after the last one, unless another request wants it sooner.
   void request(Duration rest = {}) {
     const Time now = loop_.now();
-    const Time due = std::max(now + delay_, last_call_ ? *last_call_ + rest : now);
+    request_by(std::max(now + delay_, last_call_ ? *last_call_ + rest : now));
+  }
+
+  void request_by(Time due) {
     if (due_ && *due_ <= due) return;
     due_ = due;
-    loop_.after(due - now, lifetime_.guard([this, request = ++requests_] {
+    loop_.after(due - loop_.now(), lifetime_.guard([this, request = ++requests_] {
       if (request != requests_) return;
       due_.reset();
       last_call_ = loop_.now();

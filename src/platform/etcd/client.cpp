@@ -58,7 +58,7 @@ void EtcdClient::start(Request request, std::function<void(const Json*)> done) {
   call->last_start = loop_.now() + (request.once ? 0s : kTryFor);
   call->request = std::move(request);
   call->done = std::move(done);
-  loop_.after({}, call->next_try.emplace().guard([this, call] { try_once(call); }));
+  call->next_try.emplace(loop_, 0s, [this, call] { try_once(call); });
 }
 
 void EtcdClient::try_once(CallRef call) {
@@ -66,14 +66,14 @@ void EtcdClient::try_once(CallRef call) {
   attempt->endpoint = choose_endpoint();
   if (attempt->endpoint.empty()) return retry_later(call, attempt, "no member's address is known");
 
-  loop_.after(kTryLimit, attempt->lifetime.guard([this, call, attempt] {
+  attempt->limit.emplace(loop_, kTryLimit, [this, call, attempt] {
     fail_over(call, attempt, attempt->http->has_sent(), "no answer");
-  }));
+  });
   if (call->request.repeatable && loop_.now() + kHedgeAfter < call->last_start) {
-    loop_.after(kHedgeAfter, call->next_try.emplace().guard([this, call, url = attempt->endpoint] {
+    call->next_try.emplace(loop_, kHedgeAfter, [this, call, url = attempt->endpoint] {
       if (url == endpoint_) endpoint_failed_ = true;
       try_once(call);
-    }));
+    });
   }
   // With the second header, a member that has no leader refuses at once, instead of holding on.
   curl::Request request = {
@@ -143,7 +143,7 @@ void EtcdClient::retry_later(CallRef call, TryRef attempt, const std::string& pr
   if (too_late && call->tries.size() == 1) return give_up(call, problem);
   call->tries.erase(attempt);
   if (too_late) return;
-  loop_.after(kPause, call->next_try.emplace().guard([this, call] { try_once(call); }));
+  call->next_try.emplace(loop_, kPause, [this, call] { try_once(call); });
 }
 
 void EtcdClient::give_up(CallRef call, const std::string& problem) {

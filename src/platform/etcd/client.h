@@ -45,14 +45,14 @@ class EtcdClient {
     std::string endpoint;
     bool logging_in = false;
     std::optional<curl::Client::Call> http;
-    Lifetime lifetime;
+    std::optional<Timer> limit;
   };
   struct Call {
     Request request;
     std::function<void(const Json*)> done;
     Time last_start;       // no try begins after this
     std::list<Try> tries;  // under way; several only if the request is repeatable
-    std::optional<Lifetime> next_try;
+    std::optional<Timer> next_try;
   };
   using TryRef = std::list<Try>::iterator;
   using CallRef = std::list<Call>::iterator;

@@ -265,6 +265,7 @@ struct Copy {
 struct Directive {
   Term term = 0;
   uint64_t sequence = 0;
+  bool wants_report = false;  // at once, though nothing but its sequence is new
   Head published;
   std::optional<Proposal> proposal;
   std::vector<Token> sealed;  // in the order in which they should be staged
@@ -273,8 +274,8 @@ struct Directive {
   bool settled = false;     // every shard has all its copies, so stray ones may be deleted
   Epoch replicated = 0;     // every holder of every shard has this published epoch
   std::vector<FetchHandoff> handoffs;  // for the next epochs of its late primary shards
-  QUORRA_FIELDS(term, sequence, published, proposal, sealed, copies, pins, settled, replicated,
-                handoffs)
+  QUORRA_FIELDS(term, sequence, wants_report, published, proposal, sealed, copies, pins, settled,
+                replicated, handoffs)
 };
 
 // How up to date one rank's copy of one shard is.
@@ -343,10 +344,11 @@ struct Report {
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
+  bool heartbeat = false;  // it was not asked for, and only its sequence and its stats are new
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, caught_up, holdings, whole,
                 handoffs, handoffs_shut, folded, prepared, refused, record_budget,
                 record_bytes_per_run, most_senders, overflow_spent, disk_exhausted, unreachable,
-                problem, stats)
+                problem, stats, heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -29,12 +29,16 @@ Buffer StoredSegment::read_part(uint64_t offset, size_t bytes) const {
 }
 
 std::vector<StoredSegment::Extent> StoredSegment::extents() const {
+  return extents_in(read_part(0, header_.payload_offset()).view());
+}
+
+std::vector<StoredSegment::Extent> StoredSegment::extents_in(ByteView start) const {
   return noting_damage([&] {
-    const Buffer preface = read_part(0, header_.payload_offset());
-    parse_header(study_id_, preface.view());
+    const ByteView preface = start.first(header_.payload_offset());
+    parse_header(study_id_, preface);
     std::vector<Extent> extents;
     uint64_t offset = header_.payload_offset();
-    for (Section section : parse_table(header_, preface.view().subspan(SegmentHeader::kBytes))) {
+    for (Section section : parse_table(header_, preface.subspan(SegmentHeader::kBytes))) {
       extents.push_back({section, offset});
       offset += section.padded_bytes();
     }
@@ -60,9 +64,9 @@ Buffer StoredSegment::read_whole() const {
 
 bool StoredSegment::verify() const {
   try {
-    Buffer window;
+    Buffer window = read_part(0, std::clamp(kWindowBytes, header_.payload_offset(), bytes()));
     uint64_t start = 0;
-    for (const auto& [section, offset] : extents()) {
+    for (const auto& [section, offset] : extents_in(window.view())) {
       if (offset + section.bytes > start + window.size()) {
         start = offset - std::min(offset, (offset_ + offset) % kDiskBlock);
         // Room for a whole number of sections like this one, so that little is read twice.

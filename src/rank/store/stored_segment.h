@@ -52,6 +52,8 @@ class StoredSegment {
  private:
   template <class Read>
   auto noting_damage(Read read) const;
+  // `start` is the first bytes of the segment, at least as far as the end of its table.
+  std::vector<Extent> extents_in(ByteView start) const;
 
   std::shared_ptr<File> file_;
   std::string file_name_;

@@ -48,6 +48,14 @@ TEST_F(Forecasting, ARunWhosePaceChangesLateIsJudgedByItsNewPace) {
   EXPECT_EQ(forecast.remaining(now), 25s);
 }
 
+TEST_F(Forecasting, ARunThatSlowsDownHalfwayIsSoonNoLongerDue) {
+  compute(67, 10ms);
+  EXPECT_TRUE(due);
+  compute(13, 2500ms);
+  EXPECT_EQ(forecast.remaining(now), 100s);
+  EXPECT_FALSE(due);
+}
+
 TEST_F(Forecasting, ARunThatSlowsDownOrHangsMakesWay) {
   compute(1, 1ms);  // its initial condition
   EXPECT_TRUE(due);

@@ -50,6 +50,28 @@ TEST(Loop, AFullLaneDelaysNoOther) {
   EXPECT_TRUE(run_until(loop, [&] { return done == 3; }));
 }
 
+TEST(Loop, WorkThatHangsHoldsBackNoOtherCompletionInItsLane) {
+  OsLoop loop;
+  std::latch released(1);
+  int done = 0;
+  loop.offload(
+      Lane::kCommitDisk, [&] { released.wait(); }, [&] { ++done; });
+  for (int round = 1; round <= 3; ++round) {
+    loop.offload(
+        Lane::kCommitDisk, [] {}, [&] { ++done; });
+    EXPECT_TRUE(run_until(loop, [&] { return done == round; }));
+  }
+  released.count_down();
+  EXPECT_TRUE(run_until(loop, [&] { return done == 4; }));
+}
+
+TEST(Loop, TicksAreNeverLessThanHalfAPeriodApart) {
+  const OsLoop loop;
+  for (const Time end = loop.now() + 3ms; loop.now() < end;) {
+    ASSERT_THAT(loop.until_tick(1ms), testing::AllOf(testing::Gt(500us), testing::Le(1500us)));
+  }
+}
+
 TEST(Loop, WorkersBlockSignalsAndBackgroundOnesYield) {
   OsLoop loop;
   const int usual = getpriority(PRIO_PROCESS, 0);
