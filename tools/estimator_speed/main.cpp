@@ -111,7 +111,8 @@ class Trial {
             {"code_bytes_per_value", code_bytes / values},
             {"map_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(1); }) / series},
             {"overview_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(8); }) / series},
-            {"state_bytes_per_series", check_replays() / series * options_.copies}};
+            {"state_bytes_per_series", check_replays() / series * options_.copies},
+            {"state_checksum", state_checksum_}};
   }
 
  private:
@@ -139,7 +140,7 @@ class Trial {
                        : void(std::ranges::transform(sent, reinterpret_cast<float*>(values.data()),
                                                      estimator::narrow));
       for (size_t copy = i++; copy < parts_.size(); copy += options_.slabs) {
-        if (spare_.empty()) spare_.push_back(Buffer::allocate(values.size()));
+        if (spare_.empty()) spare_.push_back(Buffer::allocate_pooled(values.size()));
         std::copy_n(values.data(), values.size(), spare_.back().data());
         parts_[copy].staged.runs.push_back(std::move(spare_.back()));
         spare_.pop_back();
@@ -173,6 +174,7 @@ class Trial {
       estimator_->save(part.slab, part.replayed, replayed);
       QUORRA_CHECK(folded == replayed);
       bytes += folded.size();
+      state_checksum_ ^= checksum(folded);
     }
     return bytes;
   }
@@ -197,6 +199,7 @@ class Trial {
   std::vector<Part> parts_;
   std::vector<Buffer> spare_;  // for values
   Bytes codes_;
+  uint64_t state_checksum_ = 0;  // shows whether a change has kept the bits
 };
 
 }  // namespace

@@ -193,18 +193,18 @@ namespace quorra::estimator {
 namespace stated {
 HWY_EXPORT(make_float32);
 HWY_EXPORT(make_float64);
+static auto best_float32(const EstimatorSpec& spec) { return HWY_DYNAMIC_DISPATCH(make_float32)(spec); }
+static auto best_float64(const EstimatorSpec& spec) { return HWY_DYNAMIC_DISPATCH(make_float64)(spec); }
 }  // namespace stated
 
 template <>
 std::unique_ptr<const Sketch<float>> make_stated_sketch(const EstimatorSpec& spec) {
-  using namespace stated;
-  return HWY_DYNAMIC_DISPATCH(make_float32)(spec);
+  return stated::best_float32(spec);
 }
 
 template <>
 std::unique_ptr<const Sketch<double>> make_stated_sketch(const EstimatorSpec& spec) {
-  using namespace stated;
-  return HWY_DYNAMIC_DISPATCH(make_float64)(spec);
+  return stated::best_float64(spec);
 }
 
 }  // namespace quorra::estimator
