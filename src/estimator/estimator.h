@@ -2,6 +2,7 @@
 // this folder a rank is always a position in sorted order, never a process.
 #pragma once
 
+#include <any>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -185,7 +186,7 @@ struct Foresight {
   };
   uint32_t round = 0;  // the run count until which the rest holds
   std::vector<Classified> runs;
-  Bytes notes;  // see Sketch::classify()
+  std::any notes;  // see Sketch::classify()
 
   const Buffer* find(uint64_t id) const;
   // Folding a run that was classified ahead is mostly a wait for memory, unless these are called

@@ -82,13 +82,13 @@ class Sketch {
   // No round is due. `notes` are the sketch's own: they start empty, last until the keys change or
   // a record is replayed, and may have seen runs that never count. So they must decide no bit.
   virtual void classify(const SketchState& state, std::span<const std::byte* const> values,
-                        std::span<Bytes> codes, Bytes& notes) const = 0;
+                        std::span<Bytes> codes, std::any& notes) const = 0;
 
   // The run that classify() gave `codes` is next in the manifest. If exact counts call for more
   // escapes, this appends to `amended` all of the codes to log in their place, and returns true.
   // `values` may have to unpack them, so it should be called only if they are needed.
   virtual bool confirm(const SketchState& /*state*/, ByteView /*codes*/,
-                       const std::function<const std::byte*()>& /*values*/, Bytes& /*notes*/,
+                       const std::function<const std::byte*()>& /*values*/, std::any& /*notes*/,
                        Bytes& /*amended*/) const {
     return false;
   }

@@ -48,7 +48,7 @@ class VectorSketch final : public Sketch<Real> {
   }
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
-                std::span<Bytes> codes, Bytes& /*notes*/) const override {
+                std::span<Bytes> codes, std::any& /*notes*/) const override {
     if (state.runs() >= kernel_.warm_up()) {
       return Classifier<Real, Kernel>(kernel_, shape(state.slab), state, values, codes).run();
     }

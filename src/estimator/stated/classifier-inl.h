@@ -21,18 +21,19 @@ class Classifier {
  public:
   using Key = KeyOf<Real>;
 
-  Classifier(const Promise& promise, const SketchState& state, Bytes& notes)
-      : promise_(promise), state_(state), stored_(state.slab.cells, state.settled), notes_(notes) {}
+  Classifier(const Promise& promise, const SketchState& state)
+      : promise_(promise), state_(state), stored_(state.slab.cells, state.settled) {}
 
-  void classify(std::span<const std::byte* const> values, std::span<Bytes> out) {
-    const bool measures = notes_.empty() && !stored_.is_warming_up();
-    if (measures) measure_room();
+  void classify(std::span<const std::byte* const> values, std::span<Bytes> out, std::any& notes) {
+    const bool measures = !notes.has_value() && !stored_.is_warming_up();
+    if (measures) notes = measure_room();
+    notes_ = std::any_cast<Notes<Word>>(&notes);
     std::vector<CodeWriter<Real, Code>> writers;
     writers.reserve(out.size());
     for (Bytes& bytes : out) writers.emplace_back(bytes, stored_.cells);
-    thread_local std::array<BlockCodes<Code>, kMostClassified> all_codes;
+    thread_local std::array<RunCodes<Code>, kMostClassified> all_codes;
     const std::span codes = std::span(all_codes).first(values.size());
-    Code* next_room = stored_.is_warming_up() ? nullptr : room();
+    Code* next_room = notes_ ? room_of(*notes_) : nullptr;
     for (size_t block = 0; block < blocks_in(stored_.cells); ++block) {
       const size_t first = block * kBlockCells, cells = cells_in_block(block, stored_.cells);
       for (size_t run = 0; run < codes.size() && cells < kBlockCells; ++run) codes[run] = {};
@@ -55,7 +56,6 @@ class Classifier {
         writers[run].add(codes[run], cells, [own](size_t cell) { return load<Real>(own, cell); });
       }
     }
-    if (!found_.empty()) add_tight_gaps(found_, notes_);
   }
 
  private:
@@ -65,31 +65,25 @@ class Classifier {
   static constexpr size_t kLineBytes = kTileCells * sizeof(Real);
   static constexpr size_t kStrip = 16;  // tiles
 
-  struct Bounds {
-    int32_t under, over, limit;  // of a Corridor
-  };
-
-  Code* room() const { return reinterpret_cast<Code*>(notes_.data() + sizeof(NotesHeader)); }
+  static Code* room_of(const Notes<Word>& notes) { return reinterpret_cast<Code*>(notes.room.data()); }
 
   // How many more values each gap can take before the round, with no chance of finding it full.
   // Counts only grow, so a gap that is outside a corridor at its widest cannot enter it.
-  HWY_NOINLINE void measure_room() {
-    NotesHeader fresh{.measured = state_.runs(), .confirmed = state_.runs()};
+  HWY_NOINLINE Notes<Word> measure_room() {
+    Notes<Word> notes{.measured = state_.runs(), .confirmed = state_.runs()};
+    size_t gaps = 0;
     for (size_t group = 0; group < stored_.cells; group += kGroupCells) {
       const uint32_t tallest = stored_.tallest(group);
-      fresh.tallest = std::max(fresh.tallest, tallest);
-      fresh.tight_start += (tallest - 1) * kGroupCells * sizeof(Code);
+      notes.tallest = std::max(notes.tallest, tallest), gaps += (tallest - 1) * kGroupCells;
     }
-    notes_.resize(fresh.tight_start);
-    header_of(notes_) = fresh;
+    notes.room = Buffer::allocate(gaps * sizeof(Code));
+    std::fill_n(room_of(notes), gaps, 0);
     QUORRA_CHECK(stored_.keys.size() <= UINT32_MAX);
-    std::vector<Bounds> widest;
-    for (const Corridor& corridor : widest_corridors(promise_, state_))
-      widest.push_back({int32_t(corridor.under), int32_t(corridor.over), int32_t(corridor.limit)});
+    const std::vector<Bounds> widest = widest_corridors(promise_, state_);
     std::optional<BlockTally<Real, Word>> tally;
     if (state_.runs() != state_.settled.runs) tally.emplace(state_);
     std::span<const Word> words = stored_.words;
-    Code* next_room = room();
+    Code* next_room = room_of(notes);
     for (size_t cell = 0; cell < stored_.cells; cell += kTileCells) {
       if (tally && cell % kBlockCells == 0) tally->seek(cell), words = tally->words();
       if (cell > 0 && cell % kGroupCells == 0)
@@ -98,6 +92,7 @@ class Classifier {
       measure_room(widest, tile, words, next_room + cell % kGroupCells);
       words = words.subspan(tile.items());
     }
+    return notes;
   }
 
   HWY_INLINE void measure_room(std::span<const Bounds> widest, const TileSeries& tile,
@@ -142,7 +137,7 @@ class Classifier {
   // Returns the most markers that one of its series has. There are more streams of values than the
   // processor can follow, so they are fetched as in kernel/classify-inl.h.
   HWY_NOINLINE size_t classify_tile(std::span<const std::byte* const> values, size_t first,
-                                    std::span<BlockCodes<Code>> codes) {
+                                    std::span<RunCodes<Code>> codes) {
     const size_t count = std::min<size_t>(kTileCells, stored_.cells - first), runs = values.size();
     const size_t in_strip = first / kTileCells % kStrip;
     const size_t next_strip = first * sizeof(Real) + (kStrip - in_strip) * kLineBytes;
@@ -160,8 +155,8 @@ class Classifier {
     }
     const Key* next_keys = stored_.keys.data();
     const auto classify_runs = [&](const auto& find) HWY_ATTR {
-      Code* to = &codes[0][first % kBlockCells];
-      for (size_t run = 0, ahead = in_strip * runs; run < runs; ++run, ++ahead, to += kBlockCells) {
+      for (size_t run = 0, ahead = in_strip * runs; run < runs; ++run, ++ahead) {
+        Code* const to = &codes[run][first % kBlockCells];
         const std::byte* const later =
             values[ahead / kStrip] + next_strip + ahead % kStrip * kLineBytes;
         for (size_t byte = 0; byte < kLineBytes; byte += kCacheLine)
@@ -195,7 +190,7 @@ class Classifier {
   }
 
   // Takes a group's hits from its room, and sees to the gaps that had too little.
-  HWY_NOINLINE void use_room(std::span<BlockCodes<Code>> codes, size_t first_cell,
+  HWY_NOINLINE void use_room(std::span<RunCodes<Code>> codes, size_t first_cell,
                              size_t first_marker, size_t tallest, Code* room) {
     constexpr auto kTag = kCodes<Code>;
     short_.clear();
@@ -223,10 +218,11 @@ class Classifier {
         const bool watched = is_watched(stored_.keys.subspan(start[lane], sizes[lane]), gap);
         room[(gap - 1) * kGroupCells + lane] = watched ? 0 : kIgnored;
         if (!watched) {
-          found_.push_back({uint32_t(cell), uint32_t(gap), uint32_t(start[lane])});
+          notes_->tight.push_back({uint32_t(cell), uint32_t(gap), uint32_t(start[lane])});
+          hwy::Prefetch(&stored_.words[start[lane] + gap]);
           continue;
         }
-        for (BlockCodes<Code>& run : codes) {
+        for (RunCodes<Code>& run : codes) {
           Code& code = run[cell % kBlockCells];
           code = code == 2 * gap ? 0 : code;
         }
@@ -237,8 +233,7 @@ class Classifier {
   const Promise& promise_;
   const SketchState& state_;
   const StoredSlab<Real, Word> stored_;
-  Bytes& notes_;
-  std::vector<TightGap> found_;
+  Notes<Word>* notes_ = nullptr;  // null in the warm-up
   std::vector<std::pair<size_t, uint64_t>> short_;  // a gap, and the cells in which it ran out
   size_t next_marker_ = 0;
   TileSearch<Key> search_;

@@ -32,6 +32,12 @@ constexpr size_t cells_in_block(size_t block, size_t cells) {
 template <class Code>
 struct alignas(kCacheLine) BlockCodes : std::array<Code, kBlockCells> {};
 
+// For lists of runs, whose codes for one cell would otherwise compete for a few sets of the cache.
+template <class Code>
+struct RunCodes : BlockCodes<Code> {
+  std::array<std::byte, kCacheLine> spacing;
+};
+
 template <class Code>
 constexpr hn::CappedTag<Code, kGroupCells> kCodes;
 
@@ -68,13 +74,18 @@ HWY_INLINE uint64_t zeros_of(const Code* group) {
 
 template <class Code>
 HWY_INLINE void for_each_escape(const BlockCodes<Code>& codes, size_t cells, const auto& visit) {
-  // Most groups have none, but which do cannot be predicted.
+  // Most groups have none, but which do cannot be predicted. In the warm-up, most have no others.
   std::array<uint64_t, kGroups> zeros;
   unsigned groups = 0;
+  uint64_t everywhere = ~uint64_t{0};
 #pragma GCC unroll 8
   for (size_t group = 0; group < kGroups; ++group) {
     zeros[group] = zeros_of(&codes[group * kGroupCells]);
-    groups |= (zeros[group] != 0) << group;
+    groups |= (zeros[group] != 0) << group, everywhere &= zeros[group];
+  }
+  if (everywhere == ~uint64_t{0}) {
+    for (size_t cell = 0; cell < cells; ++cell) visit(cell);
+    return;
   }
   while (groups != 0) {
     const size_t group = std::countr_zero(groups);
@@ -86,20 +97,13 @@ HWY_INLINE void for_each_escape(const BlockCodes<Code>& codes, size_t cells, con
   }
 }
 
-// A block's first byte is its number of planes, and these.
-constexpr uint8_t kLowPlanesWhole = 32, kSomeTies = 64, kMostlyTies = 128;
+// A block's first byte is its number of planes, whether the lowest four are stored as nibbles, and
+// the form of its ties.
+constexpr uint8_t kPlaneCount = 31, kNibbles = 32, kTieForm = 192;
+constexpr uint8_t kFewTies = 64, kPlainTies = 128, kMostlyTies = 192;
+constexpr size_t kNibblePlanes = 4, kNibbleBytes = kBlockCells / 2;
 
 using TieWords = std::array<uint64_t, kGroups>;
-
-// The usual numbers of planes get code of their own, without a loop.
-template <class Code>
-HWY_INLINE void with_planes(int planes, const auto& visit) {
-  if constexpr (sizeof(Code) == 1 && HWY_TARGET != HWY_SCALAR) {
-    if (planes == 5) return visit(std::integral_constant<int, 5>());
-    if (planes == 6) return visit(std::integral_constant<int, 6>());
-  }
-  visit(planes);
-}
 
 inline void invert(TieWords& ties, size_t cells) {
   for (size_t group = 0; group * kGroupCells < cells; ++group) {
@@ -116,54 +120,38 @@ class CodeWriter {
     out.resize(start_ + blocks_in(cells) * sizeof(uint32_t));
   }
 
-  // Each bit of the codes is a plane, with a word for each group that needs it. Ties are rare, or
-  // else nearly universal, so theirs is stored by the byte. A dry block then costs next to nothing.
-  // The codes beyond `cells` are 0. It asks value_of(cell) for each escape in turn.
+  // Each bit of the codes is a plane, with a word for each group that needs it. Ties are mostly
+  // rare, or else nearly universal, so theirs is stored by the byte. A dry block then costs next to
+  // nothing. The codes beyond `cells` are 0. It asks value_of(cell) for each escape in turn.
   void add(const BlockCodes<Code>& codes, size_t cells, const auto& value_of) {
     Code used = 0;
     for (const Code code : codes) used |= code;
-    const int planes = std::bit_width(Code(used >> 1));
-    const auto word_of = [&](size_t group, int bit) HWY_ATTR {
-      return bits_of(&codes[group * kGroupCells], [&](auto tag, auto code) HWY_ATTR {
-        return hn::TestBit(code, hn::Set(tag, Code(1u << bit)));
-      });
-    };
-
+    const size_t planes = std::bit_width(Code(used >> 1));
     std::array<std::byte, 2 * kBlockCells*(sizeof(Code) + sizeof(Real))> block;
-    uint8_t* const present = reinterpret_cast<uint8_t*>(&block[1]);
-    std::fill_n(present, 8 * sizeof(Code), UINT8_MAX);
-    std::byte* next = &block[1 + planes];
-    with_planes<Code>(planes, [&](auto known) HWY_ATTR {
-      const int count = known;
-      for (size_t group = 0; group < kGroups; ++group) {
-#pragma GCC unroll 6
-        for (int plane = 0; plane < count; ++plane) {
-          const uint64_t word = word_of(group, plane + 1);
-          if (HWY_LIKELY(word != 0)) {
-            next = store(word, next);
-          } else {
-            present[plane] ^= 1 << group;
-          }
-        }
-      }
-    });
+    std::byte* next = &block[1];
     uint8_t header = planes;
-    if (used & 1) {
-      TieWords ties{};
-      size_t count = 0;
-      for (size_t group = 0; group < ties.size(); ++group)
-        count += std::popcount(ties[group] = word_of(group, 0));
-      header |= 2 * count > cells ? kSomeTies | kMostlyTies : kSomeTies;
-      if (header & kMostlyTies) invert(ties, cells);
-      next = store_ties(ties, next);
+    size_t plane = 0;
+    if (needs_low_planes_everywhere(codes)) {
+      header |= kNibbles, plane = kNibblePlanes;
+      for (size_t i = 0; i < kNibbleBytes; ++i)
+        next[i] = std::byte((codes[i] >> 1 & 0x0f) | (codes[i + kNibbleBytes] << 3 & 0xf0));
+      next += kNibbleBytes;
     }
-    int whole = 0;
-    while (whole + 1 < planes && present[whole] == UINT8_MAX) ++whole;
-    const size_t omitted = whole + 1 == planes ? whole : 0;
-    header |= omitted > 0 ? kLowPlanesWhole : 0;
-    block[omitted] = std::byte{header};
+    for (; plane < planes; ++plane) {
+      std::byte* const groups_place = next++;
+      unsigned groups = 0;
+#pragma GCC unroll 8
+      for (size_t group = 0; group < kGroups; ++group) {
+        const uint64_t word = word_of(codes, group, 2u << plane);
+        store(word, next);
+        next += sizeof word * (word != 0), groups |= (word != 0) << group;
+      }
+      *groups_place = std::byte(groups);
+    }
+    if (used & 1) header |= store_ties(codes, cells, next);
+    block[0] = std::byte{header};
     for_each_escape(codes, cells, [&](size_t cell) { next = store<Real>(value_of(cell), next); });
-    copy({&block[omitted], next});
+    copy({block.data(), next});
   }
 
   void copy(ByteView block) {
@@ -172,8 +160,45 @@ class CodeWriter {
   }
 
  private:
+  static HWY_INLINE uint64_t word_of(const BlockCodes<Code>& codes, size_t group, Code bit) {
+    return bits_of(&codes[group * kGroupCells], [bit](auto tag, auto code) HWY_ATTR {
+      return hn::TestBit(code, hn::Set(tag, bit));
+    });
+  }
+
+  // If so, nibbles take no more room, and less time. It looks at 8 cells at each end of each group.
+  static HWY_INLINE bool needs_low_planes_everywhere(const BlockCodes<Code>& codes) {
+    constexpr uint64_t kLowPlanes = 15 << 1;
+    uint64_t everywhere = kLowPlanes;
+#pragma GCC unroll 8
+    for (size_t first = 0; first < kBlockCells; first += kGroupCells) {
+      uint64_t used = 0;
+      for (size_t i = 0; i < sizeof(Code); ++i) {
+        used |= load<uint64_t>(reinterpret_cast<const std::byte*>(&codes[first]), i);
+        used |= load<uint64_t>(reinterpret_cast<const std::byte*>(&codes[first + 56]), i);
+      }
+      for (size_t shift = 32; shift >= 8 * sizeof(Code); shift /= 2) used |= used >> shift;
+      everywhere &= used;
+    }
+    return everywhere == kLowPlanes;
+  }
+
+  // Returns their form.
+  static HWY_NOINLINE uint8_t store_ties(const BlockCodes<Code>& codes, size_t cells,
+                                         std::byte*& next) {
+    TieWords ties;
+    size_t count = 0;
+    for (size_t group = 0; group < kGroups; ++group)
+      count += std::popcount(ties[group] = word_of(codes, group, 1));
+    TieWords exceptions = ties;
+    if (2 * count > cells) invert(exceptions, cells);
+    std::byte* const end = store_bytes_of(exceptions, next);
+    if (end >= next + sizeof ties) return next = store(ties, next), kPlainTies;
+    return next = end, 2 * count > cells ? kMostlyTies : kFewTies;
+  }
+
   // A bit for each word that is not 0; for each of those, one for each byte that is not; the bytes.
-  static std::byte* store_ties(const TieWords& ties, std::byte* next) {
+  static std::byte* store_bytes_of(const TieWords& ties, std::byte* next) {
     std::byte& words = *next++ = std::byte{0};
     for (size_t group = 0; group < ties.size(); ++group) {
       if (ties[group] == 0) continue;
@@ -194,11 +219,18 @@ class CodeWriter {
   size_t start_, blocks_ = 0;
 };
 
+// Asks for as much memory as a block usually takes.
+HWY_INLINE void prefetch_block(const std::byte* first) {
+#pragma GCC unroll 6
+  for (size_t line = 0; line < 6; ++line) hwy::Prefetch(first + line * kCacheLine);
+}
+
 // One block of what a CodeWriter wrote. Throws CorruptData if it does not fit its bytes.
 template <class Real, class Code>
 class CodedBlock {
  public:
-  CodedBlock(ByteView run, size_t block, size_t cells) {
+  HWY_INLINE CodedBlock(ByteView run, size_t block, size_t cells)
+      : cells_(cells_in_block(block, cells)) {
     const size_t blocks = blocks_in(cells), table = blocks * sizeof(uint32_t);
     if (run.size() < table) throw CorruptData("a run's table of blocks is cut short");
     const size_t first = block == 0 ? table : load<uint32_t>(run.data(), block - 1);
@@ -207,87 +239,90 @@ class CodedBlock {
       throw CorruptData("a block of codes is out of place");
     }
     bytes_ = run.subspan(first, end - first);
-    const uint8_t header = byte(0);
-    planes_ = header % kLowPlanesWhole;
-    const size_t omitted = header & kLowPlanesWhole ? planes_ - 1 : 0;
-    if (planes_ >= 8 * sizeof(Code) || omitted > planes_) cut_short();
-    present_.fill(UINT8_MAX);
-    escapes_ = words_ = 1 + planes_ - omitted;
-    escapes_ += omitted * kGroups * sizeof(uint64_t);
-    for (size_t plane = omitted; plane < planes_; ++plane) {
-      present_[plane] = byte(1 + plane - omitted);
-      escapes_ += std::popcount(present_[plane]) * sizeof(uint64_t);
-    }
-    if (header & kSomeTies) load_ties();
-    if (header & kMostlyTies) invert(ties_, cells_in_block(block, cells));
-    if (escapes_ > bytes_.size()) cut_short();
-  }
-
-  // Asks for the memory that the constructor will read, given that it has the table.
-  static void prefetch(ByteView run, size_t block, size_t cells) {
-    const size_t first =
-        block == 0 ? blocks_in(cells) * sizeof(uint32_t) : load<uint32_t>(run.data(), block - 1);
-    for (size_t line = 0; line < 6; ++line) hwy::Prefetch(run.data() + first + line * kCacheLine);
   }
 
   ByteView bytes() const { return bytes_; }
-  // The values whose code is 0, in the order of their cells.
-  ByteView escapes() const { return bytes_.subspan(escapes_); }
 
-  HWY_NOINLINE void decode(BlockCodes<Code>& codes) const {
-    constexpr auto kTag = kCodes<Code>;
-    constexpr size_t kLanes = hn::MaxLanes(kTag), kParts = kGroupCells / kLanes;
-    const auto groups = present_;
-    const std::byte* next = bytes_.data() + words_;
-    with_planes<Code>(planes_, [&](auto known) HWY_ATTR {
-      const int count = known;
-#pragma GCC unroll 1
-      for (size_t group = 0; group < kGroups; ++group) {
-        hn::Vec<hn::CappedTag<Code, kGroupCells>> parts[kParts];
-        const auto add_plane = [&](uint64_t word, Code bit) HWY_ATTR {
-#pragma GCC unroll 8
-          for (size_t i = 0; i < kParts; ++i) {
-            const uint64_t bits = word >> i * kLanes & ~uint64_t{0} >> (64 - kLanes);
-            const auto set = hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&bits));
-            parts[i] = HWY_TARGET <= HWY_AVX3
-                           ? hn::IfThenElse(set, hn::Add(parts[i], hn::Set(kTag, bit)), parts[i])
-                           : hn::Or(parts[i], hn::IfThenElseZero(set, hn::Set(kTag, bit)));
-          }
-        };
-        for (auto& part : parts) part = hn::Zero(kTag);
-        if (ties_[group] != 0) add_plane(ties_[group], 1);
-#pragma GCC unroll 6
-        for (int plane = 0; plane < count; ++plane) {
-          if (HWY_UNLIKELY(!(groups[plane] >> group & 1))) continue;
-          add_plane(load<uint64_t>(std::exchange(next, next + sizeof(uint64_t))), 2u << plane);
-        }
-#pragma GCC unroll 8
-        for (size_t i = 0; i < kParts; ++i)
-          hn::Store(parts[i], kTag, &codes[group * kGroupCells + i * kLanes]);
+  // Returns the values whose code is 0, in the order of their cells.
+  HWY_NOINLINE ByteView decode(BlockCodes<Code>& codes) const {
+    ByteView rest = bytes_;
+    const auto header = uint8_t(*take(rest, 1));
+    const size_t planes = header & kPlaneCount;
+    if (planes >= 8 * sizeof(Code)) throw CorruptData("a block of codes has too many planes");
+    size_t plane = 0;
+    if (header & kNibbles) {
+      spread_nibbles(reinterpret_cast<const uint8_t*>(take(rest, kNibbleBytes)), codes.data());
+      plane = kNibblePlanes;
+    } else {
+#pragma GCC unroll 16
+      for (size_t i = 0; i < kBlockCells; i += hn::Lanes(kCodes<Code>))
+        hn::Store(hn::Zero(kCodes<Code>), kCodes<Code>, &codes[i]);
+    }
+    for (; plane < planes; ++plane) {
+      auto groups = unsigned(*take(rest, 1));
+      const std::byte* words = take(rest, std::popcount(groups) * sizeof(uint64_t));
+      if (groups == UINT8_MAX) {
+        add_plane(words, 2u << plane, codes);
+        continue;
       }
-    });
+      for (; groups != 0; groups &= groups - 1, words += sizeof(uint64_t))
+        add_word(words, 2u << plane, &codes[std::countr_zero(groups) * kGroupCells]);
+    }
+    if (const uint8_t form = header & kTieForm; form == kPlainTies) {
+      add_plane(take(rest, sizeof(TieWords)), 1, codes);
+    } else if (form != 0) {
+      TieWords ties = take_bytes_of_ties(rest);
+      if (form == kMostlyTies) invert(ties, cells_);
+      add_plane(reinterpret_cast<const std::byte*>(&ties), 1, codes);
+    }
+    return rest;
   }
 
  private:
-  [[noreturn]] static void cut_short() { throw CorruptData("a block of codes is cut short"); }
-
-  uint8_t byte(size_t place) const {
-    if (place >= bytes_.size()) cut_short();
-    return uint8_t(bytes_[place]);
+  static HWY_INLINE const std::byte* take(ByteView& rest, size_t size) {
+    if (HWY_UNLIKELY(rest.size() < size)) throw CorruptData("a block of codes is cut short");
+    return std::exchange(rest, rest.subspan(size)).data();
   }
 
-  void load_ties() {
-    for (unsigned words = byte(escapes_++); words != 0; words &= words - 1) {
-      for (unsigned bytes = byte(escapes_++); bytes != 0; bytes &= bytes - 1) {
-        ties_[std::countr_zero(words)] |= uint64_t{byte(escapes_++)} << 8 * std::countr_zero(bytes);
-      }
+  static HWY_INLINE void spread_nibbles(const uint8_t* __restrict nibbles, Code* __restrict codes) {
+    for (size_t i = 0; i < kNibbleBytes; ++i) {
+      codes[i] = uint8_t(nibbles[i] + nibbles[i]) & 0x1e;
+      codes[i + kNibbleBytes] = nibbles[i] >> 3 & 0x1e;
     }
   }
 
+  static HWY_INLINE void add_word(const std::byte* word, Code bit, Code* group) {
+    constexpr auto kTag = kCodes<Code>;
+    constexpr size_t kLanes = hn::MaxLanes(kTag);
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kGroupCells; i += kLanes) {
+      const uint64_t bits = load<uint64_t>(word) >> i & ~uint64_t{0} >> (64 - kLanes);
+      const auto set = hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&bits));
+      hn::Store(hn::Or(hn::Load(kTag, group + i), hn::IfThenElseZero(set, hn::Set(kTag, bit))), kTag,
+                group + i);
+    }
+  }
+
+  static HWY_INLINE void add_plane(const std::byte* words, Code bit, BlockCodes<Code>& codes) {
+#pragma GCC unroll 8
+    for (size_t group = 0; group < kGroups; ++group)
+      add_word(words + group * sizeof(uint64_t), bit, &codes[group * kGroupCells]);
+  }
+
+  static HWY_INLINE TieWords take_bytes_of_ties(ByteView& rest) {
+    TieWords ties{};
+    for (auto words = unsigned(*take(rest, 1)); words != 0; words &= words - 1) {
+      auto bytes = unsigned(*take(rest, 1));
+      uint64_t word = 0;
+      for (const std::byte* next = take(rest, std::popcount(bytes)); bytes != 0; bytes &= bytes - 1)
+        word |= uint64_t(*next++) << 8 * std::countr_zero(bytes);
+      ties[std::countr_zero(words)] = word;
+    }
+    return ties;
+  }
+
   ByteView bytes_;
-  size_t planes_, words_, escapes_;
-  std::array<uint8_t, 8 * sizeof(Code)> present_;  // a bit for each group with a word in the plane
-  TieWords ties_{};
+  size_t cells_;
 };
 
 constexpr size_t kCountedAtOnce = 8;
@@ -296,7 +331,7 @@ using CodeCounts = hn::Vec<hn::CappedTag<Code, kGroupCells>>[kCountedAtOnce];
 
 // Adds how many of the runs had each of the codes first, first + 2 and so on.
 template <class Code>
-HWY_INLINE void count_eight(std::span<const BlockCodes<Code>> runs, size_t cell, Code first,
+HWY_INLINE void count_eight(std::span<const RunCodes<Code>> runs, size_t cell, Code first,
                             CodeCounts<Code>& counts) {
   constexpr auto kTag = kCodes<Code>;
 #if HWY_TARGET != HWY_SCALAR
@@ -327,7 +362,7 @@ HWY_INLINE void count_eight(std::span<const BlockCodes<Code>> runs, size_t cell,
     return;
   }
 #endif
-  for (const BlockCodes<Code>& run : runs) {
+  for (const RunCodes<Code>& run : runs) {
     const auto codes = hn::Sub(hn::Load(kTag, &run[cell]), hn::Set(kTag, first));
 #pragma GCC unroll 8
     for (size_t i = 0; i < kCountedAtOnce; ++i) {
@@ -340,7 +375,7 @@ HWY_INLINE void count_eight(std::span<const BlockCodes<Code>> runs, size_t cell,
 // Calls visit(code, counts) for the codes first, first + 2 and so on, below `end`. It gets how many
 // of the runs had that code, in one vector of cells.
 template <class Code>
-HWY_INLINE void count_codes(std::span<const BlockCodes<Code>> runs, size_t cell, size_t first,
+HWY_INLINE void count_codes(std::span<const RunCodes<Code>> runs, size_t cell, size_t first,
                             size_t end, const auto& visit) {
   for (; first < end; first += 2 * kCountedAtOnce) {
     CodeCounts<Code> counts;

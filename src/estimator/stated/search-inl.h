@@ -40,6 +40,7 @@ class TileSearch {
     if constexpr (kUsual && HWY_TARGET != HWY_SCALAR) {
       if (height_ == 32) return visit(finder(kKnown<1>, kKnown<32>));
       if (height_ == 36) return visit(finder(kKnown<1>, kKnown<36>));
+      if (height_ == 40) return visit(finder(kKnown<1>, kKnown<40>));
     }
     visit(finder(pages_, height_));
   }
@@ -57,7 +58,7 @@ class TileSearch {
     // From the top down, so that `next` ends as the least key that is not below the value.
     Keys gap = 0, next = kBeyond;
     const size_t singles = height - pages * kPage;
-#pragma GCC unroll 5
+#pragma GCC unroll 9
     for (size_t i = 0; i < singles; ++i) {
       const Keys key = lines[height - 1 - i].pack(lane);
       gap = plus(gap, key < x), next = pick(key < x, next, key);

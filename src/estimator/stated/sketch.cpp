@@ -82,22 +82,23 @@ class StatedSketch final : public Sketch<Real> {
   }
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
-                std::span<Bytes> codes, Bytes& notes) const override {
+                std::span<Bytes> codes, std::any& notes) const override {
     const std::span sizes = Stored(state.slab.cells, state.settled).sizes;
-    const uint32_t tallest = !notes.empty()  ? header_of(notes).tallest
+    const uint32_t tallest = notes.has_value() ? std::any_cast<Notes<Word>&>(notes).tallest
                              : sizes.empty() ? 0
                                              : *std::ranges::max_element(sizes);
     with_code<Word>(tallest, [&]<class Code>(Code) {
-      Classifier<Real, Word, Code>(promise_, state, notes).classify(values, codes);
+      Classifier<Real, Word, Code>(promise_, state).classify(values, codes, notes);
     });
   }
 
   bool confirm(const SketchState& state, ByteView codes,
-               const std::function<const std::byte*()>& values, Bytes& notes,
+               const std::function<const std::byte*()>& values, std::any& notes,
                Bytes& amended) const override {
-    if (notes.empty()) return false;  // in the warm-up
-    return with_code<Word>(header_of(notes).tallest, [&]<class Code>(Code) {
-      return TightGaps<Real, Word, Code>(promise_, state, notes).confirm(codes, values, amended);
+    if (!notes.has_value()) return false;  // in the warm-up
+    Notes<Word>& own = std::any_cast<Notes<Word>&>(notes);
+    return with_code<Word>(own.tallest, [&]<class Code>(Code) {
+      return TightGaps<Real, Word, Code>(promise_, state, own).confirm(codes, values, amended);
     });
   }
 

@@ -122,6 +122,13 @@ class BlockTally {
   const StoredSlab<Real, Word> stored;
 
  private:
+  template <class Code>
+  struct alignas(kCacheLine) GroupHits : std::array<Code, kGroupCells> {};
+  struct Escape {
+    uint32_t cell;  // of the block
+    Key key;
+  };
+
   HWY_NOINLINE void load_block(size_t block) {
     if (block * kBlockCells < first_cell_) first_cell_ = first_marker_ = first_escape_ = 0;
     for (; first_cell_ < block * kBlockCells; ++first_cell_)
@@ -138,98 +145,109 @@ class BlockTally {
     }
     tallest_ = tallest;
     keys_ = padded(stored.keys.subspan(first_marker_), start_[cells_] + kStretch + 1, spare_keys_);
-    fresh_.clear();
+    fresh_count_ = 0;
     with_code<Word>(tallest, [&]<class Code>(Code) { add_up<Code>(block, tallest); });
     gather_escapes();
   }
 
   template <class Code>
   HWY_NOINLINE void add_up(size_t block, size_t tallest) {
-    thread_local std::array<BlockCodes<Code>, 32> decoded;
-    thread_local std::vector<BlockCodes<Code>> all_hits;  // how often each code has come
-    const std::span hits(at_least(all_hits, 2 * tallest), 2 * tallest);
-    std::ranges::fill(hits, BlockCodes<Code>{});
+    thread_local std::vector<RunCodes<Code>> decoded;
+    thread_local std::vector<GroupHits<Code>> hits;  // by code
+    const std::span runs(at_least(decoded, backlog_.size()), backlog_.size());
     BlockCodes<Code> highest{};
     for (size_t i = 0; i < cells_; ++i)
       highest[i] = stored.is_warming_up() ? 1 : 2 * (start_[i + 1] - start_[i]) - 1;
-    for (size_t first = 0; first < backlog_.size(); first += decoded.size()) {
-      const auto runs = std::span(decoded).first(std::min(decoded.size(), backlog_.size() - first));
-      for (size_t i = 0; i < runs.size(); ++i) decode(first + i, block, highest, runs[i]);
-      if (!stored.is_warming_up()) add_hits<Code>(runs, hits, first == 0);
-    }
+    for (size_t run = 0; run < runs.size(); ++run) decode(run, block, highest, runs[run]);
     at_least(words_, start_[cells_] + tallest + kStretch);
-    if (!stored.is_warming_up()) count(hits);
+    if (stored.is_warming_up()) return;
+    // The stored words are added a group later, when reading the new ones waits for no store.
+    size_t done = 0;
+    for (size_t group = 0; group < cells_; group += kGroupCells) {
+      count_hits<Code>(runs, group, at_least(hits, 2 * tallest));
+      add_stored_words(std::exchange(done, start_[group]), start_[group]);
+      for (size_t first = group; first < std::min(group + kGroupCells, cells_); first += kTileCells)
+        sum_hits(first, hits.data());
+    }
+    add_stored_words(done, start_[cells_]);
   }
 
   template <class Code>
   HWY_INLINE void decode(size_t run, size_t block, const BlockCodes<Code>& highest,
                          BlockCodes<Code>& codes) try {
     const CodedBlock<Real, Code> coded(backlog_[run], block, stored.cells);
-    for (size_t line = 0; line < 6; ++line)
-      hwy::Prefetch(coded.bytes().data() + coded.bytes().size() + line * kCacheLine);
-    coded.decode(codes);
-    Code excess = 0;
-    for (size_t i = 0; i < kBlockCells; ++i) excess |= std::max(codes[i], highest[i]) - highest[i];
-    if (excess != 0) throw CorruptData("a code names a marker that its series lacks");
-    ByteView values = coded.escapes();
-    for_each_escape(codes, cells_, [&](size_t i) {
-      const Real value = values.size() < sizeof(Real) ? NAN : load<Real>(values.data());
-      if (!std::isfinite(value)) throw CorruptData("an escape is missing, or is not finite");
-      fresh_.emplace_back(i, to_key(value));
-      values = values.subspan(sizeof(Real));
-    });
-    if (!values.empty()) throw CorruptData("a block has more escapes than its codes");
+    prefetch_block(coded.bytes().data() + coded.bytes().size());
+    const ByteView values = coded.decode(codes);
+    constexpr auto kTag = kCodes<Code>;
+    auto excess = hn::Zero(kTag);
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kBlockCells; i += hn::Lanes(kTag)) {
+      const auto most = hn::Load(kTag, &highest[i]);
+      excess = hn::Or(excess, hn::Xor(hn::Max(hn::Load(kTag, &codes[i]), most), most));
+    }
+    if (!hn::AllTrue(kTag, hn::Eq(excess, hn::Zero(kTag))))
+      throw CorruptData("a code names a marker that its series lacks");
+    Escape* const escapes = at_least(fresh_, fresh_count_ + kBlockCells) + fresh_count_;
+    size_t count = 0;
+    for_each_escape(codes, cells_, [&](size_t i) { escapes[count++].cell = i; });
+    if (values.size() != count * sizeof(Real))
+      throw CorruptData("a block's escapes do not match its codes");
+    bool finite = true;
+    for (size_t i = 0; i < count; ++i) {
+      const Real value = load<Real>(values.data(), i);
+      finite &= std::isfinite(value), escapes[i].key = to_key(value);
+    }
+    if (!finite) throw CorruptData("an escape is not finite");
+    fresh_count_ += count;
   } catch (const CorruptData& error) {
     throw CorruptRun(run, error.what());
   }
 
-  // Escapes are not counted. It waits for no memory, so it can fetch the words that count() needs.
+  // Escapes are not counted. It waits for no memory, so it can fetch the group's stored words.
   template <class Code>
-  HWY_INLINE void add_hits(std::span<const BlockCodes<Code>> runs, std::span<BlockCodes<Code>> hits,
-                           bool fetches) const {
+  HWY_INLINE void count_hits(std::span<const RunCodes<Code>> runs, size_t group,
+                             GroupHits<Code>* hits) const {
     constexpr auto kTag = kCodes<Code>;
-    for (size_t group = 0; group < cells_; group += kGroupCells) {
-      const size_t end = 2 * stored.tallest(first_cell_ + group);
-      for (size_t cell = group; cell < group + kGroupCells; cell += hn::Lanes(kTag)) {
-        const auto add = [&](size_t code, auto counts) HWY_ATTR {
-          hn::Store(hn::Add(hn::Load(kTag, &hits[code][cell]), counts), kTag, &hits[code][cell]);
-        };
-        const Word* const words = &stored.words[first_marker_] + start_[std::min(cell, cells_)];
-        count_codes(runs, cell, 2, end, [&](size_t code, auto counts) HWY_ATTR {
-          add(code, counts);
-          for (size_t i = 0; fetches && i < hn::Lanes(kTag); i += kCacheLine / sizeof(Word))
-            __builtin_prefetch(words + (code / 2 - 1) * hn::Lanes(kTag) + i, 0, 2);
-        });
-        auto used = hn::Zero(kTag);
-        for (const auto& run : runs) used = hn::Or(used, hn::Load(kTag, &run[cell]));
-        if (!hn::AllFalse(kTag, hn::TestBit(used, hn::Set(kTag, 1))))
-          count_codes(runs, cell, 1, end, add);
-      }
+    const size_t end = 2 * stored.tallest(first_cell_ + group);
+    for (size_t lane = 0; lane < kGroupCells; lane += hn::Lanes(kTag)) {
+      const size_t cell = group + lane;
+      const Word* const words = &stored.words[first_marker_] + start_[std::min(cell, cells_)];
+      hn::Store(hn::Zero(kTag), kTag, &hits[0][lane]);
+      count_codes(runs, cell, 2, end, [&](size_t code, auto counts) HWY_ATTR {
+        hn::Store(counts, kTag, &hits[code][lane]);
+        for (size_t i = 0; i < hn::Lanes(kTag); i += kCacheLine / sizeof(Word))
+          __builtin_prefetch(words + (code / 2 - 1) * hn::Lanes(kTag) + i, 0, 2);
+      });
+      auto used = hn::Zero(kTag);
+      for (const auto& run : runs) used = hn::Or(used, hn::Load(kTag, &run[cell]));
+      const bool ties = !hn::AllFalse(kTag, hn::TestBit(used, hn::Set(kTag, 1)));
+      count_codes(runs.first(ties ? runs.size() : 0), cell, 1, end,
+                  [&](size_t code, auto counts)
+                      HWY_ATTR { hn::Store(counts, kTag, &hits[code][lane]); });
     }
   }
 
   // A running sum over a series' codes gives, in turn, how many values were below each marker and
   // how many were up to it.
   template <class Code>
-  HWY_INLINE void count(std::span<BlockCodes<Code>> sums) {
-    for (size_t code = 1; code < sums.size(); ++code) {
-      for (size_t i = 0; i < kBlockCells; ++i) sums[code][i] += sums[code - 1][i];
-    }
-    for (size_t first = 0; first < cells_; first += kTileCells) {
-      const TileSeries tile = stored.tile(first_cell_ + first);
-      Line<Word>* const added = at_least(added_, tile.lines());
-      for (size_t line = 0; line < tile.tallest; ++line) {
-        for (size_t lane = 0; lane < kTileCells; lane += kLanes<Word>) {
-          const Pack<Word> below = widened<Word>(&sums[2 * line][first + lane]);
-          const Pack<Word> up_to = widened<Word>(&sums[2 * line + 1][first + lane]);
-          ((below << Counts<Word>::kBits) + up_to).store(&added[line][lane]);
-        }
+  HWY_INLINE void sum_hits(size_t first, const GroupHits<Code>* hits) {
+    const TileSeries tile = stored.tile(first_cell_ + first);
+    Line<Word>* const added = at_least(added_, tile.lines());
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Word>) {
+      Pack<Word> up_to = 0;
+      for (size_t line = 0, i = first % kGroupCells + lane; line < tile.tallest; ++line) {
+        const Pack<Word> below = up_to + widened<Word>(&hits[2 * line][i]);
+        up_to = below + widened<Word>(&hits[2 * line + 1][i]);
+        ((below << Counts<Word>::kBits) + up_to).store(&added[line][lane]);
       }
-      from_lines(tile, added, &words_[start_[first]]);
     }
+    from_lines(tile, added, &words_[start_[first]]);
+  }
+
+  HWY_INLINE void add_stored_words(size_t first, size_t end) {
     const Word* const before = &stored.words[first_marker_];
     Word* __restrict const words = words_.data();
-    for (size_t i = 0, end = start_[cells_]; i < end; ++i) words[i] += before[i];
+    for (size_t i = first; i < end; ++i) words[i] += before[i];
   }
 
   HWY_NOINLINE void gather_escapes() {
@@ -242,7 +260,8 @@ class BlockTally {
     };
     escaped_ = {};
     for_each_earlier([&](size_t i, std::span<const Key> keys) { escaped_[i] = keys.size(); });
-    for (const auto& [i, key] : fresh_) ++escaped_[i];
+    const std::span fresh = std::span(fresh_).first(fresh_count_);
+    for (const auto& [i, key] : fresh) ++escaped_[i];
     size_t total = 0;
     for (const uint32_t count : escaped_) total += count + (count > 0 ? 2 : 0);
     Key* const entries = at_least(escapes_, total + 2);
@@ -258,7 +277,7 @@ class BlockTally {
                        : void(std::ranges::copy(keys, entries + next[i]));
       next[i] += keys.size();
     });
-    for (const auto& [i, key] : fresh_) entries[next[i]++] = key;
+    for (const auto& [i, key] : fresh) entries[next[i]++] = key;
   }
 
   // For a few keys, counting those below each is quicker than a sort, since it has no branches.
@@ -292,7 +311,8 @@ class BlockTally {
   size_t first_cell_ = 0, cells_ = 0, first_marker_ = 0, first_escape_ = 0;  // of the block
   std::array<uint32_t, kBlockCells + 1> start_{};  // each series' first marker in the block
   static_assert(kLongestBacklog <= UINT8_MAX);
-  std::vector<std::pair<uint32_t, Key>> fresh_;                  // the backlog's escapes
+  std::vector<Escape> fresh_;  // the backlog's, of which the first so many are this block's
+  size_t fresh_count_ = 0;
   std::array<uint32_t, kBlockCells> escaped_{}, escapes_end_{};  // of each series
   std::vector<Key> escapes_, sorted_, spare_keys_;
   Lines<Word> added_;

@@ -13,181 +13,235 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::stated::HWY_NAMESPACE {
 
-// A slab's notes are this, then the room of each group as [gap][cell], then the tight gaps.
-struct NotesHeader {
-  uint32_t measured;   // the run count at which the room was
-  uint32_t confirmed;  // the run count after the last confirm()
-  uint32_t tallest;    // the most markers that a series has
-  uint32_t followed;   // the first so many tight gaps, by cell; the rest have left their corridors
-  bool has_fresh;      // some of those have not been counted
-  size_t tight_start = sizeof(NotesHeader);
-};
-
 struct TightGap {
   uint32_t cell, gap;
   uint32_t first_marker;  // of its series
-  // Exact, from the first confirm() on. Until then, `counted` is 0.
-  uint32_t up_to = 0, below = 0, counted = 0;
+};
 
-  HWY_INLINE void count(uint32_t code, int times = 1) {
-    counted += times * (code > 0);
-    up_to += times * (code - 1 < 2 * gap - 1), below += times * (code - 1 < 2 * gap);
-  }
-  // Counts only grow, so it can never be full again.
-  HWY_INLINE bool is_let_go(std::span<const Corridor> widest) const {
-    bool held = false;
-    for (const Corridor& corridor : widest) {
-      held |= (up_to < corridor.under) & (counted - below < corridor.over) &
-              (int32_t(below - up_to) <= corridor.limit);
+// Tight gaps, side by side, with their exact counts.
+template <class Count>
+struct FollowedGaps {
+  static constexpr size_t kSize = 32;
+  std::array<uint32_t, kSize> cell;
+  std::array<Count, kSize> code, up_to, below, counted;  // `code` is that of the gap's values
+
+  // `codes` are a whole slab's.
+  template <class Code>
+  HWY_INLINE void count(const Code* codes) {
+    std::array<Count, kSize> found;
+#pragma GCC unroll 32
+    for (size_t i = 0; i < kSize; ++i) found[i] = codes[cell[i]];
+    for (size_t i = 0; i < kSize; ++i) {
+      const Count counts = found[i] > 0;
+      counted[i] += counts;
+      up_to[i] += counts & (found[i] < code[i]), below[i] += counts & (found[i] <= code[i]);
     }
-    return !held;
+  }
+
+  HWY_INLINE void copy(size_t to, const FollowedGaps& other, size_t from) {
+    cell[to] = other.cell[from], code[to] = other.code[from], up_to[to] = other.up_to[from];
+    below[to] = other.below[from], counted[to] = other.counted[from];
   }
 };
 
-inline NotesHeader& header_of(Bytes& notes) {
-  return *reinterpret_cast<NotesHeader*>(notes.data());
-}
-inline std::span<TightGap> tight_gaps_of(Bytes& notes) {
-  const size_t start = header_of(notes).tight_start;
-  return {reinterpret_cast<TightGap*>(notes.data() + start),
-          (notes.size() - start) / sizeof(TightGap)};
-}
+// What a slab's folds remember until its next round.
+template <class Word>
+struct Notes {
+  uint32_t measured;   // the run count at which the room was
+  uint32_t confirmed;  // the run count after the last confirm()
+  uint32_t tallest;    // the most markers that a series has
+  Buffer room;         // of each group, as [gap][cell]
+  std::vector<TightGap> tight;
+  // The first so many of those have been counted. Those that are still in a corridor are followed.
+  size_t counted = 0, followed_count = 0;
+  std::vector<FollowedGaps<SizeOf<Word>>> followed;
+  std::vector<uint32_t> followed_blocks;
+};
 
-inline void add_tight_gaps(std::span<TightGap> found, Bytes& notes) {
-  std::ranges::sort(found, {}, &TightGap::cell);
-  notes.resize(notes.size() + found.size_bytes());
-  const std::span<TightGap> all = tight_gaps_of(notes);
-  const auto followed = all.begin() + header_of(notes).followed;
-  // It takes the places of some that have been let go, whose order does not matter.
-  const size_t displaced = std::min<size_t>(found.size(), all.end() - followed - found.size());
-  std::copy_n(followed, displaced, all.end() - displaced);
-  std::ranges::copy(found, followed);
-  std::ranges::inplace_merge(all.begin(), followed, followed + found.size(), {}, &TightGap::cell);
-  header_of(notes).followed += found.size(), header_of(notes).has_fresh = true;
-}
+// A corridor's edges and limit, in the numbers that vector code compares.
+struct Bounds {
+  int32_t under, over, limit;
+};
 
 // Until the slab's next round.
-inline std::vector<Corridor> widest_corridors(const Promise& promise, const SketchState& state) {
-  return promise.widest_corridors(state.runs(), promise.next_round(state.slab.step, state.runs()));
+inline std::vector<Bounds> widest_corridors(const Promise& promise, const SketchState& state) {
+  std::vector<Bounds> widest;
+  for (const Corridor& corridor :
+       promise.widest_corridors(state.runs(), promise.next_round(state.slab.step, state.runs())))
+    widest.push_back({int32_t(corridor.under), int32_t(corridor.over), int32_t(corridor.limit)});
+  return widest;
 }
 
 template <class Real, class Word, class Code>
 class TightGaps {
  public:
-  TightGaps(const Promise& promise, const SketchState& state, Bytes& notes)
+  TightGaps(const Promise& promise, const SketchState& state, Notes<Word>& notes)
       : promise_(promise), state_(state), stored_(state.slab.cells, state.settled), notes_(notes) {}
 
   // As Sketch::confirm().
   HWY_NOINLINE bool confirm(ByteView coded, const std::function<const std::byte*()>& values,
                             Bytes& amended) {
-    const std::vector<uint32_t> full = full_cells(coded);
-    if (full.empty()) return false;
-    const std::byte* const all_values = values();
-    for (const uint32_t cell : full) hwy::Prefetch(all_values + cell * sizeof(Real));
-    CodeWriter<Real, Code> writer(amended, stored_.cells);
-    auto next = full.begin();
-    for (size_t block = 0; block < blocks_in(stored_.cells); ++block) {
-      const CodedBlock<Real, Code> old(coded, block, stored_.cells);
-      if (next == full.end() || *next / kBlockCells > block) {
-        writer.copy(old.bytes());
-        continue;
-      }
-      BlockCodes<Code> codes;
-      old.decode(codes);
-      for (auto cell = next; cell != full.end() && *cell / kBlockCells == block; ++cell)
-        codes[*cell % kBlockCells] = 0;
-      size_t earlier = 0;  // which are at hand, unlike the run's values
-      writer.add(codes, cells_in_block(block, stored_.cells), [&](size_t cell) {
-        return next != full.end() && *next == block * kBlockCells + cell
-                   ? load<Real>(all_values, *next++)
-                   : load<Real>(old.escapes().data(), earlier++);
-      });
+    QUORRA_CHECK(state_.runs() >= notes_.measured);
+    if (std::exchange(notes_.confirmed, state_.runs() + 1) != state_.runs()) {
+      // What was counted from runs that have been undone no longer holds.
+      notes_.counted = notes_.followed_count = 0;
+      notes_.followed.clear();
     }
-    return true;
+    const bool has_fresh = notes_.counted < notes_.tight.size();
+    if (!has_fresh && notes_.followed_count == 0) return false;
+    thread_local std::vector<BlockCodes<Code>> codes;
+    thread_local std::vector<const std::byte*> escapes;
+    codes_ = at_least(codes, blocks_in(stored_.cells));
+    escapes_ = at_least(escapes, blocks_in(stored_.cells));
+    // Most tight gaps are on their way out of a corridor.
+    if (has_fresh || state_.runs() % kRunsPerSweep == 0) sweep(count_fresh());
+
+    const ByteView followed = std::as_bytes(std::span(notes_.followed));
+    prefetch(followed, 0, followed.size());
+    for (const uint32_t block : notes_.followed_blocks) {
+      const CodedBlock<Real, Code> own(coded, block, stored_.cells);
+      escapes_[block] = own.decode(codes_[block]).data();
+    }
+    const std::vector<uint32_t> full = full_cells();
+    const std::byte* const all_values = full.empty() ? nullptr : values();
+    for (const uint32_t cell : full) {
+      hwy::Prefetch(all_values + cell * sizeof(Real));
+      codes_[cell / kBlockCells][cell % kBlockCells] = 0;
+    }
+    for (Followed& gaps : notes_.followed) gaps.count(flat_codes());
+    if (!full.empty()) amend(coded, full, all_values, amended);
+    return !full.empty();
   }
 
  private:
-  // The cells whose value in the next run finds its gap full.
-  HWY_NOINLINE std::vector<uint32_t> full_cells(ByteView coded) {
-    NotesHeader& header = header_of(notes_);
-    QUORRA_CHECK(state_.runs() >= header.measured);
-    if (std::exchange(header.confirmed, state_.runs() + 1) != state_.runs()) {
-      // What was counted from runs that have been undone no longer holds.
-      for (TightGap& tight : tight_gaps_of(notes_)) tight.counted = 0;
-      std::ranges::sort(tight_gaps_of(notes_), {}, &TightGap::cell);
-      header.followed = tight_gaps_of(notes_).size(), header.has_fresh = true;
+  using Followed = FollowedGaps<SizeOf<Word>>;
+  static constexpr size_t kAtOnce = Followed::kSize;
+  static constexpr uint32_t kRunsPerSweep = 16;
+
+  static size_t lanes_in(size_t part, size_t count) {
+    return std::min(kAtOnce, count - part * kAtOnce);
+  }
+  const Code* flat_codes() const { return reinterpret_cast<const Code*>(codes_); }
+
+  std::vector<uint32_t> blocks_of(std::span<const Followed> all, size_t count) const {
+    std::vector<uint32_t> blocks(blocks_in(stored_.cells));
+    for (size_t part = 0; part < all.size(); ++part) {
+      for (const uint32_t cell : std::span(all[part].cell).first(lanes_in(part, count)))
+        blocks[cell / kBlockCells] = 1;
     }
-    const std::span<TightGap> gaps = tight_gaps_of(notes_).first(header.followed);
-    std::vector<uint32_t> full;
-    if (gaps.empty()) return full;
-    prefetch<TightGap>(gaps, 0, gaps.size());
-    const std::span<const Corridor> corridors = promise_.corridors(state_.runs());
-    if (header.has_fresh) {
-      backlog_ = state_.backlog();
-      for (const TightGap& tight : gaps) {
-        if (tight.counted > 0) continue;
-        hwy::Prefetch(&stored_.words[tight.first_marker + tight.gap]);
-        hwy::Prefetch(&stored_.words[tight.first_marker + stored_.sizes[tight.cell] - 1]);
+    size_t used = 0;
+    for (size_t block = 0; block < blocks.size(); ++block) {
+      if (blocks[block] != 0) blocks[used++] = block;
+    }
+    blocks.resize(used);
+    return blocks;
+  }
+
+  // The gaps that have become tight since the last call, counted up to the last run.
+  HWY_NOINLINE std::vector<Followed> count_fresh() {
+    const std::span fresh = std::span(notes_.tight).subspan(notes_.counted);
+    std::vector<Followed> all((fresh.size() + kAtOnce - 1) / kAtOnce);
+    if (fresh.empty()) return all;
+    for (size_t i = 0; i < fresh.size(); ++i) {
+      const auto [cell, gap, first_marker] = fresh[i];
+      const std::span words = stored_.words.subspan(first_marker, stored_.sizes[cell]);
+      Followed& gaps = all[i / kAtOnce];
+      gaps.cell[i % kAtOnce] = cell, gaps.code[i % kAtOnce] = 2 * gap;
+      gaps.up_to[i % kAtOnce] = Counts<Word>::up_to(words[gap - 1]);
+      gaps.below[i % kAtOnce] = Counts<Word>::below(words[gap]);
+      gaps.counted[i % kAtOnce] = Counts<Word>::up_to(words.back());
+    }
+    const std::vector<uint32_t> blocks = blocks_of(all, fresh.size());
+    const std::vector<ByteView> backlog = state_.backlog();
+    for (size_t run = 0; run < backlog.size(); ++run) {
+      // Each run's blocks lie at much the same places.
+      const std::byte* const next = backlog[std::min(run + 1, backlog.size() - 1)].data();
+      hwy::Prefetch(next), hwy::Prefetch(next + kCacheLine);
+      for (const uint32_t block : blocks) {
+        const CodedBlock<Real, Code> coded(backlog[run], block, stored_.cells);
+        prefetch_block(next + (coded.bytes().data() - backlog[run].data()));
+        coded.decode(codes_[block]);
       }
+      for (Followed& gaps : all) gaps.count(flat_codes());
     }
-    for (auto first = gaps.begin(), end = first; first != gaps.end(); first = end) {
-      const size_t block = first->cell / kBlockCells;
-      if (header.has_fresh) count_exactly({first, gaps.end()}, block);
-      BlockCodes<Code> codes;
-      CodedBlock<Real, Code>(coded, block, stored_.cells).decode(codes);
-      for (; end != gaps.end() && end->cell / kBlockCells == block; ++end) {
-        Code& code = codes[end->cell % kBlockCells];
-        if (HWY_UNLIKELY(code == 2 * end->gap) &&
-            is_full(corridors, end->up_to, end->below, end->counted)) {
-          // The cell's other gaps have counted it too soon.
-          for (auto other = end; other != first && (--other)->cell == end->cell;)
-            other->count(code, -1);
-          full.push_back(end->cell), code = 0;
+    return all;
+  }
+
+  // From now on it follows the fresh gaps too, but none that has left its corridors. Counts only
+  // grow, so such a gap can never be full again.
+  HWY_NOINLINE void sweep(std::span<const Followed> fresh) {
+    const std::vector<Bounds> widest = widest_corridors(promise_, state_);
+    const size_t parts = notes_.followed.size();
+    notes_.followed.resize(parts + fresh.size());
+    size_t kept = 0;
+    const auto keep_held = [&](const Followed& gaps, size_t lanes) HWY_ATTR {
+      std::array<int32_t, kAtOnce> held{};
+      for (const Bounds& corridor : widest) {
+        for (size_t i = 0; i < kAtOnce; ++i) {
+          const int32_t up_to = gaps.up_to[i], below = gaps.below[i], counted = gaps.counted[i];
+          held[i] |= (up_to < corridor.under) & (counted - below < corridor.over) &
+                     (below - up_to <= corridor.limit);
         }
-        end->count(code);
+      }
+      for (size_t i = 0; i < lanes; kept += held[i++])
+        notes_.followed[kept / kAtOnce].copy(kept % kAtOnce, gaps, i);
+    };
+    for (size_t part = 0; part < parts; ++part)
+      keep_held(notes_.followed[part], lanes_in(part, notes_.followed_count));
+    for (size_t part = 0; part < fresh.size(); ++part)
+      keep_held(fresh[part], lanes_in(part, notes_.tight.size() - notes_.counted));
+    notes_.followed.resize((kept + kAtOnce - 1) / kAtOnce);
+    notes_.followed_count = kept, notes_.counted = notes_.tight.size();
+    notes_.followed_blocks = blocks_of(notes_.followed, kept);
+  }
+
+  // The cells, ascending, whose value in the decoded run finds its gap full.
+  HWY_NOINLINE std::vector<uint32_t> full_cells() const {
+    const std::span<const Corridor> corridors = promise_.corridors(state_.runs());
+    const Code* const codes = flat_codes();
+    std::vector<uint32_t> full;
+    for (size_t part = 0; part < notes_.followed.size(); ++part) {
+      const Followed& gaps = notes_.followed[part];
+      uint64_t hits = 0;
+#pragma GCC unroll 32
+      for (size_t i = 0; i < kAtOnce; ++i) hits |= uint64_t{codes[gaps.cell[i]] == gaps.code[i]} << i;
+      hits &= (uint64_t{1} << lanes_in(part, notes_.followed_count)) - 1;
+      for (; hits != 0; hits &= hits - 1) {
+        const size_t i = std::countr_zero(hits);
+        if (is_full(corridors, gaps.up_to[i], gaps.below[i], gaps.counted[i]))
+          full.push_back(gaps.cell[i]);
       }
     }
-    // Most tight gaps are on their way out of a corridor.
-    if (std::exchange(header.has_fresh, false) || state_.runs() % kRunsPerSweep == 0) {
-      const std::vector<Corridor> widest = widest_corridors(promise_, state_);
-      header.followed = 0;
-      for (TightGap& tight : gaps) {
-        if (!tight.is_let_go(widest)) std::swap(tight, gaps[header.followed++]);
-      }
-    }
+    std::ranges::sort(full);
     return full;
   }
 
-  // Going through the backlog costs a cache miss for each run, so it serves all of a block's gaps.
-  HWY_NOINLINE void count_exactly(std::span<TightGap> gaps, size_t block) {
-    fresh_.clear();
-    for (TightGap& tight : gaps) {
-      if (tight.cell / kBlockCells > block) break;
-      if (tight.counted > 0) continue;
-      const std::span words = stored_.words.subspan(tight.first_marker, stored_.sizes[tight.cell]);
-      tight.up_to = Counts<Word>::up_to(words[tight.gap - 1]);
-      tight.below = Counts<Word>::below(words[tight.gap]);
-      tight.counted = Counts<Word>::up_to(words.back());
-      fresh_.push_back(&tight);
-    }
-    if (fresh_.empty()) return;
-    for (const ByteView run : backlog_) {
-      if (block + 1 < blocks_in(stored_.cells))
-        CodedBlock<Real, Code>::prefetch(run, block + 1, stored_.cells);
-      BlockCodes<Code> codes;
-      CodedBlock<Real, Code>(run, block, stored_.cells).decode(codes);
-      for (TightGap* tight : fresh_) tight->count(codes[tight->cell % kBlockCells]);
+  HWY_NOINLINE void amend(ByteView coded, std::span<const uint32_t> full, const std::byte* values,
+                          Bytes& amended) const {
+    CodeWriter<Real, Code> writer(amended, stored_.cells);
+    auto next = full.begin();
+    for (size_t block = 0; block < blocks_in(stored_.cells); ++block) {
+      const ByteView old = CodedBlock<Real, Code>(coded, block, stored_.cells).bytes();
+      if (next == full.end() || *next / kBlockCells > block) {
+        writer.copy(old);
+        continue;
+      }
+      const std::byte* earlier = escapes_[block];  // which are at hand, unlike the run's values
+      writer.add(codes_[block], cells_in_block(block, stored_.cells), [&](size_t cell) {
+        return next != full.end() && *next == block * kBlockCells + cell
+                   ? load<Real>(values, *next++)
+                   : load<Real>(std::exchange(earlier, earlier + sizeof(Real)));
+      });
     }
   }
-
-  static constexpr uint32_t kRunsPerSweep = 16;
 
   const Promise& promise_;
   const SketchState& state_;
   const StoredSlab<Real, Word> stored_;
-  Bytes& notes_;
-  std::vector<ByteView> backlog_;
-  std::vector<TightGap*> fresh_;
+  Notes<Word>& notes_;
+  // Of one run, by block. Only the blocks that have followed gaps are decoded.
+  BlockCodes<Code>* codes_ = nullptr;
+  const std::byte** escapes_ = nullptr;
 };
 
 }  // namespace quorra::estimator::stated::HWY_NAMESPACE
