@@ -90,12 +90,13 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
 uint64_t LiveShard::overflow_bytes() const {
   const ShardArithmetic& arithmetic = context_.arithmetic;
   if (!last_ || arithmetic.layout().estimator.kind != estimator::EstimatorKind::kStated) return 0;
-  uint64_t bytes = 0;
+  if (overflow_.of.lock() == last_) return overflow_.bytes;
+  overflow_ = {last_};
   for (SlabIndex index = 0; index < last_->slabs.size(); ++index) {
-    bytes += arithmetic.estimator(index).overflow_bytes(arithmetic.layout().slab(id_, index),
+    overflow_.bytes += arithmetic.estimator(index).overflow_bytes(arithmetic.layout().slab(id_, index),
                                                         last_->slabs[index]);
   }
-  return bytes;
+  return overflow_.bytes;
 }
 
 void LiveShard::unload() {

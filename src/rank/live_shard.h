@@ -77,6 +77,11 @@ class LiveShard {
   std::deque<StatePtr> former_;
   bool undoable_ = false;
   bool settled_ = false;  // whether published() has seen to last_
+  // Every report asks for it, and adding it up costs a cache miss for each slab.
+  mutable struct {
+    std::weak_ptr<const ShardState> of;
+    uint64_t bytes = 0;
+  } overflow_;
   std::vector<Foreseen> foreseen_;
   std::shared_ptr<std::vector<estimator::Foresight>> foresight_;  // by slab; only a fold uses it
   bool busy_ = false;
