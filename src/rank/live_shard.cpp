@@ -93,8 +93,8 @@ uint64_t LiveShard::overflow_bytes() const {
   if (overflow_.of.lock() == last_) return overflow_.bytes;
   overflow_ = {last_};
   for (SlabIndex index = 0; index < last_->slabs.size(); ++index) {
-    overflow_.bytes += arithmetic.estimator(index).overflow_bytes(arithmetic.layout().slab(id_, index),
-                                                        last_->slabs[index]);
+    overflow_.bytes += arithmetic.estimator(index).overflow_bytes(
+        arithmetic.layout().slab(id_, index), last_->slabs[index]);
   }
   return overflow_.bytes;
 }

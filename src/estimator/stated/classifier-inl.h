@@ -65,7 +65,9 @@ class Classifier {
   static constexpr size_t kLineBytes = kTileCells * sizeof(Real);
   static constexpr size_t kStrip = 16;  // tiles
 
-  static Code* room_of(const Notes<Word>& notes) { return reinterpret_cast<Code*>(notes.room.data()); }
+  static Code* room_of(const Notes<Word>& notes) {
+    return reinterpret_cast<Code*>(notes.room.data());
+  }
 
   // How many more values each gap can take before the round, with no chance of finding it full.
   // Counts only grow, so a gap that is outside a corridor at its widest cannot enter it.
@@ -233,7 +235,7 @@ class Classifier {
   const Promise& promise_;
   const SketchState& state_;
   const StoredSlab<Real, Word> stored_;
-  Notes<Word>* notes_ = nullptr;  // null in the warm-up
+  Notes<Word>* notes_ = nullptr;                    // null in the warm-up
   std::vector<std::pair<size_t, uint64_t>> short_;  // a gap, and the cells in which it ran out
   size_t next_marker_ = 0;
   TileSearch<Key> search_;

@@ -166,21 +166,20 @@ class CodeWriter {
     });
   }
 
-  // If so, nibbles take no more room, and less time. It looks at 8 cells at each end of each group.
+  // If so, nibbles take no more room than those planes would, and less time.
   static HWY_INLINE bool needs_low_planes_everywhere(const BlockCodes<Code>& codes) {
-    constexpr uint64_t kLowPlanes = 15 << 1;
-    uint64_t everywhere = kLowPlanes;
-#pragma GCC unroll 8
+    constexpr auto kTag = kCodes<Code>;
     for (size_t first = 0; first < kBlockCells; first += kGroupCells) {
-      uint64_t used = 0;
-      for (size_t i = 0; i < sizeof(Code); ++i) {
-        used |= load<uint64_t>(reinterpret_cast<const std::byte*>(&codes[first]), i);
-        used |= load<uint64_t>(reinterpret_cast<const std::byte*>(&codes[first + 56]), i);
+      auto used = hn::Zero(kTag);
+#pragma GCC unroll 8
+      for (size_t i = 0; i < kGroupCells; i += hn::MaxLanes(kTag))
+        used = hn::Or(used, hn::Load(kTag, &codes[first + i]));
+#pragma GCC unroll 4
+      for (size_t plane = 0; plane < kNibblePlanes; ++plane) {
+        if (hn::AllFalse(kTag, hn::TestBit(used, hn::Set(kTag, 2u << plane)))) return false;
       }
-      for (size_t shift = 32; shift >= 8 * sizeof(Code); shift /= 2) used |= used >> shift;
-      everywhere &= used;
     }
-    return everywhere == kLowPlanes;
+    return true;
   }
 
   // Returns their form.
@@ -298,8 +297,8 @@ class CodedBlock {
     for (size_t i = 0; i < kGroupCells; i += kLanes) {
       const uint64_t bits = load<uint64_t>(word) >> i & ~uint64_t{0} >> (64 - kLanes);
       const auto set = hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&bits));
-      hn::Store(hn::Or(hn::Load(kTag, group + i), hn::IfThenElseZero(set, hn::Set(kTag, bit))), kTag,
-                group + i);
+      hn::Store(hn::Or(hn::Load(kTag, group + i), hn::IfThenElseZero(set, hn::Set(kTag, bit))),
+                kTag, group + i);
     }
   }
 

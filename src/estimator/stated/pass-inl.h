@@ -162,7 +162,7 @@ class Pass {
         drop =
             pick(joined, max(drop, pick(wide > c.limit, Floats(kNever), urgency(far, wide))), drop);
         if constexpr (kSplits) {
-          const Bools held = reaches & (near > c.least_below) & (narrow < c.limit + 1);
+          const Bools held = reaches & (near > c.least_below) & (narrow < c.limit);
           split = pick(held, max(split, urgency(near, narrow)), split);
         }
       }

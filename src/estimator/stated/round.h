@@ -112,7 +112,8 @@ class Round {
     for (const Corridor& c : rules_.corridors) {
       if (!c.holds(up_to, rules_.runs - below)) continue;
       if (width > c.limit && upper > lower + 1) return kNever;
-      if (width > c.limit) continue;
+      // Splitting a full gap would leave both halves full.
+      if (width >= c.limit && upper == lower + 1) continue;
       const float depth = std::min(std::min((c.under - up_to) * c.per_under, 1.f),
                                    (below - (rules_.runs - c.over)) * c.per_over);
       const float stay = c.weight * tuning::kEdgeUrgency +

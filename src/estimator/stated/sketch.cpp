@@ -85,8 +85,8 @@ class StatedSketch final : public Sketch<Real> {
                 std::span<Bytes> codes, std::any& notes) const override {
     const std::span sizes = Stored(state.slab.cells, state.settled).sizes;
     const uint32_t tallest = notes.has_value() ? std::any_cast<Notes<Word>&>(notes).tallest
-                             : sizes.empty() ? 0
-                                             : *std::ranges::max_element(sizes);
+                             : sizes.empty()   ? 0
+                                               : *std::ranges::max_element(sizes);
     with_code<Word>(tallest, [&]<class Code>(Code) {
       Classifier<Real, Word, Code>(promise_, state).classify(values, codes, notes);
     });
@@ -194,8 +194,12 @@ namespace quorra::estimator {
 namespace stated {
 HWY_EXPORT(make_float32);
 HWY_EXPORT(make_float64);
-static auto best_float32(const EstimatorSpec& spec) { return HWY_DYNAMIC_DISPATCH(make_float32)(spec); }
-static auto best_float64(const EstimatorSpec& spec) { return HWY_DYNAMIC_DISPATCH(make_float64)(spec); }
+static auto best_float32(const EstimatorSpec& spec) {
+  return HWY_DYNAMIC_DISPATCH(make_float32)(spec);
+}
+static auto best_float64(const EstimatorSpec& spec) {
+  return HWY_DYNAMIC_DISPATCH(make_float64)(spec);
+}
 }  // namespace stated
 
 template <>

@@ -204,7 +204,8 @@ class TightGaps {
       const Followed& gaps = notes_.followed[part];
       uint64_t hits = 0;
 #pragma GCC unroll 32
-      for (size_t i = 0; i < kAtOnce; ++i) hits |= uint64_t{codes[gaps.cell[i]] == gaps.code[i]} << i;
+      for (size_t i = 0; i < kAtOnce; ++i)
+        hits |= uint64_t{codes[gaps.cell[i]] == gaps.code[i]} << i;
       hits &= (uint64_t{1} << lanes_in(part, notes_.followed_count)) - 1;
       for (; hits != 0; hits &= hits - 1) {
         const size_t i = std::countr_zero(hits);
