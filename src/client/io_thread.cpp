@@ -112,7 +112,10 @@ void IoThread::disown() {
 
 void IoThread::serve() {
   pthread_setname_np(pthread_self(), "quorra-send");
-  while (failure_of([this] { loop_.run(); })) faulted_ = true;
+  while (std::optional<Failure> failure = failure_of([this] { loop_.run(); })) {
+    if (!faulted_) fault_ = std::move(failure->reason);
+    faulted_ = true;
+  }
 }
 
 }  // namespace quorra::client

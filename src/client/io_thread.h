@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <string>
 #include <thread>
 
 #include "platform/os/os_loop.h"
@@ -21,6 +22,8 @@ class IoThread {
   OsLoop& loop() { return loop_; }
   // A task has thrown, as when memory runs out, so the loop's users may never make progress.
   bool faulted() const { return faulted_; }
+  // What the first such task threw. Only once it has faulted.
+  const std::string& fault() const { return fault_; }
   // For a forked child, which lacks the thread. Its copies of the sockets would keep the parent's
   // connections open, even after the parent's death. This object must then never be destroyed.
   void disown();
@@ -29,6 +32,7 @@ class IoThread {
   void serve();
 
   OsLoop loop_;
+  std::string fault_;  // set before faulted_, and only once
   std::atomic<bool> faulted_ = false;
   std::thread thread_;
 };
