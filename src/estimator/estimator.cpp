@@ -89,16 +89,19 @@ class SlabEstimator final : public Estimator {
     QUORRA_CHECK(state.runs() + runs.folded() <= max_runs());
     const std::vector<uint32_t> kept = kept_.in(slab);
     if (should_settle(slab, state)) state = settle(slab, state);
-    for (size_t run = 0; run < runs.folded(); ++run) {
-      if (is_full(slab, state)) state = settle(slab, state);
+    for (size_t run = 0; run < runs.folded();) {
+      if (room_in(slab, state) == 0) state = settle(slab, state);
       if (const uint32_t round = round_of(slab, state); round != foresight.round) {
         foresight = {.round = round};
       }
-      const SketchState own(slab, state, prefix_bytes(kept.size()));
-      if (!foresight.find(runs.id(run))) classify(own, kept, runs, run, foresight);
-      Buffer coded = confirmed(own, kept.size(), runs, run, foresight);
-      codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
-      state = state.with(std::move(coded));
+      for (const size_t end = std::min(run + room_in(slab, state), runs.folded()); run < end;
+           ++run) {
+        const SketchState own(slab, state, prefix_bytes(kept.size()));
+        if (!foresight.find(runs.id(run))) classify(own, kept, runs, run, foresight);
+        Buffer coded = confirmed(own, kept.size(), runs, run, foresight);
+        codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
+        state = std::move(state).with(std::move(coded));
+      }
     }
     if (state.runs() <= warm_up(slab)) foresight.runs.clear();  // they are large
     return state;
@@ -149,8 +152,8 @@ class SlabEstimator final : public Estimator {
         if (size < prefix || size > codes.size() - offset) {
           throw CorruptBatch(index, "a run's codes are cut short");
         }
-        if (is_full(slab, state)) settle_all();
-        state = state.with(codes.slice(std::exchange(offset, offset + size), size));
+        if (room_in(slab, state) == 0) settle_all();
+        state = std::move(state).with(codes.slice(std::exchange(offset, offset + size), size));
         sources.push_back(index);
       }
       if (offset != codes.size()) throw CorruptBatch(index, "codes follow the last run");
@@ -222,8 +225,10 @@ class SlabEstimator final : public Estimator {
   uint32_t round_of(const Slab& slab, const SlabState& state) const {
     return sketch_->next_round(slab.step, state.runs() - state.backlog_runs());
   }
-  bool is_full(const Slab& slab, const SlabState& state) const {
-    return state.runs() == round_of(slab, state) || state.backlog_runs() == kLongestBacklog;
+  // For how many more runs the backlog has room.
+  size_t room_in(const Slab& slab, const SlabState& state) const {
+    return std::min<size_t>(round_of(slab, state) - state.runs(),
+                            kLongestBacklog - state.backlog_runs());
   }
 
   // The runs share one buffer, since they are freed at about the same time.
@@ -249,22 +254,26 @@ class SlabEstimator final : public Estimator {
   void classify(const SketchState& state, std::span<const uint32_t> kept, const RunSource& runs,
                 size_t first, Foresight& foresight) const {
     thread_local std::array<Bytes, kMostClassified> scratch, codes;
-    // Runs seldom finish in just the order foreseen, so it takes more than the round has room for.
+    // Runs seldom finish in just the order foreseen, so of those it takes more than the round has
+    // room for.
     const size_t room = foresight.round - state.runs();
-    const size_t end = first + (state.runs() < warm_up(state.slab) ? 1 : 2 * room + 2);
+    const size_t sure = std::min(room, runs.folded() - first);
+    const size_t unsure = sure == room ? 0 : 2 * (room - sure) + 2;
+    const size_t end = first + (state.runs() < warm_up(state.slab) ? 1 : sure + unsure);
     std::vector<Foresight::Classified> known;
     std::vector<uint64_t> ids;
     std::vector<const std::byte*> values;
     known.reserve(kMostClassified), ids.reserve(kMostClassified), values.reserve(kMostClassified);
     for (size_t run = first; run < runs.size(); ++run) {
       const size_t place = values.size();
-      if (const Buffer* coded = foresight.find(runs.id(run))) {
-        known.push_back({runs.id(run), *coded});
+      const uint64_t id = runs.id(run);
+      if (const Buffer* coded = foresight.find(id)) {
+        known.push_back({id, *coded});
       } else if (run < end && place < kMostClassified) {
         const std::byte* const own = runs.values(run, scratch[place]);
         QUORRA_CHECK(own || run >= runs.folded());
         if (!own) continue;
-        ids.push_back(runs.id(run)), values.push_back(own);
+        ids.push_back(id), values.push_back(own);
         codes[place].resize(prefix_bytes(kept.size()));
         for (size_t i = 0; i < kept.size(); ++i) {
           std::memcpy(&codes[place][prefix_bytes(i)], own + kept[i] * sizeof(Real), sizeof(Real));

@@ -34,16 +34,14 @@ SlabState::SlabState(Settled settled) : settled_runs_(settled.runs), runs_(settl
   settled_ = &oldest->settled;
 }
 
-SlabState SlabState::with(Buffer coded) const {
-  SlabState next = *this;
-  ++next.runs_;
-  next.backlog_bytes_ += coded.size();
+SlabState SlabState::with(Buffer coded) && {
   if (!newest_ || !newest_->take(runs_ - newest_->first)) {
-    next.newest_ = std::make_shared<const Link>(runs_, std::move(next.newest_));
-    QUORRA_CHECK(next.newest_->take(0));
+    newest_ = std::make_shared<const Link>(runs_, std::move(newest_));
+    QUORRA_CHECK(newest_->take(0));
   }
-  next.newest_->coded[runs_ - next.newest_->first] = std::move(coded);
-  return next;
+  backlog_bytes_ += coded.size();
+  newest_->coded[runs_++ - newest_->first] = std::move(coded);
+  return std::move(*this);
 }
 
 const Settled& SlabState::settled() const {

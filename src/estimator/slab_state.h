@@ -27,7 +27,8 @@ class SlabState {
   explicit SlabState(Settled settled);
 
   // With one more run, of which `coded` is the part of the log. It copies nothing.
-  SlabState with(Buffer coded) const;
+  SlabState with(Buffer coded) const& { return SlabState(*this).with(std::move(coded)); }
+  SlabState with(Buffer coded) &&;
   // Asks for the memory that with() will touch.
   void prefetch() const { __builtin_prefetch(newest_.get(), 1); }
 

@@ -10,6 +10,9 @@ namespace {
 constexpr uint64_t kValuesPerGroup = 2 << 20;
 // Records are replayed together until they hold this many runs: nearly a state's size in codes.
 constexpr uint32_t kRunsPerReplay = 200;
+// The codes of so many runs take nearly as much memory as new counts do. So they are added up at
+// once, while they are still in the cache. A round waits for the publication, as ever.
+constexpr size_t kLongEpoch = 64;
 constexpr size_t kSavedAtOnce = 2 << 20;
 
 class SlabRuns final : public estimator::RunSource {
@@ -89,8 +92,18 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
                                  SlabRuns(runs, ahead, index), foresight[index], codes.out());
     QUORRA_CHECK(slab.runs() == after.label.runs);
     codes.end_section();
+    if (runs.size() >= kLongEpoch) settle_unless_round(shard, index, slab);
   }
   return codes.finish();
+}
+
+void ShardArithmetic::settle_unless_round(ShardId shard, SlabIndex index,
+                                          estimator::SlabState& state) const {
+  const estimator::Slab slab = layout_.slab(shard, index);
+  if (estimator(index).next_round(slab.step, state.runs() - 1) > state.runs() &&
+      estimator(index).should_settle(slab, state)) {
+    state = estimator(index).settle(slab, state);
+  }
 }
 
 void ShardArithmetic::save(ShardId shard, const ShardState& state, std::span<Section> table,

@@ -60,6 +60,8 @@ class ShardArithmetic {
             const std::function<void(std::span<const Buffer>)>& write) const;
 
  private:
+  void settle_unless_round(ShardId shard, SlabIndex index, estimator::SlabState& state) const;
+
   study::Layout layout_;
   std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;
 };
