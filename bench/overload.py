@@ -69,6 +69,10 @@ def measure(workload: Overload) -> Figures:
             **memory(study, hosts.total("peak_bytes")),
             "peak_runs_per_s": peak,
             "offered_runs_per_s": offered,
+            "runs_per_s_by_tenth": [
+                attempts.rate(*(attempts.began + length * edge / 10 for edge in (i, i + 1)))
+                for i in range(10)
+            ],
             "staging_bytes": staging_mb * _MB,
             "evictions": study.rank_totals()["evictions"],
             "handed_off_share": study.handed_off_share(),

@@ -84,6 +84,7 @@ class Attempts:
         return {
             "runs_counted": len(self.counted),
             "runs_lost": sum(map(_lost, self.all)),
+            **({"lost_because": dict(self.errors())} if self.errors() else {}),
             "blocked_share": self.blocked_share(),
             "admission_p99_s": percentile([a["attach"]["seconds"] for a in self.all], 99),
             "send_p50_s": percentile(sends, 50),

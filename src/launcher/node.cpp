@@ -79,7 +79,7 @@ class Shift {
   LauncherConfig make_config(const study::Study& study, const Allocation& allocation) const {
     LauncherConfig config = {.runs = study.runs,
                              .seed = study.design.seed,
-                             .expected_capacity = expected_commit_capacity(directory_.layout()),
+                             .expected_capacity = expected_commit_capacity(directory_.layout(), study.server.threads),
                              .window = directory_.layout().estimator.stated.window,
                              .notify = doorbell_.target(),
                              .owner = peers_.owner(),

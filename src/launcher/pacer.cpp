@@ -8,9 +8,11 @@ namespace quorra::launcher {
 namespace {
 
 constexpr double kBurstSeconds = 2;
-// About what one core of a rank takes in, with its share of the backups.
-constexpr double kValuesPerRankSecond = 100e6;
-constexpr double kStatedValuesPerRankSecond = 40e6;
+// About what one core of a rank takes in, with its share of the backups, in a study's first few
+// hundred runs. Those are the ones that the guess paces.
+constexpr double kValuesPerCoreSecond = 25e6;
+constexpr double kStatedValuesPerCoreSecond = 10e6;
+constexpr unsigned kUsualCores = 4;  // beyond these, the rank's disk or its link is the limit
 // A study's first runs bring the most new extremes, and cost far more to fold than later ones.
 constexpr size_t kCostlyRuns = 64;
 
@@ -26,10 +28,11 @@ size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity)
   return static_cast<size_t>(std::max(0.0, burst - spent_));
 }
 
-double expected_commit_capacity(const study::Layout& layout) {
+double expected_commit_capacity(const study::Layout& layout, unsigned threads) {
   const auto values_per_run = static_cast<double>(layout.run_values({0, layout.shards()}));
   const bool stated = layout.estimator.kind == estimator::EstimatorKind::kStated;
-  return (stated ? kStatedValuesPerRankSecond : kValuesPerRankSecond) *
+  const unsigned cores = threads == 0 ? kUsualCores : std::min(threads, kUsualCores);
+  return (stated ? kStatedValuesPerCoreSecond : kValuesPerCoreSecond) * cores *
          std::min(layout.home_ranks, layout.shards()) / values_per_run;
 }
 

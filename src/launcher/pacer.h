@@ -27,7 +27,8 @@ class Pacer {
   LauncherClock::time_point refilled_;
 };
 
-// A cautious guess at the runs a second that a study's servers can commit.
-double expected_commit_capacity(const study::Layout& layout);
+// A cautious guess at the runs a second that a study's servers can commit. `threads` are each
+// rank's, or 0 if the study file leaves that to the machines.
+double expected_commit_capacity(const study::Layout& layout, unsigned threads);
 
 }  // namespace quorra::launcher

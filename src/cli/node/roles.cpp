@@ -54,7 +54,8 @@ void be_rank(Node& node) {
 
   const auto disk = open_disk(node.data_dir());
   const study::RankDisk budget = divide_disk(node, needs, machine, share);
-  OsLoop loop({.compute = threads});
+  // More readers than cores would together outweigh the commits, despite their low priority.
+  OsLoop loop({.compute = threads, .query = std::min(threads, LaneSizes().query)});
   const auto network = node.open_network(loop);
   study::FileContacts contacts(node.directory().path());
   std::optional<std::string> ending;

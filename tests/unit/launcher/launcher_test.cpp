@@ -288,7 +288,8 @@ TEST(Pacing, RunsOfEqualLengthDoNotFinishInAWave) {
 TEST(Pacing, ASmallStudyIsNotSlowedByItsLowMeasuredRate) {
   study::Layout layout = {.places = {{.cells = 10'000}}, .fields = {{.steps = 10}}};
   layout.cut_into_shards(2);
-  EXPECT_GT(Pacer(expected_commit_capacity(layout)).allowance(LauncherClock::now(), 5), 1000);
+  EXPECT_GT(Pacer(expected_commit_capacity(layout, 0)).allowance(LauncherClock::now(), 5), 1000);
+  EXPECT_DOUBLE_EQ(4 * expected_commit_capacity(layout, 1), expected_commit_capacity(layout, 0));
 }
 
 }  // namespace
