@@ -125,9 +125,8 @@ bool AsyncTransport::wait(Duration timeout, const std::function<bool(const News&
   if (wanted(news_)) return true;
   if (timeout > 0s && changed_.wait_for(lock, timeout, [&] { return wanted(news_); })) return true;
   if (!io_thread_->faulted()) return false;
-  throw Failure{QUORRA_FAILED,
-                "the thread that sends its values failed (" + io_thread_->fault() +
-                    "). Check the solver's limits on memory and open files"};
+  throw Failure{QUORRA_FAILED, "the thread that sends its values failed (" + io_thread_->fault() +
+                                   "). Check the solver's limits on memory and open files"};
 }
 
 void AsyncTransport::update_news(const std::function<void(News&)>& change) {

@@ -77,13 +77,14 @@ class Shift {
   }
 
   LauncherConfig make_config(const study::Study& study, const Allocation& allocation) const {
-    LauncherConfig config = {.runs = study.runs,
-                             .seed = study.design.seed,
-                             .expected_capacity = expected_commit_capacity(directory_.layout(), study.server.threads),
-                             .window = directory_.layout().estimator.stated.window,
-                             .notify = doorbell_.target(),
-                             .owner = peers_.owner(),
-                             .predecessor = peers_.own()};
+    LauncherConfig config = {
+        .runs = study.runs,
+        .seed = study.design.seed,
+        .expected_capacity = expected_commit_capacity(directory_.layout(), study.server.threads),
+        .window = directory_.layout().estimator.stated.window,
+        .notify = doorbell_.target(),
+        .owner = peers_.owner(),
+        .predecessor = peers_.own()};
     if (allocation.end) {
       config.end = LauncherClock::now() + (*allocation.end - std::chrono::system_clock::now());
     }

@@ -220,6 +220,25 @@ TEST_P(TwoPrimaries, ACommitBetweenRoundsCopiesNothingOfTheState) {
   }
 }
 
+TEST_P(TwoPrimaries, HaveTheSameBitsThoughOneSettlesALongEpochAsItFolds) {
+  constexpr uint32_t kEpoch = 80;
+  load(first, {}, {}), load(second, {}, {});
+  bool settled = false;
+  for (Label label; label.runs + kEpoch <= kRuns;) {
+    const Label last =
+        std::exchange(label, {label.epoch + 1, label.epoch + 1, label.runs + kEpoch});
+    fold(first, {label.epoch, 1000 + label.proposal, label.runs}, kRuns);
+    first.undo();
+    log.records.push_back(fold(first, label, last.runs));
+    load(second, log, label);
+    const StatePtr state = first.snapshot(label.epoch, label.proposal);
+    settled |= std::ranges::count(state->slabs, 0u, &estimator::SlabState::backlog_runs) > 0;
+    EXPECT_TRUE(checkpoint_bytes(state) ==
+                checkpoint_bytes(second.snapshot(label.epoch, label.proposal)));
+  }
+  EXPECT_TRUE(settled);
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, TwoPrimaries,
                          testing::Values(estimator::EstimatorKind::kBracketed,
                                          estimator::EstimatorKind::kCompact,
