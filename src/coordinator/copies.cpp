@@ -10,18 +10,9 @@ std::optional<Epoch> Copies::stored(const RankView& rank, ShardId shard) const {
   return holding->stored + ledger_.appended(holding->stored + 1, holding->prepared);
 }
 
-std::vector<const RankView*> Copies::keepers(Token token, ShardId shard) const {
-  std::vector<const RankView*> found;
-  for (const auto& [name, rank] : ranks_) {
-    if (rank.keeps(token, shard)) found.push_back(&rank);
-  }
-  return found;
-}
-
 bool Copies::kept_after(Epoch epoch, ShardId shard) const {
   const auto is_kept = [&](RunId run) {
-    const Token token = ledger_.counted_token(run);
-    return std::ranges::any_of(ranks_, [&](auto& rank) { return rank.second.keeps(token, shard); });
+    return !ranks_.keepers(ledger_.counted_token(run), shard).empty();
   };
   return std::ranges::all_of(ledger_.runs_between(epoch, ledger_.epoch()), is_kept);
 }

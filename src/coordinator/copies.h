@@ -17,8 +17,6 @@ class Copies {
   // The epoch up to which the rank's files rebuild the shard, counting a prepared record that has
   // been committed since. Nothing unless the rank is up, and has a copy.
   std::optional<Epoch> stored(const RankView& rank, ShardId shard) const;
-  // The ranks that have synced this handoff.
-  std::vector<const RankView*> keepers(Token token, ShardId shard) const;
   // Whether the rank's copy, and then handoffs, reach the newest epoch.
   bool sufficient(const RankView& rank, ShardId shard) const;
   // Whether any rank's copy is sufficient.

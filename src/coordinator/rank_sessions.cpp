@@ -41,6 +41,28 @@ std::pair<RankView&, bool> RankViews::add(const RankName& name) {
   return {found->second, is_new};
 }
 
+void RankViews::set_report(RankView& rank, wire::Report report) {
+  std::vector<wire::HandoffId> changed;
+  std::ranges::set_symmetric_difference(rank.report.handoffs, report.handoffs,
+                                        std::back_inserter(changed), std::less());
+  for (const wire::HandoffId& id : changed) {
+    std::vector<const RankView*>& ranks = reporters_[id];
+    if (std::erase(ranks, &rank) == 0)
+      ranks.insert(std::ranges::upper_bound(ranks, rank.name(), {}, &RankView::name), &rank);
+    if (ranks.empty()) reporters_.erase(id);
+  }
+  rank.report = std::move(report);
+}
+
+std::vector<const RankView*> RankViews::keepers(Token token, ShardId shard) const {
+  std::vector<const RankView*> found;
+  if (const auto ranks = reporters_.find({token, shard}); ranks != reporters_.end()) {
+    std::ranges::copy_if(ranks->second, std::back_inserter(found),
+                         [&](const RankView* rank) { return rank->keeps(token, shard); });
+  }
+  return found;
+}
+
 RankView* RankSessions::rank_on(protocol::ChannelId channel_id) {
   const auto found = connected_.find(channel_id);
   return found == connected_.end() ? nullptr : found->second;
@@ -61,7 +83,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, const wire::Hello& he
   }
   if (is_new || rank.channel_id != 0) disconnect(rank, study::kRankRestartGrace);
   if (!same_process) {
-    rank.report = {};
+    views_.set_report(rank, {});
     rank.registered = false;
   }
   rank.hello = hello.rank;
@@ -78,7 +100,7 @@ void RankSessions::receive(protocol::ChannelId channel_id, wire::Report& report)
   RankView* rank = rank_on(channel_id);
   if (!rank) throw CorruptData("a report without a greeting");
   rank->last_report = rank->silent_since = context_.now();
-  rank->report = std::move(report);
+  views_.set_report(*rank, std::move(report));
   if (!rank->ledger_sent && promised(*rank)) rank->ledger_sent = rank->report.head;
 }
 

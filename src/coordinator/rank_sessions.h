@@ -19,7 +19,7 @@ struct RankView {
 
   protocol::Register hello;
   protocol::ChannelId channel_id = 0;  // 0 when not connected
-  wire::Report report;                 // the last one
+  wire::Report report;                 // the last one; set by RankViews::set_report()
   State state = State::kAbsent;
   Time last_report;
   Time silent_since;  // moved on by each pause of this process, so it is no sign of life
@@ -62,6 +62,10 @@ class RankViews {
   RankView& at(const RankName& name) { return *by_name_.at(name); }
   const RankView& at(const RankName& name) const { return *by_name_.at(name); }
 
+  void set_report(RankView& rank, wire::Report report);
+  // The ranks that are up and have synced this handoff, in the order of their names.
+  std::vector<const RankView*> keepers(Token token, ShardId shard) const;
+
   auto begin() { return ordered_.begin(); }
   auto end() { return ordered_.end(); }
   auto begin() const { return ordered_.begin(); }
@@ -71,6 +75,8 @@ class RankViews {
  private:
   std::map<RankName, RankView> ordered_;
   std::unordered_map<std::string_view, RankView*> by_name_;
+  // Who has reported each handoff. Asking every rank about each would stall the leader of hundreds.
+  std::map<wire::HandoffId, std::vector<const RankView*>> reporters_;
 };
 
 // The leader's channels to the ranks, and their last reports.

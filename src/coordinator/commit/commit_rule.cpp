@@ -35,7 +35,8 @@ CommitRule::CommitRule(const protocol::LedgerState& ledger, const RankViews& ran
     for (const RankName& holder : holders) {
       const RankView& rank = ranks.at(holder);
       const bool primary = &holder == &holders.front();
-      if (primary) count_in(primaries_, &rank);
+      if (primary && (primaries_.empty() || primaries_.back() != &rank))
+        count_in(primaries_, &rank);
       std::optional<Epoch> epoch = copies.stored(rank, shard);
       if (const wire::Holding* holding = rank.holding(shard);
           epoch && primary && holding->loaded < holding->stored) {
@@ -68,8 +69,7 @@ bool CommitRule::enough(ShardId shard, const Counted& ranks) const {
 }
 
 CommitRule::Counted CommitRule::with_keepers(Counted ranks, Token token, ShardId shard) const {
-  for (const RankView* keeper : Copies(ledger_, ranks_).keepers(token, shard))
-    count_in(ranks, keeper);
+  for (const RankView* keeper : ranks_.keepers(token, shard)) count_in(ranks, keeper);
   return ranks;
 }
 

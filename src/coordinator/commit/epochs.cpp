@@ -250,7 +250,7 @@ std::map<RankName, std::vector<wire::FetchHandoff>> Epochs::handoffs_to_fetch() 
                                   std::min({missed.size(), kMostRunsFetched, late_batch_limit()}));
     for (const RunId run : missed.first(ahead)) {
       wire::FetchHandoff order{{ledger.counted_token(run), shard}};
-      for (const RankView* keeper : copies.keepers(order.id.token, shard))
+      for (const RankView* keeper : sessions_.views().keepers(order.id.token, shard))
         order.keepers.push_back(keeper->name());
       std::ranges::stable_partition(
           order.keepers, [this](const RankName& name) { return !lateness_.was_late(name); });

@@ -37,20 +37,28 @@ class HandoffPlan::Chooser {
     }
     if (candidates_.empty()) list_candidates();
     Named more = named;
+    std::multimap<ShardId, const RankView*> awaited;
+    for (const auto& [name, shards] : named) {
+      const RankView& keeper = rule_.ranks().at(name);
+      if (!is_willing(keeper) || late.contains(name)) continue;
+      for (const ShardId shard : shards) awaited.emplace(shard, &keeper);
+    }
+    for (Candidate& candidate : candidates_) {
+      const auto work = named.find(candidate.rank->name());
+      candidate.work = work == named.end() ? 0 : work->second.size();
+      candidate.late = late.contains(candidate.rank->name());
+    }
     for (ShardId shard = 0; shard < rule_.ledger().shards(); ++shard) {
       CommitRule::Counted counted = holders_awaited(token, shard, late);
       if (counted.size() == rule_.copies(shard).size()) continue;
       counted = rule_.with_keepers(std::move(counted), token, shard);
-      for (const auto& [name, shards] : named) {
-        const RankView& keeper = rule_.ranks().at(name);
-        if (shards.contains(shard) && is_willing(keeper) && !late.contains(name))
-          count_in(counted, &keeper);
-      }
+      for (auto [each, end] = awaited.equal_range(shard); each != end; ++each)
+        count_in(counted, each->second);
       while (!rule_.enough(shard, counted)) {
-        Candidate* keeper = best_beside(counted, late, more);
+        Candidate* keeper = best_beside(counted);
         if (!keeper) return false;
         counted.push_back(keeper->rank);
-        more[keeper->rank->name()].insert(shard);
+        keeper->work += more[keeper->rank->name()].insert(shard).second;
       }
     }
     named = std::move(more);
@@ -61,6 +69,10 @@ class HandoffPlan::Chooser {
   struct Candidate {
     const RankView* rank = nullptr;
     bool doubtful = false;
+    size_t kept = 0;
+    // For the attempt in hand.
+    bool late = false;
+    size_t work = 0;
   };
 
   CommitRule::Counted holders_awaited(Token token, ShardId shard, const RankNames& late) const {
@@ -83,24 +95,21 @@ class HandoffPlan::Chooser {
     for (const auto& [name, member] : rule_.ledger().members()) {
       const RankView& rank = rule_.ranks().at(name);
       if (!is_willing(rank) || rank.report.handoffs_shut) continue;
-      candidates_.push_back({&rank, lateness_.was_late(name)});
+      candidates_.push_back({&rank, lateness_.was_late(name), rank.report.handoffs.size()});
     }
   }
 
-  Candidate* best_beside(const CommitRule::Counted& counted, const RankNames& late,
-                         const Named& named) {
-    const auto demerits = [&](const Candidate& candidate) {
-      const RankView& rank = *candidate.rank;
-      const auto work = named.find(rank.name());
-      return std::tuple(std::ranges::count(counted, rank.host(), &RankView::host) > 0,
-                        candidate.doubtful, work == named.end() ? 0 : work->second.size(),
-                        rank.report.handoffs.size());
-    };
+  // When a host fails, this is asked for hundreds of shards of each run, so it compares few names.
+  Candidate* best_beside(const CommitRule::Counted& counted) {
     Candidate* best = nullptr;
+    std::tuple<bool, bool, size_t, size_t> fewest;
     for (Candidate& candidate : candidates_) {
-      if (late.contains(candidate.rank->name()) || std::ranges::count(counted, candidate.rank) > 0)
-        continue;
-      if (!best || demerits(candidate) < demerits(*best)) best = &candidate;
+      std::tuple demerits(false, candidate.doubtful, candidate.work, candidate.kept);
+      if (candidate.late || (best && demerits >= fewest)) continue;
+      if (std::ranges::count(counted, candidate.rank) > 0) continue;
+      std::get<0>(demerits) =
+          std::ranges::count(counted, candidate.rank->host(), &RankView::host) > 0;
+      if (!best || demerits < fewest) std::tie(best, fewest) = std::pair(&candidate, demerits);
     }
     return best;
   }

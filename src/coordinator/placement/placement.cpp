@@ -214,9 +214,15 @@ void Placement::replace_failed_primary(ShardId shard, const Holders& target) {
 
 void Placement::step_shard(ShardId shard) {
   const Holders& holders = context_.appended().holders(shard);
-  const auto is_current = std::bind_front(&Placement::is_current, this, shard);
-  if (std::ranges::count_if(holders, is_current) < context_.config.replicas)
-    short_.push_back(shard);
+  size_t current = 0;
+  bool any_failed = false;
+  for (const RankName& name : holders) {
+    const RankView& rank = sessions_.at(name);
+    current += copies_.stored(rank, shard) == context_.appended().epoch();
+    any_failed = any_failed || has_failed(rank);
+  }
+  if (current < context_.config.replicas) short_.push_back(shard);
+  if (current == holders.size() && !any_failed && !targets_.contains(shard)) return;  // as most are
   const RankName* source = source_for(shard);
   if (!source) return lost_.push_back(shard);
 

@@ -52,8 +52,10 @@ struct Study {
     }
   }
   void keep(size_t index, ShardId shard, Token token = kFirst) {
-    rank(index).report.handoffs.push_back({token, shard});
-    std::ranges::sort(rank(index).report.handoffs);
+    wire::Report report = rank(index).report;
+    report.handoffs.insert(std::ranges::upper_bound(report.handoffs, wire::HandoffId{token, shard}),
+                           {token, shard});
+    ranks.set_report(rank(index), std::move(report));
   }
 
   CommitRule rule() const { return {ledger, ranks, 2}; }
