@@ -15,7 +15,7 @@ _CALM_RUNS = 3600
 
 def _costs(workload: Workload, keep_values: bool, log_ratio: float) -> Figures:
     peak = {"derive": "peak", "from": "depth", "keep_values": keep_values}
-    changes = {"fields": {"peak": peak}, "server": {"checkpoint_log_ratio": log_ratio}}
+    changes = {"fields": {"depth": {}, "peak": peak}, "server": {"checkpoint_log_ratio": log_ratio}}
     with Study(workload, changes) as study:
         study.play()
         study.meter.sample()
