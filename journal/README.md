@@ -18,6 +18,8 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Frozen keys](frozen-keys.md): a commit that only appends codes, against an undo log and longer epochs.
 - [A stated error](stated-error.md): choosing the error first, and letting memory give way.
 - [Moments and sensitivity](moments.md): one more byte a value, against four bits within the gap.
+- [Sampling error](sampling-error.md): an interval for the true percentile, and why a study stops only at declared counts.
+- [Kept values](kept-values.md): archives, against copying them into every checkpoint.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
 
 ## Committing a run

@@ -1,6 +1,6 @@
 """What kept values allow once a study has ended. Usage: afterwards.py DIRECTORY CELL
 
-The study's `peak` needs keep_values = true. This needs OpenTURNS (python3-openturns).
+Add keep_values = true to [fields.peak] before the study starts. This needs python3-openturns.
 """
 
 import sys
