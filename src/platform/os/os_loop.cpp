@@ -8,7 +8,6 @@
 #include <boost/asio/steady_timer.hpp>
 #include <map>
 
-#include "platform/os/completions.h"
 #include "platform/os/credentials.h"
 #include "platform/os/thread_pool.h"
 
@@ -19,7 +18,6 @@ namespace {
 // starve.
 constexpr int kLowPriority = 5;
 constexpr unsigned kLookupThreads = 4;
-constexpr Duration kLongestGathering = 10ms;
 
 unsigned usable_cores() {
   cpu_set_t cores;
@@ -65,21 +63,12 @@ struct OsLoop::Parts {
     });
   }
 
-  void offload(ThreadPool& pool, Completions& completions, Task work, Task done) {
-    completions.expect();
-    pool.submit([&completions, work = std::move(work), done = std::move(done)]() mutable {
-      std::exchange(work, nullptr)();
-      completions.add(std::exchange(done, nullptr));
-    });
-  }
-
   std::set<int> sockets;  // outlives the tasks that may own them
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   asio::steady_timer alarm{context};
   std::multimap<Time, Task> timed_tasks;  // Unlike Asio's timers, it keeps ties in order.
-  Completions computed{context, kLongestGathering}, synced{context, kLongestGathering};
-  ThreadPool lanes[5];  // by Lane
+  ThreadPool lanes[5];                    // by Lane
   ThreadPool lookups{"lookup", kLookupThreads};
 };
 
@@ -100,8 +89,6 @@ void OsLoop::stop() { parts_->context.stop(); }
 void OsLoop::finish_work() {
   for (ThreadPool& lane : parts_->lanes) lane.finish();
   parts_->lookups.finish();
-  parts_->computed.expect_no_more();
-  parts_->synced.expect_no_more();
 }
 
 Time OsLoop::now() const { return Time::clock::now(); }
@@ -125,12 +112,7 @@ void OsLoop::after(Duration delay, Task task) {
 }
 
 void OsLoop::offload(Lane lane, Task work, Task done) {
-  ThreadPool& pool = parts_->lanes[static_cast<size_t>(lane)];
-  if (lane != Lane::kCompute && lane != Lane::kCommitDisk) {
-    return parts_->offload(pool, std::move(work), std::move(done));
-  }
-  parts_->offload(pool, lane == Lane::kCompute ? parts_->computed : parts_->synced, std::move(work),
-                  std::move(done));
+  parts_->offload(parts_->lanes[static_cast<size_t>(lane)], std::move(work), std::move(done));
 }
 
 // Ticks fall on multiples of their period, so those of all a host's processes coincide too.

@@ -23,7 +23,7 @@ struct LaneSizes {
 
 // The real Loop. It is fit for a library: it installs no signal handler, its threads block all
 // signals, and its descriptors close on exec. It costs three descriptors, and no thread until work
-// is offloaded. Each of the two lanes that gather their completions then takes one more.
+// is offloaded.
 //
 // To shut down: stop(), let run() return, finish_work() if offloaded work refers to objects that
 // are about to go, destroy those objects and the loop's networks and links, then destroy the loop.
@@ -44,8 +44,6 @@ class OsLoop final : public Loop {
   Time now() const override;
   uint64_t random() override;
   void after(Duration delay, Task task) override;
-  // While other work keeps the compute or the commit-disk lane busy, `done` may wait a few
-  // milliseconds for that, so that the loop wakes once for all of an epoch's shards.
   void offload(Lane lane, Task work, Task done) override;
   Duration until_tick(Duration period) const override;
 

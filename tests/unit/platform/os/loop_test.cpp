@@ -6,6 +6,7 @@
 #include <latch>
 #include <thread>
 
+#include "platform/os/timer.h"
 #include "unit/platform/os/harness.h"
 
 namespace quorra::inline platform {
@@ -50,19 +51,16 @@ TEST(Loop, AFullLaneDelaysNoOther) {
   EXPECT_TRUE(run_until(loop, [&] { return done == 3; }));
 }
 
-TEST(Loop, WorkThatHangsHoldsBackNoOtherCompletionInItsLane) {
+TEST(Loop, ATimerThatIsDestroyedNeverFires) {
   OsLoop loop;
-  std::latch released(1);
-  int done = 0;
-  loop.offload(
-      Lane::kCommitDisk, [&] { released.wait(); }, [&] { ++done; });
-  for (int round = 1; round <= 3; ++round) {
-    loop.offload(
-        Lane::kCommitDisk, [] {}, [&] { ++done; });
-    EXPECT_TRUE(run_until(loop, [&] { return done == round; }));
-  }
-  released.count_down();
-  EXPECT_TRUE(run_until(loop, [&] { return done == 4; }));
+  std::vector<int> fired;
+  std::optional<Timer> at_once(std::in_place, loop, 0s, [&] { fired.push_back(0); });
+  std::optional<Timer> soon(std::in_place, loop, 1ms, [&] { fired.push_back(1); });
+  const Timer kept(loop, 5ms, [&] { fired.push_back(2); });
+  at_once.reset();
+  soon.reset();
+  EXPECT_TRUE(run_until(loop, [&] { return !fired.empty(); }));
+  EXPECT_THAT(fired, testing::ElementsAre(2));
 }
 
 TEST(Loop, TicksAreNeverLessThanHalfAPeriodApart) {
