@@ -23,7 +23,9 @@ class SlabRound {
         tally_(state),
         pass_(rules),
         new_keys_(Stored::first_key(state.slab.cells), expected_markers()),
-        new_words_(0, expected_markers()) {}
+        new_words_(0, expected_markers()) {
+    if (tally_.stored.is_warming_up() && rules.thresholds.empty()) thin_distinct_values();
+  }
 
   HWY_NOINLINE Settled hold() {
     for (size_t block = 0; block < blocks_in(tally_.stored.cells); ++block) {
@@ -51,6 +53,24 @@ class SlabRound {
     return stored.is_warming_up() ? stored.cells * rules_.slots : stored.keys.size() * 51 / 50;
   }
 
+  // Thinning looks only at counts, and all series whose first values differ have the same.
+  void thin_distinct_values() {
+    std::vector<Key> places(size_t(rules_.runs));
+    std::iota(places.begin(), places.end(), 0);
+    const Markers<Real> kept = Round<Real>::thinned(rules_, Markers<Real>().admitting(places));
+    kept_places_ = kept.key;
+    using Wide = Counts<typename Markers<Real>::Word>;
+    for (const auto word : kept.word)
+      kept_words_.push_back(Wide::up_to(word) * Counts<Word>::kUpTo + Wide::below(word) * Counts<Word>::kBelow);
+  }
+
+  HWY_INLINE bool is_thinned_alike(std::span<const Key> values) const {
+    if (kept_places_.empty()) return false;
+    Key ties = 0;
+    for (size_t i = 1; i < values.size(); ++i) ties |= values[i - 1] == values[i];
+    return ties == 0;
+  }
+
   HWY_NOINLINE void admit_block(size_t first_cell, size_t cells) {
     tally_.seek(first_cell);
     const size_t pins = rules_.thresholds.size();
@@ -66,7 +86,13 @@ class SlabRound {
       const MarkerView<Real, Word> old = tally_.markers(first_cell + i);
       for (size_t key = 0; key < 32; key += kCacheLine / sizeof(Key))
         __builtin_prefetch(old.key + kKeysAhead + key, 0, 2);
-      size_t size = admit(old, escapes, own).key - own.key;
+      size_t size = kept_places_.size();
+      if (is_thinned_alike(escapes)) {
+        for (size_t k = 0; k < size; ++k) own.key[k] = escapes[kept_places_[k]];
+        std::ranges::copy(kept_words_, own.word);
+      } else {
+        size = admit(old, escapes, own).key - own.key;
+      }
       if (pins > 0 && !escapes.empty())
         size = pin_thresholds(own.key, own.word, size, rules_.thresholds);
       series_[i] = {int32_t(own.key - keys_.data()), int32_t(size)};
@@ -137,6 +163,9 @@ class SlabRound {
   Pass<Real, Word> pass_;
   BufferBuilder<Key> new_keys_;
   BufferBuilder<Word> new_words_;
+  // In the first round: which of a series' sorted values stay, if no two are equal.
+  std::vector<Key> kept_places_;
+  std::vector<Word> kept_words_;
   // Of one block, with its escapes admitted.
   std::vector<Key> keys_, spare_keys_;
   std::vector<Word> words_, spare_words_;

@@ -54,12 +54,17 @@ class Round {
       list.key.resize(pin_thresholds(list.key.data(), list.word.data(), size, rules.thresholds));
       list.word.resize(list.size());
     }
-    // If no marker can be spared, the series overflows: memory gives way, and the error does not.
+    list = thinned(rules, std::move(list));
+    return rules.moves > 0 ? Round(rules, list).pass(rules.moves) : list;
+  }
+
+  // If no marker can be spared, the series overflows: memory gives way, and the error does not.
+  static Markers<Real> thinned(const RoundRules<Key>& rules, Markers<Real> list) {
     for (size_t before = SIZE_MAX; int(list.size()) > rules.thinned_to && list.size() < before;) {
       before = list.size();
       list = Round(rules, list).pass(0);
     }
-    return rules.moves > 0 ? Round(rules, list).pass(rules.moves) : list;
+    return list;
   }
 
  private:
