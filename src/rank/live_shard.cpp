@@ -64,9 +64,9 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
                         loading = loading_](size_t part) {
     if (loading->unwanted) return;
     const SlabRebuilder rebuilder(arithmetic, id, base, recipe);
-    for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
-      state->slabs[index] = rebuilder.rebuild(index);
-      QUORRA_CHECK(state->slabs[index].runs() == state->label.runs);
+    for (SlabIndex index = groups[part].first; auto& slab : rebuilder.rebuild(groups[part])) {
+      QUORRA_CHECK(slab.runs() == state->label.runs);
+      state->slabs[index++] = std::move(slab);
       ++loading->slabs;
     }
   };

@@ -44,7 +44,7 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, const St
     for (uint32_t step : read.steps) {
       const SlabIndex index = layout.slab_index(read.field, step);
       const size_t start = out.size();
-      const estimator::SlabState slab = slabs.rebuild(index);
+      const estimator::SlabState slab = slabs.rebuild({index, index + 1}).front();
       for (uint32_t row = 0; row < read.rows; row += kRowsAtOnce) {
         arithmetic.estimator(index).answer(layout.slab(read.shard, index), slab,
                                            questions_from(read, row), out);

@@ -125,38 +125,43 @@ SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, S
   for (const SegmentPtr& record : recipe_.records) record_extents_.push_back(record->extents());
 }
 
-estimator::SlabState SlabRebuilder::rebuild(SlabIndex index) const {
-  const estimator::Estimator& estimator = arithmetic_.estimator(index);
-  const estimator::Slab slab = arithmetic_.layout().slab(shard_, index);
-  estimator::SlabState state;
-  if (base_) {
-    state = base_->slabs[index];
-  } else if (recipe_.checkpoint) {
-    const Buffer saved = recipe_.checkpoint->read(checkpoint_extents_[index]);
-    try {
-      state = estimator.load(slab, recipe_.checkpoint->label().runs, saved.view());
-    } catch (const CorruptData&) {
-      recipe_.checkpoint->set_damaged();
-      throw;
-    }
-  }
+std::vector<estimator::SlabState> SlabRebuilder::rebuild(SlabGroup group) const {
+  std::vector<estimator::SlabState> states;
+  for (SlabIndex index = group.first; index < group.end; ++index) states.push_back(start(index));
   for (size_t next = 0; next < recipe_.records.size();) {
     const size_t first = next;
-    std::vector<estimator::CodedBatch> batches;
-    for (uint32_t runs = state.runs();
-         next < recipe_.records.size() && runs - state.runs() < kRunsPerReplay; ++next) {
+    std::vector<std::vector<estimator::CodedBatch>> batches(states.size());  // by slab
+    for (uint32_t before = states.front().runs(), runs = before;
+         next < recipe_.records.size() && runs - before < kRunsPerReplay; ++next) {
       const StoredSegment& record = *recipe_.records[next];
-      batches.push_back({record.label().runs - runs, record.read(record_extents_[next][index])});
+      const std::span extents = std::span(record_extents_[next]).subspan(group.first, states.size());
+      for (size_t i = 0; Buffer & codes : record.read(extents))
+        batches[i++].push_back({record.label().runs - runs, std::move(codes)});
       runs = record.label().runs;
     }
-    try {
-      state = estimator.replay(slab, std::move(state), batches);
+    for (SlabIndex index = group.first; index < group.end; ++index) try {
+      estimator::SlabState& state = states[index - group.first];
+      state = arithmetic_.estimator(index).replay(arithmetic_.layout().slab(shard_, index),
+                                                  std::move(state), batches[index - group.first]);
     } catch (const estimator::CorruptBatch& error) {
       recipe_.records[first + error.index]->set_damaged();
       throw;
     }
   }
-  return state;
+  return states;
+}
+
+estimator::SlabState SlabRebuilder::start(SlabIndex index) const {
+  if (base_) return base_->slabs[index];
+  if (!recipe_.checkpoint) return {};
+  const Buffer saved = recipe_.checkpoint->read(checkpoint_extents_[index]);
+  try {
+    return arithmetic_.estimator(index).load(arithmetic_.layout().slab(shard_, index),
+                                             recipe_.checkpoint->label().runs, saved.view());
+  } catch (const CorruptData&) {
+    recipe_.checkpoint->set_damaged();
+    throw;
+  }
 }
 
 }  // namespace quorra::rank

@@ -66,15 +66,18 @@ class ShardArithmetic {
   std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;
 };
 
-// Rebuilds single slabs from the disk, or from a state in memory and the records after it.
+// Rebuilds some slabs from the disk, or from a state in memory and the records after it.
 // Blocking. Throws CorruptData, having set the segment at fault as damaged.
 class SlabRebuilder {
  public:
   // Starts from `base` if there is one, and otherwise from the recipe's checkpoint.
   SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base, Recipe recipe);
-  estimator::SlabState rebuild(SlabIndex index) const;
+  // It reads each record once for the whole group, which is not empty.
+  std::vector<estimator::SlabState> rebuild(SlabGroup group) const;
 
  private:
+  estimator::SlabState start(SlabIndex index) const;
+
   const ShardArithmetic& arithmetic_;
   ShardId shard_;
   StatePtr base_;

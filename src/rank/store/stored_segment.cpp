@@ -46,11 +46,16 @@ std::vector<StoredSegment::Extent> StoredSegment::extents_in(ByteView start) con
   });
 }
 
-Buffer StoredSegment::read(const Extent& extent) const {
+Buffer StoredSegment::read(const Extent& extent) const { return read(std::span(&extent, 1)).front(); }
+
+std::vector<Buffer> StoredSegment::read(std::span<const Extent> extents) const {
   return noting_damage([&] {
-    Buffer contents = read_part(extent.offset, extent.section.bytes);
-    extent.section.verify(contents.view());
-    return contents;
+    const uint64_t start = extents.front().offset;
+    const Buffer all = read_part(start, extents.back().offset + extents.back().section.bytes - start);
+    std::vector<Buffer> sections;
+    for (const auto& [section, offset] : extents)
+      section.verify(sections.emplace_back(all.slice(offset - start, section.bytes)).view());
+    return sections;
   });
 }
 

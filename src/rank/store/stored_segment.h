@@ -36,6 +36,8 @@ class StoredSegment {
 
   std::vector<Extent> extents() const;
   Buffer read(const Extent& extent) const;
+  // Consecutive sections, with one read. They share their memory.
+  std::vector<Buffer> read(std::span<const Extent> extents) const;
   Buffer read_whole() const;
   // Unchecked: whoever gathers all the parts verifies them.
   Buffer read_part(uint64_t offset, size_t bytes) const;
