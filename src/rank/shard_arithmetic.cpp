@@ -134,19 +134,20 @@ std::vector<estimator::SlabState> SlabRebuilder::rebuild(SlabGroup group) const 
     for (uint32_t before = states.front().runs(), runs = before;
          next < recipe_.records.size() && runs - before < kRunsPerReplay; ++next) {
       const StoredSegment& record = *recipe_.records[next];
-      const std::span extents = std::span(record_extents_[next]).subspan(group.first, states.size());
+      const std::span extents =
+          std::span(record_extents_[next]).subspan(group.first, states.size());
       for (size_t i = 0; Buffer & codes : record.read(extents))
         batches[i++].push_back({record.label().runs - runs, std::move(codes)});
       runs = record.label().runs;
     }
     for (SlabIndex index = group.first; index < group.end; ++index) try {
-      estimator::SlabState& state = states[index - group.first];
-      state = arithmetic_.estimator(index).replay(arithmetic_.layout().slab(shard_, index),
-                                                  std::move(state), batches[index - group.first]);
-    } catch (const estimator::CorruptBatch& error) {
-      recipe_.records[first + error.index]->set_damaged();
-      throw;
-    }
+        estimator::SlabState& state = states[index - group.first];
+        state = arithmetic_.estimator(index).replay(arithmetic_.layout().slab(shard_, index),
+                                                    std::move(state), batches[index - group.first]);
+      } catch (const estimator::CorruptBatch& error) {
+        recipe_.records[first + error.index]->set_damaged();
+        throw;
+      }
   }
   return states;
 }

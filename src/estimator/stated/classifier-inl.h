@@ -207,7 +207,7 @@ class Classifier {
         hn::StoreMaskBits(kTag, hn::Lt(before, hits), reinterpret_cast<uint8_t*>(&bits));
         if (bits != 0) short_.emplace_back(code / 2, bits << lane);
       };
-      count_codes<Code>(codes, first_cell % kBlockCells + lane, 2, 2 * tallest, take);
+      count_codes<Code>(codes, first_cell % kBlockCells + lane, 2, 2 * tallest, take, [] {});
     }
     if (short_.empty()) return;
     std::array<size_t, kGroupCells> start;

@@ -331,7 +331,7 @@ using CodeCounts = hn::Vec<hn::CappedTag<Code, kGroupCells>>[kCountedAtOnce];
 // Adds how many of the runs had each of the codes first, first + 2 and so on.
 template <class Code>
 HWY_INLINE void count_eight(std::span<const RunCodes<Code>> runs, size_t cell, Code first,
-                            CodeCounts<Code>& counts) {
+                            CodeCounts<Code>& counts, const auto& meanwhile) {
   constexpr auto kTag = kCodes<Code>;
 #if HWY_TARGET != HWY_SCALAR
   if constexpr (sizeof(Code) == 1) {
@@ -347,6 +347,7 @@ HWY_INLINE void count_eight(std::span<const RunCodes<Code>> runs, size_t cell, C
       for (const size_t end = std::min(run + 15, runs.size()); run < end; ++run) {
         const auto codes = hn::Sub(hn::Load(kTag, &runs[run][cell]), hn::Set(kTag, first));
         const auto index = hn::Min(codes, hn::Set(kTag, 15));
+        meanwhile();
 #pragma GCC unroll 4
         for (size_t i = 0; i < 4; ++i)
           pairs[i] =
@@ -372,15 +373,16 @@ HWY_INLINE void count_eight(std::span<const RunCodes<Code>> runs, size_t cell, C
 }
 
 // Calls visit(code, counts) for the codes first, first + 2 and so on, below `end`. It gets how many
-// of the runs had that code, in one vector of cells.
+// of the runs had that code, in one vector of cells. Counting waits for no memory, so meanwhile(),
+// which is called for each run and each eight codes, may fetch some.
 template <class Code>
 HWY_INLINE void count_codes(std::span<const RunCodes<Code>> runs, size_t cell, size_t first,
-                            size_t end, const auto& visit) {
+                            size_t end, const auto& visit, const auto& meanwhile) {
   for (; first < end; first += 2 * kCountedAtOnce) {
     CodeCounts<Code> counts;
 #pragma GCC unroll 8
     for (auto& count : counts) count = hn::Zero(kCodes<Code>);
-    count_eight<Code>(runs, cell, first, counts);
+    count_eight<Code>(runs, cell, first, counts, meanwhile);
 #pragma GCC unroll 8
     for (size_t i = 0; i < kCountedAtOnce; ++i) {
       if (first + 2 * i < end) visit(first + 2 * i, counts[i]);

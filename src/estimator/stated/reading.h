@@ -80,12 +80,11 @@ class Reader {
   // The keys that are certain to be within the allowed error. It keeps a rank in hand where it can,
   // so that rounding cannot make a bound look larger than the stated one.
   Range certified(const Promise::Target& target) const {
-    float ranks = std::max(target.allowed - 1, 0.f);
-    for (const float looser : {target.allowed, target.at_end}) {
-      if (first_reaching(target.rank - ranks) <= last_within(target.rank + ranks)) break;
-      ranks = looser;
+    int first = 0, last = 0;
+    for (const float ranks : {std::max(target.allowed - 1, 0.f), target.allowed, target.at_end}) {
+      first = first_reaching(target.rank - ranks), last = last_within(target.rank + ranks);
+      if (first <= last) break;
     }
-    int first = first_reaching(target.rank - ranks), last = last_within(target.rank + ranks);
     if (first > last) {
       // One gap spans them all, so take its nearer end.
       const bool lower = target.rank - list_.up_to[last] <= list_.below[first] + 1 - target.rank;

@@ -61,7 +61,8 @@ class SlabRound {
     kept_places_ = kept.key;
     using Wide = Counts<typename Markers<Real>::Word>;
     for (const auto word : kept.word)
-      kept_words_.push_back(Wide::up_to(word) * Counts<Word>::kUpTo + Wide::below(word) * Counts<Word>::kBelow);
+      kept_words_.push_back(Wide::up_to(word) * Counts<Word>::kUpTo +
+                            Wide::below(word) * Counts<Word>::kBelow);
   }
 
   HWY_INLINE bool is_thinned_alike(std::span<const Key> values) const {

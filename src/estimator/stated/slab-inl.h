@@ -209,21 +209,21 @@ class BlockTally {
                              GroupHits<Code>* hits) const {
     constexpr auto kTag = kCodes<Code>;
     const size_t end = 2 * stored.tallest(first_cell_ + group);
+    const size_t stride = std::min(
+        kCacheLine, kCountedAtOnce * hn::Lanes(kTag) * sizeof(Word) / (runs.size() + 1) + 1);
     for (size_t lane = 0; lane < kGroupCells; lane += hn::Lanes(kTag)) {
       const size_t cell = group + lane;
-      const Word* const words = &stored.words[first_marker_] + start_[std::min(cell, cells_)];
-      hn::Store(hn::Zero(kTag), kTag, &hits[0][lane]);
-      count_codes(runs, cell, 2, end, [&](size_t code, auto counts) HWY_ATTR {
-        hn::Store(counts, kTag, &hits[code][lane]);
-        for (size_t i = 0; i < hn::Lanes(kTag); i += kCacheLine / sizeof(Word))
-          __builtin_prefetch(words + (code / 2 - 1) * hn::Lanes(kTag) + i, 0, 2);
-      });
+      const auto store = [&](size_t code, auto counts)
+                             HWY_ATTR { hn::Store(counts, kTag, &hits[code][lane]); };
+      const auto* words = reinterpret_cast<const std::byte*>(&stored.words[first_marker_] +
+                                                             start_[std::min(cell, cells_)]);
+      store(0, hn::Zero(kTag));
+      count_codes(runs, cell, 2, end, store,
+                  [&] { __builtin_prefetch(std::exchange(words, words + stride), 0, 2); });
       auto used = hn::Zero(kTag);
       for (const auto& run : runs) used = hn::Or(used, hn::Load(kTag, &run[cell]));
       const bool ties = !hn::AllFalse(kTag, hn::TestBit(used, hn::Set(kTag, 1)));
-      count_codes(runs.first(ties ? runs.size() : 0), cell, 1, end,
-                  [&](size_t code, auto counts)
-                      HWY_ATTR { hn::Store(counts, kTag, &hits[code][lane]); });
+      count_codes(runs.first(ties ? runs.size() : 0), cell, 1, end, store, [] {});
     }
   }
 

@@ -200,6 +200,7 @@ class TightGaps {
     const std::span<const Corridor> corridors = promise_.corridors(state_.runs());
     const Code* const codes = flat_codes();
     std::vector<uint32_t> full;
+    full.reserve(2 * kAtOnce);
     for (size_t part = 0; part < notes_.followed.size(); ++part) {
       const Followed& gaps = notes_.followed[part];
       uint64_t hits = 0;

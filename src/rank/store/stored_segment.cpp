@@ -46,12 +46,15 @@ std::vector<StoredSegment::Extent> StoredSegment::extents_in(ByteView start) con
   });
 }
 
-Buffer StoredSegment::read(const Extent& extent) const { return read(std::span(&extent, 1)).front(); }
+Buffer StoredSegment::read(const Extent& extent) const {
+  return read(std::span(&extent, 1)).front();
+}
 
 std::vector<Buffer> StoredSegment::read(std::span<const Extent> extents) const {
   return noting_damage([&] {
     const uint64_t start = extents.front().offset;
-    const Buffer all = read_part(start, extents.back().offset + extents.back().section.bytes - start);
+    const Buffer all =
+        read_part(start, extents.back().offset + extents.back().section.bytes - start);
     std::vector<Buffer> sections;
     for (const auto& [section, offset] : extents)
       section.verify(sections.emplace_back(all.slice(offset - start, section.bytes)).view());
