@@ -100,16 +100,21 @@ HWY_INLINE void for_each_escape(const BlockCodes<Code>& codes, size_t cells, con
 // A block's first byte is its number of planes, whether the lowest four are stored as nibbles, and
 // the form of its ties.
 constexpr uint8_t kPlaneCount = 31, kNibbles = 32, kTieForm = 192;
-constexpr uint8_t kFewTies = 64, kPlainTies = 128, kMostlyTies = 192;
+// The first form expects ties only with the minimum, as in cells that are often dry.
+constexpr uint8_t kLowestTies = 64, kPlainTies = 128, kMostlyTies = 192;
 constexpr size_t kNibblePlanes = 4, kNibbleBytes = kBlockCells / 2;
 
 using TieWords = std::array<uint64_t, kGroups>;
 
-inline void invert(TieWords& ties, size_t cells) {
-  for (size_t group = 0; group * kGroupCells < cells; ++group) {
-    ties[group] ^=
-        ~uint64_t{0} >> (kGroupCells - std::min(kGroupCells, cells - group * kGroupCells));
+// Turns ties into the exceptions to what a form expects, or back. It looks at no tie in `codes`.
+template <class Code>
+HWY_INLINE TieWords exceptions(TieWords ties, uint8_t form, const BlockCodes<Code>& codes, size_t cells) {
+  for (size_t first = 0; first < cells; first += kGroupCells) {
+    const auto is_lowest = [](auto tag, auto code) HWY_ATTR { return hn::Lt(code, hn::Set(tag, 2)); };
+    const uint64_t expected = form == kMostlyTies ? ~uint64_t{0} : bits_of(&codes[first], is_lowest);
+    ties[first / kGroupCells] ^= expected & ~uint64_t{0} >> (kGroupCells - std::min(kGroupCells, cells - first));
   }
+  return ties;
 }
 
 // Appends one run's blocks to `out`, after a table of where each ends.
@@ -121,7 +126,7 @@ class CodeWriter {
   }
 
   // Each bit of the codes is a plane, with a word for each group that needs it. Ties are mostly
-  // rare, or else nearly universal, so theirs is stored by the byte. A dry block then costs next to
+  // as one of two forms expects, so only the exceptions are stored. A dry block then costs next to
   // nothing. The codes beyond `cells` are 0. It asks value_of(cell) for each escape in turn.
   void add(const BlockCodes<Code>& codes, size_t cells, const auto& value_of) {
     Code used = 0;
@@ -186,14 +191,15 @@ class CodeWriter {
   static HWY_NOINLINE uint8_t store_ties(const BlockCodes<Code>& codes, size_t cells,
                                          std::byte*& next) {
     TieWords ties;
-    size_t count = 0;
+    for (size_t group = 0; group < kGroups; ++group) ties[group] = word_of(codes, group, 1);
+    const TieWords few = exceptions(ties, kLowestTies, codes, cells);
+    const TieWords most = exceptions(ties, kMostlyTies, codes, cells);
+    int balance = 0;
     for (size_t group = 0; group < kGroups; ++group)
-      count += std::popcount(ties[group] = word_of(codes, group, 1));
-    TieWords exceptions = ties;
-    if (2 * count > cells) invert(exceptions, cells);
-    std::byte* const end = store_bytes_of(exceptions, next);
+      balance += std::popcount(few[group]) - std::popcount(most[group]);
+    std::byte* const end = store_bytes_of(balance > 0 ? most : few, next);
     if (end >= next + sizeof ties) return next = store(ties, next), kPlainTies;
-    return next = end, 2 * count > cells ? kMostlyTies : kFewTies;
+    return next = end, balance > 0 ? kMostlyTies : kLowestTies;
   }
 
   // A bit for each word that is not 0; for each of those, one for each byte that is not; the bytes.
@@ -270,8 +276,7 @@ class CodedBlock {
     if (const uint8_t form = header & kTieForm; form == kPlainTies) {
       add_plane(take(rest, sizeof(TieWords)), 1, codes);
     } else if (form != 0) {
-      TieWords ties = take_bytes_of_ties(rest);
-      if (form == kMostlyTies) invert(ties, cells_);
+      const TieWords ties = exceptions(take_bytes_of_ties(rest), form, codes, cells_);
       add_plane(reinterpret_cast<const std::byte*>(&ties), 1, codes);
     }
     return rest;
