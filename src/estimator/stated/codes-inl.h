@@ -108,11 +108,15 @@ using TieWords = std::array<uint64_t, kGroups>;
 
 // Turns ties into the exceptions to what a form expects, or back. It looks at no tie in `codes`.
 template <class Code>
-HWY_INLINE TieWords exceptions(TieWords ties, uint8_t form, const BlockCodes<Code>& codes, size_t cells) {
+HWY_INLINE TieWords exceptions(TieWords ties, uint8_t form, const BlockCodes<Code>& codes,
+                               size_t cells) {
   for (size_t first = 0; first < cells; first += kGroupCells) {
-    const auto is_lowest = [](auto tag, auto code) HWY_ATTR { return hn::Lt(code, hn::Set(tag, 2)); };
-    const uint64_t expected = form == kMostlyTies ? ~uint64_t{0} : bits_of(&codes[first], is_lowest);
-    ties[first / kGroupCells] ^= expected & ~uint64_t{0} >> (kGroupCells - std::min(kGroupCells, cells - first));
+    const auto is_lowest = [](auto tag, auto code)
+                               HWY_ATTR { return hn::Lt(code, hn::Set(tag, 2)); };
+    const uint64_t expected =
+        form == kMostlyTies ? ~uint64_t{0} : bits_of(&codes[first], is_lowest);
+    ties[first / kGroupCells] ^=
+        expected & ~uint64_t{0} >> (kGroupCells - std::min(kGroupCells, cells - first));
   }
   return ties;
 }

@@ -8,7 +8,7 @@ namespace quorra::estimator::stated::tuning {
 
 // A round comes when the run count has grown by this share, but by no more than the longest, which
 // also bounds the escapes that can wait for it.
-constexpr uint32_t kRunsPerRoundRun = 5, kLongestRound = 224;
+constexpr uint32_t kRunsPerRoundRun = 3, kLongestRound = 224;
 constexpr uint32_t kSlotsPerMove = 8;
 constexpr int kDropsAtOnce = 4;       // or half of the surplus, if that is more
 constexpr float kLastMove = 0.875f;   // as a share of the study
