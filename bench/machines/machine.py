@@ -41,7 +41,7 @@ class Machine:
         self.study = tomllib.loads((self.dir / "study.toml").read_text())
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         self._secret = (self.dir / "secret").read_text().strip()
-        self._url = ""
+        self._turn = random.randrange(6)
 
     def file(self, kind: str) -> Path:
         return self.records / f"{kind}-{socket.gethostname()}.jsonl"
@@ -53,25 +53,23 @@ class Machine:
     def get(
         self, route: str, timeout: float = 20, post: Optional[Json] = None, **parameters: Any
     ) -> bytes:
-        """Tries one coordinator, and after a failure another."""
-        if not self._url:
-            files = (self.dir / "coordinators").glob("[!.]*")
-            words = (word for file in files for word in file.read_text().split())
-            self._url = random.choice([word for word in words if word.startswith("http")])
+        """Tries one coordinator, and after a failure the next."""
+        files = (self.dir / "coordinators").glob("[!.]*")
+        words = (word for file in files for word in file.read_text().split())
+        urls, turn = sorted(word for word in words if word.startswith("http")), self._turn
+        if not urls:
+            raise OSError("no coordinator is listed")
         request = urllib.request.Request(
-            f"{self._url}/v1/{route}?{urllib.parse.urlencode(parameters)}",
+            f"{urls[turn % len(urls)]}/v1/{route}?{urllib.parse.urlencode(parameters)}",
             json.dumps(post).encode() if post else None,
             headers={"Authorization": f"Bearer {self._secret}"},
         )
         try:
             with self._opener.open(request, timeout=timeout) as response:
                 return response.read()
-        except http.client.HTTPException as error:
-            self._url = ""
-            raise OSError(repr(error)) from None
-        except OSError:
-            self._url = ""
-            raise
+        except (http.client.HTTPException, OSError) as error:
+            self._turn = max(self._turn, turn + 1)  # once, however many threads were waiting
+            raise OSError(str(error) or repr(error)) from None
 
     def insist(self, route: str, timeout: float = 20, **parameters: Any) -> Json:
         """Tries until a living coordinator has been picked."""
@@ -83,7 +81,7 @@ class Machine:
 
     def read(self, route: str, timeout: float, **parameters: Any) -> bytes:
         """Asks the ranks themselves, as the Python package does for a large answer."""
-        parameters["epoch"] = json.loads(self.get("snapshot", 5, brief="true"))["epoch"]
+        parameters["epoch"] = json.loads(self.get("snapshot", 3, brief="true"))["epoch"]
         target = f"/v1/{route}?{urllib.parse.urlencode(parameters)}"
         command = ["quorra", "read", f"--dir={self.dir}", target]
         try:
@@ -120,7 +118,7 @@ def record_look(machine: Machine, kind: str, look: Callable[[], Json]) -> None:
     asked = time.time()
     try:
         line = look()
-    except (OSError, IndexError) as error:
+    except OSError as error:
         line = {"asked": asked, "heard": time.time(), "error": str(error)}
     if "manifest" in line:
         line["manifest"] = digest(line["manifest"])
@@ -246,7 +244,7 @@ def solve(machine: Machine, arguments: argparse.Namespace) -> None:
             answer = json.loads(machine.get("claims", 5, request))
             granted = [attempt for attempt in answer["granted"] if attempt["claim"] not in started]
             in_doubt = False
-        except (OSError, IndexError):
+        except OSError:
             in_doubt = True
             continue
         for attempt in granted:
