@@ -136,7 +136,7 @@ void Leader::step_after_takeover() {
     sequencer_.publish_if_persisted();
     if (context_.serving()) attempts_.step();
     epochs_.step();
-    placement_.step();
+    placement_.step(!attempts_.sealed().empty());
     voters_.step();
     record_silent_ranks();
     if (context_.serving()) epochs_.propose_if_ready();

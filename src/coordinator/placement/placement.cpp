@@ -14,6 +14,8 @@ constexpr Epoch kNearlyCurrent = 2;
 constexpr Duration kReportsDue = 500ms;
 // A rank that is late for this share of the time is given no more shards, until it is less so.
 constexpr double kBusyLateness = 0.25;
+// How long moves wait for a commit, which may never come.
+constexpr Duration kLongestTurn = 2s;
 constexpr Duration kBalanceRetry = 1s;
 constexpr Duration kCatchingUpWorthLogging = 1s;
 
@@ -212,7 +214,7 @@ void Placement::replace_failed_primary(ShardId shard, const Holders& target) {
   sequencer_.submit(protocol::Place{shard, std::move(promoted)});
 }
 
-void Placement::step_shard(ShardId shard) {
+void Placement::step_shard(ShardId shard, bool only_repairs) {
   const Holders& holders = context_.appended().holders(shard);
   size_t current = 0;
   bool any_failed = false;
@@ -222,7 +224,8 @@ void Placement::step_shard(ShardId shard) {
     any_failed = any_failed || has_failed(rank);
   }
   if (current < context_.config.replicas) short_.push_back(shard);
-  if (current == holders.size() && !any_failed && !targets_.contains(shard)) return;  // as most are
+  const bool healthy = current == holders.size() && !any_failed;
+  if (healthy && !targets_.contains(shard)) return;
   const RankName* source = source_for(shard);
   if (!source) return lost_.push_back(shard);
 
@@ -231,7 +234,9 @@ void Placement::step_shard(ShardId shard) {
   QUORRA_CHECK(std::ranges::count(target, target.front()) == 1);
   order_copies(shard, target, *source);
 
+  if (healthy && only_repairs) return;
   if (planned != targets_.end() && is_ready(shard, target)) {
+    std::tie(moved_in_epoch_, moved_at_) = std::pair(context_.appended().epoch(), context_.now());
     spdlog::info("moved shard {} from {} to {}, after {:.1f} s", shard, fmt::join(holders, "+"),
                  fmt::join(target, "+"), seconds(context_.now() - moving_since_.at(shard)));
     sequencer_.submit(protocol::Place{shard, target});
@@ -240,7 +245,7 @@ void Placement::step_shard(ShardId shard) {
   }
 }
 
-void Placement::step() {
+void Placement::step(bool runs_are_waiting) {
   const protocol::LedgerState& ledger = context_.appended();
   const Time now = context_.now();
   // Reports from before the last epoch or placement would make every copy look old.
@@ -257,7 +262,10 @@ void Placement::step() {
   orders_.clear();
   short_.clear();
   lost_.clear();
-  for (ShardId shard = 0; shard < ledger.shards(); ++shard) step_shard(shard);
+  // A commit waits until every rank knows of each move, so a stream of them would keep it waiting.
+  const bool only_repairs =
+      runs_are_waiting && moved_in_epoch_ == ledger.epoch() && now < moved_at_ + kLongestTurn;
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) step_shard(shard, only_repairs);
   watch_progress();
   log_finished_copies();
   settled_ = informed && targets_.empty() && short_.empty() && !was_short;

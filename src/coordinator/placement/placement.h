@@ -21,7 +21,8 @@ class Placement {
 
   // Submits the study's first placement, on the ranks that are up.
   void found();
-  void step();
+  // While `runs_are_waiting`, moves of healthy shards take turns with commits.
+  void step(bool runs_are_waiting);
 
   std::vector<wire::Copy> copies_for(const RankName& rank) const;
   // Whether the rank is loading or downloading a shard that is short of a copy until it has.
@@ -54,7 +55,7 @@ class Placement {
   void log_finished_copies();
   bool is_ready(ShardId shard, const Holders& target) const;
   void replace_failed_primary(ShardId shard, const Holders& target);
-  void step_shard(ShardId shard);
+  void step_shard(ShardId shard, bool only_repairs);
 
   LeaderContext& context_;
   const RankSessions& sessions_;
@@ -69,6 +70,8 @@ class Placement {
   CopyWatch watch_{context_, sessions_, sequencer_};
   std::map<ShardId, Time> moving_since_;
   std::map<std::pair<RankName, ShardId>, Time> copying_since_;
+  Epoch moved_in_epoch_ = 0;
+  Time moved_at_;
   Time informed_at_ = context_.now();
   std::vector<ShardId> short_{0};
   std::vector<ShardId> lost_;

@@ -47,6 +47,23 @@ TEST(Placement, NewcomerTakesItsShareOfASaturatedStudyAndNobodyIsShed) {
   EXPECT_THAT(watch.first_shed_at, IsEmpty());
 }
 
+// Each move takes as long to become known as among hundreds of ranks, and is ready in its own time.
+TEST(Placement, RunsAreAcknowledgedBetweenTheMovesToManyNewcomers) {
+  SimulatedStudy study({.ranks = 8, .runs = 40, .shards = 96, .steps = 1});
+  study.complete_runs(0, 1);
+  study.etcd.latency = 40ms;
+  study.fabric.latency = 20ms;
+  for (int newcomer = 0; newcomer < 16; ++newcomer)
+    study.add_rank().node().load_delay = 150ms * newcomer;
+  Duration longest{};
+  for (RunId run = 1; run < 8; ++run) {
+    const Time began = study.world.now();
+    study.complete_runs(run, run + 1);
+    longest = std::max(longest, study.world.now() - began);
+  }
+  EXPECT_LT(seconds(longest), 6);  // from its start
+}
+
 TEST(Placement, NoRankIsShedWhenAllTakeTurnsToWaitForTheirCheckpoints) {
   SimulatedStudy study({.runs = 200, .estimator = estimator::EstimatorKind::kCompact});
   const ShedWatch watch(study);
