@@ -5,6 +5,7 @@ This is run as text, by a user who may be unable to read the checkout. It import
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import resource
@@ -47,7 +48,17 @@ def listen(manner: str, *words: str) -> None:
         while True:
             threading.Thread(target=serve, args=(listener.accept()[0],)).start()
 
-    listeners = [socket.create_server(address) for address in addresses(words)]
+    def take(address: Address) -> socket.socket:
+        """The kernel may have lent the port to some other program's outgoing connection."""
+        while True:
+            try:
+                return socket.create_server(address)
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            time.sleep(0.1)
+
+    listeners = [take(address) for address in addresses(words)]
     tell(b"begun")
     for listener in listeners:
         threading.Thread(target=accept, args=(listener,)).start()
