@@ -51,6 +51,10 @@ off, so nothing seemed to hold the study back. We tried counting that wait as wo
 limit while most ranks have such a shard. Of 100 variations, 6 failed with neither, 6 and 5 with one, and 4 with both. With every
 checkpoint delayed by 15 s, the keepers never had more than 18 runs' worth, with or without them. Neither was kept.
 
+Later, `RankThatPausedInASaturatedStudyCatchesUp` failed in 1 of 200 variations, at each of two commits. Once, the rank was shed after it had caught up
+and prepared two epochs on time. The runs that had queued during its pause still called it late, and each was held against it as it ended. That now happens only if
+the run really went without it, and 200 variations pass, though one still sheds the rank. The other time nobody was shed, but the whole queue was handed off twice, which was 0.6% over the limit. That is not mended.
+
 ## A black link beside the last fault
 
 Seed 1804 of 4efa70c made one rank deaf, and required a run within a hedge and 2 s. But another rank's link to the leader had just gone black, and it

@@ -17,6 +17,13 @@ size_t count_up(const RankViews& ranks, const std::function<bool(const RankView&
       ranks, [&](const auto& rank) { return rank.second.up() && which(rank.second); });
 }
 
+bool is_current(const CommitRule& rule, const RankName& name) {
+  return std::ranges::all_of(rule.ledger().held_shards(name), [&](ShardId shard) {
+    return std::ranges::find(rule.copies(shard), &rule.ranks().at(name), &CommitRule::Copy::rank)
+        ->current;
+  });
+}
+
 }  // namespace
 
 void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* proposal,
@@ -24,7 +31,7 @@ void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* pr
   const Duration elapsed = std::min(now - std::exchange(now_, now), kLongestStep);
   note_epoch(rule.ledger().epoch());
   note_late_copies(rule);
-  close_accounts(runs);
+  close_accounts(rule, runs);
   std::erase_if(remembered_until_, [now](const auto& rank) { return rank.second < now; });
   if (runs.empty()) return;
   const std::vector<Wait> shared = waits_of_all(rule, proposal);
@@ -33,6 +40,12 @@ void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* pr
     Account& account =
         accounts_.try_emplace(run.token, Account{now, now - run.sealed_at}).first->second;
     let_time_pass(account, elapsed);
+    // A rank also calls a run whole if it needs none of it, or has folded it from handoffs.
+    if (!proposal || std::ranges::count(proposal->tokens, run.token) == 0) {
+      for (auto& [name, debt] : account.debts) {
+        debt.arrived |= rule.ranks().at(name).has_whole(run.token) && is_current(rule, name);
+      }
+    }
     const RankNames late = late_for(run.token);
     if (!verdicts.contains(late)) verdicts[late] = judge(rule, shared, late);
     charge(account, verdicts.at(late));
@@ -92,12 +105,15 @@ bool Lateness::passes_over(Token token, ShardId shard, const CommitRule::Copy& c
   return is_late(copy) && (has_waited || !late_copies_.at({shard, copy.rank->name()}).needs_time);
 }
 
-void Lateness::close_accounts(std::span<const Run> runs) {
+void Lateness::close_accounts(const CommitRule& rule, std::span<const Run> runs) {
   RankNames passed_over;
   const size_t closed = std::erase_if(accounts_, [&](const auto& entry) {
     const auto& [token, account] = entry;
     if (std::ranges::find(runs, token, &Run::token) != runs.end()) return false;
-    passed_over.merge(late_for(token));
+    // A verdict outlasts a short pause, though the rank may do its part for the run after all.
+    for (const auto& [name, debt] : account.debts) {
+      if (debt.late && !(debt.arrived && is_current(rule, name))) passed_over.insert(name);
+    }
     // Waits that a fault has caused must not count, or each hedge would lengthen the next.
     if (is_calm()) recent_hedges_.push_back(std::max(2 * account.crowded, account.queued / 2));
     if (recent_hedges_.size() > kRunsRemembered) recent_hedges_.pop_front();

@@ -65,6 +65,7 @@ class Lateness {
     double rate = 0;  // at which that grows, until the next step
     Time last_awaited;
     bool late = false;
+    bool arrived = false;  // the rank has had the whole run from its solver
   };
   struct Account {
     Time opened_at;
@@ -84,7 +85,7 @@ class Lateness {
   void note_epoch(Epoch epoch);
   void note_late_copies(const CommitRule& rule);
   void note_progress(Progress& progress, Epoch epoch, Epoch lag) const;
-  void close_accounts(std::span<const Run> runs);
+  void close_accounts(const CommitRule& rule, std::span<const Run> runs);
   void let_time_pass(Account& account, Duration elapsed);
   std::vector<Wait> waits_of_all(const CommitRule& rule, const protocol::Commit* proposal) const;
   std::vector<Wait> waits_of(const CommitRule& rule, const Run& run) const;

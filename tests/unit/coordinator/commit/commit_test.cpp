@@ -189,6 +189,23 @@ TEST(Copies, ReplicatedWaitsForEveryHolderToKnowThePlacement) {
   EXPECT_EQ(copies.replicated(1, 2), 0);
 }
 
+TEST(Lateness, RankThatDoesItsPartAfterAllWasNotPassedOver) {
+  for (const bool from_the_solver : {true, false}) {
+    Study study(4);
+    const std::vector<Lateness::Run> runs{{kFirst, study.sealed_at, true}};
+    study.rank(2).report.whole = {};
+    for (const Time end = study.now + 1500ms; study.now < end; study.now += 50ms)
+      study.lateness.step(study.now, study.rule(), nullptr, runs);
+    ASSERT_THAT(study.lateness.late_for(kFirst), ElementsAre("r2"));
+
+    // Once the run is proposed, the rank may have it from handoffs instead.
+    study.rank(2).report.whole = {kFirst};
+    study.lateness.step(study.now, study.rule(), from_the_solver ? nullptr : &study.proposal, runs);
+    study.lateness.step(study.now, study.rule(), nullptr, {});
+    EXPECT_EQ(study.lateness.was_passed_over("r2"), !from_the_solver);
+  }
+}
+
 TEST(Lateness, RankIsLateAfterAHedgeAndItsBackupIsNot) {
   Study study(8);
   study.prepare_without(1);
