@@ -84,7 +84,9 @@ def test_a_full_disk_is_named_and_the_study_goes_on_when_there_is_room(small_dis
     cluster = make_cluster(synthetic_study(100, "--seconds=0.2"))
     run = cluster.start_run()
     cluster.wait_for_committed(5)
+    cluster.quorra("pause")  # or the study might end during the check, before the disk is full
     acknowledged = check_live(cluster)
+    cluster.quorra("resume")
 
     with open(small_disk / "filler", "wb", buffering=0) as filler:
 
