@@ -24,6 +24,8 @@ struct Options {
   double error = 0;
   uint32_t window = 300;
   bool float64 = false;
+  bool moments = false;
+  uint32_t inputs = 0;
   uint32_t runs = 4000;
   uint32_t until = UINT32_MAX;
   uint32_t batch = 1;
@@ -39,6 +41,11 @@ estimator::EstimatorSpec spec_of(const Options& options) {
   estimator::EstimatorSpec spec{.planned_runs = options.runs};
   if (options.kind == "compact") spec.kind = estimator::EstimatorKind::kCompact;
   if (options.error > 0) estimator::state_error(spec, options.error, options.window);
+  spec.moments = options.moments || options.inputs > 0;
+  for (uint32_t input = 0; input < options.inputs; ++input) {
+    spec.inputs.emplace_back(
+        [input](uint32_t run) { return estimator::Quantile(checksum(encode(run), input)); });
+  }
   return spec;
 }
 
@@ -215,6 +222,8 @@ int main(int argc, char** argv) {
   app.add_option("--error", options.error, "a stated error, in place of --kind");
   app.add_option("--window", options.window, "for the stated error; 0 for any order");
   app.add_flag("--float64", options.float64);
+  app.add_flag("--moments", options.moments);
+  app.add_option("--inputs", options.inputs, "of the sensitivity");
   app.add_option("--runs", options.runs);
   app.add_option("--until", options.until, "plays only the study's first runs");
   app.add_option("--batch", options.batch, "runs in each epoch");
