@@ -45,23 +45,40 @@ struct StateLayout {
   size_t tiles, blocks, inputs;
 };
 
-// Returns whether any escaped.
+// A bit for each lane.
+HWY_INLINE uint32_t escaped_lanes(const Levels& levels) {
+  const hn::CappedTag<uint8_t, kTileCells> d;
+  uint32_t lanes = 0;
+  for (size_t first = 0; first < kTileCells; first += hn::Lanes(d)) {
+    std::array<uint8_t, 8> bits{};
+    hn::StoreMaskBits(d, hn::LoadU(d, &levels[first]) == hn::Set(d, kEscape), bits.data());
+    lanes |= uint32_t(bits[0] | bits[1] << 8) << first;
+  }
+  return lanes;
+}
+
+// The processor's own prefetching stops at the end of each page.
+HWY_INLINE void prefetch_beyond(const void* now, size_t bytes) {
+  constexpr size_t kAhead = 2048;
+  for (size_t i = 0; i < bytes; i += kCacheLine) {
+    __builtin_prefetch(reinterpret_cast<const void*>(uintptr_t(now) + kAhead + i));
+  }
+}
+
 template <class Real>
-HWY_INLINE bool find_levels(const Real* values, const Ranges<Real>& ranges, Real dither,
+HWY_INLINE void find_levels(const Real* values, const Ranges<Real>& ranges, Real dither,
                             Levels& levels) {
   const hn::CappedTag<Real, kTileCells> d;
   Lanes<Real> places;
-  bool escaped = false;
   for (size_t lane = 0; lane < kTileCells; lane += hn::Lanes(d)) {
     const auto x = hn::LoadU(d, values + lane);
     const auto low = hn::LoadU(d, &ranges.low[lane]), high = hn::LoadU(d, &ranges.high[lane]);
     const auto range = high - low;
     const auto overflowed = range > hn::Set(d, std::numeric_limits<Real>::max());
-    const auto outside = hn::Or(hn::Or(x<low, x> high), overflowed);
+    const auto outside = hn::Or(hn::Or(hn::Lt(x, low), hn::Gt(x, high)), overflowed);
     const auto share = (x - low) / hn::IfThenElse(range > hn::Zero(d), range, hn::Set(d, 1));
     const auto place = share * hn::Set(d, kTopLevel) + hn::Set(d, dither);
     hn::StoreU(hn::IfThenElse(outside, hn::Set(d, kEscape), place), d, &places[lane]);
-    escaped |= !hn::AllFalse(d, outside);
   }
   Lanes<int32_t> whole;
   for (size_t lane = 0; lane < kTileCells; ++lane) whole[lane] = int32_t(places[lane]);
@@ -70,7 +87,6 @@ HWY_INLINE bool find_levels(const Real* values, const Ranges<Real>& ranges, Real
   for (size_t lane = 0; lane < kTileCells; lane += hn::Lanes(words)) {
     hn::StoreU(hn::DemoteTo(bytes, hn::LoadU(words, &whole[lane])), bytes, &levels[lane]);
   }
-  return escaped;
 }
 
 // Writes a coded run but for its quantiles, and returns its size. `out` has room for any.
@@ -89,18 +105,19 @@ size_t write_levels(const StateLayout<Real>& layout, const Settled& state, const
     const size_t end = std::min((block + 1) * kTilesPerBlock, layout.tiles);
     for (size_t tile = block * kTilesPerBlock; tile < end; ++tile) {
       const Real* const own = tile < cells / kTileCells ? values + tile * kTileCells : last.data();
+      const Ranges<Real>& range = ranges ? ranges[tile] : kBeforeFirstRun;
+      prefetch_beyond(own, sizeof last), prefetch_beyond(&range, sizeof range);
       Levels levels;
-      const bool escaped =
-          find_levels(own, ranges ? ranges[tile] : kBeforeFirstRun, dither, levels);
+      find_levels(own, range, dither, levels);
       const auto [first, second] = std::bit_cast<std::array<uint64_t, 2>>(levels);
       const bool written = (first | second) != 0;
       std::memcpy(next, &levels, sizeof levels);
       next += written * sizeof levels;
       mask |= TileMask{written} << tile % kTilesPerBlock;
-      for (size_t lane = 0; escaped && lane < kTileCells; ++lane) {
-        const Real value = own[lane] + 0;  // never -0
+      for (uint32_t left = escaped_lanes(levels); left; left &= left - 1) {
+        const Real value = own[std::countr_zero(left)] + 0;  // never -0
         std::memcpy(next, &value, sizeof value);
-        next += (levels[lane] == kEscape) * sizeof value;
+        next += sizeof value;
       }
     }
     std::memcpy(out + CodedRun::header_bytes(layout.inputs, block), &offset, sizeof offset);
@@ -135,12 +152,15 @@ class Summer {
     read_levels();
     if (settled_.runs == 0) return begin_with_first_run();
     const Ranges<Real>& before = layout_.ranges(settled_)[tile];
+    prefetch_beyond(&before, sizeof before);
     sums_.ranges = before;
     for (const auto& [run, lane, value] : std::span(escapes_).first(escape_count_)) {
       sums_.ranges.low[lane] = std::min(sums_.ranges.low[lane], value);
       sums_.ranges.high[lane] = std::max(sums_.ranges.high[lane], value);
     }
     if (const auto slot = layout_.slots(settled_)[tile]; slot != layout_.kConstant) {
+      prefetch_beyond(layout_.moments(settled_, slot),
+                      sizeof sums_.moments + inputs_ * sizeof(Products));
       std::memcpy(&sums_.moments, layout_.moments(settled_, slot), sizeof sums_.moments);
       std::memcpy(&sums_.products, layout_.products(settled_, slot), inputs_ * sizeof(Products));
     } else if (clear(); escape_count_ == 0) {
@@ -170,25 +190,25 @@ class Summer {
   }
 
   HWY_INLINE void read_levels() {
-    const hn::CappedTag<uint8_t, kTileCells> d;
-    const size_t bit = next_tile_++ % kTilesPerBlock;
-    escape_count_ = 0;
-    for (size_t run = 0; run < runs_.size(); ++run) {
-      Levels& levels = levels_[run] = {};
-      if (!(masks_[run] >> bit & 1)) continue;
-      std::memcpy(&levels, cursors_[run], sizeof levels);
-      __builtin_prefetch(cursors_[run] + 4 * kCacheLine);
-      cursors_[run] += sizeof levels;
-      for (size_t first = 0; first < kTileCells; first += hn::Lanes(d)) {
-        if (hn::AllFalse(d, hn::LoadU(d, &levels[first]) == hn::Set(d, kEscape))) continue;
-        for (size_t lane = first; lane < first + hn::Lanes(d); ++lane) {
-          if (levels[lane] != kEscape) continue;
-          Escape& escape = escapes_[escape_count_++] = {uint8_t(run), uint8_t(lane)};
-          std::memcpy(&escape.value, cursors_[run], sizeof(Real));
-          cursors_[run] += sizeof(Real);
+    const size_t bit = next_tile_++ % kTilesPerBlock, runs = runs_.size();
+    size_t escapes = 0;
+    for (size_t run = 0; run < runs; ++run) {
+      Levels levels{};
+      if (masks_[run] >> bit & 1) {
+        const std::byte* next = cursors_[run];
+        __builtin_prefetch(next + 4 * kCacheLine);
+        std::memcpy(&levels, next, sizeof levels);
+        next += sizeof levels;
+        for (uint32_t left = escaped_lanes(levels); left; left &= left - 1) {
+          Escape& escape = escapes_[escapes++] = {uint8_t(run), uint8_t(std::countr_zero(left))};
+          std::memcpy(&escape.value, next, sizeof(Real));
+          next += sizeof(Real);
         }
+        cursors_[run] = next;
       }
+      levels_[run] = levels;
     }
+    escape_count_ = escapes;
   }
 
   const TileSums<Real>& begin_with_first_run() {

@@ -110,7 +110,7 @@ class MomentsSupplement final : public Supplement {
               const std::byte* values) const override {
     const Layout layout = layout_of(slab);
     thread_local Bytes coded;
-    const size_t most = CodedRun::header_bytes(layout.inputs, layout.blocks) + sizeof(Real) +
+    const size_t most = CodedRun::header_bytes(layout.inputs, layout.blocks) +
                         layout.blocks * sizeof(TileMask) +
                         layout.tiles * (sizeof(Levels) + sizeof(Lanes<Real>));
     QUORRA_CHECK(most <= std::numeric_limits<BlockOffset>::max());
