@@ -81,7 +81,7 @@ def _accuracy(seed: int, scratch: str) -> Figures:
 
     # No float32 is nearer to the mean of 100,000 +- 1 than a seventh of a standard error, on the
     # whole. So the first row forgives half a step, and the second shows what that hides.
-    half_step = np.spacing(np.abs(narrow[0])) / 2
+    half_step = np.spacing(np.abs(narrow[0])).astype(float) / 2  # the least has no half in float32
     errors = {
         "float32": by_family(narrow[0], exact + np.clip(narrow[0] - exact, -half_step, half_step)),
         "float32_with_its_rounding": by_family(narrow[0], exact),

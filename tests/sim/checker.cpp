@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "estimator/moments/moments.h"
+#include "estimator/moments/regressor.h"
 #include "estimator/reference.h"
 #include "rank/store/ledger_file.h"
 #include "sim/autopsy.h"
@@ -243,11 +244,11 @@ estimator::MapQuestion Checker::question(Epoch epoch, ShardId shard, uint32_t fi
   }
   if (!spec.inputs.empty()) {
     question.statistics.push_back({Kind::kSensitivity, 0});
-    estimator::InputSample input;
+    estimator::Regressor regressor(std::span(&cluster_.layout.fields[field].inputs[0].table, 1));
     for (const Token token : std::span(manifest_).first(epochs_.at(epoch).runs)) {
-      input.counted.push_back(spec.inputs[0](attempts_.at(token).run));
+      regressor.add({{spec.inputs[0](attempts_.at(token).run)}});
     }
-    question.regression = estimator::regress({&input, 1}).regression;
+    question.regression = regressor.regress().regression;
   }
   return question;
 }

@@ -11,13 +11,7 @@ constexpr double kHarmlessUncounted = 0.01;  // of the counted runs
 
 Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot) {
   const std::vector<study::Input>& inputs = study_info.layout.fields[field].inputs;
-  std::vector<estimator::InputSample> samples;
-  for (const estimator::QuantileOfRun& quantile_of : study_info.inputs(field)) {
-    estimator::InputSample sample{.table = inputs[samples.size()].table};
-    for (const RunId run : snapshot.manifest) sample.counted.push_back(quantile_of(run));
-    samples.push_back(std::move(sample));
-  }
-  auto [regression, dependent, unfairly_sampled] = estimator::regress(samples);
+  auto [regression, dependent, unfairly_sampled] = study_info.regress(field, snapshot.manifest);
 
   std::vector<std::string> warnings;
   if (regression.inverse.empty()) {

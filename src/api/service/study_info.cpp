@@ -156,6 +156,25 @@ std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs
   return parameters_;
 }
 
+estimator::Regressed StudyInfo::regress(uint32_t field, std::span<const RunId> manifest) const {
+  const std::lock_guard lock(regressing_mutex_);
+  if (!regressing_.contains(field)) {
+    std::vector<std::vector<estimator::Quantile>> tables;
+    for (const study::Input& input : layout.fields[field].inputs) tables.push_back(input.table);
+    const estimator::Regressor empty(tables);
+    regressing_.insert({field, {layout.spec_of(layout.fields[field]).inputs, empty, empty}});
+  }
+  auto& [inputs, no_runs, longest] = regressing_.at(field);
+  estimator::Regressor earlier = no_runs;
+  estimator::Regressor& regressor = manifest.size() < longest.runs() ? earlier : longest;
+  std::vector<estimator::Quantile> quantiles(inputs.size());
+  for (const RunId run : manifest.subspan(regressor.runs())) {
+    for (size_t i = 0; i < inputs.size(); ++i) quantiles[i] = inputs[i](run);
+    regressor.add(quantiles);
+  }
+  return regressor.regress();
+}
+
 std::shared_ptr<const std::vector<RunId>> StudyInfo::order(uint32_t runs) const {
   const std::lock_guard lock(order_mutex_);
   if (!order_ || order_->size() != runs) {

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "api/service/call.h"
+#include "estimator/moments/regressor.h"
 #include "study/directory/directory.h"
 #include "study/sampling/table.h"
 #include "study/study.h"
@@ -14,11 +15,7 @@ class StudyInfo {
  public:
   StudyInfo(study::Study study, study::Layout layout,
             std::optional<study::StudyDirectory> directory = {})
-      : study(std::move(study)), layout(std::move(layout)), directory_(std::move(directory)) {
-    for (const study::Field& field : this->layout.fields) {
-      inputs_.push_back(this->layout.spec_of(field).inputs);
-    }
-  }
+      : study(std::move(study)), layout(std::move(layout)), directory_(std::move(directory)) {}
 
   // The study as it was last started, since its mesh, time and units may be corrected while it
   // runs. This reads two small files.
@@ -27,8 +24,8 @@ class StudyInfo {
   // Throws a 404 that lists the fields.
   uint32_t field_named(const std::string& name) const;
 
-  // Of a field's sensitivity. Each remembers what it has drawn.
-  std::span<const estimator::QuantileOfRun> inputs(uint32_t field) const { return inputs_[field]; }
+  // For a field that has inputs, and a published manifest. Only its new runs cost time.
+  estimator::Regressed regress(uint32_t field, std::span<const RunId> manifest) const;
 
   // launch_order(), which is worked out once for each count.
   std::shared_ptr<const std::vector<RunId>> order(uint32_t runs) const;
@@ -44,8 +41,14 @@ class StudyInfo {
   const study::Layout layout;
 
  private:
+  struct Regressing {
+    std::vector<estimator::QuantileOfRun> inputs;
+    estimator::Regressor no_runs, longest;  // of the manifests that were asked about
+  };
+
   const std::optional<study::StudyDirectory> directory_;
-  std::vector<std::vector<estimator::QuantileOfRun>> inputs_;  // by field
+  mutable std::mutex regressing_mutex_;
+  mutable std::map<uint32_t, Regressing> regressing_;  // by field
   mutable std::mutex latest_mutex_;
   mutable std::shared_ptr<const study::Study> latest_ = std::make_shared<study::Study>(study);
   mutable std::string latest_texts_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "estimator/moments/regressor.h"
+
 namespace quorra::estimator {
 namespace {
 
@@ -30,25 +32,15 @@ struct Scatter {
   Matrix covariance;
 };
 
-// Of the terms of these inputs, whose lists have one length.
-Scatter scatter_of(std::span<const std::span<const Quantile>> inputs) {
-  const size_t terms = inputs.size() * kDegree, runs = inputs.front().size();
-  Scatter scatter{std::vector<double>(terms), Matrix(terms)};
+Scatter scatter_of(const TermSums& sums) {
+  const size_t terms = sums.terms.size();
+  Scatter scatter{sums.terms, Matrix(terms)};
   auto& [means, covariance] = scatter;
-  std::vector<double> row(terms);
-  for (size_t run = 0; run < runs; ++run) {
-    for (size_t i = 0; i < inputs.size(); ++i) {
-      std::ranges::copy(polynomials_at(inputs[i][run]), &row[i * kDegree]);
-    }
-    for (size_t a = 0; a < terms; ++a) {
-      means[a] += row[a];
-      for (size_t b = 0; b <= a; ++b) covariance(a, b) += row[a] * row[b];
-    }
-  }
   for (size_t a = 0; a < terms; ++a) {
-    means[a] /= double(runs);
+    means[a] /= sums.runs;
     for (size_t b = 0; b <= a; ++b) {
-      covariance(a, b) = covariance(b, a) = covariance(a, b) / double(runs) - means[a] * means[b];
+      covariance(a, b) = covariance(b, a) =
+          sums.products[a * terms + b] / sums.runs - means[a] * means[b];
     }
   }
   return scatter;
@@ -85,8 +77,8 @@ Matrix times_transposed(const Matrix& a, const Matrix& b) {
   return product;
 }
 
-Scatter population_of(const InputSample& input) {
-  if (!input.table.empty()) return scatter_of({&input.table, 1});
+Scatter population_of(const TermSums& table) {
+  if (table.runs > 0) return scatter_of(table);
   Scatter even{std::vector<double>(kDegree), Matrix(kDegree)};
   for (size_t k = 0; k < kDegree; ++k) even.covariance(k, k) = 1;
   return even;
@@ -136,18 +128,39 @@ bool Regression::fits(size_t inputs) const {
                              inverse.size() == terms * terms);
 }
 
-Regressed regress(std::span<const InputSample> inputs) {
-  const auto runs = static_cast<uint32_t>(inputs.front().counted.size());
+TermSums::TermSums(size_t inputs)
+    : terms(inputs * kDegree), products(terms.size() * terms.size()) {}
+
+void TermSums::add(std::span<const Quantile> quantiles) {
+  std::array<double, kMostInputs * kDegree> row{};
+  for (size_t i = 0; i < quantiles.size(); ++i) {
+    std::ranges::copy(polynomials_at(quantiles[i]), &row[i * kDegree]);
+  }
+  for (size_t a = 0; a < terms.size(); ++a) {
+    terms[a] += row[a];
+    for (size_t b = 0; b <= a; ++b) products[a * terms.size() + b] += row[a] * row[b];
+  }
+  ++runs;
+}
+
+Regressor::Regressor(std::span<const std::vector<Quantile>> tables) : counted_(tables.size()) {
+  for (const std::vector<Quantile>& table : tables) {
+    TermSums& sums = tables_.emplace_back(1);
+    for (const Quantile& row : table) sums.add({&row, 1});
+  }
+}
+
+Regressed Regressor::regress() const {
+  const uint32_t runs = counted_.runs;
+  const size_t inputs = tables_.size();
   Regressed result{{.runs = runs}};
-  if (runs < fewest_runs_for(inputs.size())) return result;
-  std::vector<std::span<const Quantile>> lists;
-  for (const InputSample& input : inputs) lists.emplace_back(input.counted);
-  const Scatter sample = scatter_of(lists);
+  if (runs < fewest_runs_for(inputs)) return result;
+  const Scatter sample = scatter_of(counted_);
   result.regression.means = sample.means;
 
   Matrix combined(sample.means.size());
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    const Scatter population = population_of(inputs[i]);
+  for (size_t i = 0; i < inputs; ++i) {
+    const Scatter population = population_of(tables_[i]);
     const Matrix rows = orthonormal_rows(population.covariance);
     double shift = 0;  // of the sample from the population, squared
     for (size_t a = 0; a < kDegree; ++a) {
@@ -164,8 +177,8 @@ Regressed regress(std::span<const InputSample> inputs) {
   const Matrix covariance =
       times_transposed(times_transposed(combined, sample.covariance), combined);
   result.regression.inverse = inverse_of(covariance, runs);
-  for (size_t one = 0; one < inputs.size(); ++one) {
-    for (size_t other = one + 1; other < inputs.size(); ++other) {
+  for (size_t one = 0; one < inputs; ++one) {
+    for (size_t other = one + 1; other < inputs; ++other) {
       if (likeness(covariance, one, other) <= kChanceInPair / runs + kHarmless) continue;
       result.dependent.emplace_back(one, other);
     }

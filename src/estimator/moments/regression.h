@@ -37,17 +37,4 @@ struct Regression {
 // The fewest runs that give shares.
 constexpr uint32_t fewest_runs_for(size_t inputs) { return 2 * (kDegree * inputs + 1); }
 
-struct InputSample {
-  std::vector<Quantile> counted;    // of the manifest's runs
-  std::span<const Quantile> table;  // of all its rows; empty if it is drawn from a distribution
-};
-
-// With the assumptions that the counted runs contradict.
-struct Regressed {
-  Regression regression;
-  std::vector<std::pair<size_t, size_t>> dependent;  // pairs of inputs
-  std::vector<size_t> unfairly_sampled;
-};
-Regressed regress(std::span<const InputSample> inputs);
-
 }  // namespace quorra::estimator

@@ -2,6 +2,7 @@
 
 #include <numbers>
 
+#include "estimator/moments/regressor.h"
 #include "unit/estimator/folded_slab.h"
 
 namespace quorra::estimator {
@@ -24,12 +25,16 @@ EstimatorSpec with_inputs(std::vector<QuantileOfRun> inputs) {
 
 // If it is `tabled`, these runs are all that there are.
 Regressed regress_first(uint32_t runs, const EstimatorSpec& spec, bool tabled = false) {
-  std::vector<InputSample> samples(spec.inputs.size());
-  for (size_t i = 0; i < samples.size(); ++i) {
-    for (uint32_t run = 0; run < runs; ++run) samples[i].counted.push_back(spec.inputs[i](run));
-    if (tabled) samples[i].table = samples[i].counted;
+  std::vector<std::vector<Quantile>> rows(runs), tables(spec.inputs.size());
+  for (uint32_t run = 0; run < runs; ++run) {
+    for (size_t i = 0; i < tables.size(); ++i) {
+      rows[run].push_back(spec.inputs[i](run));
+      if (tabled) tables[i].push_back(rows[run].back());
+    }
   }
-  return regress(samples);
+  Regressor regressor(tables);
+  for (const auto& row : rows) regressor.add(row);
+  return regressor.regress();
 }
 
 MapQuestion everything(uint32_t runs, const EstimatorSpec& spec, bool tabled = false) {
