@@ -46,10 +46,9 @@ def explain_sensitivity(maps: xarray.Dataset) -> None:
         columns = "".join(f"{share:4.0%} ± {margin:<4.0%}" for share, margin in shares)
         print(f"  {place:<15}{columns}{at.peak_depth_unexplained.item():4.0%}")
     print(
-        "  The flood alone fills the reservoir, and the tailwater tells only below the chute. What"
-    )
-    print(
-        "  is unexplained is the eddies, which are no input. The page maps these, for peak_depth."
+        "  The flood alone fills the reservoir, and the tailwater matters only in the river. The\n"
+        "  rest is due to eddies, which are no input, and to the two inputs acting together.\n"
+        "  To see these as maps, choose peak_depth and Sensitivity on the page."
     )
 
 

@@ -111,6 +111,7 @@ export function showControls(page) {
   byId("depth").hidden = surface.hollow === true;
   for (const id of ["turn", "tilt"]) byId(id).parentElement.hidden = choice.axis !== ANY;
   byId("exaggeration").parentElement.hidden = !frame?.plane.toScale;
+  byId("low").parentElement.hidden = "names" in QUANTITIES[choice.quantity];
   byId("lines").parentElement.hidden = !surface.outlined;
   byId("lines").checked = choice.lines;
   fill(byId("axis-label"), surface.hollow ? "View along" : "Slice across");

@@ -167,10 +167,12 @@ class TileShares {
 
   Figures unexplained() const { return {unexplained_, kUnknown, kUnknown, kUnknown}; }
 
+  // None if even the largest share may be noise.
   Figures main_input() const {
     const auto most = std::max_element(shares_.begin(), shares_.begin() + inputs_);
-    return *most > 0 ? Figures{double(most - shares_.begin()), kUnknown, kUnknown, kUnknown}
-                     : kNoFigures;
+    const auto input = static_cast<size_t>(most - shares_.begin());
+    if (!(share(input)[size_t(Plane::kLower)] > 0)) return kNoFigures;
+    return {double(input), kUnknown, kUnknown, kUnknown};
   }
 
  private:

@@ -185,6 +185,13 @@ TEST(Sensitivity, FindsTheKnownSharesOfIshigamisFunctionInAnyUnits) {
   }
 }
 
+TEST(Sensitivity, NamesNoMainInputWhereNoneMattersAlone) {
+  const auto product = [](const std::vector<double>& x) { return (x[0] - 0.5) * (x[1] - 0.5); };
+  const auto found = shares_of(product, with_inputs({random_input(1), random_input(2)}));
+  EXPECT_GT(found[2][0], 0.98);
+  EXPECT_TRUE(std::isnan(found[3][0]));
+}
+
 TEST(Sensitivity, TakesAnInputWithOnlyTwoValues) {
   const auto coin = [](uint32_t run) { return Quantile(random_input(4)(run) % 2 ? 16384 : 49152); };
   // Their variances are 1/16 and 1/12.

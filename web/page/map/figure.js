@@ -199,7 +199,7 @@ function drawColourBar(context, { scale, pictures, field }, box) {
 
 function drawNames(context, { scale, field }, box) {
   const swatches = scale.names.map((name, i) => [name, PALETTES[scale.palette][i]]);
-  swatches.push([zeroName(field), ZERO_COLOUR]);
+  swatches.push(["none", [255, 255, 255]], [zeroName(field), ZERO_COLOUR]);
   drawSwatches(context, swatches, box.left + box.width + BAR.gap, box.top);
 }
 

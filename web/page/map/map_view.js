@@ -118,7 +118,7 @@ export class MapView {
     if (!reading) return;
     const { scale, choice } = this.#frame;
     const value = scale.names
-      ? (scale.names[reading.value] ?? "–")
+      ? (scale.names[reading.value] ?? "none")
       : (reading.value === Infinity && scale.infinity) ||
         withUnits(figure(reading.value, 5), scale.units);
     const more =
