@@ -1,5 +1,8 @@
 #include "study/state_memory.h"
 
+#include "estimator/moments/levels.h"
+#include "estimator/moments/moments.h"
+
 namespace quorra::study {
 
 EpochCap::EpochCap(const Layout& layout) : layout_(layout) {
@@ -25,8 +28,13 @@ size_t EpochCap::runs_until_too_much_doubles(uint32_t runs) const {
     const auto& estimator = estimators_[field];
     const estimator::Slab slab = layout_.slab(0, layout_.slab_index(field, 0));
     const double bytes = shards * double(estimator->state_bytes(slab, runs + 1));
-    for (uint32_t step = 0; step < layout_.fields[field].steps; ++step, state += bytes) {
-      rounds.emplace_back(estimator->next_round(step, runs), bytes);
+    const Field& own = layout_.fields[field];
+    // The sums of its moments are replaced at times of their own.
+    const size_t each = estimator::moments::bytes_per_series(own.precision, own.inputs.size());
+    const double sums = own.moments ? shards * slab.cells * double(each) : 0;
+    for (uint32_t step = 0; step < own.steps; ++step, state += bytes) {
+      rounds.emplace_back(estimator->next_round(step, runs), bytes - sums);
+      if (own.moments) rounds.emplace_back(estimator::moments::next_settling(step, runs), sums);
     }
   }
   std::ranges::sort(rounds);

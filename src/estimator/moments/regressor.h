@@ -28,7 +28,8 @@ struct TermSums {
 // Takes a manifest's runs in their order, so that each epoch costs only its new ones.
 class Regressor {
  public:
-  // For each input, the quantiles of all rows of its table; none if it is drawn from a distribution.
+  // For each input, the quantiles of all rows of its table; none if it is drawn from a
+  // distribution.
   explicit Regressor(std::span<const std::vector<Quantile>> tables);
 
   uint32_t runs() const { return counted_.runs; }

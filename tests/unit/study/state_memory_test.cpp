@@ -24,6 +24,15 @@ TEST(EpochCap, AnEpochOfLockgateEndsWithTheWarmUpAndLaterGrowsWithTheRunCount) {
   EXPECT_EQ(cap.most_runs_after(3000), 8);
 }
 
+TEST(EpochCap, AnEpochReplacesTheSumsOfOnlyAFewSteps) {
+  Layout layout = layout_of(2'000'000, 120, 48);
+  EXPECT_GT(EpochCap(layout).most_runs_after(3000), 24);
+  layout.fields[0].moments = true;
+  layout.fields[0].inputs.resize(6);
+  EXPECT_GE(EpochCap(layout).most_runs_after(3000), 4);
+  EXPECT_LE(EpochCap(layout).most_runs_after(3000), 6);
+}
+
 TEST(EpochCap, ASingleLargeStepEndsItsEpochsAtItsRounds) {
   const Layout layout = layout_of(20'000'000, 1, 2);
   const auto estimator = make_estimator(layout.estimator, estimator::Precision::kFloat32);
