@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace quorra::rank {
 namespace {
@@ -33,28 +34,55 @@ void Keeper::receive(protocol::ChannelId channel_id, const wire::Values& values,
                      const Buffer& payload) {
   const Token token = senders_.at(channel_id).opening.token;
   context_.stats.bytes_received += payload.size();
+  bool completed = false;
   for (auto it = arrivals_.lower_bound({token, values.shards.first});
        it != arrivals_.end() && it->first < wire::HandoffId{token, values.shards.end}; ++it) {
     const std::shared_ptr<StagedRun>& run = it->second.run;
     if (run->whole()) continue;
     run->receive(values, payload);
-    if (run->whole()) write(it->first, run);
+    completed |= run->whole();
   }
+  if (completed) write_arrived(token);
 }
 
-void Keeper::write(wire::HandoffId id, const std::shared_ptr<StagedRun>& run) {
-  const auto file = std::make_shared<HandoffFile>();
-  const auto work = [&volume = context_.volume, id, run, file] {
-    std::vector<ByteView> slabs;
-    for (SlabIndex slab = 0; slab < volume.slabs; ++slab) slabs.push_back(run->part(0, slab));
-    *file = write_handoff(volume, id, slabs);
+bool Keeper::is_arriving(Token token) const {
+  const auto is_partial = [&](ShardId shard) {
+    const auto arrival = arrivals_.find({token, shard});
+    return arrival != arrivals_.end() && !arrival->second.run->whole();
   };
-  context_.run(Lane::kCommitDisk, work, [this, id, file](bool sound) {
-    QUORRA_CHECK(sound && !files_.contains(id));
-    files_[id] = *file;
-    arrivals_.erase(id);
-    const study::Layout& layout = context_.config.layout;
-    context_.stats.values_kept += layout.run_values({id.shard, id.shard + 1});
+  return std::ranges::any_of(std::views::values(senders_), [&](const Sender& sender) {
+    return sender.opening.token == token &&
+           std::ranges::any_of(sender.opening.handoffs, is_partial);
+  });
+}
+
+// The run needs them all, so none is any later for waiting to share one file and one sync.
+void Keeper::write_arrived(Token token) {
+  if (is_arriving(token)) return;
+  std::map<wire::HandoffId, std::shared_ptr<StagedRun>> runs;
+  for (auto it = arrivals_.lower_bound({token, 0});
+       it != arrivals_.end() && it->first.token == token; ++it) {
+    Arrival& arrival = it->second;
+    if (arrival.run->whole() && !std::exchange(arrival.writing, true))
+      runs[it->first] = arrival.run;
+  }
+  if (runs.empty()) return;
+  const auto written = std::make_shared<HandoffExtents>();
+  const auto work = [&volume = context_.volume, runs, written] {
+    HandoffSlabs handoffs;
+    for (const auto& [id, run] : runs) {
+      for (SlabIndex slab = 0; slab < volume.slabs; ++slab)
+        handoffs[id].push_back(run->part(0, slab));
+    }
+    *written = write_handoffs(volume, handoffs);
+  };
+  context_.run(Lane::kCommitDisk, work, [this, written](bool sound) {
+    for (const auto& [id, extent] : *written) {
+      QUORRA_CHECK(sound && !kept_.contains(id));
+      kept_[id] = extent;
+      arrivals_.erase(id);
+      context_.stats.values_kept += context_.config.layout.run_values({id.shard, id.shard + 1});
+    }
   });
 }
 
@@ -65,24 +93,25 @@ void Keeper::receive(protocol::ChannelId channel_id, const wire::GetHandoff& req
 }
 
 void Keeper::read(Lane lane, wire::HandoffId id, std::function<void(const Buffer&)> done) {
-  if (!files_.contains(id)) return done({});
-  const std::string name = files_.at(id).name;
+  if (!kept_.contains(id)) return done({});
+  const HandoffExtent extent = kept_.at(id);
   const auto segment = std::make_shared<Buffer>();
   context_.run(
-      lane, [&volume = context_.volume, name, segment] { *segment = read_handoff(volume, name); },
-      [this, id, name, segment, done = std::move(done)](bool sound) {
-        if (const auto file = files_.find(id);
-            !sound && file != files_.end() && file->second.name == name) {
+      lane,
+      [&volume = context_.volume, extent, segment] { *segment = read_handoff(volume, extent); },
+      [this, id, file = extent.file, segment, done = std::move(done)](bool sound) {
+        const auto is_there = [&](const auto& handoff) { return handoff.second.file == file; };
+        if (const auto found = kept_.find(id); !sound && found != kept_.end() && is_there(*found)) {
           spdlog::warn("a handoff of shard {} is damaged here", id.shard);
           ++context_.volume.damage_found;
-          files_.erase(file);
-          remove({name});
+          kept_.erase(found);
+          if (std::ranges::none_of(kept_, is_there)) remove({file});
         }
         done(*segment);
       });
 }
 
-void Keeper::remove(std::vector<std::string> names) {
+void Keeper::remove(std::set<std::string> names) {
   const auto work = [&disk = context_.volume.disk, names = std::move(names)] {
     for (const std::string& name : names) disk.remove(name);
     disk.sync_names();
@@ -102,12 +131,15 @@ bool Keeper::spent(Token token, bool caught_up) const {
 }
 
 void Keeper::delete_spent(bool caught_up) {
-  std::vector<std::string> names;
-  std::erase_if(files_, [&](const auto& file) {
-    if (!spent(file.first.token, caught_up)) return false;
-    names.push_back(file.second.name);
-    return true;
-  });
+  std::set<std::string> names;
+  for (auto first = kept_.begin(); first != kept_.end();) {
+    const auto end = kept_.upper_bound({first->first.token, std::numeric_limits<ShardId>::max()});
+    if (spent(first->first.token, caught_up)) {
+      for (auto each = first; each != end; ++each) names.insert(each->second.file);
+      kept_.erase(first, end);
+    }
+    first = end;
+  }
   if (!names.empty()) remove(std::move(names));
 }
 
@@ -116,14 +148,13 @@ bool Keeper::wanted(wire::HandoffId id) const {
   const protocol::Attempt* attempt = ledger.find(id.token);
   const auto me = ledger.members().find(context_.name());
   return attempt && attempt->open() && me != ledger.members().end() && !me->second.draining &&
-         !files_.contains(id);
+         !kept_.contains(id);
 }
 
 void Keeper::drop_unwanted_arrivals() {
   std::erase_if(arrivals_, [this](const auto& entry) {
     const auto& [id, arrival] = entry;
-    const bool being_written = arrival.run->whole();
-    return !being_written &&
+    return !arrival.writing &&
            (!wanted(id) || context_.loop.now() - arrival.offered_at > kAwaitSenderFor);
   });
 }
@@ -136,7 +167,7 @@ uint64_t Keeper::most_bytes(ShardId shard) const {
 
 bool Keeper::has_disk_for(uint64_t bytes) const {
   return file_bytes_ + arriving_bytes_ + bytes <= context_.config.handoff_bytes &&
-         !context_.space.exhausted() && files_.size() + arrivals_.size() < kMostHandoffs;
+         !context_.space.exhausted() && kept_.size() + arrivals_.size() < kMostHandoffs;
 }
 
 // Each handoff is given room for all its values at once, so that none waits for another.
@@ -167,19 +198,22 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
 
 void Keeper::reconcile(bool caught_up) {
   delete_spent(caught_up);
+  for (const auto& [id, arrival] : arrivals_) {
+    if (!arrival.writing && arrival.run->whole()) write_arrived(id.token);  // if a sender has left
+  }
   drop_unwanted_arrivals();
   file_bytes_ = arriving_bytes_ = 0;
-  for (const auto& [id, file] : files_) file_bytes_ += file.bytes;
+  for (const auto& [id, extent] : kept_) file_bytes_ += extent.bytes;
   for (const auto& [id, arrival] : arrivals_) arriving_bytes_ += most_bytes(id.shard);
   for (auto& [channel_id, sender] : senders_) grant(channel_id, sender);
 
   // If it reopened whenever a little was freed, a shard could stay a whole budget behind for ever.
-  const auto awaits_a_late_shard = [this](const auto& file) {
-    const protocol::Attempt* attempt = context_.appended().find(file.first.token);
+  const auto awaits_a_late_shard = [this](const auto& handoff) {
+    const protocol::Attempt* attempt = context_.appended().find(handoff.first.token);
     return !attempt || !attempt->open();
   };
   shut_ =
-      !has_disk_for(most_bytes(0)) || (shut_ && std::ranges::any_of(files_, awaits_a_late_shard));
+      !has_disk_for(most_bytes(0)) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
   context_.stats.handoff_bytes = file_bytes_ + arriving_bytes_;
   scrub_next();
 }
@@ -187,10 +221,10 @@ void Keeper::reconcile(bool caught_up) {
 // Nothing is copied again. A damaged handoff is only no longer counted, and its shard's catching up
 // is its repair.
 void Keeper::scrub_next() {
-  if (files_.empty() || context_.loop.now() < scrub_at_) return;
+  if (kept_.empty() || context_.loop.now() < scrub_at_) return;
   scrub_at_ = Time::max();
-  const auto next = files_.upper_bound(last_scrubbed_);
-  last_scrubbed_ = (next == files_.end() ? files_.begin() : next)->first;
+  const auto next = kept_.upper_bound(last_scrubbed_);
+  last_scrubbed_ = (next == kept_.end() ? kept_.begin() : next)->first;
   read(Lane::kBackground, last_scrubbed_,
        [this](const Buffer&) { scrub_at_ = context_.loop.now() + kBetweenScrubs; });
 }
@@ -202,7 +236,7 @@ void Keeper::heartbeat() {
 
 std::vector<wire::HandoffId> Keeper::kept() const {
   std::vector<wire::HandoffId> ids;
-  for (const auto& [id, file] : files_) ids.push_back(id);
+  for (const auto& [id, extent] : kept_) ids.push_back(id);
   return ids;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/wire/inbound_channels.h"
 #include "rank/context.h"
@@ -15,7 +16,7 @@ class Keeper {
  public:
   // Recovers from the disk, and so blocks.
   Keeper(RankContext& context, protocol::InboundChannels& inbound)
-      : context_(context), inbound_(inbound), files_(recover_handoffs(context.volume)) {}
+      : context_(context), inbound_(inbound), kept_(recover_handoffs(context.volume)) {}
 
   // Hangs up on the sender if there are `most_senders` already.
   void receive(protocol::ChannelId channel_id, const wire::OpenStream& opening,
@@ -32,7 +33,7 @@ class Keeper {
   std::vector<wire::HandoffId> kept() const;
   // The budget has been used up, and the late shards have not caught up since.
   bool shut() const { return shut_; }
-  bool empty() const { return files_.empty() && arrivals_.empty(); }
+  bool empty() const { return kept_.empty() && arrivals_.empty(); }
 
  private:
   struct Sender {
@@ -44,6 +45,7 @@ class Keeper {
     uint64_t serial = 0;
     std::shared_ptr<StagedRun> run;
     Time offered_at;  // when a sender last had it on its list
+    bool writing = false;
   };
 
   uint64_t most_bytes(ShardId shard) const;
@@ -53,15 +55,16 @@ class Keeper {
   void delete_spent(bool caught_up);
   void drop_unwanted_arrivals();
   void grant(protocol::ChannelId channel_id, Sender& sender);
-  void write(wire::HandoffId id, const std::shared_ptr<StagedRun>& run);
-  // Passes on nothing, and deletes the file, if it is damaged.
+  bool is_arriving(Token token) const;
+  void write_arrived(Token token);
+  // Passes on nothing, and forgets the handoff, if it is damaged.
   void read(Lane lane, wire::HandoffId id, std::function<void(const Buffer&)> done);
-  void remove(std::vector<std::string> names);
+  void remove(std::set<std::string> names);
   void scrub_next();
 
   RankContext& context_;
   protocol::InboundChannels& inbound_;
-  HandoffFiles files_;
+  HandoffExtents kept_;
   std::map<protocol::ChannelId, Sender> senders_;
   std::map<wire::HandoffId, Arrival> arrivals_;
   uint64_t last_serial_ = 0;

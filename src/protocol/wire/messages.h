@@ -385,7 +385,7 @@ struct GetHandoff {
   QUORRA_FIELDS(id)
 };
 
-// The payload is the handoff's file; or nothing, if the rank does not keep it.
+// The payload is the handoff's segment; or nothing, if the rank does not keep it.
 struct Handoff {
   HandoffId id;
   QUORRA_FIELDS(id)

@@ -4,6 +4,7 @@
 
 #include <cinttypes>
 #include <cstdio>
+#include <set>
 
 namespace quorra::rank {
 namespace {
@@ -15,50 +16,75 @@ wire::HandoffId id_of(const Volume& volume, const SegmentHeader& header) {
   return {header.label.proposal, header.label.shard};
 }
 
+// Adds the file's sound handoffs, as far as its headers can be followed.
+void recover_file(Volume& volume, const std::string& name, HandoffExtents& extents) {
+  const std::shared_ptr<File> file = volume.disk.open(name);
+  file->sync();  // the last process may have died before its own sync
+  file->drop_cache();
+  bool damaged = file->size() == 0;
+  for (HandoffExtent next{name}; next.offset < file->size(); next.offset += next.bytes) {
+    const uint64_t left = file->size() - next.offset;
+    next.bytes = left;
+    try {
+      std::byte start[SegmentHeader::kBytes];
+      file->read(next.offset, start);
+      const SegmentHeader header = parse_header(volume.study_id, start);
+      next.bytes = std::min(left, header.total_bytes());
+      read_handoff(volume, next);
+      extents.try_emplace(id_of(volume, header), next);
+    } catch (const CorruptData&) {
+      damaged = true;
+    }
+  }
+  volume.damage_found += damaged;
+}
+
 }  // namespace
 
-HandoffFiles recover_handoffs(Volume& volume) {
-  HandoffFiles files;
+HandoffExtents recover_handoffs(Volume& volume) {
+  HandoffExtents extents;
+  std::set<std::string> unused;
   for (const std::string& name : volume.disk.list()) {
     uint64_t serial = 0;
     if (std::sscanf(name.c_str(), "handoff-%18" SCNu64, &serial) != 1) continue;
     volume.next_file = std::max(volume.next_file.load(), serial + 1);
-    volume.disk.open(name)->sync();  // the last process may have died before its own sync
-    try {
-      const Buffer segment = read_handoff(volume, name);
-      const wire::HandoffId id = id_of(volume, parse_header(volume.study_id, segment.view()));
-      if (files.try_emplace(id, HandoffFile{name, segment.size()}).second) continue;
-    } catch (const CorruptData&) {
-      ++volume.damage_found;
-    }
-    volume.disk.remove(name);
+    recover_file(volume, name, extents);
+    unused.insert(name);
   }
+  for (const auto& [id, extent] : extents) unused.erase(extent.file);
+  for (const std::string& name : unused) volume.disk.remove(name);
   volume.disk.sync_names();
-  return files;
+  return extents;
 }
 
-HandoffFile write_handoff(Volume& volume, wire::HandoffId id, std::span<const ByteView> slabs) {
-  std::vector<Section> table;
-  for (const ByteView slab : slabs) table.push_back(Section::of(slab));
-  const Buffer preface =
-      segment_preface(volume.study_id, {SegmentKind::kHandoff, id.shard, 0, id.token, 1}, table);
-  std::vector<ByteView> pieces{preface.view()};
-  pieces.insert(pieces.end(), slabs.begin(), slabs.end());
-
-  const std::string name = fmt::format("handoff-{}", volume.next_file++);
-  const std::shared_ptr<File> file = volume.disk.create(name);
+HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs) {
+  QUORRA_CHECK(handoffs.begin()->first.token == handoffs.rbegin()->first.token);
+  HandoffExtents extents;
+  HandoffExtent next{fmt::format("handoff-{}", volume.next_file++)};
+  std::vector<Buffer> prefaces;
+  std::vector<ByteView> pieces;
+  for (const auto& [id, slabs] : handoffs) {
+    std::vector<Section> table;
+    for (const ByteView slab : slabs) table.push_back(Section::of(slab));
+    const SegmentLabel label{SegmentKind::kHandoff, id.shard, 0, id.token, 1};
+    pieces.push_back(prefaces.emplace_back(segment_preface(volume.study_id, label, table)).view());
+    next.offset += std::exchange(next.bytes, pieces.back().size());
+    for (const ByteView slab : slabs) next.bytes += pieces.emplace_back(slab).size();
+    extents[id] = next;
+  }
+  const std::shared_ptr<File> file = volume.disk.create(next.file);
   file->append(pieces);
   file->sync();
   volume.disk.sync_names();
   volume.bytes_written += file->size();
-  return {name, file->size()};
+  return extents;
 }
 
-Buffer read_handoff(Volume& volume, const std::string& name) {
-  const std::shared_ptr<File> file = volume.disk.open(name);
+Buffer read_handoff(Volume& volume, const HandoffExtent& extent) {
+  const std::shared_ptr<File> file = volume.disk.open(extent.file);
   file->drop_cache();
-  Buffer segment = Buffer::allocate(file->size());
-  file->read(0, segment.writable());
+  Buffer segment = Buffer::allocate(extent.bytes);
+  file->read(extent.offset, segment.writable());
   verify_segment(volume.study_id, segment.view());
   return segment;
 }

@@ -1,5 +1,6 @@
-// A handoff is one segment in a file of its own, with a section for each slab's values. There may
-// be thousands, so none is kept open. These functions block, and may throw DiskError.
+// A handoff is one segment, with a section for each slab's values. Those of one attempt that arrive
+// together share a file, since they are also spent together. There may be thousands of files, so
+// none is kept open. These functions block, and may throw DiskError.
 #pragma once
 
 #include <map>
@@ -9,18 +10,21 @@
 
 namespace quorra::rank {
 
-struct HandoffFile {
-  std::string name;
+// Where one handoff is.
+struct HandoffExtent {
+  std::string file;
+  uint64_t offset = 0;
   uint64_t bytes = 0;
 };
-using HandoffFiles = std::map<wire::HandoffId, HandoffFile>;
+using HandoffExtents = std::map<wire::HandoffId, HandoffExtent>;
+using HandoffSlabs = std::map<wire::HandoffId, std::vector<ByteView>>;
 
-// Checks every handoff on the disk, and removes those that are not sound.
-HandoffFiles recover_handoffs(Volume& volume);
-// Returns once the file and its name are synced.
-HandoffFile write_handoff(Volume& volume, wire::HandoffId id, std::span<const ByteView> slabs);
+// Checks every handoff on the disk, and removes the files that have no sound one.
+HandoffExtents recover_handoffs(Volume& volume);
+// Writes some handoffs of one attempt. Returns once their file and its name are synced.
+HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs);
 // Reads the whole segment from the medium. Throws CorruptData if it is damaged or gone.
-Buffer read_handoff(Volume& volume, const std::string& name);
+Buffer read_handoff(Volume& volume, const HandoffExtent& extent);
 // The slabs of such a segment. Throws CorruptData unless it is sound, and is this handoff.
 std::vector<ByteView> parse_handoff(const Volume& volume, wire::HandoffId id, ByteView segment);
 
