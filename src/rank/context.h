@@ -43,6 +43,11 @@ struct RankContext {
   // The leader's order to copy this shard, if any.
   const wire::Copy* copy_order(ShardId shard) const;
 
+  // For reading or writing another holder's record: a commit may wait for only the newest.
+  Lane lane_for_record(Epoch epoch) const {
+    return epoch >= appended().epoch() ? Lane::kCommitDisk : Lane::kCopy;
+  }
+
   // Runs work(0) to work(parts - 1) on other threads, and then `done` and `changed` on the loop.
   // `sound` is false if any part threw CorruptData. If any threw DiskError the rank fails, and
   // `done` is never called.

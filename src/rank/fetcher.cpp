@@ -259,12 +259,13 @@ void Fetcher::receive(const RankName& from, wire::Message& message, Buffer paylo
 void Fetcher::receive(Fetch& fetch, const wire::Record& record, Buffer payload) {
   const uint64_t study_id = context_.config.study_id;
   fetch.source_checkpoint = record.checkpoint;
-  if (parse_header(study_id, payload.view()).label.proposal != fetch.asked) return;
+  const SegmentLabel first = parse_header(study_id, payload.view()).label;
+  if (first.proposal != fetch.asked) return;
   fetch.arrived = last_label(study_id, payload.view()).epoch;
   fetch.asked = 0;
   ++fetch.appending;
   Shard& shard = shards_.at(record.shard);
-  shard.append(SegmentKind::kRecord, std::move(payload), Lane::kCommitDisk,
+  shard.append(SegmentKind::kRecord, std::move(payload), context_.lane_for_record(first.epoch),
                fetch.lifetime.guard([this, &shard, &fetch](bool sound) {
                  --fetch.appending;
                  sound ? ask_for_record(shard, fetch) : back_off(fetch);
@@ -296,7 +297,7 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
     fetch.distrusts_checkpoint = !sound;
     if (!sound) back_off(fetch);
   };
-  context_.run(urgent(part.shard) ? Lane::kCommitDisk : Lane::kBackground, write, go_on);
+  context_.run(urgent(part.shard) ? Lane::kCopy : Lane::kBackground, write, go_on);
 }
 
 void Fetcher::receive(Fetch& fetch, const wire::Archives& archives, Buffer payload) {
@@ -321,7 +322,7 @@ void Fetcher::receive(Fetch& fetch, const wire::Archives& archives, Buffer paylo
   };
   shards_.at(archives.shard)
       .append(SegmentKind::kArchive, std::move(payload),
-              urgent(archives.shard) ? Lane::kCommitDisk : Lane::kBackground, go_on);
+              urgent(archives.shard) ? Lane::kCopy : Lane::kBackground, go_on);
 }
 
 Fetcher::Fetch* Fetcher::still_downloading(ShardId shard,

@@ -13,6 +13,8 @@ constexpr size_t kMostHandoffs = 4096;
 // A sender opens a new link whenever its order changes, and should not have to begin again.
 constexpr Duration kAwaitSenderFor = 1s;
 constexpr Duration kBetweenScrubs = 1s;
+// Small handoffs share a file until it has this much. Larger ones are better written side by side.
+constexpr uint64_t kBytesWorthAFile = 2 << 20;
 
 }  // namespace
 
@@ -56,17 +58,24 @@ bool Keeper::is_arriving(Token token) const {
   });
 }
 
-// The run needs them all, so none is any later for waiting to share one file and one sync.
+// The run needs them all, so none is any later for waiting to share a file and its syncs.
 void Keeper::write_arrived(Token token) {
   if (is_arriving(token)) return;
-  std::map<wire::HandoffId, std::shared_ptr<StagedRun>> runs;
+  Runs runs;
+  uint64_t bytes = 0;
   for (auto it = arrivals_.lower_bound({token, 0});
        it != arrivals_.end() && it->first.token == token; ++it) {
-    Arrival& arrival = it->second;
-    if (arrival.run->whole() && !std::exchange(arrival.writing, true))
-      runs[it->first] = arrival.run;
+    auto& [id, arrival] = *it;
+    if (!arrival.run->whole() || std::exchange(arrival.writing, true)) continue;
+    runs[id] = arrival.run;
+    if ((bytes += most_bytes(id.shard)) < kBytesWorthAFile) continue;
+    write(std::exchange(runs, {}));
+    bytes = 0;
   }
-  if (runs.empty()) return;
+  if (!runs.empty()) write(runs);
+}
+
+void Keeper::write(const Runs& runs) {
   const auto written = std::make_shared<HandoffExtents>();
   const auto work = [&volume = context_.volume, runs, written] {
     HandoffSlabs handoffs;

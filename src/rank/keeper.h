@@ -48,6 +48,8 @@ class Keeper {
     bool writing = false;
   };
 
+  using Runs = std::map<wire::HandoffId, std::shared_ptr<StagedRun>>;
+
   uint64_t most_bytes(ShardId shard) const;
   bool spent(Token token, bool caught_up) const;
   bool wanted(wire::HandoffId id) const;
@@ -57,6 +59,7 @@ class Keeper {
   void grant(protocol::ChannelId channel_id, Sender& sender);
   bool is_arriving(Token token) const;
   void write_arrived(Token token);
+  void write(const Runs& runs);
   // Passes on nothing, and forgets the handoff, if it is damaged.
   void read(Lane lane, wire::HandoffId id, std::function<void(const Buffer&)> done);
   void remove(std::set<std::string> names);

@@ -37,7 +37,7 @@ void Shard::reread_if_wanted_again() {
   if (std::exchange(arriving_, arriving) || !arriving || store_->file_count() == 0) return;
   ++rereadings_;
   context_.run(
-      order->urgent ? Lane::kCommitDisk : Lane::kBackground, [store = store_] { store->scrub(); },
+      order->urgent ? Lane::kCopy : Lane::kBackground, [store = store_] { store->scrub(); },
       lifetime_.guard([this](bool) { --rereadings_; }));
 }
 

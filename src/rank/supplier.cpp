@@ -65,14 +65,15 @@ void Supplier::send_from_log(protocol::ChannelId channel_id, const Shard& shard,
   cut_to_one_transfer(records);
   const auto pieces = std::make_shared<std::vector<Buffer>>(records.size());
   const size_t readers = std::min(kMostReaders, records.size());
+  const Lane lane = context_.lane_for_record(first->label().epoch);
   context_.run_parts(
-      Lane::kCommitDisk, readers,
+      lane, readers,
       [records, pieces, readers](size_t reader) {
         for (size_t i = reader; i < records.size(); i += readers) {
           (*pieces)[i] = records[i]->read_whole();
         }
       },
-      [this, channel_id, pieces, awaited = first->label().epoch >= ledger.epoch(),
+      [this, channel_id, pieces, awaited = lane == Lane::kCommitDisk,
        reply = wire::Record{shard.id(), shard.checkpoint_epoch()}](bool) {
         pieces->erase(std::ranges::find_if(*pieces, &Buffer::empty), pieces->end());  // damaged
         if (pieces->empty()) return inbound_.send(channel_id, not_held(reply.shard));
@@ -91,7 +92,7 @@ void Supplier::receive(protocol::ChannelId channel_id, const wire::GetCheckpoint
   }
   const auto part = std::make_shared<Buffer>();
   context_.run(
-      request.urgent ? Lane::kCommitDisk : Lane::kBackground,
+      request.urgent ? Lane::kCopy : Lane::kBackground,
       [file, part, offset = request.offset, verify = request.verify] {
         // Whoever fetches it checks it, but a damaged file would be fetched again and again.
         if (verify && !file->verify()) throw CorruptData("a damaged checkpoint");
@@ -114,7 +115,7 @@ void Supplier::receive(protocol::ChannelId channel_id, const wire::GetArchives& 
   cut_to_one_transfer(archives);
   const auto pieces = std::make_shared<std::vector<Buffer>>();
   context_.run(
-      request.urgent ? Lane::kCommitDisk : Lane::kBackground,
+      request.urgent ? Lane::kCopy : Lane::kBackground,
       [archives, pieces] {
         for (const SegmentPtr& archive : archives) pieces->push_back(archive->read_whole());
       },

@@ -100,7 +100,8 @@ void Epochs::order_handoffs() {
     runs.push_back({run.token, attempt && !attempt->unbuffered, lateness_.late_for(run.token)});
     runs.back().late.insert(in_the_way.begin(), in_the_way.end());
   }
-  plan_.step(*rule_, lateness_, runs);
+  const size_t proposed = proposal_ ? proposal_->commit.tokens.size() : 0;
+  plan_.step(*rule_, lateness_, runs, proposed + std::max(kLeastFront, late_batch_limit()));
   for (const HandoffPlan::Run& run : runs)
     attempts_.hand_off(run.token, plan_.order(context_.appended(), run.token));
 }
@@ -117,8 +118,7 @@ void Epochs::commit_or_give_up() {
   }
   // The copies must be counted under the placement that the Commit will follow in the ledger.
   if (sequencer_.reshaping()) return;
-  if (rule_->may_commit(commit) &&
-      (commit.tokens.size() <= late_batch_limit() || rule_->unprepared(commit.proposal).empty())) {
+  if (rule_->may_commit(commit) && (may_be_late_ || rule_->unprepared(commit.proposal).empty())) {
     commit_ticket_ = sequencer_.submit(commit);
   } else if (const std::string why = why_give_up(); !why.empty()) {
     give_up(why);
@@ -138,9 +138,7 @@ std::string Epochs::why_give_up() {
       rule_->unexpected(commit.tokens, commit.proposal, avoided_by(commit.tokens));
   if (rule_->filled(commit.tokens, gaps)) {
     last_feasible_ = now;
-    return gaps.empty() || commit.tokens.size() <= late_batch_limit()
-               ? ""
-               : "it has too many runs for a late shard";
+    return gaps.empty() || may_be_late_ ? "" : "it has too many runs for a late shard";
   }
   // Its own handoffs may never come, since its solver may be dead or may not have kept its values.
   if (!choose(plan_.attempts()).empty())
@@ -224,15 +222,17 @@ void Epochs::propose_if_ready() {
   if (batch.empty()) batch = rule_->choose(attempts_.sealed(), [](Token) { return RankNames(); });
   if (batch.empty()) return blocked() ? stalled_since_.reset() : note_stall();
   stalled_since_.reset();
-  if (worth_waiting(batch.size())) return wake_.request();
-  ready_since_.reset();
   const bool late = !rule_->unexpected(batch, 0, avoided_by(batch)).empty();
+  // Runs that were handed off have waited long enough.
+  if (!late && worth_waiting(batch.size())) return wake_.request();
+  ready_since_.reset();
   batch.resize(std::min({batch.size(), batch_limit(), late ? late_batch_limit() : SIZE_MAX}));
   QUORRA_CHECK(!batch.empty() && commit_ticket_ == 0);
   proposal_ = {.commit = {ledger.epoch() + 1, context_.loop.random() | 1, batch,
                           attempts_.rounded_fields(batch)},
                .most_record_bytes = most_record_bytes(),
                .itemize = late};
+  may_be_late_ = batch.size() <= late_batch_limit();
   proposed_at_ = last_feasible_ = now;
 }
 

@@ -33,6 +33,10 @@ class Epochs {
   // For each late primary, the handoffs that it should fetch now.
   std::map<RankName, std::vector<wire::FetchHandoff>> handoffs_to_fetch() const;
   Duration hedge() const { return lateness_.hedge(); }
+  // The finished runs that are waiting, if any has lately waited a hedge for this rank.
+  size_t runs_held_up_by(const RankName& rank) const {
+    return lateness_.was_late(rank) ? attempts_.sealed().size() : 0;
+  }
   bool was_passed_over(const RankName& rank) const { return lateness_.was_passed_over(rank); }
   // No run could be committed now, even with handoffs.
   bool blocked() const { return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty(); }
@@ -72,6 +76,9 @@ class Epochs {
   const study::EpochCap cap_{context_.config.layout};
   std::optional<wire::Proposal> proposal_;
   Sequencer::Ticket commit_ticket_ = 0;  // once the proposal has been submitted
+  // It is small enough to be committed with handoffs. That is settled when it is proposed: each
+  // move of a repair changes the limit a little, and would waste a fold.
+  bool may_be_late_ = false;
   Time proposed_at_;
   Time last_feasible_;  // when the proposal last had all its copies in prospect
   std::optional<Time> ready_since_;

@@ -8,7 +8,7 @@ namespace {
 // The handoffs of so many runs may be on their way, or more if they come to less than this for each
 // rank.
 constexpr size_t kLeastRunsAtOnce = 2;
-constexpr uint64_t kBytesAtOnce = 64 << 20;
+constexpr uint64_t kBytesAtOnce = 32 << 20;
 
 size_t count_unsynced(const RankView& keeper, Token token, const std::set<ShardId>& shards) {
   return std::ranges::count_if(
@@ -120,8 +120,8 @@ class HandoffPlan::Chooser {
   std::vector<Candidate> candidates_;
 };
 
-void HandoffPlan::step(const CommitRule& rule, const Lateness& lateness,
-                       std::span<const Run> runs) {
+void HandoffPlan::step(const CommitRule& rule, const Lateness& lateness, std::span<const Run> runs,
+                       size_t most_ready) {
   attempts_.clear();
   for (const Run& run : runs) attempts_.push_back(run.token);
   std::erase_if(
@@ -130,7 +130,7 @@ void HandoffPlan::step(const CommitRule& rule, const Lateness& lateness,
   Named for_a_new_run;
   short_of_keepers_ = !chooser.complete(0, {}, for_a_new_run);
   bool waits = short_of_keepers_;
-  size_t runs_under_way = 0, handoffs_under_way = 0;
+  size_t runs_ready = 0, runs_under_way = 0, handoffs_under_way = 0;
   for (const Run& run : runs) {
     Plan& plan = plans_[run.token];
     Named named = plan.keepers;
@@ -141,13 +141,15 @@ void HandoffPlan::step(const CommitRule& rule, const Lateness& lateness,
     waits = waits || !avoids;
 
     // Runs take turns. If all of a backlog shared the network, none would arrive before the last.
-    const bool its_turn = !plan.keepers.empty() || runs_under_way < kLeastRunsAtOnce ||
+    const bool has_room = runs_under_way < kLeastRunsAtOnce ||
                           handoffs_under_way * handoff_bytes_ < kBytesAtOnce * rule.ranks().size();
+    const bool its_turn = !plan.keepers.empty() || (has_room && runs_ready < most_ready);
     if (run.resendable && its_turn) plan.keepers = std::move(named);
     QUORRA_CHECK(run.resendable || plan.keepers.empty());
     size_t unsynced = 0;
     for (const auto& [name, shards] : plan.keepers)
       unsynced += count_unsynced(rule.ranks().at(name), run.token, shards);
+    runs_ready += unsynced == 0 && !plan.keepers.empty();
     runs_under_way += unsynced > 0;
     handoffs_under_way += unsynced;
   }

@@ -17,8 +17,10 @@ class HandoffPlan {
   // `handoff_bytes` is the size of one.
   explicit HandoffPlan(uint64_t handoff_bytes) : handoff_bytes_(handoff_bytes) {}
 
-  // Forgets the attempts that are not among `runs`.
-  void step(const CommitRule& rule, const Lateness& lateness, std::span<const Run> runs);
+  // Forgets the attempts that are not among `runs`. Once `most_ready` have all their handoffs, the
+  // later ones wait: they could be committed no sooner, and by their turn may need none.
+  void step(const CommitRule& rule, const Lateness& lateness, std::span<const Run> runs,
+            size_t most_ready);
 
   // Those of the last step, in its order.
   const std::vector<Token>& attempts() const { return attempts_; }

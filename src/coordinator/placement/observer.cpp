@@ -51,7 +51,8 @@ bool Observer::is_folding(const RankView& primary) const {
 
 // When no disk can keep up with its checkpoints, the ranks take turns to be late. So to wait for
 // one is an excuse, until a rank has done so for long and most others have not at all. The
-// excuse outlasts the wait, as does the memory of the runs that went without the rank.
+// excuse outlasts the wait, as does the memory of the runs that went without the rank. It does not
+// cover a rank that is late with most of its copies anyway: a slow rank has slow checkpoints too.
 void Observer::excuse_checkpoints(Observation& seen) {
   size_t lately = 0;
   for (const auto& [name, rank] : seen.ranks) {
@@ -61,7 +62,14 @@ void Observer::excuse_checkpoints(Observation& seen) {
     (waits ? trend.lacked_room_at : trend.had_room_at) = now_;
     lately += now_ - trend.lacked_room_at < CopyWatch::kDeadline;
   }
+  std::map<RankName, uint32_t> otherwise_late;
+  for (const Delay& delay : seen.delays) {
+    if (!delay.late_shard) continue;
+    const wire::Holding* holding = sessions_.at(delay.rank).holding(*delay.late_shard);
+    otherwise_late[delay.rank] += !holding || !holding->awaits_checkpoint;
+  }
   for (auto& [name, rank] : seen.ranks) {
+    if (rank.holder && 2 * otherwise_late[name] > context_.appended().loads().at(name)) continue;
     const Trend& trend = trends_.at(name);
     rank.excused |= now_ - trend.lacked_room_at <= 2 * epochs_.hedge() &&
                     (now_ - trend.had_room_at < CopyWatch::kDeadline ||
@@ -84,7 +92,8 @@ void Observer::observe_rank(const RankName& name, Observation& seen) const {
                       .up = rank.up(),
                       .down = rank.down(),
                       .heard = sessions_.heard_lately(rank),
-                      .draining = ledger.members().at(name).draining};
+                      .draining = ledger.members().at(name).draining,
+                      .runs_held_up = epochs_.runs_held_up_by(name)};
   if (epochs_.was_passed_over(name))
     seen.delays.push_back(
         {.rank = name, .age = epochs_.hedge(), .what = "its part in one run after another"});

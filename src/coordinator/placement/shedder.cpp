@@ -12,6 +12,9 @@ namespace {
 
 // A rank with twice the work of its peers stays below this; one at a third of their speed does not.
 constexpr double kMostLateness = 0.6;
+// When so many runs wait, handoffs are not keeping up, and moving the shards is the cheaper remedy.
+constexpr size_t kPileUp = 32;
+constexpr double kMostLatenessInAPileUp = 0.3;
 // When epochs are long, a rank that is only a little slower is late for seconds at a stretch.
 constexpr int kEpochsOfEvidence = 4;
 // Somebody is always last. A younger delay than this counts neither for a rank nor against it, and
@@ -117,14 +120,21 @@ void Shedder::add_up(Duration elapsed, const Observation& seen, std::span<const 
 void Shedder::shed_the_latest(Time now, const Observation& seen) {
   size_t healthy = 0, shed = 0;
   Record* latest = nullptr;
+  bool piling_up = false;
+  bool repairing = false;
   for (const auto& [name, rank] : seen.ranks) {
     Record& record = records_[name];
     shed += record.shed && !rank.down;
+    repairing |= rank.down ? rank.holder : record.shed;
     if (record.shed || !rank.up) continue;
     healthy += !rank.draining;
-    if (!latest || record.lateness > latest->lateness) latest = &record;
+    if (latest && record.lateness <= latest->lateness) continue;
+    latest = &record;
+    piling_up = rank.runs_held_up >= kPileUp;
   }
-  if (!latest || latest->lateness < kMostLateness) return;
+  // Runs pile up behind the heirs of another rank too, through no fault of theirs.
+  const bool hasty = piling_up && !repairing;
+  if (!latest || latest->lateness < (hasty ? kMostLatenessInAPileUp : kMostLateness)) return;
   // Enough must remain to hold every copy, and only a minority can be slower than the rest.
   if (healthy <= replicas_ || healthy <= shed + 1) return;
   if (seen.epoch_time >= kBusyEpoch && shed_at_ && now - *shed_at_ < kBetweenSheddingsIfBusy)

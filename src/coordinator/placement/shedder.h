@@ -30,7 +30,8 @@ struct Observation {
     bool down = false;
     bool heard = false;  // lately enough for its report to be held against another rank
     bool draining = false;
-    bool excused = false;  // it has a reason to be late, such as copies to rebuild
+    bool excused = false;     // it has a reason to be late, such as copies to rebuild
+    size_t runs_held_up = 0;  // which have finished, and wait for it or for their handoffs
   };
 
   std::map<RankName, Rank> ranks;
@@ -41,7 +42,8 @@ struct Observation {
 // The one rule for taking a rank's shards away although it answers. It only computes.
 //
 // Each delay is put down to one rank, its cause. A rank is late while it causes an older delay than
-// most holders do, and it is shed once it has been late for most of the last few seconds.
+// most holders do, and it is shed once it has been late for most of the last few seconds, or
+// half as long if runs are piling up behind it.
 class Shedder {
  public:
   explicit Shedder(uint32_t replicas) : replicas_(replicas) {}

@@ -25,8 +25,9 @@ constexpr uint32_t whole_milliseconds(Duration span) {
 // Work in one lane never waits for work in another.
 enum class Lane {
   kCompute,     // folding: one thread for each core
-  kLoad,        // rebuilding a shard that is needed now: one fewer, to leave the loop a core
+  kLoad,        // rebuilding a shard that is needed now: at least four, at a lower priority
   kCommitDisk,  // small synced writes that an acknowledgment waits for: several threads
+  kCopy,        // copies that a shard is short of: few threads, to keep the disk's queue short
   kBackground,  // checkpoints, copies and scrubbing: a few threads
   kQuery,       // answering viewers: a few threads
 };

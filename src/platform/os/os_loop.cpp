@@ -17,6 +17,8 @@ namespace {
 // A third of the usual share of a busy core: enough that loads, checkpoints and viewers never
 // starve.
 constexpr int kLowPriority = 5;
+// A load makes many small reads, and must not starve beside the handoffs that only it can end.
+constexpr unsigned kLeastLoadThreads = 4;
 constexpr unsigned kLookupThreads = 4;
 
 unsigned usable_cores() {
@@ -30,9 +32,11 @@ unsigned usable_cores() {
 struct OsLoop::Parts {
   explicit Parts(LaneSizes sizes)
       : lanes{{"compute", sizes.compute ? sizes.compute : usable_cores()},
-              {"load", std::max(2u, sizes.compute ? sizes.compute : usable_cores()) - 1,
+              {"load",
+               std::max(kLeastLoadThreads + 1, sizes.compute ? sizes.compute : usable_cores()) - 1,
                kLowPriority},
               {"commit-disk", sizes.commit_disk},
+              {"copy", sizes.copy},
               {"background", sizes.background, kLowPriority},
               {"query", sizes.query, kLowPriority}} {}
 
@@ -68,7 +72,7 @@ struct OsLoop::Parts {
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   asio::steady_timer alarm{context};
   std::multimap<Time, Task> timed_tasks;  // Unlike Asio's timers, it keeps ties in order.
-  ThreadPool lanes[5];                    // by Lane
+  ThreadPool lanes[6];  // by Lane
   ThreadPool lookups{"lookup", kLookupThreads};
 };
 

@@ -17,6 +17,7 @@ namespace asio = boost::asio;
 struct LaneSizes {
   unsigned compute = 0;  // 0: one for each core that this process may use
   unsigned commit_disk = 8;
+  unsigned copy = 2;
   unsigned background = 2;  // at a lower priority
   unsigned query = 4;       // at a lower priority
 };

@@ -1,5 +1,5 @@
-// A handoff is one segment, with a section for each slab's values. Those of one attempt that arrive
-// together share a file, since they are also spent together. There may be thousands of files, so
+// A handoff is one segment, with a section for each slab's values. Small ones of one attempt may
+// share a file, since they are also spent together. There may be thousands of files, so
 // none is kept open. These functions block, and may throw DiskError.
 #pragma once
 

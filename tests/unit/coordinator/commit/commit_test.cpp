@@ -69,7 +69,7 @@ struct Study {
     for (const Time end = now + span; now <= end; now += 50ms) {
       lateness.step(now, rule(), &proposal, std::vector<Lateness::Run>{{kFirst, sealed_at, true}});
       plan.step(rule(), lateness,
-                std::vector<HandoffPlan::Run>{{kFirst, true, lateness.late_for(kFirst)}});
+                std::vector<HandoffPlan::Run>{{kFirst, true, lateness.late_for(kFirst)}}, 1);
     }
     return lateness.late_for(kFirst);
   }
@@ -295,9 +295,9 @@ TEST(HandoffPlan, NothingIsHandedOffUnlessThatMakesUpEveryCopy) {
 
 TEST(HandoffPlan, BacklogTakesTurnsAndIsNotSentOnceNothingIsLate) {
   Study study(3);
-  const auto ordered = [&] {
+  const auto ordered = [&](size_t most_ready = 3) {
     study.plan.step(study.rule(), study.lateness,
-                    std::vector<HandoffPlan::Run>{{1, true}, {2, true}, {3, true}});
+                    std::vector<HandoffPlan::Run>{{1, true}, {2, true}, {3, true}}, most_ready);
     std::vector<Token> tokens{1, 2, 3};
     std::erase_if(
         tokens, [&](Token token) { return study.plan.order(study.ledger, token).keepers.empty(); });
@@ -306,6 +306,7 @@ TEST(HandoffPlan, BacklogTakesTurnsAndIsNotSentOnceNothingIsLate) {
   study.rank(1).state = RankView::State::kAbsent;
   EXPECT_THAT(ordered(), ElementsAre(1, 2));
   study.obey();
+  EXPECT_THAT(ordered(1), ElementsAre(1, 2));
   EXPECT_THAT(ordered(), ElementsAre(1, 2, 3));
   study.rank(1).state = RankView::State::kUp;
   EXPECT_THAT(ordered(), IsEmpty());

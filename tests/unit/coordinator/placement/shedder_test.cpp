@@ -68,6 +68,16 @@ TEST_F(ShedderTest, ARankThatStaysLateIsShedWithinSecondsButNotForAHiccup) {
   EXPECT_THAT(shed(), ElementsAre("c"));
 }
 
+TEST_F(ShedderTest, ARankBehindWhichRunsPileUpIsShedSoonerButItsHeirsAreNot) {
+  for (auto& [name, rank] : seen.ranks) rank.runs_held_up = 50;
+  watch(1500ms, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), IsEmpty());
+  watch(500ms, {{"c", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+  watch(4s, {{"d", "", 1s}});
+  EXPECT_THAT(shed(), ElementsAre("c"));
+}
+
 TEST_F(ShedderTest, ABusyStudyIsGivenTimeToAbsorbOneSheddingBeforeTheNext) {
   seen.epoch_time = 2s;
   watch(10s, {{"c", "", 3s}});
