@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "rank/store/handoff_files.h"
+#include "study/staged_runs.h"
 
 namespace quorra::rank {
 namespace {
 
-// Each is held in memory twice, by its keeper and here.
-constexpr size_t kMostOutstanding = 8;
 constexpr Duration kAskAnotherAfter = 1s;
 constexpr Duration kRetryPause = 200ms;
 
@@ -16,16 +15,19 @@ constexpr Duration kRetryPause = 200ms;
 
 void HandoffFetcher::reconcile() {
   const std::vector<wire::FetchHandoff>& orders = context_.directive.handoffs;
-  std::erase_if(fetches_, [&](const auto& fetch) {
-    return std::ranges::find(orders, fetch.first, &wire::FetchHandoff::id) == orders.end();
-  });
+  std::set<wire::HandoffId> ordered;
+  for (const wire::FetchHandoff& order : orders) ordered.insert(order.id);
+  std::erase_if(fetches_, [&](const auto& fetch) { return !ordered.contains(fetch.first); });
+  if (orders.empty()) return;
+  const size_t most_outstanding =
+      study::handoffs_fetched_at_once(context_.config.layout.run_bytes({0, 1}));
   size_t outstanding = 0;
   for (const wire::FetchHandoff& order : orders) {
     Fetch& fetch = fetches_[order.id];
     if (fetch.arrived) continue;
     if (context_.loop.now() >= fetch.next_ask_at) ask(order, fetch);
     outstanding += !fetch.asked.empty();
-    if (outstanding == kMostOutstanding) return;
+    if (outstanding == most_outstanding) return;
   }
 }
 

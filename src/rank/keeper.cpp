@@ -186,6 +186,7 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
   uint64_t newest = 0;
   for (const ShardId shard : sender.opening.handoffs) {
     const wire::HandoffId id{sender.opening.token, shard};
+    if (kept_.contains(id)) continue;
     const uint64_t bytes = most_bytes(shard);
     if (!arrivals_.contains(id) && wanted(id) && has_disk_for(bytes) &&
         (arrivals_.empty() || arriving_bytes_ + bytes <= memory)) {

@@ -17,4 +17,11 @@ constexpr uint64_t staging_that_pays(uint64_t bytes_per_run) {
   return std::max(kRunsStaged * bytes_per_run, uint64_t{512} << 20);
 }
 
+// How many handoffs of this size a late primary asks for at once, and how many runs ahead. Each
+// round of asking takes about as long as an epoch, so with only a few small ones it would never
+// gain.
+constexpr uint64_t handoffs_fetched_at_once(uint64_t bytes) {
+  return std::clamp<uint64_t>((uint64_t{16} << 20) / bytes, 8, 64);
+}
+
 }  // namespace quorra::study

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "study/staged_runs.h"
+
 namespace quorra::coordinator {
 namespace {
 
@@ -23,8 +25,6 @@ constexpr Duration kProposalTimeout = 60s;
 constexpr Duration kItemizeAfter = 200ms;
 // So many of the next attempts are handed off, even if staging has room for fewer.
 constexpr size_t kLeastFront = 8;
-// A late primary fetches ahead by at most so many runs, unless its next epoch has more.
-constexpr size_t kMostRunsFetched = 8;
 constexpr size_t kRatesRemembered = 16;
 
 Duration doubled(Duration duration, uint32_t times) {
@@ -179,6 +179,12 @@ size_t Epochs::batch_limit() const {
                   cap_.most_runs_after(ledger.at(ledger.epoch()).runs));
 }
 
+// The first runs of a backlog have waited longest, and should not wait for all the rest to be
+// folded too. In a saturated study the hedge is long, and so this is no limit.
+size_t Epochs::brisk_batch() const {
+  return std::max(kFullBatch / 2, static_cast<size_t>(capacity() * seconds(hedge()) / 2));
+}
+
 // A batch takes all that is staged. But it never waits to fill more than half of the staging, so
 // that on a slow network the next one arrives meanwhile.
 size_t Epochs::awaited_batch() const {
@@ -226,7 +232,8 @@ void Epochs::propose_if_ready() {
   // Runs that were handed off have waited long enough.
   if (!late && worth_waiting(batch.size())) return wake_.request();
   ready_since_.reset();
-  batch.resize(std::min({batch.size(), batch_limit(), late ? late_batch_limit() : SIZE_MAX}));
+  batch.resize(
+      std::min({batch.size(), batch_limit(), brisk_batch(), late ? late_batch_limit() : SIZE_MAX}));
   QUORRA_CHECK(!batch.empty() && commit_ticket_ == 0);
   proposal_ = {.commit = {ledger.epoch() + 1, context_.loop.random() | 1, batch,
                           attempts_.rounded_fields(batch)},
@@ -240,6 +247,9 @@ std::map<RankName, std::vector<wire::FetchHandoff>> Epochs::handoffs_to_fetch() 
   const protocol::LedgerState& ledger = context_.appended();
   const Copies copies(ledger, sessions_.views());
   std::map<RankName, std::vector<wire::FetchHandoff>> orders;
+  const size_t most_ahead =
+      std::min<size_t>(study::handoffs_fetched_at_once(context_.config.layout.run_bytes({0, 1})),
+                       late_batch_limit());
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     const RankView& primary = *rule_->copies(shard).front().rank;
     if (rule_->copies(shard).front().current) continue;
@@ -247,7 +257,7 @@ std::map<RankName, std::vector<wire::FetchHandoff>> Epochs::handoffs_to_fetch() 
     if (stored == ledger.epoch()) continue;
     const std::span<const RunId> missed = ledger.runs_between(stored, ledger.epoch());
     const size_t ahead = std::max(ledger.runs_between(stored, stored + 1).size(),
-                                  std::min({missed.size(), kMostRunsFetched, late_batch_limit()}));
+                                  std::min(missed.size(), most_ahead));
     for (const RunId run : missed.first(ahead)) {
       wire::FetchHandoff order{{ledger.counted_token(run), shard}};
       for (const RankView* keeper : sessions_.views().keepers(order.id.token, shard))

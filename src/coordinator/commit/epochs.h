@@ -60,6 +60,7 @@ class Epochs {
   size_t runs_in_a_record(uint64_t bytes_per_run) const;
   size_t late_batch_limit() const;
   size_t batch_limit() const;
+  size_t brisk_batch() const;
   size_t awaited_batch() const;
   bool worth_waiting(size_t ready);
   void note_stall();
