@@ -14,6 +14,13 @@ constexpr Duration kRetryPause = 200ms;
 constexpr ptrdiff_t kMostRoutineDownloads = 2;
 // So that the source's disk, the network and this disk all work at once.
 constexpr uint32_t kMostAppending = 2;
+// While a commit is under way, all of a rank's new copies together begin a transfer this often.
+// Unchecked, they take the disks and the network from the handoffs that stand in for them.
+constexpr Duration kBetweenTransfers = 25ms;
+// Behind so many runs there is always a commit, and only finishing the copies can shorten the wait.
+constexpr size_t kLongQueue = 16;
+// A copy that lacks no more epochs than this is about to be placed.
+constexpr Epoch kNearlyCurrent = 2;
 
 // The label of the last of some whole records.
 SegmentLabel last_label(uint64_t study_id, ByteView records) {
@@ -62,7 +69,14 @@ const RankName* Fetcher::source_for(ShardId shard) const {
                                                                                     : nullptr;
 }
 
-void Fetcher::reconcile() {
+void Fetcher::reconcile(bool committing) {
+  const auto is_new = [this](const wire::Copy& copy) {
+    return !context_.appended().holds(context_.name(), copy.shard);
+  };
+  between_transfers_ =
+      committing && context_.directive.sealed.size() < kLongQueue
+          ? kBetweenTransfers * std::ranges::count_if(context_.directive.copies, is_new)
+          : Duration{};
   find_copies_without_room();
   const auto obsolete = [this](auto& entry) {
     auto& [id, fetch] = entry;
@@ -86,6 +100,7 @@ void Fetcher::reconcile() {
     fetch.source = *source;
     fetch.store = shard.store();
     download_if_due(shard, fetch);
+    resume_download(id, fetch);
     ask_for_record(shard, fetch);
   }
   handoffs_.reconcile();
@@ -190,10 +205,27 @@ void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {
   if (context_.loop.now() < fetch.resume_at || fetch.appending >= kMostAppending ||
       context_.space.exhausted())
     return;
-  if (const auto request = next_record(shard, fetch);
-      request && std::exchange(fetch.asked, request->proposal) != request->proposal) {
-    peers_.at(fetch.source).channel->send(*request);
-  }
+  const auto request = next_record(shard, fetch);
+  if (!request || request->proposal == fetch.asked) return;
+  if (request->epoch + kNearlyCurrent <= context_.appended().epoch() &&
+      !take_turn(shard.id(), fetch))
+    return;
+  fetch.asked = request->proposal;
+  peers_.at(fetch.source).channel->send(*request);
+}
+
+// A holder's copy never waits, since commits count on it.
+bool Fetcher::take_turn(ShardId shard, Fetch& fetch) {
+  if (context_.appended().holds(context_.name(), shard)) return true;
+  if (context_.loop.now() < fetch.transfer_began + between_transfers_) return false;
+  fetch.transfer_began = context_.loop.now();
+  return true;
+}
+
+void Fetcher::resume_download(ShardId shard, Fetch& fetch) {
+  if (!fetch.download || !fetch.download->paused || !take_turn(shard, fetch)) return;
+  fetch.download->paused = false;
+  ask_for_part(shard, fetch);
 }
 
 void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
@@ -292,7 +324,8 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
     if (!found) return discard(draft);
     Fetch& fetch = *found;
     fetch.download->writing = false;
-    if (!last) return ask_for_part(id, fetch);
+    fetch.download->paused = !last;
+    if (!last) return resume_download(id, fetch);
     fetch.download.reset();
     fetch.distrusts_checkpoint = !sound;
     if (!sound) back_off(fetch);

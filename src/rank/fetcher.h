@@ -16,7 +16,8 @@ class Fetcher {
  public:
   Fetcher(RankContext& context, Shards& shards) : context_(context), shards_(shards) {}
 
-  void reconcile();
+  // `committing` says that an acknowledgment is waiting for this rank or its peers to work.
+  void reconcile(bool committing);
   // The ranks that this one has been unable to fetch from for some seconds.
   std::vector<RankName> unreachable() const;
   // The bytes that have arrived of a checkpoint that the shard needs in order to catch up, and of
@@ -41,6 +42,7 @@ class Fetcher {
     std::optional<uint32_t>
         archives_from;  // the run that was last asked for, until the checkpoint is
     bool writing = false;
+    bool paused = false;  // its next part has yet to be asked for
     std::shared_ptr<ShardStore::Draft> draft = std::make_shared<ShardStore::Draft>();
   };
   // The fetching of one shard from one source, over one channel.
@@ -53,6 +55,7 @@ class Fetcher {
     Epoch arrived = 0;       // the last record of those
     bool distrusts_checkpoint = false;
     Time resume_at;
+    Time transfer_began;  // the last that take_turn() allowed
     std::optional<Download> download;
     Lifetime lifetime;
   };
@@ -62,6 +65,8 @@ class Fetcher {
   protocol::Channel* channel_to(const RankName& rank);
   void hang_up(const RankName& rank);
   bool urgent(ShardId shard) const;
+  bool take_turn(ShardId shard, Fetch& fetch);
+  void resume_download(ShardId shard, Fetch& fetch);
   void ask_for_record(const Shard& shard, Fetch& fetch);
   void ask_for_part(ShardId shard, Fetch& fetch);
   std::optional<wire::GetRecord> next_record(const Shard& shard, const Fetch& fetch) const;
@@ -81,6 +86,7 @@ class Fetcher {
   std::map<RankName, Peer> peers_;
   std::map<ShardId, Fetch> fetches_;
   std::vector<ShardId> without_room_;  // copies that the leader has ordered, and that must wait
+  Duration between_transfers_{};       // of one new copy
   HandoffFetcher handoffs_{context_, [this](const RankName& rank) { return channel_to(rank); }};
 };
 

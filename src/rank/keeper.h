@@ -33,6 +33,8 @@ class Keeper {
   std::vector<wire::HandoffId> kept() const;
   // The budget has been used up, and the late shards have not caught up since.
   bool shut() const { return shut_; }
+  // Whether any handoff is arriving, or has yet to be synced.
+  bool busy() const { return !arrivals_.empty(); }
   bool empty() const { return kept_.empty() && arrivals_.empty(); }
 
  private:

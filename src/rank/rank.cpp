@@ -191,7 +191,7 @@ class RankNode : public Rank {
       prepare();
       keeper_.reconcile(is_caught_up());
       supplier_.reconcile();
-      fetcher_.reconcile();
+      fetcher_.reconcile(context_.proposal() || keeper_.busy());
       upkeep_.reconcile();
       retire_if_drained();
     }

@@ -25,6 +25,8 @@ constexpr Duration kProposalTimeout = 60s;
 constexpr Duration kItemizeAfter = 200ms;
 // So many of the next attempts are handed off, even if staging has room for fewer.
 constexpr size_t kLeastFront = 8;
+// For this long after the last epoch with handoffs, epochs are kept short.
+constexpr Duration kBacklogLasts = 5s;
 constexpr size_t kRatesRemembered = 16;
 
 Duration doubled(Duration duration, uint32_t times) {
@@ -179,10 +181,12 @@ size_t Epochs::batch_limit() const {
                   cap_.most_runs_after(ledger.at(ledger.epoch()).runs));
 }
 
-// The first runs of a backlog have waited longest, and should not wait for all the rest to be
-// folded too. In a saturated study the hedge is long, and so this is no limit.
+// The first runs of the backlog that a fault leaves have waited longest, and should not wait for
+// all the rest to be folded too.
 size_t Epochs::brisk_batch() const {
-  return std::max(kFullBatch / 2, static_cast<size_t>(capacity() * seconds(hedge()) / 2));
+  if (context_.now() >= backlog_until_) return SIZE_MAX;
+  return std::max(kFullBatch / 2,
+                  static_cast<size_t>(capacity() * seconds(context_.config.least_hedge) / 2));
 }
 
 // A batch takes all that is staged. But it never waits to fill more than half of the staging, so
@@ -232,6 +236,7 @@ void Epochs::propose_if_ready() {
   // Runs that were handed off have waited long enough.
   if (!late && worth_waiting(batch.size())) return wake_.request();
   ready_since_.reset();
+  if (late) backlog_until_ = now + kBacklogLasts;
   batch.resize(
       std::min({batch.size(), batch_limit(), brisk_batch(), late ? late_batch_limit() : SIZE_MAX}));
   QUORRA_CHECK(!batch.empty() && commit_ticket_ == 0);

@@ -81,6 +81,7 @@ class Epochs {
   // move of a repair changes the limit a little, and would waste a fold.
   bool may_be_late_ = false;
   Time proposed_at_;
+  Time backlog_until_;
   Time last_feasible_;  // when the proposal last had all its copies in prospect
   std::optional<Time> ready_since_;
   std::optional<Time> stalled_since_;
