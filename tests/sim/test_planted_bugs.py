@@ -72,7 +72,10 @@ BUGS = {
         "bit for bit",
     ),
     "acknowledging on an unsynced handoff": Bug(
-        "rank/store/handoff_files.cpp", "  file->sync();", "", "durable when shown"
+        "rank/store/handoff_files.cpp",
+        "  file->append(pieces);\n  file->sync();",
+        "  file->append(pieces);",
+        "durable when shown",
     ),
     "deleting a handoff early": Bug(
         "rank/keeper.cpp",

@@ -72,7 +72,7 @@ struct OsLoop::Parts {
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   asio::steady_timer alarm{context};
   std::multimap<Time, Task> timed_tasks;  // Unlike Asio's timers, it keeps ties in order.
-  ThreadPool lanes[6];  // by Lane
+  ThreadPool lanes[6];                    // by Lane
   ThreadPool lookups{"lookup", kLookupThreads};
 };
 
