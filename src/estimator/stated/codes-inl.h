@@ -340,7 +340,7 @@ using CodeCounts = hn::Vec<hn::CappedTag<Code, kGroupCells>>[kCountedAtOnce];
 // Adds how many of the runs had each of the codes first, first + 2 and so on.
 template <class Code>
 HWY_INLINE void count_eight(std::span<const RunCodes<Code>> runs, size_t cell, Code first,
-                            CodeCounts<Code>& counts, const auto& meanwhile) {
+                            CodeCounts<Code>& counts, [[maybe_unused]] const auto& meanwhile) {
   constexpr auto kTag = kCodes<Code>;
 #if HWY_TARGET != HWY_SCALAR
   if constexpr (sizeof(Code) == 1) {

@@ -1,4 +1,5 @@
-// What can be read from one series' markers, once they have admitted its escapes.
+// What can be read from one series' markers, once they have admitted its escapes. read-inl.h does
+// the same sums for the percentiles of many series at once.
 #pragma once
 
 #include "estimator/markers.h"

@@ -1,6 +1,5 @@
 // The stated error for a whole slab. Highway compiles this file once for each instruction set, and
-// picks the best at run time. Every one gives the bits of series.h, whose readings it shares:
-// flattening them into its own function turns their loops into vector code.
+// picks the best at run time. Every one gives the bits of series.h.
 #include "estimator/sketch.h"
 
 #include "estimator/stated/series.h"
@@ -14,6 +13,7 @@
 #include <hwy/foreach_target.h>
 
 #include "estimator/stated/classifier-inl.h"
+#include "estimator/stated/read-inl.h"
 #include "estimator/stated/round-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -33,31 +33,66 @@ class SlabReader final : public SketchReader<Real> {
  public:
   SlabReader(const Promise& promise, std::span<const KeyOf<Real>> thresholds,
              const SketchState& state)
-      : tally_(state), reader_(promise, thresholds, state.runs()) {}
+      : tally_(state),
+        percentiles_(promise, state.runs()),
+        reader_(promise, thresholds, state.runs()) {}
 
   void read(size_t first, size_t stride, size_t count, std::span<const StatisticPlan<Real>> plans,
             TileReading<Real>* readings) override {
+    const Batch batch = admitted(first, stride, count);
+    bool opened = false;
+    for (size_t i = 0; i < plans.size(); ++i) {
+      if (plans[i].kind != Statistic::Kind::kPercentile) continue;
+      if (!std::exchange(opened, true)) percentiles_.open(batch);
+      percentiles_.read(plans[i], readings[i]);
+    }
     for (size_t lane = 0; lane < count; ++lane) {
-      const size_t cell = first + lane * stride;
-      tally_.seek(cell);
-      const MarkerView<Real, Word> old = tally_.markers(cell);
-      const std::span<const Key> escapes = tally_.sorted_escapes(cell);
-      const size_t room = old.size + escapes.size() + kStretch;
-      const MarkerCursor<Key, Word> start{at_least(keys_, room), at_least(words_, room)};
-      const size_t size = admit(old, escapes, start).key - start.key;
-      read_series({start.key, start.word, size}, plans, readings, lane);
+      read_others({batch.keys + batch.start[lane], batch.words + batch.start[lane],
+                   size_t(batch.size[lane])},
+                  plans, readings, lane);
     }
   }
 
  private:
   using Key = KeyOf<Real>;
+  using Batch = PercentileReader<Real, Word>::Batch;
 
-  QUORRA_FLATTEN void read_series(MarkerView<Real, Word> markers,
+  // The lanes beyond `count` repeat the last series.
+  HWY_INLINE Batch admitted(size_t first, size_t stride, size_t count) {
+    Batch batch;
+    size_t end = 2, tallest = 0;
+    for (size_t lane = 0; lane < count; ++lane) {
+      const size_t cell = first + lane * stride;
+      tally_.seek(cell);
+      const MarkerView<Real, Word> old = tally_.markers(cell);
+      const std::span<const Key> escapes = tally_.sorted_escapes(cell);
+      tallest = std::max(tallest, old.size + escapes.size());
+      const size_t room = end + 2 * tallest + kStretch;
+      const MarkerCursor<Key, Word> start{at_least(keys_, room) + end,
+                                          at_least(words_, room) + end};
+      batch.start[lane] = end, batch.size[lane] = admit(old, escapes, start).key - start.key;
+      end += batch.size[lane];
+    }
+    std::fill(batch.start.begin() + count, batch.start.end(), batch.start[count - 1]);
+    std::fill(batch.size.begin() + count, batch.size.end(), batch.size[count - 1]);
+    batch.keys = keys_.data(), batch.words = words_.data();
+    return batch;
+  }
+
+  // Flattening turns the loops of reading.h into vector code.
+  QUORRA_FLATTEN void read_others(MarkerView<Real, Word> markers,
                                   std::span<const StatisticPlan<Real>> plans,
                                   TileReading<Real>* readings, size_t lane) {
-    reader_.open(markers);
+    bool opened = false;
     for (size_t i = 0; i < plans.size(); ++i) {
-      const Reading<Real> reading = reader_.read(plans[i]);
+      const Statistic::Kind kind = plans[i].kind;
+      if (kind == Statistic::Kind::kPercentile) continue;
+      const bool lowest = kind == Statistic::Kind::kMinimum;
+      const bool extreme = lowest || kind == Statistic::Kind::kMaximum;
+      if (!extreme && !std::exchange(opened, true)) reader_.open(markers);
+      const Reading<Real> reading =
+          extreme ? exact_reading<Real>(markers.key[lowest ? 0 : markers.size - 1])
+                  : reader_.read(plans[i]);
       for (size_t plane = 0; plane < kPlanes; ++plane) readings[i][plane][lane] = reading[plane];
     }
   }
@@ -65,6 +100,7 @@ class SlabReader final : public SketchReader<Real> {
   std::vector<Key> keys_;
   std::vector<Word> words_;
   BlockTally<Real, Word> tally_;
+  PercentileReader<Real, Word> percentiles_;
   Reader<Real> reader_;
 };
 
