@@ -63,7 +63,8 @@ class Classifier {
   static constexpr Code kIgnored = std::numeric_limits<Code>::max();
   static constexpr int32_t kMostRoom = 254;  // more than the runs between two rounds
   static constexpr size_t kLineBytes = kTileCells * sizeof(Real);
-  static constexpr size_t kStrip = 16;  // tiles
+  static constexpr size_t kStrip = 16;                           // tiles
+  static constexpr size_t kKeysPerRow = size_t{2} * kTileCells;  // that are fetched
 
   static Code* room_of(const Notes<Word>& notes) {
     return reinterpret_cast<Code*>(notes.room.data());
@@ -164,8 +165,8 @@ class Classifier {
         for (size_t byte = 0; byte < kLineBytes; byte += kCacheLine)
           __builtin_prefetch(later + byte, 0, 2);
 #pragma GCC unroll 4
-        for (size_t i = 0; i < 2 * kTileCells; i += kCacheLine / sizeof(Key))
-          __builtin_prefetch(next_keys + 2 * kTileCells * run + i, 0, 2);
+        for (size_t i = 0; i < kKeysPerRow; i += kCacheLine / sizeof(Key))
+          __builtin_prefetch(next_keys + kKeysPerRow * run + i, 0, 2);
 #pragma GCC unroll 2
         for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
           const Pack<Key> x = estimator::HWY_NAMESPACE::keys_of<Real>(rows[run] + offset, lane);
@@ -181,7 +182,7 @@ class Classifier {
     }
     const TileSeries tile = stored_.tile(first);
     // The keys are fetched with the rows too, as far as there are rows.
-    const size_t fetched = runs * 2 * kTileCells;
+    const size_t fetched = runs * kKeysPerRow;
     next_keys = stored_.keys.data() + next_marker_ + 3 * tile.items();
     prefetch(stored_.keys, next_marker_ + 3 * tile.items() + fetched,
              tile.items() - std::min<size_t>(fetched, tile.items()));

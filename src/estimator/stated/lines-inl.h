@@ -79,7 +79,7 @@ struct TileSeries {
   }
 
   uint32_t size(size_t series) const { return each[series]; }
-  uint32_t items() const { return start[kTileCells]; }
+  size_t items() const { return start[kTileCells]; }
   // Lines are moved four at a time.
   uint32_t lines() const { return (tallest + 3) / 4 * 4; }
 

@@ -132,7 +132,7 @@ class Pass {
   template <bool kSplits>
   HWY_NOINLINE void price(Ints mask) {
     // Two more lines than any series has, so that none needs a case of its own.
-    const size_t lines = (height_ + 2 + 3) / 4 * 4;
+    const size_t lines = size_t(height_ + 2 + 3) / 4 * 4;
     const Ints size = batch_->size.pack(0);
     const auto* const start = batch_->start.data();
     Line<Word>* const words = at_least(words_, lines);
