@@ -156,7 +156,7 @@ class Classifier {
       }
       rows = padded_rows.data(), offset = 0;
     }
-    const Key* next_keys = stored_.keys.data();
+    const Key* next_keys = nullptr;  // the warm-up has none
     const auto classify_runs = [&](const auto& find) HWY_ATTR {
       for (size_t run = 0, ahead = in_strip * runs; run < runs; ++run, ++ahead) {
         Code* const to = &codes[run][first % kBlockCells];
@@ -164,9 +164,11 @@ class Classifier {
             values[ahead / kStrip] + next_strip + ahead % kStrip * kLineBytes;
         for (size_t byte = 0; byte < kLineBytes; byte += kCacheLine)
           __builtin_prefetch(later + byte, 0, 2);
+        if (next_keys) {
 #pragma GCC unroll 4
-        for (size_t i = 0; i < kKeysPerRow; i += kCacheLine / sizeof(Key))
-          __builtin_prefetch(next_keys + kKeysPerRow * run + i, 0, 2);
+          for (size_t i = 0; i < kKeysPerRow; i += kCacheLine / sizeof(Key))
+            __builtin_prefetch(next_keys + kKeysPerRow * run + i, 0, 2);
+        }
 #pragma GCC unroll 2
         for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
           const Pack<Key> x = estimator::HWY_NAMESPACE::keys_of<Real>(rows[run] + offset, lane);
