@@ -35,7 +35,7 @@ keeping the list of unbuffered attempts, brought it to 13.
 
 We took all but the last. A sole member beats every 100 ms, because it waits out five beats when it starts. Since a call still costs nearly 2 ms, there are
 also fewer: a busy ledger no longer gets an empty entry after each real one, a sole member is checked every 5 s, and coordinators
-poll every 2 s now that a silent leader is voted out. gRPC would save about 3 more. It needs a second encoding of every call, and we left it.
+poll every 2 s now that a silent leader is voted out. [gRPC](#grpc) saves about 3 more.
 
 **Nodes** polled a flag ten times a second to see whether they should stop, and looked at their files as often. The signal now wakes
 the loop, and the files are looked at twice a second unless something has lately changed. The HTTP service's timers run only while it has
@@ -55,10 +55,63 @@ At Lockgate's share and run 700, a rank took 165: 80 to fold, 65 on its loop, 12
 - **Huge pages for the pool's smaller buffers.** Two studies ran side by side, at 30% of the share. The ranks took 358 against **330** at
   runs 40 to 70, and 141 against **128** at run 300. Touching the pages first cost 2.8 s more, once. An [earlier trial](data-path.md) had
   found no gain, in a short unpaced study that never earned that back.
-- **One append for all of a rank's shards lost before it was built.** A probe had shown it at a seventh of the cost of sixteen. But in the
-  profile of a whole rank, `fdatasync` was 1.1% and the log's writes 1.4%. For 2% it would have tied every shard's truncation, move and
-  lateness to the others'.
+- **[One append for all of a rank's shards](shared-append.md)** saves 11, but would tie their files together.
+
+[A profile of the whole study](paced-profile.md) came next, and left coordination at 34.
+
+## Waking less again
+
+**The benchmark had never counted etcd's member manager.** It looked for it among etcd's children, and it is etcd's parent. So every earlier
+figure of `coordination_cores` and `idle_cores` is too low, by about 0.0007.
+
+The figures from here on come from studies that ran side by side on five cores of a busy Zen 5, so that each met the same noise. They had 300 runs in flight at the real pace, and 16 shards
+on each of two ranks, but a twentieth of the cells. There were two trials of 60 s from run 300, and then 15 s of idleness. The member manager is counted.
+
+| ms a second | Before | After |
+|---|---|---|
+| The leader's loop | 17.1, 16.7 | 10.3, 10.3 |
+| Its wake-ups a second | 111, 112 | 51, 52 |
+| etcd | 10.1, 10.4 | 7.2, 7.1 |
+| **All of coordination** | **32.0, 31.9** | **21.5, 21.2** |
+| Both ranks' loops | 24.7, 24.8 | 22.8, 22.6 |
+| **All servers, when idle** | **30.0, 29.3** | **20.7, 20.0** |
+
+No timeout changed. The first five of these changes took coordination to 23.1 and 22.8, and the last two did the rest. Only etcd's was also measured alone.
+
+- **Ticks fall on multiples of their period.** A process has several tickers, and now wakes once for those that coincide. In the simulation they keep their own phases.
+- **A time limit that is no longer needed is cancelled.** Each call to etcd left three timers behind, which woke the loop to do nothing. The sequencer
+  also looked every 10 ms to see whether an entry was due, and now sleeps until it is.
+- **A heartbeat causes no work.** A repeated directive made each rank pass over its shards and report, and each report made the leader take a step. Both
+  now act only on news, or at their ticks. The leader also walks its attempts only once a second, or when a timeout is due.
+- **A standby renews its lease every 2 s,** unless someone is looking for the leader.
+- **etcd's timer slack is 50 ms instead of 4.** It then wakes 42 times a second instead of 98, and takes 7.5 instead of 9.2, or 4.1 instead of 6.5 when idle.
+- **Calm polls go with a renewal,** so that etcd wakes once for both.
+- **A run's pace is its recent pace.** The leader timed a run from its start, and its senders over as many steps as remained. After the benchmark had hurried its clock, a
+  rank thus took seven new connections a second, though one run ended, and the leader gave too few rests. A solver whose steps grow longer would do the same. The leader now looks
+  back 10 to 20 s, and the senders no longer than the notice that they give. The leader's loop gained 1; the ranks' gained nothing that we could measure.
+
+`scripts/bench paced --cells 60000 --windows 300,1000 --no-pin`, once, at `3b05a40` and a load average of 100, then gave **0.025 cores of coordination, which misses the bar of 0.02,**
+and 0.019 when idle. In the two trials above, the median acknowledgment took 71 ms, against 63 and 57 before; in a third, 73 against 75. We did not find out why.
+
+### gRPC
+
+[A patch](../experiments/by_the_second/README.md) calls etcd by gRPC, through libcurl. In three trials it took etcd from 8.5, 7.7 and 7.6 to 5.5, 4.9 and 5.1, and saved about 1 when idle.
+That is an eighth of coordination, but 1.4% of the server with two ranks, and far less with 48. **We kept the gateway,** since gRPC would work in fewer places.
+
+- libcurl would need HTTP/2, and so would any proxy before a site's own etcd.
+- The patch must open a connection for each call to an etcd without TLS, because libcurl 7.88 fails when it reuses one.
+- It adds about 270 lines, with its own framing and its own copy of etcd's field numbers. protozero could replace only the 120 that encode fields, and would be one more thing to install.
+
+### What else lost
+
+- **Gathering finished jobs,** so that a rank's loop woke once for all of an epoch's shards, is in commit `d959fbc`. The loops woke a fifth less often, and took the same time:
+  33.0 against 33.3, and 30.2 against 31.2, in two other studies. So not every wake-up costs 50 µs: one that closely follows another finds the caches warm.
+- **mimalloc** saved 3.4 and 3.7 on the ranks' loops, and nothing in coordination. For under 2% we did not add a library that would change how a rank's memory behaves. Turning off glibc's fast bins saved under 1 there.
+- **Lighter calls to etcd.** Alone, it takes 2.5 with no calls, 4.5 with the renewals and polls, and 8.8 with two ledger entries a second as well. Without each entry's two reads, it took 8.5.
+  Turning off Go's collector, or its preemption, gained nothing. Beating every 200 ms saved 0.5, but a sole member would start half a second later.
 
 ## What is left
 
-[A later profile of the whole study](paced-profile.md) took this further, and lists what is left.
+- A run costs two ledger entries, or three under a launcher, and each costs etcd 2 ms. An admission could go with the next commit, if its solver were let in before it was recorded.
+- The leader's cost is now spread thin: 15% in sending, as much in waiting and waking, and a fifth in its steps.
+- Each rank rereads its files at 8 MB/s, however small they are, which is a quarter of the idle cost. A slower scrub would find damage later, and we left it.

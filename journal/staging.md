@@ -31,7 +31,7 @@ Our first rule was a fixed 20 s, and predicted from the mean time of all steps s
 
 - With runs of 50 minutes, only two would be staged, and the fold's batches would be gone.
 - A solver that spins up for an hour, and then steps quickly, looks slow until its last step. So the prediction uses the
-  later half of the steps; and of those only as many as remain, since a solver's pace drifts.
+  later half of the steps; and of those only as many as remain, or as fit in the time for which a run is due, since a solver's pace drifts.
 - Most solvers write their initial condition at once, and so look very quick. They would all be due from the start. So a
   run that turns out to be more than twice as far from its end as the rule allows hangs up, and gives back its slot. That also
   frees the slots of runs that hang, except in their last step.
