@@ -154,8 +154,9 @@ class PercentileReader {
       keys[0][i] = has_before ? keys[0][i] : keys[1][i];
       keys[3][i] = has_after ? keys[3][i] : keys[2][i];
       wanted[i] = rank - Words::last_rank(words[1][i]);
+      const bool has_gap = gaps[i] > 0, open = keys[1][i] + 1 != keys[2][i];
       const bool within = Words::first_rank(words[2][i]) > rank;
-      curved[i] = (gaps[i] > 0) & within & (keys[1][i] + 1 != keys[2][i]);
+      curved[i] = has_gap & within & open;
     }
     Line<Key> estimates;
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
