@@ -224,8 +224,8 @@ void Placement::step_shard(ShardId shard, bool only_repairs) {
     any_failed = any_failed || has_failed(rank);
   }
   if (current < context_.config.replicas) short_.push_back(shard);
-  const bool healthy = current == holders.size() && !any_failed;
-  if (healthy && !targets_.contains(shard)) return;
+  const bool all_current = current == holders.size();
+  if (all_current && !any_failed && !targets_.contains(shard)) return;
   const RankName* source = source_for(shard);
   if (!source) return lost_.push_back(shard);
 
@@ -234,8 +234,7 @@ void Placement::step_shard(ShardId shard, bool only_repairs) {
   QUORRA_CHECK(std::ranges::count(target, target.front()) == 1);
   order_copies(shard, target, *source);
 
-  if (healthy && only_repairs) return;
-  if (planned != targets_.end() && is_ready(shard, target)) {
+  if (planned != targets_.end() && !(all_current && only_repairs) && is_ready(shard, target)) {
     std::tie(moved_in_epoch_, moved_at_) = std::pair(context_.appended().epoch(), context_.now());
     spdlog::info("moved shard {} from {} to {}, after {:.1f} s", shard, fmt::join(holders, "+"),
                  fmt::join(target, "+"), seconds(context_.now() - moving_since_.at(shard)));
@@ -253,6 +252,7 @@ void Placement::step(bool runs_are_waiting) {
     return !sessions_.at(holder.first).up() || sessions_.informed(sessions_.at(holder.first));
   });
   if (informed) informed_at_ = now;
+  if (sequencer_.reshaping()) moved_at_ = now;  // a commit's turn begins once they are appended
   if (sequencer_.reshaping() || (!informed && now - informed_at_ < kReportsDue)) return;
 
   choose_targets();

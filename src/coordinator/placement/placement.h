@@ -21,7 +21,7 @@ class Placement {
 
   // Submits the study's first placement, on the ranks that are up.
   void found();
-  // While `runs_are_waiting`, moves of healthy shards take turns with commits.
+  // While `runs_are_waiting`, moves of shards whose copies are current take turns with commits.
   void step(bool runs_are_waiting);
 
   std::vector<wire::Copy> copies_for(const RankName& rank) const;

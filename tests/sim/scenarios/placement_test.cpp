@@ -55,13 +55,13 @@ TEST(Placement, RunsAreAcknowledgedBetweenTheMovesToManyNewcomers) {
   study.fabric.latency = 20ms;
   for (int newcomer = 0; newcomer < 16; ++newcomer)
     study.add_rank().node().load_delay = 150ms * newcomer;
-  Duration longest{};
-  for (RunId run = 1; run < 8; ++run) {
-    const Time began = study.world.now();
-    study.complete_runs(run, run + 1);
-    longest = std::max(longest, study.world.now() - began);
-  }
-  EXPECT_LT(seconds(longest), 6);  // from its start
+  study.complete_runs(1, 8);
+  study.submit({}, [](const protocol::LedgerState& ledger) {
+    uint64_t most_entries = 0;
+    for (Epoch epoch = 2; epoch <= 8; ++epoch)
+      most_entries = std::max(most_entries, ledger.at(epoch).index - ledger.at(epoch - 1).index);
+    EXPECT_LE(most_entries, 16) << "between two commits";
+  });
 }
 
 TEST(Placement, NoRankIsShedWhenAllTakeTurnsToWaitForTheirCheckpoints) {
