@@ -318,7 +318,7 @@ class Summer {
   std::array<const std::byte*, kRunsPerSettling> cursors_;
   // Of the last tile.
   size_t escape_count_ = 0;
-  std::array<Escape, kRunsPerSettling * kTileCells> escapes_;
+  std::array<Escape, size_t{kRunsPerSettling} * kTileCells> escapes_;
   alignas(kCacheLine) std::array<Levels, kRunsPerSettling> levels_;
   alignas(kCacheLine) std::array<Lanes<double>, kRunsPerSettling> y_;
   alignas(kCacheLine) std::array<Lanes<float>, kRunsPerSettling> rough_y_;
