@@ -174,9 +174,11 @@ uint64_t Keeper::most_bytes(ShardId shard) const {
   return values + most_preface_bytes(layout.slabs(), values);
 }
 
+// A handoff goes only once its shard's copies are current, so it must not take the room for those.
 bool Keeper::has_disk_for(uint64_t bytes) const {
   return file_bytes_ + arriving_bytes_ + bytes <= context_.config.handoff_bytes &&
-         !context_.space.exhausted() && kept_.size() + arrivals_.size() < kMostHandoffs;
+         context_.space.can_spare(double(arriving_bytes_ + bytes + room_for_copies_)) &&
+         kept_.size() + arrivals_.size() < kMostHandoffs;
 }
 
 // Each handoff is given room for all its values at once, so that none waits for another.
@@ -206,7 +208,8 @@ void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
   inbound_.send(channel_id, grant);
 }
 
-void Keeper::reconcile(bool caught_up) {
+void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
+  room_for_copies_ = room_for_copies;
   delete_spent(caught_up);
   for (const auto& [id, arrival] : arrivals_) {
     if (!arrival.writing && arrival.run->whole()) write_arrived(id.token);  // if a sender has left

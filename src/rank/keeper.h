@@ -26,8 +26,8 @@ class Keeper {
   void receive(protocol::ChannelId channel_id, const wire::Values& values, const Buffer& payload);
   void receive(protocol::ChannelId channel_id, const wire::GetHandoff& request);
   void forget(protocol::ChannelId channel_id);
-  // `caught_up`: the published ledger has this process's Register.
-  void reconcile(bool caught_up);
+  // `caught_up`: the published ledger has this process's Register. `room_for_copies` is left free.
+  void reconcile(bool caught_up, uint64_t room_for_copies);
   void heartbeat();
 
   std::vector<wire::HandoffId> kept() const;
@@ -76,6 +76,7 @@ class Keeper {
   // These two are counted afresh by each reconcile().
   uint64_t file_bytes_ = 0;
   uint64_t arriving_bytes_ = 0;
+  uint64_t room_for_copies_ = 0;
   bool shut_ = false;
   wire::HandoffId last_scrubbed_;
   Time scrub_at_;

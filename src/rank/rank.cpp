@@ -189,7 +189,7 @@ class RankNode : public Rank {
       intake_.reconcile(has_folded(), loading(), most_senders());
       for (auto& [id, shard] : shards_) shard.foresee(intake_.staging());
       prepare();
-      keeper_.reconcile(is_caught_up());
+      keeper_.reconcile(is_caught_up(), inherited_bytes());
       supplier_.reconcile();
       fetcher_.reconcile(context_.proposal() || keeper_.busy());
       upkeep_.reconcile();
@@ -232,6 +232,15 @@ class RankNode : public Rank {
              return pin < ledger.epoch() && pin <= shard.stored() &&
                     shard.store()->recipe(ledger, pin);
            });
+  }
+
+  // About what this rank's share of a dead rank's copies would take on its disk.
+  uint64_t inherited_bytes() const {
+    if (shards_.empty()) return 0;
+    uint64_t bytes = 0;
+    for (const auto& [id, shard] : shards_) bytes += shard.store()->total_bytes();
+    const size_t heirs = std::max<size_t>(context_.appended().loads().size(), 2) - 1;
+    return bytes / shards_.size() * ((shards_.size() + heirs - 1) / heirs);
   }
 
   size_t most_senders() const {

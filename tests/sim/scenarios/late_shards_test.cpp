@@ -342,6 +342,34 @@ TEST(LateShards, FullBudgetMakesCommitsWaitUntilTheShardsHaveCaughtUp) {
   EXPECT_THAT(study.complaint(), IsEmpty());
 }
 
+// The disks have room for a dead rank's shards, but not for those and a whole budget of handoffs.
+TEST(LateShards, HandoffsLeaveRoomForTheCopiesThatTheyWaitFor) {
+  for (const bool comes_back : {true, false}) {
+    LateStudy study({.ranks = 4, .shard_cells = 64, .checkpoint_log_ratio = 0.25});
+    study.slow_loads(0s);
+    study.complete_runs(3, study.next_run_ = 100);
+    study.world.run_for(5s);
+    const uint64_t used = study.ranks[0].disk().used_bytes();
+    for (RankMachine& rank : study.ranks) {
+      rank.disk_reserve = 2 * used / 5;
+      rank.disk().capacity = 5 * used / 2;
+      rank.kill();
+      rank.start();
+    }
+    study.world.run_for(10s);
+
+    study.slow_loads(20s);
+    study.ranks[1].cut_power();
+    for (; study.next_run_ < 250; study.world.run_for(120ms)) study.launch(study.next_run_++);
+    EXPECT_THAT(study.keepers(), testing::Not(IsEmpty()));
+    study.slow_loads(0s);
+    if (comes_back) study.ranks[1].start();
+    study.await(
+        "every run", [&] { return std::ranges::all_of(study.solvers, &Solver::counted); }, 300s);
+    EXPECT_THAT(study.query().manifest, SizeIs(250));
+  }
+}
+
 TEST(Keeper, ThatDiesIsNotMissed) {
   LateStudy study({.ranks = 6});
   study.make_shards_late();
