@@ -202,9 +202,8 @@ std::optional<wire::GetRecord> Fetcher::next_record(const Shard& shard, const Fe
 }
 
 void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {
-  if (context_.loop.now() < fetch.resume_at || fetch.appending >= kMostAppending ||
-      context_.space.exhausted())
-    return;
+  if (context_.loop.now() < fetch.resume_at || fetch.appending >= kMostAppending) return;
+  if (context_.space.exhausted()) return ask_for_shorter_log(shard, fetch);
   const auto request = next_record(shard, fetch);
   if (!request || request->proposal == fetch.asked) return;
   if (request->epoch + kNearlyCurrent <= context_.appended().epoch() &&
@@ -212,6 +211,15 @@ void Fetcher::ask_for_record(const Shard& shard, Fetch& fetch) {
     return;
   fetch.asked = request->proposal;
   peers_.at(fetch.source).channel->send(*request);
+}
+
+// News of checkpoints comes with records, for which there is no room. Epoch 0 has no record, so
+// the answer is only that news.
+void Fetcher::ask_for_shorter_log(const Shard& shard, Fetch& fetch) {
+  const std::optional<Epoch> outgrown = shard.outgrown_checkpoint();
+  if (!outgrown || fetch.download || fetch.source_checkpoint > *outgrown) return;
+  peers_.at(fetch.source).channel->send(wire::GetRecord{shard.id(), 0, 0, outgrown});
+  back_off(fetch);
 }
 
 // A holder's copy never waits, since commits count on it.
@@ -236,8 +244,9 @@ void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
   }
   const auto downloads = std::ranges::count_if(
       fetches_, [](const auto& entry) { return entry.second.download.has_value(); });
-  if (fetch.source_checkpoint > shard.stored() || downloads < kMostRoutineDownloads ||
-      shard.log_overgrown()) {
+  const bool pressing = fetch.source_checkpoint > shard.stored() || shard.log_overgrown();
+  // The disk's reserve has room for no more than the routine ones.
+  if (downloads < kMostRoutineDownloads || (pressing && !context_.space.exhausted())) {
     fetch.download = Download{fetch.source_checkpoint};
     ask_for_part(shard.id(), fetch);
   }

@@ -68,6 +68,7 @@ class Fetcher {
   bool take_turn(ShardId shard, Fetch& fetch);
   void resume_download(ShardId shard, Fetch& fetch);
   void ask_for_record(const Shard& shard, Fetch& fetch);
+  void ask_for_shorter_log(const Shard& shard, Fetch& fetch);
   void ask_for_part(ShardId shard, Fetch& fetch);
   std::optional<wire::GetRecord> next_record(const Shard& shard, const Fetch& fetch) const;
   void receive(const RankName& from, wire::Message& message, Buffer payload);

@@ -212,6 +212,24 @@ TEST(Commit, RankThatWasStartedOnAFullDiskTakesCopiesOnceThereIsRoom) {
   study.await_rest();
 }
 
+// As when another program suddenly takes most of the room.
+TEST(Commit, BackupThatIsIntoItsReserveFetchesACheckpointAndSoMakesRoom) {
+  for (const bool primary_too : {true, false}) {
+    SimulatedStudy study(
+        {.ranks = 2, .runs = 210, .shards = 1, .shard_cells = 64, .checkpoint_log_ratio = 1e6});
+    study.complete_runs(0, 200);
+    const RankName primary = Autopsy(study).ledger().appended().holders(0).front();
+    for (RankMachine& rank : study.ranks) {
+      if (rank.name() == primary && !primary_too) continue;
+      rank.disk_reserve = rank.disk().used_bytes() / 2;
+      rank.disk().capacity = rank.disk().used_bytes() + *rank.disk_reserve / 2;
+      rank.node().kill();
+      rank.start();
+    }
+    study.complete_runs(200, 210);
+  }
+}
+
 TEST(Commit, RankThatIsShortOfDiskCheckpointsEarly) {
   const auto bytes_with = [](uint64_t capacity) {
     SimulatedStudy study({.ranks = 2, .runs = 200, .checkpoint_log_ratio = 1e6});
