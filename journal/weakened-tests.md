@@ -72,3 +72,21 @@ with two founders and two spares. A bound had to be chosen under which the whole
 The old test, put back word for word, fails: it marked one byte, and so wanted the very same address again. The pool
 now cuts a small buffer from any warm pages, which serves as well. The new test marks every byte and wants no fresh
 page. It also takes the steady buffer while the odd one is in use, since afterwards the odd one's pages would hide a loss.
+
+
+## A second review
+
+Someone who had written none of them read every change to an existing fault test since 94442fe. Three had lost something, and have it back.
+
+| Change | Verdict |
+|---|---|
+| The last fault allows four hedges while another rank waits on a black link | Stricter in the first 3 s, in which it used to set no such limit. But **looser** after them, where it would have excused a rank that never dialled again. The allowance now ends after 3 s, as it did. |
+| The viewer reads kept values five runs at a time | Right for reads that must end within 500 ms, and it begins in the middle of archives too. But **no read crossed more than five segments.** Reads during the faults, which have no time limit, now go from a random run to the last. |
+| `RunsAreAcknowledgedBetweenTheMoves…` counts entries, and no longer allows 6 s | The old limit was wrong: it measured the simulated stalls. The slowest of 200 variations takes 6.2 s with those and 1.4 s without. The count catches moves that take no turns in 16 of 16. But **nothing limited the time.** A second pass without stalls now allows 2 s. |
+| Seeds draw a reserve and uneven hosts, and may end by losing a host | As strict. The new draws come last, so each seed keeps the rest of its shape, and half still fill their disks to the end. |
+| Uneven hosts with three replicas need not spread their backups evenly | As strict. Hosts of several ranks always had that exemption, for the same reason, and copies must still span the hosts. |
+| `Arbiters` became `ChoiceOfVoters`; the ledger's tests appoint their voters | As strict: the same faults and limits. One scenario moved to `FullyReplicated`, and gained a check. |
+| Three disk scenarios set a capacity and a reserve, in place of a budget | As strict: the same room, runs and bounds. |
+| The full disk's study is paused while it is checked | As strict. It is resumed before the disk is filled, and all that it must then do is unchanged. |
+| The stranger waits for a port that is in use | As strict. The test still begins only when he has every port, and that wait has a limit. |
+| The handoff plan's tests pass a limit; the unsynced handoff is planted by a longer text | As strict. One check was added, and the same sync is removed. |

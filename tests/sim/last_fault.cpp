@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFailover = 10s;
 // A run that can be handed off needs no failover, but only a hedge and this.
 constexpr Duration kTransfer = 2s;
+constexpr Duration kTimeToRedial = 3s;
 
 enum class Kind {
   kKilled,
@@ -65,8 +66,9 @@ bool can_hand_off(const SimulatedStudy& study, const coordinator::Health& health
          shape.handoff_bytes == Shape().handoff_bytes;
 }
 
-// Then the run waits for two ranks, and not for one.
+// Then the run waits for two ranks, and not for one. A rank that is slow to redial is no excuse.
 bool another_rank_has_a_black_link(SimulatedStudy& study, const Node& victim) {
+  if (study.fabric.last_blackened <= study.world.now() - kTimeToRedial) return false;
   return std::ranges::any_of(study.ranks, [&](const RankMachine& rank) {
     const std::set<Address> peers = study.fabric.dialled_in_vain(rank.node());
     return &rank.node() != &victim && peers.size() > peers.count(victim.address());

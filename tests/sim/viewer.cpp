@@ -37,14 +37,14 @@ void Viewer::view(Duration pin, std::function<void(const View&)> done) {
 
 void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address& holder,
                   std::function<void(wire::Answer::Status, ByteView)> done,
-                  std::optional<uint32_t> kept_from) {
+                  std::optional<uint32_t> kept_from, uint32_t most_runs) {
   wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
   read.steps.resize(cluster_.layout.fields[field].steps);
   std::iota(read.steps.begin(), read.steps.end(), 0);
   read.question = checker_.question(view.epoch, shard, field);
   if (kept_from) {
     const estimator::Slab slab = cluster_.layout.slab(shard, cluster_.layout.slab_index(field, 0));
-    const uint32_t runs = std::min<uint32_t>(kKeptRunsAtOnce, view.manifest.size() - *kept_from);
+    const uint32_t runs = std::min<uint32_t>(most_runs, view.manifest.size() - *kept_from);
     read.values = {*kept_from, runs, slab.first_cell, slab.cells};
   }
   const auto receive = [this, read, done](wire::Message& message, Buffer payload) {

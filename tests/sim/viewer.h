@@ -26,11 +26,11 @@ class Viewer {
   void submit(const std::vector<protocol::Operation>& operations, LedgerReader reader);
   void view(Duration pin, std::function<void(const View&)> done);
   // All steps of one field. If the holder stays silent, `done` is never called. With `kept_from`,
-  // it reads not the maps but the kept values of a few runs, from that place in the manifest.
-  static constexpr uint32_t kKeptRunsAtOnce = 5;
+  // it reads not the maps but the kept values of `most_runs`, from that place in the manifest.
+  static constexpr uint32_t kKeptRunsAtOnce = 5;  // so many cross even the slowest link in time
   void read(const View& view, ShardId shard, uint32_t field, const Address& holder,
             std::function<void(wire::Answer::Status, ByteView)> done,
-            std::optional<uint32_t> kept_from = {});
+            std::optional<uint32_t> kept_from = {}, uint32_t most_runs = kKeptRunsAtOnce);
 
  private:
   Cluster& cluster_;

@@ -136,7 +136,7 @@ void Workload::browse(const View& view) {
       if (!study_.keeps_values(shard, field)) continue;
       const auto first = static_cast<uint32_t>(world.below(chosen->manifest.size() + 1));
       study_.viewer.read(
-          *chosen, shard, field, holder, [](auto, auto) {}, first);
+          *chosen, shard, field, holder, [](auto, auto) {}, first, UINT32_MAX);
     }
   }
 }

@@ -241,6 +241,7 @@ void Fabric::reset_links(const Node& node, double probability) {
 }
 
 void Fabric::blacken_links(const Node& node, double probability) {
+  last_blackened = world_.now();
   for (const auto& end : endpoints_of(node)) {
     if (world_.chance(probability)) end->blacken();
   }

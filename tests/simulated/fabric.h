@@ -40,6 +40,7 @@ class Fabric {
   void reset_links(const Node& node, double probability = 1);
   // Likewise, but it swallows everything from now on, and neither end is told.
   void blacken_links(const Node& node, double probability = 1);
+  Time last_blackened = Time::min();
   // Those to whom the node has dialled such a link, and not yet hung up.
   std::set<std::string> dialled_in_vain(const Node& node);
 

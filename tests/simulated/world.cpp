@@ -32,7 +32,7 @@ bool World::run_until(const std::function<bool()>& condition, Duration limit) {
 }
 
 Duration World::around(Duration typical) {
-  const int64_t longest = typical.count() * (chance(0.02) ? 40 : 2);
+  const int64_t longest = typical.count() * (chance(stall_chance) ? 40 : 2);
   return Duration(below(longest + 1));
 }
 

@@ -47,6 +47,8 @@ class World {
   uint64_t fingerprint() const { return fingerprint_; }
   void mix_into_fingerprint(uint64_t value);
 
+  double stall_chance = 0.02;  // that around() draws from a range twenty times as long
+
  private:
   static constexpr Time kStart{1000h};
 

@@ -49,19 +49,27 @@ TEST(Placement, NewcomerTakesItsShareOfASaturatedStudyAndNobodyIsShed) {
 
 // Each move takes as long to become known as among hundreds of ranks, and is ready in its own time.
 TEST(Placement, RunsAreAcknowledgedBetweenTheMovesToManyNewcomers) {
-  SimulatedStudy study({.ranks = 8, .runs = 40, .shards = 96, .steps = 1});
-  study.complete_runs(0, 1);
-  study.etcd.latency = 40ms;
-  study.fabric.latency = 20ms;
-  for (int newcomer = 0; newcomer < 16; ++newcomer)
-    study.add_rank().node().load_delay = 150ms * newcomer;
-  study.complete_runs(1, 8);
-  study.submit({}, [](const protocol::LedgerState& ledger) {
-    uint64_t most_entries = 0;
-    for (Epoch epoch = 2; epoch <= 8; ++epoch)
-      most_entries = std::max(most_entries, ledger.at(epoch).index - ledger.at(epoch - 1).index);
-    EXPECT_LE(most_entries, 16) << "between two commits";
-  });
+  for (const bool stalls : {true, false}) {
+    SimulatedStudy study({.ranks = 8, .runs = 40, .shards = 96, .steps = 1});
+    study.complete_runs(0, 1);
+    study.etcd.latency = 40ms;
+    study.fabric.latency = 20ms;
+    if (!stalls) study.world.stall_chance = 0;
+    for (int newcomer = 0; newcomer < 16; ++newcomer)
+      study.add_rank().node().load_delay = 150ms * newcomer;
+    for (RunId run = 1; run < 8; ++run) {
+      const Time began = study.world.now();
+      study.complete_runs(run, run + 1);
+      // One stall of etcd may last 1.6 s, so with those only the count below says anything.
+      EXPECT_TRUE(stalls || study.world.now() - began < 2s) << "run " << run;
+    }
+    study.submit({}, [](const protocol::LedgerState& ledger) {
+      uint64_t most_entries = 0;
+      for (Epoch epoch = 2; epoch <= 8; ++epoch)
+        most_entries = std::max(most_entries, ledger.at(epoch).index - ledger.at(epoch - 1).index);
+      EXPECT_LE(most_entries, 16) << "between two commits";
+    });
+  }
 }
 
 TEST(Placement, NoRankIsShedWhenAllTakeTurnsToWaitForTheirCheckpoints) {
