@@ -90,3 +90,6 @@ Someone who had written none of them read every change to an existing fault test
 | The full disk's study is paused while it is checked | As strict. It is resumed before the disk is filled, and all that it must then do is unchanged. |
 | The stranger waits for a port that is in use | As strict. The test still begins only when he has every port, and that wait has a limit. |
 | The handoff plan's tests pass a limit; the unsynced handoff is planted by a longer text | As strict. One check was added, and the same sync is removed. |
+
+The longer reads changed the seeds' histories, and `--keep-values --seed 1687` then failed. The test had chosen, as the host that returns, a spare that had been destroyed
+a moment before and that the status still called up. It now waits until such a rank is missed. Nothing changes for a seed without one.

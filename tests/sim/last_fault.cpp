@@ -97,6 +97,13 @@ std::multiset<std::string> hosts_up(SimulatedStudy& study) {
   return hosts;
 }
 
+bool calls_a_dead_rank_up(SimulatedStudy& study) {
+  return std::ranges::any_of(study.status().ranks, [&](const coordinator::RankHealth& rank) {
+    return rank.state == coordinator::RankHealth::State::kUp &&
+           std::ranges::find(study.ranks, rank.card.name, &RankMachine::name)->gone();
+  });
+}
+
 // Returns what brings it back.
 Task take_away(SimulatedStudy& study, const std::string& host) {
   const bool unplugged = study.world.chance(0.5);
@@ -120,7 +127,10 @@ bool fail_one_host_for_good(SimulatedStudy& study) {
   const auto any_of = [&](const std::multiset<std::string>& hosts) {
     return *std::next(hosts.begin(), static_cast<ptrdiff_t>(world.below(hosts.size())));
   };
-  if (study.shape.replicas == 1 || extend(study) < 2 || hosts_up(study).empty()) return false;
+  if (study.shape.replicas == 1 || extend(study) < 2) return false;
+  // A spare that has only just been destroyed is still called up, and could never be brought back.
+  study.await("the dead to be missed", [&] { return !calls_a_dead_rank_up(study); });
+  if (hosts_up(study).empty()) return false;
   std::string arriving;
   if (world.chance(0.3)) {
     arriving = study.add_rank().host();
