@@ -95,5 +95,34 @@ These are CPU times of `quorra-estimator-speed` on a busy Xeon with AVX-512, in 
 | The same, once GCC was kept from unrolling loops of 16 before it could vectorise them | 14 |
 | **The same, with two more loops written so that it could** | 12 |
 
-A third of what remains is in the rounds, and that goes by the change, not by the round: with a third fewer rounds, it fell by a twentieth. An approximate
+A third of what remained was in the rounds, and that goes by the change, not by the round: with a third fewer rounds, it fell by a twentieth. An approximate
 division gained nothing, and pricing a round's drops and moves together lost.
+
+### Series side by side after all
+
+That left `paced --error 2` at 0.35 of `bracketed`, against a bar of 0.5. **Keeping the series apart was the wrong guess.** Searching, counting and pricing
+one series at a time left most lanes idle, and waited on branches. The stored form stays, with series end to end. But the kernels now turn a tile's 16 series into
+lines, of which the *i*-th has each series' *i*-th marker, work on those, and turn them back. The scalar definition is separate, plain code again.
+
+Each row is the commit that made the change. All ten ran at once, three times, on a Zen 5 at a load average of about 80: `quorra-estimator-speed --error 2
+--slabs 4 --copies 8`. Entries are the median and the range, and differences under a tenth are noise.
+
+| Commit, and change | Fold, ns a value | Replay | A map, ns a cell |
+|---|---|---|---|
+| `94442fe`, the last row above | 12.5 (12.1-13.0) | 5.5 | 1,340 |
+| `b7031c3` **A tile's series side by side** | 7.4 (7.1-7.6) | 3.2 | 860 |
+| `f8b18ea` No second round until every slab has had its first | 7.4 (6.8-7.6) | 3.0 | 970 |
+| `c2f5879` Tight gaps side by side too, and the codes' low planes as nibbles | 6.6 (6.4-6.7) | 3.1 | 920 |
+| `bf03ea4` No split of a gap that is already full, and fewer moves | 6.6 (6.3-7.0) | 2.9 | 930 |
+| `d7b9c9f` The first round is worked out once for all series without ties | 6.2 (5.8-6.5) | 2.8 | 920 |
+| `e447fa2` Counts are fetched ahead | 6.1 (5.8-6.7) | 2.7 | 800 |
+| `62aba7d` Only the exceptions to ties with the minimum are logged | 6.5 (5.7-6.7) | 3.0 | 890 |
+| `6fc4b13` Rounds at growths of a third, not a fifth | 6.2 (5.7-6.4) | 2.8 | 900 |
+| `00f9e37` **Percentiles are read side by side** (`11fd15c`) | 5.9 (5.9-6.4) | 2.6 | 230 |
+| `bracketed`, at that commit | 2.0 (1.6-2.1) | 1.0 | 96 |
+
+So one change gave most of the gain, and several gave none that this trial can show. Some of those were made for a study's first runs, which weigh little in a mean.
+On eight machines, acknowledgments had taken up to 14 s from run 42 to run 85, because each slab's second round came 8 runs after its first. The fold is still three times as dear as
+`bracketed`'s. [The whole server](../docs/evidence/melissa.md#results) is nearer, since it pays as much for everything else.
+
+The errors hardly moved. Before and after, the worst family's mean error is 0.35 points, its series end at 258 bytes, and its log takes 0.875 and 0.869 bytes a value.
