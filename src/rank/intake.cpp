@@ -105,12 +105,13 @@ void Intake::reconcile(bool folded, std::vector<ShardId> loading, size_t most_se
   shed_senders(most_senders);
   staging_.allot({primaries.begin(), primaries.end()}, demand(folded));
 
-  std::optional<wire::Message> routes;
+  std::optional<wire::Routes> routes;
   const uint64_t version = context_.appended().placement_version();
   for (auto& [channel_id, sender] : senders_) {
     if (sender.opening.routes_version < version) {
       if (!routes) routes = protocol::routes_of(context_.appended());
-      inbound_.send(channel_id, *routes);
+      // Every rank tells each of its senders, so whole lists would cost the square of the ranks.
+      inbound_.send(channel_id, protocol::routes_to(sender.opening.shards, *routes));
       sender.opening.routes_version = version;
     }
     update_grant(channel_id, sender);

@@ -66,7 +66,7 @@ struct Route {
 };
 
 // Where every shard's primary is. A sender always takes the leader's routes, but takes a rank's
-// only if their version is higher.
+// only if their version is higher. A rank leaves out those that lie outside the sender's block.
 struct Routes {
   uint64_t version = 0;
   std::vector<Route> routes;

@@ -1,5 +1,7 @@
 #include "protocol/wire/routes.h"
 
+#include <algorithm>
+
 namespace quorra::protocol {
 
 wire::Routes routes_of(const LedgerState& ledger) {
@@ -16,6 +18,15 @@ wire::Routes routes_of(const LedgerState& ledger) {
     last = &primary;
   }
   return all;
+}
+
+wire::Routes routes_to(study::ShardRange shards, const wire::Routes& all) {
+  const auto first = std::ranges::partition_point(
+      all.routes, [&](const wire::Route& route) { return route.shards.end <= shards.first; });
+  const auto end = std::partition_point(first, all.routes.end(), [&](const wire::Route& route) {
+    return route.shards.first < shards.end;
+  });
+  return {all.version, {first, end}};
 }
 
 }  // namespace quorra::protocol
