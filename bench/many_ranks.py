@@ -7,6 +7,7 @@ one too, as bench/machines/README.md tells.
 
 import random
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -41,6 +42,24 @@ def cores_during(study: Study, seconds: float) -> dict[str, float]:
     return {role: (after[role] - before[role]) / taken for role in after}
 
 
+def waits_by_fault(records: Records) -> Figures:
+    """Each run is put down to the last fault that began before it was acknowledged."""
+    waits = defaultdict(list)
+    for attempt in records.attempts.counted:
+        earlier = [fault["fault"] for fault in records.faults if fault["time"] < attempt["ended"]]
+        waits[earlier[-1] if earlier else "none yet"].append(attempt["finish"]["seconds"])
+    return {
+        name: {
+            "faults": sum(fault["fault"] == name for fault in records.faults),
+            "runs": len(times),
+            "runs_over_3_s": sum(seconds > 3 for seconds in times),
+            "ack_p50_s": percentile(times, 50),
+            "ack_max_s": max(times),
+        }
+        for name, times in waits.items()
+    }
+
+
 def report(folder: Path) -> Figures:
     records = Records(folder)
     attempts, violations = records.attempts, list[str]()
@@ -65,6 +84,7 @@ def report(folder: Path) -> Figures:
         "violations": len(violations),
         "wall_s": wall_s,
         **attempts.figures(),
+        "waits_by_fault": waits_by_fault(records),
         "coordinator_cores": cpu_s["coordinator"] / wall_s,
         "coordinator_cores_by_minute": [minute.get("coordinator", 0) / 60 for minute in minutes],
         "longest_read_outage_s": max(
