@@ -102,5 +102,5 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [One log for all of a rank's shards](shared-append.md): a saving of 5% that was built, and not taken.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
-- [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, and reading from the ranks.
+- [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.

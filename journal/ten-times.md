@@ -2,7 +2,7 @@
 
 **The problem.** Ten times Lockgate is 480 ranks and 7,680 shards, and our figures for it were extrapolated. `scripts/bench scaling` did start
 480 ranks, but with only four shards each, and without faults. So we wrote `scripts/bench many-ranks`, which gives each rank its sixteen, ends a
-run each second, and pauses one rank after another. All the figures here are single runs on one busy machine, at load averages of 100 to 280.
+run each second, and pauses one rank after another. Until [the last section](#on-forty-machines), the figures are single runs on one busy machine, at load averages of 100 to 280.
 
 ## The leader
 
@@ -68,5 +68,42 @@ With 8 ranks and 8 million cells, over loopback:
 | The coordinators' CPU time for it | 1.6 to 3.0 s | 0.1 s |
 | A map of 160 MB in Python, four times | 0.53 to 1.27 s | 0.54 to 0.69 s |
 
-So on one machine it mostly frees the coordinator. What it gains on a network is untried, and one reader is still limited by its own link and disk.
+So on one machine it mostly frees the coordinator. What it gains on a network has not been compared, and one reader is still limited by its own link and disk.
 If a firewall hides the ranks, a reader loses 12 s twice, and then goes through a coordinator as before.
+
+## On forty machines
+
+One machine has one host, and a network that costs almost nothing. So we put twelve ranks on each of 40 machines, and struck ranks and whole
+machines in turn. [The evidence](../docs/evidence/lockgate.md#ten-times-lockgate) has the last trial. These were the walls, in the order in which we met them.
+
+| What went wrong | What changed | Commit |
+|---|---|---|
+| A silent host was replaced by spares only after every other had had four turns to call it, which is seven minutes with a hundred hosts. | Whoever gets no answer calls again at once, and asks round. | `eb87572` |
+| Backups were spread over ranks, but not over hosts. One host would have inherited 118 of a failed host's 192 primaries, and 12 of a failed rank's 16. | It inherits at most 8, and 4. | `90f5c47` |
+| While a host was out, the leader asked every rank about every handoff, and compared names to choose each keeper. It stalled until it lost its lease. | In the simulation such a step takes 25 to 31 ms, where it took 67 to 73. | `ce5ba5e` |
+| A commit waits until every rank knows of each move. A returning host's hundreds of moves were ready one by one, and kept runs waiting for seconds. | Moves take turns with commits. A scenario has 7 to 13 entries between two commits, and 17 to 104 without turns. | `7a1bb8a`, `00f9e37` |
+| After every move, each rank sent the whole list of routes to each of its hundred senders. | A rank sends only the routes of the sender's block. | `79e9887` |
+
+**The routes were the last cost that we found to grow with the square of the ranks.** The symptom was a queue of up to 18 finished runs, of which each epoch
+mostly committed only one, for as long as shards were moving. We first blamed the turns, and wrote a rule to make moves wait for the whole queue. But a
+rank's machine was sending 20 to 50 MB a second while shards moved, where a calm one in the study of 48 ranks sent 5. The runs that had to be sent again to new primaries were
+competing with the news of those primaries. We dropped the new rule, shortened the news, and struck the same faults at the same times:
+
+| | Whole lists, stopped after 324 runs | A block's routes, 600 runs |
+|---|---|---|
+| Wait for the acknowledgment: p50, p99 | 2.2 s, 26 s | 1.7 s, 8.2 s |
+| Sent by the ranks' machines, for each run | 980 MB | 400 MB |
+| Attempts lost | 12 | 0 |
+
+**The twelve lost attempts were all on one solver machine,** whose network collapsed for 90 s. It went from 7,000 connections to 22,000, and
+counted nearly nine times as many TCP timeouts as any of the others. Its runs could not reach a coordinator, so they were given up as silent, and no answer was wrong. We believe that
+the routes began this and that redialling kept it up. It did not recur, but one trial does not show that it cannot. The leader also lost its
+lease twice in that trial, and not in the second.
+
+**What is left** is that the target of 3 s is missed after a blow to a whole machine. Nothing below has been mended.
+
+- *A slow link is worse than a dead one.* The ranks behind it are judged one by one, and some go down and come up again several times. Each change
+  makes the leader choose targets and voters afresh. In one case the machine's ranks were still being shed nine seconds after the first. They could be judged together, as a host.
+- *Every move costs the waiting runs a round with all the ranks.* The trial had nearly 20,000 moves, since a machine that is out for 15 s gives
+  away all its shards and then takes them back. While five runs or more were waiting, an epoch still committed only 2.4 of them.
+- *The leader has little to spare.* Its step looks at every shard, and took half of its time in the first trial's profile. It shared two cores with etcd and the network's tunnel.
