@@ -26,6 +26,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 
 - [The commit protocol](commit-protocol.md): which steps proved unnecessary, and what the rest cost.
 - [Late shards](late-shards.md): any rank may keep a late one's values, so that no acknowledgment waits for it.
+- [A slow rank, when runs end quickly](slow-rank.md): how handoffs first made it worse, and what mended most of that.
 - [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
 - [Changing the voters](changing-voters.md): why the leader first asks for a sign of life.
 - [Voters are nominated first](nominating-voters.md): why no takeover waits for a rank that only etcd has heard of.

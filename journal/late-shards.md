@@ -86,12 +86,11 @@ The longest wait, on separate machines at the full share, from one trial of each
 In the 6.0 s, one solver's machine could not get its handoffs to one of the only two keepers, while the other machine's runs took 2.2 s at most.
 We think that the path between the two was full, and that later runs shared it with the earliest. [The evidence](../docs/evidence/tail.md) has the final figures.
 
-## Quick runs: not solved
+## Quick runs
 
 The handoff budget was a rank's share of 96 runs, which assumed a run a second. In `slow-rank` at 45 runs a second it was full before the slow rank had been
-shed. Those trials, on 8-core machines, later filled their disks, so we give no figures from them. We raised the least budget from 256 MB to 2 GB. The one run since
-still had a p99 of 19.5 s. We have not compared the two budgets on one machine, and the larger may even be worse: a handoff
-costs several times the bytes of a record, and the late shards must then fold them all. Shedding at once, when handoffs would outrun the survivors, is untried.
+shed. Those trials, on 8-core machines, later filled their disks, so we give no figures from them. We raised the least budget from 256 MB to 2 GB. The next run
+still had a p99 of 19.5 s, so the budget was not the whole cause. [Later changes](slow-rank.md) brought it to 4 s.
 
 ## The hedge
 

@@ -47,3 +47,20 @@ arithmetic is 73 s. A study that states its error folds more slowly, and keeps t
 **Measured,** the stretch was 1.12 in four runs, where it had been 1.33. The price is less slack. The first 300 runs end as fast as they began,
 which takes 0.8 of a core of each rank. With four to six busy processes on each core, the slowest 1% of acknowledgments took 13 to 16 s, and the
 stretch did not change. A much slower start is not to be had within a stretch of 1.15. The stretch with a stated error was not measured.
+
+## A guess for each core
+
+That guess took no notice of how many cores a rank has, so ranks of one core were sent their first runs as fast as ranks of four. Since `731d009` it is 25 million
+values a second for each core, up to four, or 10 million with a stated error. A rank also has no more threads for viewers than it has cores: more would together outweigh the
+commits, despite their low priority.
+
+**Measured,** with `lockgate-slice --threads 1`, shortened to 300 runs of 100 s. The first run was on a very busy Zen 5 and the second on an idle Zen 3, so the gain is not the change's alone.
+
+| | `7e1ed82` | `2bc7f0d` | Bar |
+|---|---|---|---|
+| The warm-up's longest wait | 33 s | 1.4 s | |
+| `ack_p99_s` | 48 | **10.6** | 3 |
+| `blocked_share` | 0.091 | **0.018** | 0.01 |
+| `stretch` | 1.17 | **1.35** | 1.15 |
+
+All three bars are missed. The longest waits now come after the warm-up, and the slower start weighs heavily on so short a study.

@@ -101,3 +101,11 @@ link and file, whatever its size. Creating and removing log files is 4 s of that
 We expected 2.25 to be enough, and it changed nothing. One epoch's record is a little over half a state here, so
 2.25 and 2.5 both fall due with the fifth record; 2 falls due with the fourth. The price is 6% more writing. We did not
 shorten the grace instead, because commits would then wait for checkpoints sooner.
+
+## Long epochs, since keys are frozen
+
+An unpaced study has epochs of about a hundred runs, whose codes take nearly as much memory as new counts do. So `0cc865f` adds them up
+at once, while they are still in the cache, and classifies no value in vain before a round.
+
+**It made no difference that we could measure.** On an idle Zen 3, in turn with 0.2.0, `throughput` took 134 million values a CPU-second against 133, with
+three runs each and ranges of 133-138 and 130-139. Before it, `fd192ed` took 141 against 137. The change was not timed alone on an idle machine, and others came between the two. The aim of 1.25 times 0.2.0's is missed.
