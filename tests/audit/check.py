@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from audit.checker.analyses import rereadings
 from audit.checker.history import Conditions, History
 from audit.checker.promises import violations
 from audit.recorder.events import read_folder
@@ -16,7 +17,14 @@ def reached(history: History) -> dict[str, int]:
     """How far the study got into the states that only some loads bring about."""
     statuses = history["status"]
     fields = history.final["accuracy"].values() if history["final"] else ()
+    faults = [event["at"] for event in history["fault"]]
+    reread = rereadings(history) if history["final"] else []
     return {
+        "answers_of_kept_values": sum("kept" in answer for answer in history["answer"]),
+        "answers_of_moments": sum("moments" in answer for answer in history["answer"]),
+        "moments_reread_after_a_fault": sum(
+            any(answers[0]["at"] < at < answers[-1]["asked"] for at in faults) for answers in reread
+        ),
         "most_runs_at_once": max((s["runs"]["running"] for s in statuses if s["runs"]), default=0),
         "most_handoff_bytes": max(
             (r["handoff_bytes"] for s in statuses for r in s["ranks"]), default=0

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 from typing import Any, Callable
 
+from audit.recorder.analyst import Analyst
 from audit.recorder.api import Api
 from audit.recorder.events import Log
 from audit.recorder.launcher import PLANS, Launcher
@@ -32,7 +33,9 @@ def load(api: Api, log: Log, options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, lambda *_: enough.set())
     launcher, viewer = Launcher(api, log, options.run_seconds), Viewer(api, log)
     duties = launcher.follow, viewer.watch_snapshots, viewer.watch_gauges, viewer.watch_status
-    watchers = [spawn(duty, done) for duty in duties]
+    analyst = Analyst(api, log)
+    analyses = analyst.watch_moments, analyst.watch_kept_values
+    watchers = [spawn(duty, done) for duty in duties + analyses]
     watchers += [spawn(viewer.watch_newest, index, done) for index in range(options.viewers)]
 
     plans = random.Random(options.seed)
@@ -61,12 +64,15 @@ def finish(api: Api, log: Log, options: argparse.Namespace) -> None:
     Launcher(api, log, run_seconds=0).settle()
     viewer = Viewer(api, log)
     viewer.read_every_gauge()
+    Analyst(api, log).read_everything()
     viewer.read_everything()
     runs = api.json("runs", timeout=60)["runs"]
     log.write(
         "final",
         study=api.json("study"),
         planned_runs=api.study["runs"]["count"],
+        kept=[name for name, its in api.study["fields"].items() if its.get("keep_values")],
+        tolerances=api.json("tolerances", timeout=60) if "stop_at" in api.study["runs"] else None,
         seed=api.study.get("seed", 0),
         manifest=api.json("snapshot")["manifest"],
         epochs=api.json("epochs")["runs"],

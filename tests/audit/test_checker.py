@@ -10,14 +10,17 @@ from typing import Callable, Sequence
 import numpy as np
 import pytest
 
+from audit.checker.analyses import stops_are_earned
 from audit.checker.history import Conditions, History
 from audit.checker.promises import PROMISES, violations
+from audit.recorder.analyst import digest_of_bytes
 from audit.recorder.events import Event, parse, read_folder
-from audit.recorder.values import POISON, digest, values_of
+from audit.recorder.values import GATE_FIELD, NOISE_WIDTH, POISON, digest, values_of
 from audit.recorder.viewer import EXTRAS
+from audit.rig.layouts import ANALYSED, write_inputs
 from audit.rig.rig import STUDY
 from support.cluster import Cluster, merged, wait_until
-from support.reference import PERCENTILES, Array, estimator_of, reference_readings
+from support.reference import PERCENTILES, Array, estimator_of, exact_moments, reference_readings
 
 Record = list[Event]
 
@@ -26,6 +29,7 @@ Record = list[Event]
 def true_record(tmp_path: Path) -> Record:
     study = merged(STUDY, {"cells": 100, "steps": 2, "server": {"ranks": 2}})
     study = merged(study, {"error": 10, "thresholds": [0], "gauges": [99], "runs": {"count": 100}})
+    study = merged(study, ANALYSED | {"design": {"table": str(write_inputs(tmp_path))}})
     with Cluster(tmp_path, study).up() as cluster:
         command = [sys.executable, "-S", "-m", "audit.record", "--dir", str(cluster.dir)]
         command += ["--records", str(tmp_path / "records"), "--seed=1", "--run-seconds=0.2"]
@@ -228,6 +232,119 @@ def gauge_has_other_percentiles(h: History) -> None:
     last_gauge(h)["shown"].reverse()
 
 
+def last_of_the_gate(h: History, what: str) -> tuple[Event, Array]:
+    """That reading, and what was sent for it."""
+    answer = next(a for a in reversed(h["answer"]) if a.get(what, {}).get("field") == GATE_FIELD)
+    return answer[what], sent(h, {"field": GATE_FIELD, "step": 0}).astype("f4")
+
+
+def keep_instead(h: History, change: Callable[[Array], Array]) -> None:
+    reading, values = last_of_the_gate(h, "kept")
+    assert reading["digests"] == [digest_of_bytes(values.tobytes())]
+    reading["digests"] = [digest_of_bytes(change(values).tobytes())]
+
+
+def kept_value_is_a_bit_off(h: History) -> None:
+    def flip(values: Array) -> Array:
+        values.view("u4")[7, 65] ^= np.uint32(1)
+        return values
+
+    keep_instead(h, flip)
+
+
+def dead_attempts_values_are_kept(h: History) -> None:
+    keep_instead(h, lambda values: np.vstack([values[:-1], np.full(100, POISON, "f4")]))
+
+
+def kept_runs_are_misnamed(h: History) -> None:
+    last_of_the_gate(h, "kept")[0]["ids"].reverse()
+
+
+def kept_values_are_not_read(h: History) -> None:
+    h.final["kept"].append("depth")
+
+
+def kept_values_expire(h: History) -> Event:
+    return {"kind": "values-expired", "at": 0, "field": GATE_FIELD, "epoch": 1}
+
+
+def edit_reading(h: History, what: str, edit: Callable[[Array, Array], object]) -> None:
+    """`edit` is given [statistic, plane, cell], and what was sent."""
+    reading, values = last_of_the_gate(h, what)
+    shown = np.frombuffer(base64.b64decode(reading["values"]), "f4").reshape(-1, 2, 100).copy()
+    edit(shown, values.astype(float))
+    reading["values"] = base64.b64encode(shown.tobytes()).decode()
+
+
+def sum_instead(h: History, change: Callable[[Array], Array], cell: int) -> None:
+    def edit(shown: Array, values: Array) -> None:
+        shown[:4, 0, cell] = exact_moments(change(values[:, cell]))
+
+    edit_reading(h, "moments", edit)
+
+
+def dead_attempt_is_in_one_mean(h: History) -> None:
+    sum_instead(h, lambda values: np.append(values[:-1], POISON), cell=65)
+
+
+def run_is_summed_twice_in_one_cell(h: History) -> None:
+    sum_instead(h, lambda values: np.append(values, values[-1]), cell=50)
+
+
+def deviation_is_too_large(h: History) -> None:
+    edit_reading(h, "moments", lambda shown, v: np.copyto(shown[1, 0], 1.02 * v.std(axis=0)))
+
+
+def margin_says_nothing(h: History) -> None:
+    edit_reading(h, "moments", lambda shown, _: shown[0, 1].fill(2.0**31))
+
+
+def inputs_are_swapped(h: History) -> None:
+    edit_reading(h, "moments", lambda shown, _: np.copyto(shown[4:6], shown[[5, 4]]))
+
+
+def shares_exceed_the_whole(h: History) -> None:
+    edit_reading(h, "moments", lambda shown, _: shown[6, 0].fill(1))
+
+
+def mean_changes_by_a_bit(h: History) -> Event:
+    reading = last_of_the_gate(h, "moments")[0]
+    before = copy.deepcopy(next(a for a in h["answer"] if a.get("moments") is reading))
+    edit_reading(h, "moments", lambda shown, _: np.copyto(shown, np.nextafter(shown, np.inf)))
+    return before
+
+
+def confidence_is_that_of_the_estimate(h: History) -> None:
+    edit_reading(h, "confidence", lambda shown, v: np.copyto(shown[2, 0], np.median(v, axis=0)))
+
+
+def runs_in_flight_are_not_allowed_for(h: History) -> Event:
+    return {**h["attached"][0], "run": 100}
+
+
+def stop(h: History, counts: list[int], met: bool = True, tolerance: float = NOISE_WIDTH) -> None:
+    """Makes it a study of 200 runs that stopped after its 100."""
+    fields = {"depth": {"met": met, "tolerance": tolerance}}
+    h.final.update(planned_runs=200, tolerances={"met": met, "verdict": "", "fields": fields})
+    h.final["study"]["stop_at"] = counts
+
+
+def study_stops_between_counts(h: History) -> None:
+    stop(h, [150])
+
+
+def count_is_judged_with_runs_in_flight(h: History) -> None:
+    stop(h, [50, 100])
+
+
+def study_stops_short_of_its_tolerance(h: History) -> None:
+    stop(h, [100], met=False)
+
+
+def tolerance_is_wrongly_called_met(h: History) -> None:
+    stop(h, [100], tolerance=NOISE_WIDTH / 100)
+
+
 def report_admits_a_miss(h: History) -> None:
     h.final["accuracy"]["depth"]["percentiles"][0]["outside"] = 1
 
@@ -339,6 +456,31 @@ DOCTORS: dict[str, list[Callable[[History], object]]] = {
         gauge_has_other_values,
         gauge_has_other_percentiles,
     ],
+    "kept_values_are_as_sent": [
+        kept_value_is_a_bit_off,
+        dead_attempts_values_are_kept,
+        kept_runs_are_misnamed,
+        kept_values_are_not_read,
+        kept_values_expire,
+    ],
+    "moments_within_margins": [
+        dead_attempt_is_in_one_mean,
+        run_is_summed_twice_in_one_cell,
+        deviation_is_too_large,
+        margin_says_nothing,
+    ],
+    "shares_fit_the_runs": [inputs_are_swapped, shares_exceed_the_whole],
+    "epochs_keep_their_bits": [mean_changes_by_a_bit],
+    "confidence_is_earned": [
+        confidence_is_that_of_the_estimate,
+        runs_in_flight_are_not_allowed_for,
+    ],
+    "stops_are_earned": [
+        study_stops_between_counts,
+        count_is_judged_with_runs_in_flight,
+        study_stops_short_of_its_tolerance,
+        tolerance_is_wrongly_called_met,
+    ],
     "cancelled_runs_stay_out": [cancelled_run_counts, run_fails_uncancelled],
     "no_run_lost_to_servers": [honest_solver_is_refused],
     "study_goes_on": [run_is_left_waiting, solver_hangs, study_never_answers_again],
@@ -362,12 +504,16 @@ def test_each_broken_promise_is_caught(true_record: Record) -> None:
     """One test, so that the record is made once."""
     assert not violations(History(true_record))
     assert set(DOCTORS) == {promise.__name__ for promise in PROMISES}
-    for promise, doctors in DOCTORS.items():
-        for doctor in doctors:
-            assert promise in violations(History(doctored(true_record, doctor))), doctor.__name__
+    for promise in PROMISES:
+        for doctor in DOCTORS[promise.__name__]:
+            history = History(doctored(true_record, doctor))
+            caught = any(promise(history)) if history["final"] else violations(history)
+            assert caught, doctor.__name__
 
     unchanged = doctored(true_record, lambda h: refold(h, lambda values: values, range(100)))
     assert not violations(History(unchanged)), "the doctors' own fold is wrong"
+
+    assert not any(stops_are_earned(History(doctored(true_record, lambda h: stop(h, [100])))))
 
     stale = doctored(true_record, deposed_leader_answers)
     assert not violations(History(stale, Conditions(clock_skew_s=1000)))

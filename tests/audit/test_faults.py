@@ -72,13 +72,16 @@ ONLY_IN_THE_BENCHMARK = """shards_move_under_a_pin leaders_host_cut_off_for_long
     successor_killed_while_leaders_host_is_cut_off power_fails_on_one_host_after_another
     launcher_killed_with_the_leader rank_stutters storm_while_shards_are_late
     study_restored_while_shards_are_late one_of_five_down_as_two_restart
-    all_hosts_boot_and_one_has_forgotten"""
+    all_hosts_boot_and_one_has_forgotten host_cut_off_as_another_returns every_disk_runs_short
+    launcher_killed_at_a_stop keepers_handoffs_spoilt archives_spoilt_while_running
+    every_disk_runs_short_between_runs"""
+WHEN_KEPT = "archives_spoilt"
 WHEN_CRAMPED = "late_rank_is_named handoffs_fill_their_room"
 
 
 def test_no_fault_is_left_out() -> None:
     lists = [*(SCENARIOS | SMALL_CLUSTERS | WHILE_LATE).values(), WHEN_CRAMPED]
-    lists += [ONLY_IN_THE_BENCHMARK, *PEOPLES_FAULTS]
+    lists += [WHEN_KEPT, ONLY_IN_THE_BENCHMARK, *PEOPLES_FAULTS]
     assert set(" ".join(lists).split()) == set(FAULTS)
     assert {name for layout in LAYOUTS.values() for name in layout.faults} == set(FAULTS)
 
@@ -114,6 +117,10 @@ def test_runs_that_call_no_rank_until_they_are_due_keep_every_promise(tmp_path: 
 
 def test_fields_of_every_size_and_kind_keep_every_promise(tmp_path: Path) -> None:
     audit(tmp_path, ["study_stopped_and_exported_while_shards_are_late"], layout="fields")
+
+
+def test_moments_and_kept_values_outlast_damage_to_archives(tmp_path: Path) -> None:
+    audit(tmp_path, WHEN_KEPT.split(), layout="analysed")
 
 
 def test_three_replicas_survive_two_lost_disks(tmp_path: Path) -> None:

@@ -7,6 +7,7 @@ import re
 from collections import Counter, defaultdict
 from typing import Callable, Iterator
 
+from audit.checker import analyses
 from audit.checker.history import History
 from audit.checker.maps import chosen_error, exact_maps, exact_where_promised, stated_error
 from audit.recorder.events import Event
@@ -85,7 +86,7 @@ def manifests_only_grow(history: History) -> Iterator[str]:
     if lengths != sorted(lengths) or lengths[-1] != len(manifest):
         yield "the epochs' lengths do not rise to that of the last manifest"
     for epoch, runs, shown in {(a["epoch"], a["runs"], a["manifest"]) for a in history["answer"]}:
-        if lengths[epoch : epoch + 1] != [runs] or shown != digest(manifest[:runs]):
+        if lengths[epoch : epoch + 1] != [runs] or shown not in (None, digest(manifest[:runs])):
             yield f"epoch {epoch} was shown with {runs} runs, which are not its runs in the end"
 
 
@@ -139,11 +140,8 @@ def refuses_without_copies(history: History) -> Iterator[str]:
         if (history.first_acknowledgment_begun_after(began) or ended) < ended:
             yield "a run was acknowledged while shards had no copy"
         for answer in history["answer"]:
-            if (
-                "values" in answer
-                and answer["runs"]
-                and began < answer["asked"] < answer["at"] < ended
-            ):
+            of_cells = "cells" in answer and answer["runs"]
+            if of_cells and began < answer["asked"] < answer["at"] < ended:
                 yield f"a map of epoch {answer['epoch']} was shown while shards had no copy"
         text = outage["explanation"]
         if not re.search(r"shards? \d", text) or not any(d in text for d in outage["directories"]):
@@ -160,7 +158,7 @@ def waits_without_voters(history: History) -> Iterator[str]:
 
 
 def late_shards_are_explained(history: History) -> Iterator[str]:
-    """The status names the rank that keeps shards late, and says when handoffs have no room."""
+    """The status names the rank that keeps shards late, and says when room has run out."""
     for event in history["explained"]:
         if not event["said"]:
             yield f"before {event['at']:.3f}, the status never named {event['what']}"
@@ -208,6 +206,12 @@ PROMISES: tuple[Callable[[History], Iterator[str]], ...] = (
     stated_error,
     chosen_error,
     exact_where_promised,
+    analyses.kept_values_are_as_sent,
+    analyses.moments_within_margins,
+    analyses.shares_fit_the_runs,
+    analyses.epochs_keep_their_bits,
+    analyses.confidence_is_earned,
+    analyses.stops_are_earned,
     cancelled_runs_stay_out,
     no_run_lost_to_servers,
     study_goes_on,

@@ -8,6 +8,11 @@ from typing import Callable, Iterable, Sequence
 POISON = 1e30
 # Some of its cells spread out as the run's id grows, which only `order = "any"` allows for.
 SWEPT_FIELD = "swept"
+# Some of its cells are 0 or 1, by the run's first input and by chance. Logging cannot round those.
+GATE_FIELD = "gate"
+# It is all noise, so its true percentiles are known.
+NOISE_FIELD, NOISE_WIDTH = "noise", 2**32
+INPUTS = ("inflow", "roughness")
 Stretch = Callable[[Sequence[int]], list[float]]
 
 # Each makes one stretch of cells from their noise.
@@ -32,6 +37,11 @@ def salt_of(run: int, attempt: int) -> str:
     return f"{run}/{attempt}"
 
 
+def inputs_of(run: int) -> list[float]:
+    """Independent, and uniform from 0 to 1."""
+    return [random.Random(f"{run}/{name}").random() for name in INPUTS]
+
+
 def sends_floats(salt: str) -> bool:
     return random.Random(salt).random() < 0.5
 
@@ -41,13 +51,16 @@ def values_of(salt: str, field: str, step: int, cells: int) -> "array[float]":
     name = f"{salt}/{field}/{step}"
     noise = array("i", hashlib.shake_128(name.encode()).digest(4 * cells))
     values = array("f" if sends_floats(salt) else "d")
-    if step % 3 == 1:
+    if step % 3 == 1 or field == NOISE_FIELD:
         values.fromlist([*noise])
         return values
     length = -(-cells // len(STRETCHES)) if step % 3 == 0 else min(cells // 8, 53)
     kinds = list(STRETCHES.values())
-    if field == SWEPT_FIELD:
-        run = int(salt.partition("/")[0])
+    run = int(salt.partition("/")[0])
+    if field == GATE_FIELD:
+        sill = (0.5 - inputs_of(run)[0]) * 2**34
+        kinds.insert(4, lambda cells: [value > sill for value in cells])
+    elif field == SWEPT_FIELD:
         kinds.insert(4, lambda cells: [(-1) ** run * run + value / 2**31 for value in cells])
     for index, first in enumerate(range(0, cells, length)):
         values.fromlist(kinds[index % len(kinds)](noise[first : first + length]))

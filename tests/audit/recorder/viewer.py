@@ -51,7 +51,7 @@ class Viewer:
             with contextlib.suppress(NoAnswer):
                 asked = time.time()
                 snapshot = json.loads(self._api.ask("snapshot"))
-                self._record(snapshot, asked=asked, pinned=None)
+                record_answer(self._log, snapshot, asked=asked, pinned=None)
                 self._reread(snapshot["epoch"], stop)
 
     def watch_gauges(self, stop: threading.Event) -> None:
@@ -106,7 +106,7 @@ class Viewer:
         (gauge,) = answer["gauges"]
         digests = [digest(array(kind, values)) for values in gauge["values"]]
         reading = {"field": field, "cell": cell, "digests": digests, "shown": gauge["quantiles"]}
-        self._record(answer, asked=asked, pinned=None, gauge=reading)
+        record_answer(self._log, answer, asked=asked, pinned=None, gauge=reading)
 
     def _term(self) -> int:
         while not (status := self._api.json("status"))["serving"]:
@@ -149,10 +149,9 @@ class Viewer:
         header, values = unframe(answer)
         text = base64.b64encode(values).decode()
         members |= {"field": field, "step": step, "cells": cells, "extras": list(EXTRAS)}
-        self._record(header, values=text, **members)
+        record_answer(self._log, header, values=text, **members)
 
-    def _record(self, header: dict[str, Any], **members: Any) -> None:
-        manifest = digest(header["manifest"])
-        self._log.write(
-            "answer", epoch=header["epoch"], runs=header["runs"], manifest=manifest, **members
-        )
+
+def record_answer(log: Log, header: dict[str, Any], **members: Any) -> None:
+    manifest = None if "kept" in members else digest(header["manifest"])  # it names its own runs
+    log.write("answer", epoch=header["epoch"], runs=header["runs"], manifest=manifest, **members)

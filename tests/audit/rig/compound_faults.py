@@ -1,7 +1,7 @@
 """Faults that last, that repeat, or that strike while the study recovers from another."""
 
 import time
-from typing import Iterator
+from typing import Any, Iterator
 
 from audit.rig.fault import fault
 from audit.rig.rig import Rig
@@ -56,9 +56,46 @@ def power_fails_on_one_host_after_another(rig: Rig) -> Iterator[None]:
     yield
 
 
+@fault("several", needs_root=True)
+def host_cut_off_as_another_returns(rig: Rig) -> Iterator[None]:
+    """As soon as the status says that any one host can be lost."""
+    first, second = rig.random.sample(rig.hosts, 2)
+
+    def safe(status: dict[str, Any]) -> bool:
+        none_down = all(node["state"] != "down" for node in status["nodes"])
+        return bool(status["fully_replicated"]) and none_down
+
+    def gone(status: dict[str, Any]) -> bool:
+        its = [n for n in status["nodes"] if n["role"] == "rank" and n["host"] == first.address]
+        return not any(rank["primaries"] + rank["backups"] for rank in its)
+
+    with cut(first, others(rig, first) + [rig.clients]):
+        rig.clients.wait_for(gone, "its shards to move")
+        rig.await_acknowledgment()
+    rig.clients.wait_for(safe, "the host to be back")
+    with cut(second, others(rig, second) + [rig.clients]):
+        yield
+
+
 @fault("several")
 def launcher_killed_with_the_leader(rig: Rig) -> Iterator[None]:
     """It needs Quorra's own launcher, whose successor must adopt the jobs."""
     for node in rig.any("launcher", rig.clients), rig.any("leader"):
+        node.kill()
+    yield
+
+
+@fault("several")
+def launcher_killed_at_a_stop(rig: Rig) -> Iterator[None]:
+    """With the leader, at about the moment when a count of `stop_at` is judged."""
+    nodes = rig.any("launcher", rig.clients), rig.any("leader")
+
+    def nearly_there(status: dict[str, Any]) -> bool:
+        runs = status["runs"]
+        return bool(runs) and not runs["waiting"] and runs["running"] <= 2
+
+    rig.await_status(nearly_there, "the last runs before a stop")
+    time.sleep(rig.random.random())
+    for node in nodes:
         node.kill()
     yield

@@ -48,8 +48,27 @@ def misspell(file: Path, word: bytes) -> None:
 def flip_bits(directory: Path, chance: random.Random) -> None:
     """One bit in each of most files, in place. The node may be running."""
     for path in files_in(directory):
-        with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-            if os.fstat(file.fileno()).st_size and chance.random() < 0.7:
-                offset = chance.randrange(file.seek(0, os.SEEK_HOLE) or 1)  # etcd's log is sparse
-                byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << chance.randrange(8)
-                os.pwrite(file.fileno(), bytes([byte]), offset)
+        with contextlib.suppress(FileNotFoundError):
+            if path.stat().st_size and chance.random() < 0.7:
+                flip_a_bit(path, chance)
+
+
+def flip_a_bit(path: Path, chance: random.Random) -> None:
+    with path.open("r+b", buffering=0) as file:
+        if os.fstat(file.fileno()).st_size:
+            offset = chance.randrange(file.seek(0, os.SEEK_HOLE) or 1)  # etcd's log is sparse
+            byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << chance.randrange(8)
+            os.pwrite(file.fileno(), bytes([byte]), offset)
+
+
+def spoil(files: list[Path], chance: random.Random) -> None:
+    """Each is deleted, cut short, or has a bit flipped."""
+    for file in files:
+        with contextlib.suppress(FileNotFoundError):
+            harm = chance.randrange(3)
+            if harm == 0:
+                file.unlink()
+            elif harm == 1:
+                os.truncate(file, chance.randrange(file.stat().st_size + 1))
+            else:
+                flip_a_bit(file, chance)

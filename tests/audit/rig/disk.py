@@ -41,8 +41,8 @@ class Disk:
         self._mount()
 
     @contextlib.contextmanager
-    def full(self) -> Iterator[Callable[[], None]]:
-        """Yields a function that also takes whatever has been freed since."""
+    def full(self, but: int = 0) -> Iterator[Callable[[], None]]:
+        """`but` for some bytes. Yields a function that also takes whatever has been freed since."""
         filler = self.path / "filler"
 
         def fill() -> None:
@@ -56,7 +56,11 @@ class Disk:
                         piece //= 4
                 os.fsync(file.fileno())
 
-        fill()
+        if but:
+            with filler.open("ab") as file:
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(self.path).free - but)
+        else:
+            fill()
         try:
             yield fill
         finally:

@@ -11,6 +11,7 @@ from audit.rig import damage
 from audit.rig.exports import exporting
 from audit.rig.fault import VIEWER_TIMEOUT_S, fault
 from audit.rig.host import Host, Target
+from audit.rig.late_faults import await_explanation
 from audit.rig.rig import Rig
 from audit.rig.strikes import (
     cut,
@@ -23,6 +24,9 @@ from audit.rig.strikes import (
     without_power,
 )
 from support.cluster import wait_until
+
+SHORT_BYTES = 4 << 20
+NOTICE_S = 7  # a rank measures its free space every 5 s
 
 
 # ---- Disks and power ----
@@ -45,6 +49,35 @@ def disk_lost_while_another_is_full(rig: Rig) -> Iterator[None]:
         rig.await_acknowledgment()
         with without_power(rig, [full, unlucky]):
             damage.wipe(rank.dir)
+    yield
+
+
+def await_disks_named(rig: Rig) -> None:
+    await_explanation(rig, "the disks", lambda s: "disks of rank" in (s["waiting_for"] or ""))
+
+
+@fault("several", needs_root=True)
+def every_disk_runs_short(rig: Rig) -> Iterator[None]:
+    """Commits wait. So do the maps, if the first rank to notice has left shards late."""
+    term = rig.clients.wait_for(lambda status: True, "a leader")["term"]
+    with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
+        await_disks_named(rig)
+        rig.await_map(term, unless_late=True)
+    yield
+    rig.await_map(term)
+
+
+@fault("several", needs_root=True)
+def every_disk_runs_short_between_runs(rig: Rig) -> Iterator[None]:
+    """All ranks notice before the next run ends, so the maps can be read while commits wait."""
+    rig.clients.quorra("pause")
+    rig.await_status(lambda s: s["runs"] and not s["runs"]["running"], "the runs to end")
+    term = rig.clients.wait_for(lambda status: not status["late_shards"], "every shard")["term"]
+    with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
+        time.sleep(NOTICE_S)
+        rig.clients.quorra("resume")
+        await_disks_named(rig)
+        rig.await_map(term)
     yield
 
 

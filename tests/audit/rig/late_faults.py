@@ -62,6 +62,15 @@ def keeper_restored(rig: Rig) -> Iterator[None]:
 
 
 @fault("several")
+def keepers_handoffs_spoilt(rig: Rig) -> Iterator[None]:
+    """Under the running keeper, just before the late rank wakes and fetches them."""
+    with late(rig, rig.any("rank")) as keeping:
+        rig.await_acknowledgment()
+        damage.spoil(sorted(rig.random.choice(keeping).dir.glob("handoff-*")), rig.random)
+    yield
+
+
+@fault("several")
 def keeper_drained(rig: Rig) -> Iterator[None]:
     """Its directory is deleted as soon as the drain returns, and a new rank takes its place."""
     with ThreadPoolExecutor(1) as pool, late(rig, rig.any("rank")) as keeping:

@@ -9,7 +9,7 @@ from typing import Callable, Iterator
 
 from audit.rig import damage
 from audit.rig.fault import VIEWER_TIMEOUT_S, fault
-from audit.rig.host import Target
+from audit.rig.host import Host, Target
 from audit.rig.rig import Rig
 from audit.rig.strikes import all_down, back_up, old_copy
 from support.cluster import wait_until
@@ -226,7 +226,15 @@ def as_many_disks_lost_as_allowed(rig: Rig) -> Iterator[None]:
 @fault("several")
 def too_many_disks_lost(rig: Rig) -> Iterator[None]:
     """All but one host's ranks come back empty. Later their directories are put back."""
-    ranks = [rank for host in rig.random.sample(rig.hosts, 2) for rank in rig.nodes("rank", host)]
+    nodes = rig.clients.wait_for(lambda status: status["fully_replicated"], "every copy")["nodes"]
+
+    def lacks_a_shard(host: Host) -> bool:
+        its = [node for node in nodes if node["role"] == "rank" and node["host"] == host.address]
+        shards = sum(node.get("primaries", 0) for node in nodes)
+        return sum(rank["primaries"] + rank["backups"] for rank in its) < shards
+
+    spared = rig.random.choice([host for host in rig.hosts if lacks_a_shard(host)])
+    ranks = [rank for rank in rig.nodes("rank") if rank.host is not spared]
     with all_down(ranks):
         began = time.time()
         for rank in ranks:

@@ -143,11 +143,14 @@ class Rig:
         awaited = set(self._under_way)
         self._await(lambda *_: not awaited & self._under_way, "every run that was under way")
 
-    def await_map(self, term: int) -> None:
+    def await_map(self, term: int, unless_late: bool = False) -> None:
         """The newest, asked for from now on. It is owed only while the leader of `term` lasts."""
 
         def shown(history: History, since: float) -> Any:
-            return history.first_map_asked_after(since) or self.clients.status()["term"] != term
+            if history.first_map_asked_after(since):
+                return True
+            status = self.clients.status()
+            return status["term"] != term or (unless_late and status["late_shards"])
 
         self._await(shown, "a map")
 

@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import Any, Callable, ContextManager, Iterable, Iterator, Sequence
 
 from audit.rig import damage
-from audit.rig.host import Host, Target
+from audit.rig.host import Host, Target, with_etcd
 from audit.rig.rig import Rig, why_not_isolated
+from support.cluster import send_signal
 
 STORM_S = 20  # less than a solver may be silent
 Strike = Callable[[], ContextManager[None]]
@@ -26,9 +27,10 @@ def together(managers: Iterable[ContextManager[Any]]) -> Iterator[None]:
 
 
 def all_down(targets: Sequence[Target]) -> ContextManager[None]:
-    """At one instant, so that no copy is made in between."""
-    for target in targets:
-        target.host.signal_all(signal.SIGSTOP, target.name)
+    """At one instant, so that no copy is made in between. Finding a process can take seconds."""
+    pids = [pid for target in targets for pid in with_etcd(target.host.processes(target.name))]
+    for pid in pids:
+        send_signal(pid, signal.SIGSTOP)
     return together(target.down() for target in targets)
 
 
