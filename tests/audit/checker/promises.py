@@ -158,7 +158,7 @@ def waits_without_voters(history: History) -> Iterator[str]:
 
 
 def late_shards_are_explained(history: History) -> Iterator[str]:
-    """The status names the rank that keeps shards late, and says when room has run out."""
+    """The status names the rank that keeps shards late, and says when handoffs have no room."""
     for event in history["explained"]:
         if not event["said"]:
             yield f"before {event['at']:.3f}, the status never named {event['what']}"

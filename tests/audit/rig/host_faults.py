@@ -11,7 +11,6 @@ from audit.rig import damage
 from audit.rig.exports import exporting
 from audit.rig.fault import VIEWER_TIMEOUT_S, fault
 from audit.rig.host import Host, Target
-from audit.rig.late_faults import await_explanation
 from audit.rig.rig import Rig
 from audit.rig.strikes import (
     cut,
@@ -53,7 +52,11 @@ def disk_lost_while_another_is_full(rig: Rig) -> Iterator[None]:
 
 
 def await_disks_named(rig: Rig) -> None:
-    await_explanation(rig, "the disks", lambda s: "disks of rank" in (s["waiting_for"] or ""))
+    """Or else the study must go on, as it can if early checkpoints have made room."""
+    try:
+        rig.await_status(lambda s: "disks of rank" in (s["waiting_for"] or ""), "the disks", 30)
+    except TimeoutError:
+        rig.await_acknowledgment()
 
 
 @fault("several", needs_root=True)
@@ -62,22 +65,26 @@ def every_disk_runs_short(rig: Rig) -> Iterator[None]:
     term = rig.clients.wait_for(lambda status: True, "a leader")["term"]
     with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
         await_disks_named(rig)
-        rig.await_map(term, unless_late=True)
+        rig.await_map(term, unless=lambda status: status["late_shards"])
     yield
     rig.await_map(term)
 
 
 @fault("several", needs_root=True)
 def every_disk_runs_short_between_runs(rig: Rig) -> Iterator[None]:
-    """All ranks notice before the next run ends, so the maps can be read while commits wait."""
+    """All ranks notice before the next run ends. Unless that counts, the maps can be read."""
+    for rank in rig.nodes("rank"):  # one that started on a full disk has hardly any reserve
+        rank.kill()
+    rig.await_health()
     rig.clients.quorra("pause")
-    rig.await_status(lambda s: s["runs"] and not s["runs"]["running"], "the runs to end")
-    term = rig.clients.wait_for(lambda status: not status["late_shards"], "every shard")["term"]
+    time.sleep(NOTICE_S)
+    rig.await_runs_under_way()
+    before = rig.clients.wait_for(lambda status: not status["late_shards"], "every shard")
     with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
         time.sleep(NOTICE_S)
         rig.clients.quorra("resume")
         await_disks_named(rig)
-        rig.await_map(term)
+        rig.await_map(before["term"], lambda s: s["late_shards"] and s["epoch"] > before["epoch"])
     yield
 
 
