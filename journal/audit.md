@@ -389,7 +389,7 @@ Twice nothing was acknowledged for 40 s, in two separate studies at the same mom
 load average was about 180. The logs of such a study are now kept.
 
 The whole audit was run twice. The first time, 543 faults broke no promise, though one deposed leader took 11.5 s to replace.
-[The second](../docs/evidence/audit.md#the-last-run), on the last code, met a race between `quorra down` and an export on another host. There the
+The second, on `ed05ea1`, met a race between `quorra down` and an export on another host. There the
 supervisor obeyed the order at 33.6 s, the export started it again at 33.9 s, and `down` went on finding it for its 30 s. Failing is the safe answer,
 since a backup was to follow, but the message is wrong, and the export should not wait 186 s for hosts that it cannot start. The fault is unchanged.
 
@@ -447,3 +447,26 @@ an export may rightly start its own host while someone starts the others.
 **The status said that all was well too early.** A host came back after its shards had been moved, and another was cut off half a second later. The first
 had no shard yet, and so no vote, and the study waited for 120 s, until the cut ended. We first made `fully_replicated` wait for such a rank's
 first shard. Now [the host votes at once](voters-across-hosts.md).
+
+## The further statistics and short disks
+
+Moments, sensitivity, confidence intervals, kept values and `stop_at` now have checks. Logging rounds a value at random, so a margin would hide one
+run too many. Some cells are therefore 0 or 1, which cannot be rounded. Handoffs in one file, bulk fetches, paced moves and streamed checkpoints promise
+nothing new, so the old checks judge them, with one more fault that damages a keeper's handoffs.
+
+**The 190 violations at `4efa70c` were the rig's.** `too_many_disks_lost` stopped two ranks of three, one after the other, and took their disks. If the
+second stop came over 3 s late, every shard had been copied to the third rank, and the study rightly went on. The logs are gone, but a planted delay shows
+the same: 3.5 s gave 197 violations and 5 s gave 179, all of `refuses_without_copies`, and 1 s gave none. The rig now finds every process before it stops any, and spares a host that lacks
+some shard. The check is unchanged, except that it now covers moments and kept values too.
+
+**With every disk short, maps can wait too.** Ranks do not run short at the same moment. The first becomes late, and a run is acknowledged through handoffs.
+Then the others run short, and no holder of those shards may write that epoch's record. Nothing is lost, and the maps return with the room. Letting late shards write into the
+reserve would shorten this, but would take the room that checkpoints need, so only the guide was changed. `every_disk_runs_short` now excuses a missing map if the status names late
+shards. `every_disk_runs_short_between_runs` lets every rank notice first, and excuses it only if a run has counted since. A rank that started on a full disk is another way in:
+it sizes its reserve by what was free then, and so went on writing until its disk was really full, left the study and started again.
+
+**One share's margin can be too narrow among few runs.** With 39 runs and two inputs, an ill-conditioned regression gave the idle input 78%, with a margin of 219%. The shares add up to 1,
+so the other had 18%, with a margin of 10%, where the truth is about 80%. That was one cell of those read, which is within the 90% that the margin claims. From 44 runs on, no such cell was seen.
+
+The new checks were wrong in three more ways. A moment's margin also allows for rounding to float32, which can be over two steps of it. A pause does not end the claims of a
+launcher that was killed. And commits can go on with 4 MB free, probably because early checkpoints make room.
