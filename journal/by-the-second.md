@@ -93,6 +93,9 @@ No timeout changed. The first five of these changes took coordination to 23.1 an
 `scripts/bench paced --cells 60000 --windows 300,1000 --no-pin`, once, at `3b05a40` and a load average of 100, then gave **0.025 cores of coordination, which misses the bar of 0.02,**
 and 0.019 when idle. In the two trials above, the median acknowledgment took 71 ms, against 63 and 57 before; in a third, 73 against 75. We did not find out why.
 
+At full size on a quiet Zen 5, `83feaf1` gave **0.036 and 0.023, which are no better than before these changes.** That machine was slow that day: Melissa took 45% longer than in the
+earlier run, and the ranks 44%. Allowing for that, coordination fell by a quarter, but we have no run of the older commit on the same day to confirm it.
+
 ### gRPC
 
 [A patch](../experiments/by_the_second/README.md) calls etcd by gRPC, through libcurl. In three trials it took etcd from 8.5, 7.7 and 7.6 to 5.5, 4.9 and 5.1, and saved about 1 when idle.

@@ -59,3 +59,4 @@ in such epochs, and ours 1.75 in epochs of one. What ours pays for each run of e
 
 **A stated error stays several times as dear:** 12.4 ns a value for its fold. Rounds are a third of that, at 570 ns for each series, the search a
 fifth, and full gaps an eighth. Classifying exactly 16 runs at once, which fills its vectors, gained at most 7%. Half of `bracketed`'s speed would need about 6 ns.
+It has [since reached that](stated-error.md#series-side-by-side-after-all), and the whole server 0.55.
