@@ -106,3 +106,19 @@ Another 100,000, from 1320000000, passed at c019847, after one more line of the 
 
 A keeper was killed 5,128 times, drained 3,948 times and given an old disk 1,961 times. With handoffs outstanding, all power was cut 3,570 times,
 the study was stopped 3,519 times, a link was cut one way 5,759 times, and a rank was cut from the servers 7,338 times.
+
+## A voter that missed the founding
+
+Seed 1270106307 waited for ever after one lost disk, the only failure in 70,000 at `38dc43c`. Three of four ranks had published the founding, while the fourth
+synced nothing. It was then made one of three voters, since it held a shard, and another voter's ledger was damaged. The next leader saw two empty voters,
+and took both for lost disks. Nothing was lost or wrong, but no remedy would have helped.
+
+| Option | |
+|---|---|
+| Publish the founding only when every rank has synced it | A rank that died just then would stop the study. Not built. |
+| Begin with an entry that names no voters, and found on the ranks that have synced it | Every guard against founding twice would have to learn of a ledger that is not empty and not founded. Not built. |
+| Trust an empty disk whose first promise is older than the founding | Terms start again when etcd forgets, so a wiped disk could pass. Not built. |
+| **Trust an empty disk that has its promise to the founder's own term** | Kept. A rank keeps and reports all its promises until it has an entry. |
+
+Such a rank counts as an old disk, which every safe quorum already allows for. The price is paid only beyond the tolerated faults: a ledger file that is damaged in its
+very first entry, or a wiped rank that has heard the founder but no entry, now looks old instead of empty. The high-water mark still exposes those.

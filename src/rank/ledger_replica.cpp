@@ -14,6 +14,7 @@ LedgerReplica::LedgerReplica(RankContext& context)
       file_(context.volume.disk, context.config.study_id, context.name(), context.ledger),
       promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
       synced_promise_(promised_),
+      early_promises_(file_.recovered_promises()),
       persisted_(context.ledger.head()) {}
 
 void LedgerReplica::promise(Term term) {
@@ -58,6 +59,7 @@ void LedgerReplica::write_if_behind() {
       [this, head, promised = promised_, started = context_.loop.now()](bool) {
         context_.stats.syncs += 1;
         context_.stats.sync_ns += (context_.loop.now() - started).count();
+        if (head.index == 0) early_promises_.push_back(promised);
         synced_promise_ = promised;
         persisted_ = head;
         busy_ = false;

@@ -20,6 +20,10 @@ class LedgerReplica {
   void check_disk();
 
   Term synced_promise() const { return synced_promise_; }
+  // All that it has synced, as long as its ledger is empty; and none afterwards.
+  std::vector<Term> promises_while_empty() const {
+    return context_.ledger.head().index == 0 ? early_promises_ : std::vector<Term>();
+  }
   const protocol::Head& persisted() const { return persisted_; }
 
  private:
@@ -29,6 +33,7 @@ class LedgerReplica {
   LedgerFile file_;
   Term promised_;
   Term synced_promise_;
+  std::vector<Term> early_promises_;
   protocol::Head persisted_;
   bool busy_ = false;
   uint64_t checks_ = 0;

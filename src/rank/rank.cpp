@@ -351,6 +351,7 @@ class RankNode : public Rank {
                             lead_.term == replica_.synced_promise() ? lead_.confirmation_round : 0,
                         .head = context_.ledger.head(),
                         .persisted = replica_.persisted(),
+                        .promised_while_empty = replica_.promises_while_empty(),
                         .caught_up = is_caught_up(),
                         .handoffs = keeper_.kept(),
                         .handoffs_shut = keeper_.shut(),

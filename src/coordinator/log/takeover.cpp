@@ -13,6 +13,13 @@ namespace {
 // not restored can never seem to have the newest ledger.
 constexpr Term kTermsPerTimeline = Term{1} << 52;
 
+// A rank that still has its promise to the founder may just never have been sent the first entry.
+// It is no emptier than a rank with an old disk, and every safe quorum allows for those.
+bool has_lost_its_ledger(const wire::Report& report, const protocol::Ledger& ledger) {
+  return report.head.index == 0 &&
+         std::ranges::count(report.promised_while_empty, ledger.entry(1).term) == 0;
+}
+
 }  // namespace
 
 Takeover::Takeover(LeaderContext& context, RankSessions& sessions, EtcdLedger& etcd,
@@ -166,7 +173,7 @@ std::string Takeover::missing_from(const protocol::VoterSet& voter_set, Promises
   for (const RankName& name : voter_set.voters) {
     if (!sessions_.views().contains(name) || !has_promised(sessions_.at(name), promises)) {
       ++silent;
-    } else if (sessions_.at(name).report.head.index == 0) {
+    } else if (has_lost_its_ledger(sessions_.at(name).report, context_.ledger)) {
       ++empty;
     } else {
       not_caught_up += !sessions_.at(name).report.caught_up;

@@ -321,11 +321,12 @@ struct RankStats {
 
 // All that a rank has to tell the leader.
 struct Report {
-  Term promised = 0;                // synced
-  uint64_t confirmation_round = 0;  // of the last Lead in that term
-  uint64_t sequence = 0;            // of the last Directive in that term
-  Head head;                        // its ledger in memory, to which the rest refers
-  Head persisted;                   // its ledger on disk
+  Term promised = 0;                       // synced
+  uint64_t confirmation_round = 0;         // of the last Lead in that term
+  uint64_t sequence = 0;                   // of the last Directive in that term
+  Head head;                               // its ledger in memory, to which the rest refers
+  Head persisted;                          // its ledger on disk
+  std::vector<Term> promised_while_empty;  // every synced promise, if `head` has no entry
   bool caught_up = false;  // this process has persisted a published ledger that registers it
   std::vector<Holding> holdings;
   // The sealed attempts that all its primary shards have staged whole, or have folded, leaving out
@@ -345,10 +346,10 @@ struct Report {
   std::string problem;  // if set, the rank has stopped working, and says why
   RankStats stats;
   bool heartbeat = false;  // it was not asked for, and only its sequence and its stats are new
-  QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, caught_up, holdings, whole,
-                handoffs, handoffs_shut, folded, prepared, refused, record_budget,
-                record_bytes_per_run, most_senders, overflow_spent, disk_exhausted, unreachable,
-                problem, stats, heartbeat)
+  QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, promised_while_empty,
+                caught_up, holdings, whole, handoffs, handoffs_shut, folded, prepared, refused,
+                record_budget, record_bytes_per_run, most_senders, overflow_spent, disk_exhausted,
+                unreachable, problem, stats, heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 namespace quorra::rank {
 namespace {
 
@@ -65,10 +63,13 @@ Bytes contents_of(Disk& disk) try {
 LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
                        protocol::Ledger& ledger)
     : disk_(disk) {
-  recovered_promise_ = read(contents_of(disk), study_id, rank, ledger);
+  recovered_promises_ = read(contents_of(disk), study_id, rank, ledger);
   file_ = disk.create(kDraftName);
   append_frame(*file_, Owner{study_id, rank});
-  write({recovered_promise_, ledger.excerpt_after({})});
+  if (ledger.head().index == 0) {
+    for (const Term term : recovered_promises_) append_frame(*file_, Update{.promised = term});
+  }
+  write({recovered_promise(), ledger.excerpt_after({})});
   disk.rename(kDraftName, kName);
   disk.sync_names();
 }
@@ -81,21 +82,22 @@ void LedgerFile::check_owner(Disk& disk, uint64_t study_id, const RankName& rank
   // The file is missing or damaged, and names no owner.
 }
 
-Term LedgerFile::read(ByteView contents, uint64_t study_id, const RankName& rank,
-                      protocol::Ledger& ledger) {
-  Term promised = 0;
+std::vector<Term> LedgerFile::read(ByteView contents, uint64_t study_id, const RankName& rank,
+                                   protocol::Ledger& ledger) {
+  std::vector<Term> promises;
   try {
     Decoder decoder(contents);
     skip_owner(decoder, study_id, rank);
     while (!decoder.rest().empty()) {
       const auto update = decode<Update>(next_frame(decoder));
-      promised = std::max(promised, update.promised);
+      if (update.promised > (promises.empty() ? 0 : promises.back()))
+        promises.push_back(update.promised);
       if (!ledger.merge(update.excerpt)) break;
     }
   } catch (const CorruptData&) {
     // Missing, torn or damaged. No new process is trusted to remember until it has caught up.
   }
-  return promised;
+  return promises;
 }
 
 void LedgerFile::write(const Update& update) {

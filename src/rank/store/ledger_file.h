@@ -2,13 +2,15 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "platform/env/disk.h"
 #include "protocol/ledger/ledger.h"
 
 namespace quorra::rank {
 
-// A rank's own copy of the ledger, and the highest term that it has promised to follow.
+// A rank's own copy of the ledger, and the highest term that it has promised to follow. While the
+// ledger is empty, it keeps the earlier promises too.
 // Blocking, for one thread at a time. Throws DiskError.
 class LedgerFile {
  public:
@@ -24,12 +26,15 @@ class LedgerFile {
 
   // Throws that UserError too, and writes nothing.
   static void check_owner(Disk& disk, uint64_t study_id, const RankName& rank);
-  // Merges a file's contents into `ledger` in the same way, and returns the promise in them.
-  static Term read(ByteView contents, uint64_t study_id, const RankName& rank,
-                   protocol::Ledger& ledger);
+  // Merges a file's contents into `ledger` in the same way, and returns the promises in them.
+  static std::vector<Term> read(ByteView contents, uint64_t study_id, const RankName& rank,
+                                protocol::Ledger& ledger);
   static constexpr char kName[] = "marks";
 
-  Term recovered_promise() const { return recovered_promise_; }
+  const std::vector<Term>& recovered_promises() const { return recovered_promises_; }  // ascending
+  Term recovered_promise() const {
+    return recovered_promises_.empty() ? 0 : recovered_promises_.back();
+  }
   // Appends and syncs.
   void write(const Update& update);
   // Throws DiskError if the file has been removed or replaced under the running rank.
@@ -40,7 +45,7 @@ class LedgerFile {
  private:
   Disk& disk_;
   std::shared_ptr<File> file_;
-  Term recovered_promise_ = 0;
+  std::vector<Term> recovered_promises_;
 };
 
 }  // namespace quorra::rank

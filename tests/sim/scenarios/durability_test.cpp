@@ -448,6 +448,29 @@ TEST(Refusal, EmptyClusterNeverFoundsTheStudyAgain) {
   EXPECT_THAT(study.complaint(), HasSubstr("The study has begun"));
 }
 
+TEST(Amnesia, VoterThatMissedTheFoundingIsNoSecondLostDisk) {
+  SimulatedStudy study({.ranks = 3});
+  RankMachine& straggler = study.ranks[2];
+  ASSERT_TRUE(study.world.run_until(
+      [&] { return !study.etcd.peek_under("ledger/entries/").empty(); }, 30s));
+  const SimulatedDisk::Image before_the_first_entry = straggler.disk().durable_image();
+  ASSERT_TRUE(study.try_view(5s));
+  study.world.run_for(1s);
+
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  straggler.swap_disk(before_the_first_entry);
+  lose_disk(study, 0);
+  // Its promise to the founder must outlast later promises, and the rewriting of its file.
+  straggler.start();
+  study.coordinators[0].start();
+  study.world.run_for(10s);
+  study.cut_all_power();
+  study.start_all();
+  study.complete_runs(0, 2);
+  EXPECT_THAT(study.query().manifest, SizeIs(2));
+}
+
 // Only the high-water mark tells two empty ranks of a study that has begun from those of a new one.
 TEST(Amnesia, StudyIsNotFoundedAgainThoughItsLeaderDiesJustAfterTheFirstAcknowledgment) {
   SimulatedStudy study({.ranks = 2, .coordinators = 1});
