@@ -109,7 +109,7 @@ the study was stopped 3,519 times, a link was cut one way 5,759 times, and a ran
 
 ## A voter that missed the founding
 
-Seed 1270106307 waited for ever after one lost disk, the only failure in 70,000 at `38dc43c`. Three of four ranks had published the founding, while the fourth
+Seed 1270106307 waited for ever after one lost disk, the only failure in 77,000 at `38dc43c`. Three of four ranks had published the founding, while the fourth
 synced nothing. It was then made one of three voters, since it held a shard, and another voter's ledger was damaged. The next leader saw two empty voters,
 and took both for lost disks. Nothing was lost or wrong, but no remedy would have helped.
 
@@ -120,5 +120,6 @@ and took both for lost disks. Nothing was lost or wrong, but no remedy would hav
 | Trust an empty disk whose first promise is older than the founding | Terms start again when etcd forgets, so a wiped disk could pass. Not built. |
 | **Trust an empty disk that has its promise to the founder's own term** | Kept. A rank keeps and reports all its promises until it has an entry. |
 
-Such a rank counts as an old disk, which every safe quorum already allows for. The price is paid only beyond the tolerated faults: a ledger file that is damaged in its
-very first entry, or a wiped rank that has heard the founder but no entry, now looks old instead of empty. The high-water mark still exposes those.
+Such a rank counts as an old disk, which a safe quorum already allows for. A review showed that this is so only with at least `replicas` voters, so a study that is
+still growing from one rank gets no such trust. The price is paid only beyond the tolerated faults: a ledger file that is damaged in its
+very first entry, or a wiped rank that has heard the founder but no entry, now looks old instead of empty. The high-water mark exposes those, unless it lags as far.

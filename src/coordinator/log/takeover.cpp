@@ -13,11 +13,9 @@ namespace {
 // not restored can never seem to have the newest ledger.
 constexpr Term kTermsPerTimeline = Term{1} << 52;
 
-// A rank that still has its promise to the founder may just never have been sent the first entry.
-// It is no emptier than a rank with an old disk, and every safe quorum allows for those.
-bool has_lost_its_ledger(const wire::Report& report, const protocol::Ledger& ledger) {
-  return report.head.index == 0 &&
-         std::ranges::count(report.promised_while_empty, ledger.entry(1).term) == 0;
+// Then it may just never have been sent the first entry, and is no emptier than an old disk.
+bool has_promised_the_founder(const wire::Report& report, const protocol::Ledger& ledger) {
+  return std::ranges::count(report.promised_while_empty, ledger.entry(1).term) > 0;
 }
 
 }  // namespace
@@ -170,10 +168,16 @@ std::string Takeover::missing_for_founding() const {
 std::string Takeover::missing_from(const protocol::VoterSet& voter_set, Promises promises) const {
   std::vector<RankName> silent_or_empty;
   size_t silent = 0, empty = 0, not_caught_up = 0;
+  const uint32_t replicas = context_.config.replicas;
+  const bool allows_for_old_disks = voter_set.voters.size() >= replicas;
+  const auto is_empty = [&](const wire::Report& report) {
+    return report.head.index == 0 &&
+           !(allows_for_old_disks && has_promised_the_founder(report, context_.ledger));
+  };
   for (const RankName& name : voter_set.voters) {
     if (!sessions_.views().contains(name) || !has_promised(sessions_.at(name), promises)) {
       ++silent;
-    } else if (has_lost_its_ledger(sessions_.at(name).report, context_.ledger)) {
+    } else if (is_empty(sessions_.at(name).report)) {
       ++empty;
     } else {
       not_caught_up += !sessions_.at(name).report.caught_up;
@@ -181,7 +185,6 @@ std::string Takeover::missing_from(const protocol::VoterSet& voter_set, Promises
     }
     silent_or_empty.push_back(name);
   }
-  const uint32_t replicas = context_.config.replicas;
   const size_t heard = voter_set.voters.size() - silent;
   if (voter_set.is_safe_quorum(replicas, heard, not_caught_up, empty)) return {};
   // Ranks are empty with good reason if the study's first entry never reached them.

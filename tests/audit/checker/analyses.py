@@ -18,7 +18,7 @@ from audit.recorder.values import INPUTS, NOISE_WIDTH, inputs_of
 from support.reference import Array, exact_moments
 
 DEGREE = 6  # of the regression, as docs/guide/sensitivity.md gives it
-FEW_RUNS = 100  # with fewer it can be ill-conditioned, and the widest margin then says so
+FEW_RUNS = 100  # with fewer it can be ill-conditioned, and a margin of over 1 then says so
 
 
 @functools.lru_cache(maxsize=1)
@@ -115,7 +115,8 @@ def shares_fit_the_runs(history: History) -> Iterator[str]:
             expected = [_unexplained(np.delete(terms[:runs], i, 1), series) - rest for i in (0, 1)]
             slack = 0.01 + runs**-0.5 + 15 / runs  # for another way to divide what is explained
             if runs < FEW_RUNS:
-                slack = np.maximum(slack, shown[len(MOMENTS) : -1, 1][:, judged].max(axis=0))
+                margins = shown[len(MOMENTS) : -1, 1][:, judged]
+                slack = np.where(margins.max(axis=0) > 1, np.inf, np.maximum(slack, margins))
             fitting[judged] = (abs(shares[:-1, judged] - expected) < slack).all(axis=0)
         tests = {"has shares that are not of a whole": whole, "has the wrong shares": fitting}
         yield from _complaints(answer, "moments", tests)
