@@ -123,3 +123,10 @@ and took both for lost disks. Nothing was lost or wrong, but no remedy would hav
 Such a rank counts as an old disk, which a safe quorum already allows for. A review showed that this is so only with at least `replicas` voters, so a study that is
 still growing from one rank gets no such trust. The price is paid only beyond the tolerated faults: a ledger file that is damaged in its
 very first entry, or a wiped rank that has heard the founder but no entry, now looks old instead of empty. The high-water mark exposes those, unless it lags as far.
+
+At `c64ae66`, 100,000 fresh seeds from 1270105000 passed, with 8,000 that keep values and 2,000 with moments. **Two scenarios each fail one of 100 variations, and are not mended.** Neither loses a run or gives a wrong answer.
+
+| `SCENARIO_VARIATION`, and scenario | What happens |
+|---|---|
+| 44, `HandoffsLeaveRoomForTheCopiesThatTheyWaitFor` | With a rank dead for good, the study waits for room on two disks. It looks like [the third wait on short disks](disk-budget.md). |
+| 13, `CommitsGoOnWhileASlowRanksBackupsLoad` | Two runs take 85 s, against a limit of 10. The slow rank was shed late, and the logs were 17 epochs long. Our first guess is that the commit waits for overdue checkpoints, which the scenario delays like all background work. |
