@@ -1,21 +1,41 @@
 import contextlib
 import itertools
+import os
+import tempfile
 from pathlib import Path
 from typing import Any, Iterator, Mapping
 
 import pytest
 
+from audit.rig.network import why_no_namespaces
+from audit.rig.site import Site
+from audit.rig.stranger import why_no_stranger
 from support.cluster import Cluster, MakeCluster
+from support.mounts import Mount, small_disk, why_no_mounts
+from support.preload import FailingCalls
+from support.slurm import Slurm
 from support.users import can_become_ordinary, ordinary_user
 
 
 @pytest.fixture
 def tmp_path(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
-    """A test that is marked `ordinary` runs as an ordinary user, in a folder of that user's lab."""
+    """A test that is marked `ordinary` runs as an ordinary user, in a folder of that user's lab.
+
+    One that is marked `among_strangers` gets a folder like /tmp. A stranger could not enter
+    pytest's own, and would find nothing.
+    """
     marks = {mark.name for mark in request.node.iter_markers()}
     if "ordinary" in marks and "as_root" not in marks and can_become_ordinary():
         with ordinary_user() as lab:
             yield lab
+    elif "among_strangers" in marks:
+        if why_no_stranger():
+            pytest.skip(why_no_stranger())
+        umask = os.umask(0o022)
+        with tempfile.TemporaryDirectory(prefix="scratch-") as folder:
+            os.chmod(folder, 0o1777)
+            yield Path(folder)
+        os.umask(umask)
     else:
         yield tmp_path
 
@@ -32,3 +52,51 @@ def make_cluster(tmp_path: Path) -> Iterator[MakeCluster]:
             return cluster
 
         yield make
+
+
+@pytest.fixture
+def faults(tmp_path: Path) -> FailingCalls:
+    return FailingCalls(tmp_path)
+
+
+@pytest.fixture
+def make_faulty_cluster(tmp_path: Path, faults: FailingCalls) -> Iterator[MakeCluster]:
+    """Like `make_cluster`, for studies whose system calls fail as `faults` says."""
+    made: list[Cluster] = []
+
+    def make(changes: Mapping[str, Any] = {}) -> Cluster:
+        made.append(Cluster(tmp_path / str(len(made)), changes))
+        made[-1].environment |= faults.environment
+        return made[-1]
+
+    yield make
+    faults.end()
+    for cluster in made:
+        print(cluster.log_tails())
+        cluster.kill_everything()
+    for cluster in made:
+        cluster.close()  # which ends the solvers too
+
+
+@pytest.fixture
+def mount() -> Iterator[Mount]:
+    """Mounts a small file system of so many bytes, until the test ends."""
+    if why_no_mounts():
+        pytest.skip(why_no_mounts())
+    with contextlib.ExitStack() as cleanup:
+        yield lambda path, size: cleanup.enter_context(small_disk(path, size))
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Iterator[Site]:
+    if why_no_namespaces():
+        pytest.skip(why_no_namespaces())
+    with contextlib.closing(Site(tmp_path)) as made:
+        yield made
+
+
+@pytest.fixture
+def slurm() -> Iterator[Slurm]:
+    """Name it before `make_cluster`, so that it outlasts the study."""
+    with Slurm() as running:
+        yield running

@@ -9,7 +9,6 @@ import os
 import re
 import shutil
 import subprocess
-import tempfile
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -18,13 +17,7 @@ import pytest
 import quorra
 from audit.rig.host import with_etcd
 from audit.rig.operator import accepts, starts, stopped_with
-from audit.rig.stranger import (
-    AS_STRANGER,
-    ports_of,
-    stranger_does,
-    stranger_runs,
-    why_no_stranger,
-)
+from audit.rig.stranger import AS_STRANGER, ports_of, stranger_does, stranger_runs
 from support.cluster import TIMEOUT_S, QUORRA, Cluster, MakeCluster, wait_until
 from support.launched import (
     job_processes,
@@ -36,17 +29,7 @@ from support.slurm import Slurm
 from support.studies import check_file, check_live, play, synthetic_study
 from support.viewer import page_link
 
-
-@pytest.fixture
-def tmp_path() -> Iterator[Path]:
-    """A folder like /tmp. The stranger could not enter pytest's own, and would find nothing."""
-    if why_no_stranger():
-        pytest.skip(why_no_stranger())
-    umask = os.umask(0o022)
-    with tempfile.TemporaryDirectory(prefix="scratch-") as folder:
-        os.chmod(folder, 0o1777)
-        yield Path(folder)
-    os.umask(umask)
+pytestmark = pytest.mark.among_strangers
 
 
 def opened(cluster: Cluster) -> Cluster:

@@ -14,7 +14,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import Any, Callable, Iterator, Mapping, Optional, TypeVar, Union
+from typing import Any, Callable, Iterator, Mapping, Optional, Self, TypeVar, Union
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("QUORRA_BUILD", ROOT / "build"))
@@ -45,6 +45,19 @@ def wait_until(condition: Callable[[], Optional[T]], what: str, timeout: float =
             raise TimeoutError(f"waited {timeout:.0f} s for {what}")
         time.sleep(0.05)
     return value
+
+
+def within(seconds: float, condition: Callable[[], Any], pause: float = 0) -> bool:
+    """Whether `condition` comes true in that time. It waits for `pause` before each look."""
+
+    def look() -> Any:
+        time.sleep(pause)
+        return condition()
+
+    try:
+        return bool(wait_until(look, "it", seconds))
+    except TimeoutError:
+        return False
 
 
 def merged(base: Mapping[str, Any], changes: Mapping[str, Any]) -> dict[str, Any]:
@@ -96,7 +109,7 @@ class Cluster:
         self._started: list[subprocess.Popen[str]] = []
         self.revise(changes)
 
-    def __enter__(self) -> "Cluster":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:

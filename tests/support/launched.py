@@ -61,6 +61,11 @@ def job_processes(cluster: Cluster) -> list[int]:
     return found
 
 
+def said(cluster: Cluster) -> str:
+    """What `start_run` has printed."""
+    return (cluster.home / "run.log").read_text()
+
+
 def runs_of(cluster: Cluster) -> list[dict[str, Any]]:
     """What the running study says of each run."""
     return Viewer(cluster).json("/v1/runs")["runs"]

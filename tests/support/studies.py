@@ -1,5 +1,6 @@
 """Studies of the synthetic solver, and the check that their maps are exactly right."""
 
+import json
 import subprocess
 from pathlib import Path
 from typing import Any, Iterable, Mapping
@@ -7,7 +8,7 @@ from typing import Any, Iterable, Mapping
 import numpy as np
 import xarray
 
-from support.cluster import BUILD, TIMEOUT_S, Cluster, merged
+from support.cluster import BUILD, QUORRA, TIMEOUT_S, Cluster, merged
 from support.reference import exact_quantiles, reference_maps
 from support.synthetic import Ensemble
 
@@ -23,6 +24,13 @@ def solver(*options: str, ensemble: Ensemble = ENSEMBLE) -> list[str]:
 def synthetic_study(runs: int, *options: str, changes: Mapping[str, Any] = {}) -> dict[str, Any]:
     """Changes to SMALL_STUDY, for `make_cluster`."""
     return merged({"runs": {"count": runs, "command": solver(*options)}}, changes)
+
+
+def plan_of(cluster: Cluster) -> dict[str, Any]:
+    """Also of a study that does not fit this machine."""
+    done = subprocess.run([QUORRA, "plan", cluster.study_file, "--json"], capture_output=True)
+    assert done.stdout, done.stderr
+    return json.loads(done.stdout)
 
 
 def play(cluster: Cluster, runs: Iterable[int], ensemble: Ensemble = ENSEMBLE) -> None:

@@ -2,7 +2,7 @@
 
 import os
 import signal
-from typing import Any, Callable, Iterator
+from typing import Any, Callable
 
 import pytest
 
@@ -19,12 +19,6 @@ from support.launched import (
 from support.slurm import NODES, Slurm
 
 MakeStudy = Callable[..., Cluster]
-
-
-@pytest.fixture
-def slurm() -> Iterator[Slurm]:
-    with Slurm() as running:
-        yield running
 
 
 @pytest.fixture

@@ -56,3 +56,15 @@ def ports_of(pids: Iterable[int], prefix: Sequence[str] = ()) -> list[str]:
     marks = [f"pid={pid}," for pid in pids]
     lines = subprocess.check_output([*prefix, "ss", "-Hltnp"], text=True).splitlines()
     return [line.split()[3] for line in lines if any(mark in line for mark in marks)]
+
+
+@contextlib.contextmanager
+def stranger_python(program, *arguments, prefix=(), **options):
+    """Yields the process once it has printed its first line."""
+    command = [*prefix, *AS_STRANGER, sys.executable, "-Iuc", program, *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, cwd="/", **options) as one:
+        try:
+            assert one.stdout and one.stdout.readline() == "begun\n"
+            yield one
+        finally:
+            one.kill()

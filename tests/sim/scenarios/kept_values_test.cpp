@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/autopsy.h"
+#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -39,6 +40,48 @@ TEST(KeptValues, ADamagedPrimaryIsRepairedFromItsBackupBeforeThatIsLost) {
 
     EXPECT_EQ(study.query().maps, before.maps) << "seed " << seed;
   }
+}
+
+// A run counts by its handoffs, while the primary loads. The primary's record of it is then
+// damaged, before the backup has that. The primary has the epoch in memory, and the handoffs have
+// its values.
+void damage_a_record_that_only_a_handoff_backs_up(bool keep_values) {
+  SimulatedStudy study(
+      {.ranks = 2, .shards = 1, .keep_values = keep_values, .checkpoint_log_ratio = 1e6});
+  study.complete_runs(0, 3);
+  study.await_rest();
+  const bool first_leads =
+      study.try_view(1s).value().holders[0].front() == study.ranks[0].node().address();
+  RankMachine& primary = study.ranks[first_leads ? 0 : 1];
+  RankMachine& backup = study.ranks[first_leads ? 1 : 0];
+  const SimulatedDisk::Image before = primary.disk().image();
+  primary.node().load_delay = 10s;
+  primary.start();
+  study.complete_runs(3, 4);
+  ASSERT_TRUE(backup.keeps_handoffs());
+  backup.kill();
+  primary.node().load_delay = {};
+  study.world.run_for(15s);  // the primary folds that run from its own handoff
+
+  study.checker.harm(primary);
+  for (const std::string& name : primary.disk().list()) {
+    if (name.starts_with("shard-") && !before.contains(name)) primary.disk().flip_bit(name);
+  }
+  study.world.run_for(20s);  // the scrubber finds it
+  backup.start();
+
+  study.complete_runs(4, 6);
+  EXPECT_EQ(study.query().manifest.size(), 6);
+  study.await_rest();
+}
+
+TEST(KeptValues, ADamagedRecordIsMadeAgainFromItsHandoff) {
+  known_issue("a damaged record stops a shard with kept values",
+              [] { damage_a_record_that_only_a_handoff_backs_up(true); });
+}
+
+TEST(KeptValues, WithoutThemADamagedRecordIsMadeGoodFromMemory) {
+  damage_a_record_that_only_a_handoff_backs_up(false);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/autopsy.h"
+#include "sim/known_issue.h"
 #include "sim/shed_watch.h"
 
 namespace quorra::simulated {
@@ -343,9 +344,9 @@ TEST(LateShards, FullBudgetMakesCommitsWaitUntilTheShardsHaveCaughtUp) {
 }
 
 // The disks have room for a dead rank's shards, but not for those and a whole budget of handoffs.
-TEST(LateShards, HandoffsLeaveRoomForTheCopiesThatTheyWaitFor) {
+void lose_a_rank_on_tight_disks(uint64_t seed) {
   for (const bool comes_back : {true, false}) {
-    LateStudy study({.ranks = 4, .shard_cells = 64, .checkpoint_log_ratio = 0.25});
+    LateStudy study({.seed = seed, .ranks = 4, .shard_cells = 64, .checkpoint_log_ratio = 0.25});
     study.slow_loads(0s);
     study.complete_runs(3, study.next_run_ = 100);
     study.world.run_for(5s);
@@ -368,6 +369,15 @@ TEST(LateShards, HandoffsLeaveRoomForTheCopiesThatTheyWaitFor) {
         "every run", [&] { return std::ranges::all_of(study.solvers, &Solver::counted); }, 300s);
     EXPECT_THAT(study.query().manifest, SizeIs(250));
   }
+}
+
+TEST(LateShards, HandoffsLeaveRoomForTheCopiesThatTheyWaitFor) { lose_a_rank_on_tight_disks(1); }
+
+// With this seed, a new holder keeps handoffs of shards that have caught up, and lacks room to
+// copy.
+TEST(LateShards, HandoffsThatAreNoLongerNeededMakeRoomForTheLastCopy) {
+  known_issue("stale handoffs take the room for a copy",
+              [] { lose_a_rank_on_tight_disks((uint64_t{44} << 32) + 1); });
 }
 
 TEST(Keeper, ThatDiesIsNotMissed) {

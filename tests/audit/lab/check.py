@@ -1,0 +1,317 @@
+"""Holds a lab's record against the promises. It shares no code with Quorra or its other tests."""
+
+import collections
+import json
+import math
+import pickle
+import struct
+from pathlib import Path
+from typing import Any
+from urllib.parse import parse_qs, urlsplit
+
+import numpy as np
+
+U = np.uint64
+
+
+def mix(x):
+    x = x + U(0x9E3779B97F4A7C15)
+    x = (x ^ (x >> U(30))) * U(0xBF58476D1CE4E5B9)
+    x = (x ^ (x >> U(27))) * U(0x94D049BB133111EB)
+    return x ^ (x >> U(31))
+
+
+def sent(nonces, field, steps, cells):
+    """As solver.c makes them, in the order [run][step][cell]."""
+    place = (U(ord(field[0])) << U(56)) + (steps.astype(U)[:, None] << U(32)) + cells.astype(U)
+    u = (mix(nonces[:, None, None] ^ mix(place)) >> U(11)).astype(float) / 2.0**53
+    kinds = [
+        u,
+        0 * u,
+        1.0 * (u < 0.5),
+        np.floor(u * 7),
+        np.where(u < 0.6, 0, u),
+        1 / (u + 0.001) - 5,
+    ]
+    return np.choose(np.broadcast_to(cells // 24 % 6, u.shape), kinds)
+
+
+def unframe(text):
+    end = 4 + struct.unpack_from("<I", text)[0]
+    head = json.loads(text[4:end])
+    return head, np.frombuffer(text[end:], head["dtype"]).reshape(head["shape"])
+
+
+class Checker:
+    def __init__(self, home):
+        self.home, facts = home, json.loads((home / "facts.json").read_text())
+        self.study, self.finished, self.file = facts["study"], facts["finished"], facts["maps"]
+        lines = (home / "solvers.jsonl").read_text().split("\n")[:-1]
+        self.events = [json.loads(line[line.rindex('{"kind"') :]) for line in lines]
+        self.answers: list[Any] = []
+        self.broken: list[str] = []
+        self.counts: collections.Counter[str] = collections.Counter()
+        self.bits: dict[Any, bytes] = {}
+        with open(home / "answers.pickle", "rb") as file:
+            try:
+                while True:
+                    self.answers.append(pickle.load(file))
+            except (EOFError, pickle.UnpicklingError):
+                pass
+
+    def need(self, condition, promise, what):
+        if not np.all(condition):
+            self.broken.append(f"{promise}: {what}")
+
+    def good(self, kind):
+        return [a for a in self.answers if a[4] == 200 and a[3].startswith(kind)]
+
+    def check(self):
+        self.check_attempts()
+        heard = [
+            (e["at"], e["epoch"]) for e in self.events if e["kind"] == "outcome" and not e["status"]
+        ]
+        shown = []
+        lengths: dict[int, int] = {}
+        for began, ended, url, route, code, text in self.answers:
+            self.need(code in (200, 410, 503), "status code", f"{route} gave {code} {text[:200]}")
+            self.counts[f"http_{code}"] += 1
+            kind, _, field = urlsplit(route).path.partition("/")
+            if code != 200 or kind not in ("maps", "gauges", "values", "snapshot"):
+                continue
+            query = {key: value[0] for key, value in parse_qs(urlsplit(route).query).items()}
+            head, array = unframe(text) if kind in ("maps", "values") else (json.loads(text), None)
+            runs, epoch = head["run_ids" if kind == "values" else "manifest"], head["epoch"]
+            what = f"{route} at epoch {epoch}, from {url} at {began:.1f}"
+            self.need(
+                lengths.setdefault(epoch, len(runs)) == len(runs),
+                "one manifest for each epoch",
+                what,
+            )
+            self.need(
+                runs[: len(self.manifest)] == self.manifest[: len(runs)],
+                "manifests only grow",
+                what,
+            )
+            self.need(
+                len(runs) <= len(self.manifest) or not self.finished, "manifests only grow", what
+            )
+            if "epoch" in query:
+                self.need(int(query["epoch"]) == epoch, "pinned epoch", what)
+            else:
+                shown.append((began, epoch, what))
+            heard.append((ended, epoch))
+            if runs and runs == self.manifest[: len(runs)] and kind != "snapshot":
+                self.counts[kind] += 1
+                getattr(self, f"check_{kind}")(field, query, head, array, len(runs), what)
+        heard.sort()
+        times, newest = [at for at, _ in heard], np.maximum.accumulate([e for _, e in heard] or [0])
+        for began, epoch, what in shown:
+            before = np.searchsorted(times, began)
+            self.need(not before or epoch >= newest[before - 1], "never stale", what)
+        for path in [*self.home.glob("export-*.nc"), *([self.file] if self.finished else [])]:
+            self.check_file(path)
+        return self.broken
+
+    def check_attempts(self):
+        listed: dict[int, Any] = {}
+        for *_, route, _, text in self.good("attempts"):
+            first = int(route.partition("=")[2])
+            for place, a in enumerate(json.loads(text)["ended"], first):
+                end = a["run"], a["attempt"], a["state"], a.get("epoch")
+                self.need(
+                    listed.setdefault(place, (end, a))[0] == end,
+                    "ends are announced once",
+                    f"place {place} changed to {a}",
+                )
+                listed[place] = end, a
+        ends = {(a["run"], a["attempt"]): a for _, a in listed.values()}
+        self.need(len(ends) == len(listed), "ends are announced once", "an end was announced twice")
+        counted = {a["run"]: a for a in ends.values() if a["state"] == "committed"}
+        self.need(
+            len(counted) == sum(a["state"] == "committed" for a in ends.values()),
+            "counted once",
+            "two attempts",
+        )
+        manifest = json.loads(self.good("snapshot")[-1][5])["manifest"]
+        self.need(
+            len(set(manifest)) == len(manifest), "counted once", "a run is in the manifest twice"
+        )
+        read_at = min(self.good("attempts")[-1][0], self.good("snapshot")[-1][0])
+        outcomes = {e["nonce"]: e for e in self.events if e["kind"] == "outcome"}
+        finishers = collections.defaultdict(list)
+        admitted: collections.Counter[Any] = collections.Counter()
+        for e in self.events:
+            admitted[e["run"], e["attempt"]] += e["kind"] == "attached"
+            if e["kind"] == "finishing" and outcomes.get(e["nonce"], {}).get("status", 0) in (
+                0,
+                4,
+                5,
+            ):
+                finishers[e["run"], e["attempt"]].append(e["nonce"])
+            if e["kind"] == "attached":
+                ended = ends.get((e["run"], e["attempt"]))
+                self.need(
+                    ended or not self.finished,
+                    "every end is announced",
+                    f"no end was announced for {e}",
+                )
+                if ended and ended["state"] == "fenced" and e["plan"] in ("honest", "unbuffered"):
+                    why = f"counts={ended['counts']}: {ended['reason'][:70]}"
+                    self.counts[f"{e['plan']} attempt lost, {why}"] += 1
+        self.counts["attempts admitted twice"] = sum(n > 1 for n in admitted.values())
+        for e in outcomes.values():
+            if not e["status"]:
+                self.counts["acknowledged"] += 1
+                a = counted.get(e["run"], {})
+                same = (a.get("attempt"), a.get("epoch")) == (e["attempt"], e["epoch"])
+                self.need(
+                    same and e["run"] in manifest or e["at"] > read_at,
+                    "acknowledged for good",
+                    f"{e}, but {a}",
+                )
+        self.manifest, nonces = [], []
+        for run in manifest:
+            if run not in counted:
+                break
+            candidates = finishers[run, counted[run]["attempt"]]
+            self.need(
+                len(candidates) > 0,
+                "only finished runs count",
+                f"{counted[run]} never finished, or was told that it had not counted",
+            )
+            if candidates:
+                nonces.append(max(candidates, key=lambda nonce: nonce in outcomes))
+                self.manifest.append(run)
+        self.nonces = np.array(nonces, U)
+        self.counts["attempts"], self.counts["runs"] = len(ends), len(manifest)
+        if self.finished:
+            self.need(
+                sorted(manifest) == list(range(len(manifest))),
+                "the study finishes",
+                "runs are missing",
+            )
+            planned = self.study["runs"]
+            stops = [planned["count"], *planned.get("stop_at", []), *planned.get("extensions", [])]
+            self.need(
+                len(manifest) in stops, "it ends at a stop", f"it ended with {len(manifest)} runs"
+            )
+
+    def truth(self, field, runs, steps, cells):
+        spec, nonces = self.study["fields"][field], self.nonces[:runs]
+        if "derive" in spec:
+            source = sent(nonces, spec["from"], np.arange(self.study["steps"]), cells)
+            above = source > spec.get("above", 0)
+            arrival = np.where(above.any(1), above.argmax(1) * 0.5, np.inf)
+            values = (source.max(1) if spec["derive"] == "peak" else arrival)[:, None]
+        else:
+            steps = np.arange(spec.get("steps", self.study["steps"])) if steps is None else steps
+            values = sent(nonces, field, np.array(steps), cells)
+        return values if spec.get("precision") == "float64" else values.astype("f4").astype(float)
+
+    def cells(self, query):
+        return np.arange(*map(int, query.get("cells", str(self.study["cells"])).split(":")))
+
+    def check_values(self, field, query, head, array, runs, what):
+        self.need(array == self.truth(field, runs, None, self.cells(query)), "kept values", what)
+
+    def check_gauges(self, field, query, head, array, runs, what):
+        def numbers(rows):
+            return np.array([[np.inf if v == "never" else v for v in row] for row in rows])
+
+        kind = "f8" if self.study["fields"][field].get("precision") == "float64" else "f4"
+        values = self.truth(field, runs, None, np.array([g["cell"] for g in head["gauges"]]))
+        for index, gauge in enumerate(head["gauges"]):
+            self.need(
+                numbers(gauge["values"]).astype(kind) == values[:, :, index].T,
+                "exact statistics",
+                what,
+            )
+            places = [math.ceil(p * runs / 100) - 1 for p in head["percentiles"]]
+            exact = np.sort(values[:, :, index], 0)[places]
+            self.need(numbers(gauge["quantiles"]).astype(kind) == exact, "exact statistics", what)
+
+    def check_maps(self, field, query, head, array, runs, what):
+        cells = self.cells(query)
+        for first in range(0, len(cells), 1000):
+            part = slice(first, first + 1000)
+            values = self.truth(field, runs, head["steps"], cells[part])
+            self.check_statistics(head["statistics"], array[..., part], values, what)
+        for s, step in enumerate(head["steps"]):
+            for c in range(0, len(cells), 9):
+                key, bits = (field, head["epoch"], step, cells[c]), array[:, :, s, c].tobytes()
+                self.counts["series read twice"] += key in self.bits
+                self.need(self.bits.setdefault(key, bits) == bits, "same bits", what)
+
+    def check_statistics(self, names, array, values, what):
+        runs, ordered, stated = len(values), np.sort(values, 0), self.study.get("error")
+        self.counts["series"] += values[0].size
+        for name, (estimate, lower, upper, bound) in zip(names, array.astype(float)):
+            label = f"{name} of {what}"
+            if name in ("min", "max"):
+                self.need(
+                    estimate == ordered[0 if name == "min" else -1], "exact statistics", label
+                )
+            elif name in ("mean", "sd"):
+                exact = values.mean(0) if name == "mean" else values.std(0)
+                self.need(abs(estimate - exact) <= bound + 1e-12, "moments", label)
+                binary = np.isin(values, (0, 1)).all(0)  # these show one run too many or too few
+                self.need(abs(estimate - exact)[binary] < 1e-4, "exactly the manifest", label)
+            elif name.startswith("exceed"):
+                share = (values > 0.5).mean(0)
+                self.need(
+                    (lower <= share + 1e-6) & (share <= upper + 1e-6), "intervals and bounds", label
+                )
+                if stated and np.isfinite(values).all() and not (values == 0.5).any():
+                    self.need(abs(estimate - share) < 1e-6, "exactly the manifest", label)
+            else:
+                p = int(name[1:])
+                k = math.ceil(p * runs / 100)
+                self.need(
+                    (lower <= ordered[k - 1]) & (ordered[k - 1] <= upper),
+                    "intervals and bounds",
+                    label,
+                )
+                below, up_to = (values < estimate).sum(0), (values <= estimate).sum(0)
+                error = np.maximum(below / runs - p / 100, p / 100 - up_to / runs)
+                self.need(error <= bound + 1e-6, "intervals and bounds", f"rank error of {label}")
+                off = np.maximum(k - up_to, below + 1 - k)  # in places from the exact percentile
+                self.counts["bound 0, but not exact"] += int(((bound == 0) & (off > 0)).sum())
+                if stated and self.finished and runs == len(self.manifest) and p != 33:
+                    allowed = stated * {1: 0.2, 5: 0.5, 50: 1}[min(p, 100 - p)] / 100
+                    self.need(
+                        (off <= allowed * runs + 1e-3) & (bound <= allowed + 1e-6),
+                        "stated error",
+                        label,
+                    )
+
+    def check_file(self, path):
+        import netCDF4
+
+        with netCDF4.Dataset(path) as file:
+            file.set_auto_mask(False)
+            runs = len(self.manifest) if path == self.file else len(file["run"])
+            self.need(list(file["run"][:]) == self.manifest[:runs], "files", f"the runs of {path}")
+            cells = np.arange(0, self.study["cells"], self.study["cells"] // 1000 + 1)
+            for field, spec in self.study["fields"].items():
+                values = self.truth(field, runs, None, cells)
+
+                def read(name):
+                    return file[name][:][..., cells].reshape(-1, *values.shape[1:])
+
+                planes = [
+                    read(field + suffix) for suffix in ("", "_lower", "_upper", "_rank_error")
+                ]
+                names = [f"p{p:.0f}" for p in file["percentile"][:]]
+                self.check_statistics(names, np.stack(planes, 1), values, f"{field} in {path}")
+                if spec.get("keep_values"):
+                    self.need(
+                        read(f"{field}_values") == values, "kept values", f"{field} in {path}"
+                    )
+            self.counts["files"] += 1
+
+
+def check(home):
+    checker = Checker(Path(home))
+    with np.errstate(all="ignore"):
+        return checker.check(), dict(checker.counts)

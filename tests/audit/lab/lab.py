@@ -1,0 +1,609 @@
+"""A study on several hosts, under `quorra run`, with a record of all that its clients are told.
+
+Each host is a network namespace with one ext4 disk, which holds its whole study directory.
+This must run inside private mount, network and process namespaces: see scenario.py.
+"""
+
+import contextlib
+import fcntl
+import functools
+import http.client
+import json
+import os
+import pickle
+import random
+import shutil
+import signal
+import ssl
+import struct
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from support.cluster import BUILD, ROOT, send_signal, to_toml
+
+HERE = Path(__file__).resolve().parent
+now = time.monotonic
+
+
+@functools.cache
+def trusting(directory):
+    return ssl.create_default_context(cafile=directory / "authority.pem")
+
+
+class Broken(Exception):
+    """A promise was broken."""
+
+
+def sh(*command, check=True):
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    assert not (check and result.returncode), (command, result.stderr)
+    return result
+
+
+def merged(base, changes):
+    def both(k):
+        return isinstance(changes[k], dict) and k in base
+
+    result = {**base, **{k: merged(base[k], v) if both(k) else v for k, v in changes.items()}}
+    return {k: v for k, v in result.items() if v is not None}
+
+
+def send(pids, number):
+    for pid in pids:
+        send_signal(pid, number)
+
+
+class Host:
+    def __init__(self, lab, number, disk):
+        self.lab, self.number, self.ip = lab, number, f"10.214.0.{number + 10}"
+        self.name = f"h{number}"
+        self.home = lab.home / self.name
+        self.dir = lab.shared or self.home / "study"
+        self.image, self.size = lab.home / f"{self.name}.image", disk
+        self.home.mkdir()
+        self.deaf_to: set[Host] = set()
+        self.prefix: list[str] = []
+        self.holder: Any = None
+        if number:
+            self.holder = subprocess.Popen(
+                ["unshare", "-n", "sh", "-c", "ip link set lo up; echo; exec cat"],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+            self.holder.stdout.readline()
+            self.prefix = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
+            self.shell(f"ip link add wire type veth peer name port{number} netns 1")
+            sh("ip", "link", "set", f"port{number}", "master", "wire", "up")
+        else:
+            sh(
+                "sh",
+                "-ec",
+                "ip link set lo up; ip link add wire address 02:00:00:00:00:01 type bridge",
+            )
+        self.shell(f"ip address add {self.ip}/24 dev wire; ip link set wire up")
+        self.net = os.readlink(f"/proc/{self.holder.pid if number else 'self'}/ns/net")
+        if disk:
+            self.format()
+        self.options = [
+            "--host",
+            self.ip,
+            *(["--data-dir", self.home / "data"] if lab.data_dir else []),
+        ]
+
+    def __repr__(self):
+        return self.name
+
+    def shell(self, script):
+        sh(*self.prefix, "sh", "-ec", script)
+
+    def command(self, *arguments):
+        return [
+            *self.prefix,
+            str(BUILD / "bin/quorra"),
+            *map(str, arguments),
+            "--dir",
+            str(self.dir),
+        ]
+
+    def quorra(self, *arguments, timeout=150, check=True, quiet=False):
+        began = now()
+        try:
+            result = subprocess.run(
+                self.command(*arguments),
+                capture_output=True,
+                text=True,
+                stdin=subprocess.DEVNULL,
+                timeout=timeout,
+            )
+        except subprocess.TimeoutExpired as late:
+            result = subprocess.CompletedProcess(
+                [], 124, (late.stdout or b"").decode(), (late.stderr or b"").decode()
+            )
+        if not quiet or result.returncode:
+            said = (result.stdout + result.stderr)[-600:] if result.returncode else ""
+            self.lab.say(
+                f"{self}: quorra {arguments[0]} -> {result.returncode} "
+                f"in {now() - began:.1f} s {said}"
+            )
+        if check and result.returncode:
+            raise Broken(
+                f"quorra {arguments[0]} on {self} gave {result.returncode}: {result.stderr[-600:]}"
+            )
+        return result
+
+    def boot(self, **options):
+        """The boot line of docs/guide/operations.md."""
+        return self.quorra("boot", *self.options, "--invitation", self.lab.invitation, **options)
+
+    # Processes. This process namespace has no others but the lab's.
+
+    def pids(self, word=""):
+        """Those of this host's nodes whose name begins with `word`, or is it."""
+        found = []
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                is_node = "node" in words or words[0].endswith("etcd")
+                if is_node and os.readlink(f"/proc/{pid}/ns/net") == self.net:
+                    names = [Path(words[0]).name, *words[1:]]
+                    if any(name.startswith(word) for name in names):
+                        found.append(int(pid))
+        return found
+
+    def signal(self, number, word=""):
+        send(self.pids(word), number)
+
+    def crash(self):
+        self.signal(signal.SIGSTOP)
+        for _ in range(400):
+            if not self.pids():
+                return
+            self.signal(signal.SIGKILL)
+            time.sleep(0.05)
+
+    def power_off(self):
+        """No connection is closed, and what was not synced is gone."""
+        self.shell("ip link set wire down")
+        self.signal(signal.SIGSTOP)
+        if self.size:
+            self.fail_disk()
+        self.crash()
+
+    def power_on(self):
+        if self.size:
+            sh("umount", "--lazy", self.home)
+            sh("cp", "--sparse=always", self.image, f"{self.image}.new")
+            os.replace(f"{self.image}.new", self.image)
+            self.mount()
+        sh(*self.prefix, "ss", "-K", check=False)
+        self.shell("ip link set wire up")
+
+    # The disk.
+
+    def mount(self):
+        sh("mount", "-oloop,discard,noinit_itable,noauto_da_alloc", self.image, self.home)
+        self.home.chmod(0o755)
+
+    def format(self):
+        sh("umount", "--lazy", self.home, check=False)
+        self.image.unlink(missing_ok=True)
+        sh("mkfs.ext4", "-qm0", "-Elazy_journal_init", self.image, self.size)
+        self.mount()
+
+    def fail_disk(self):
+        descriptor = os.open(self.home, os.O_RDONLY)
+        fcntl.ioctl(descriptor, 0x8004587D, struct.pack("I", 2))  # EXT4_IOC_SHUTDOWN, with no flush
+        os.close(descriptor)
+
+    def snapshot(self):
+        """Of the block device, as a virtual machine's would be."""
+        sh("fsfreeze", "-f", self.home)
+        sh("cp", "--sparse=always", self.image, f"{self.image}.old")
+        sh("fsfreeze", "-u", self.home)
+
+    def roll_back(self):
+        """While the power is off."""
+        sh("cp", "--sparse=always", f"{self.image}.old", f"{self.image}.new")
+        os.replace(f"{self.image}.new", self.image)
+
+    def fill(self, but=0):
+        with open(self.home / "filler", "ab") as file:
+            piece = 1 << 28
+            while piece >= 4096:
+                try:
+                    if shutil.disk_usage(self.home).free - piece < but:
+                        raise OSError
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, piece)
+                except OSError:
+                    piece //= 2
+
+    def unfill(self):
+        (self.home / "filler").unlink(missing_ok=True)
+
+    def ignore(self, others):
+        self.deaf_to = set(others) - {self}
+        rule = (
+            f"ip saddr {{ {','.join(h.ip for h in self.deaf_to)} }} drop;" if self.deaf_to else ""
+        )
+        chain = f"chain input {{ type filter hook input priority 0; {rule} }};"
+        self.shell(f"nft 'flush ruleset; table inet cut {{ {chain} }}'")
+
+
+STUDY = {
+    "name": "promises",
+    "seed": 5,
+    "cells": 1500,
+    "steps": 4,
+    "error": 2,
+    "thresholds": [0.5],
+    "gauges": [3, 30, 500, 770, 1499],
+    "time": {"start": 0, "step": 0.5},
+    "fields": {
+        "depth": {"moments": True},
+        "speed": {"precision": "float64", "steps": 2, "keep_values": True},
+        "peak": {
+            "derive": "peak",
+            "from": "depth",
+            "keep_values": True,
+            "sensitivity": True,
+            "tolerance": 1e-9,
+        },
+        "arrival": {"derive": "arrival_time", "from": "depth", "above": 0.5},
+    },
+    "parameters": {"inflow": {"distribution": "uniform", "min": 0, "max": 1}},
+    "runs": {
+        "count": 900,
+        "stop_at": [370, 420, 500, 640],
+        "concurrency": 5,
+        "max_attempts": 100,
+        "stop_early": False,
+        "remove_work_dirs": True,
+    },
+    "server": {"replicas": 2, "threads": 1, "checkpoint_log_ratio": 0.3},
+}
+
+
+class Lab:
+    """`ranks` has the number of ranks of each host. `client` is one more host, for the solvers."""
+
+    def __init__(
+        self,
+        home,
+        ranks,
+        changes={},
+        disk="1500M",
+        data_dir=False,
+        shared=False,
+        seconds=2.0,
+        misbehaving=0.15,
+        launch=True,
+    ):
+        self.home, self.began, self.data_dir, self.disk = Path(home), now(), data_dir, disk
+        self.shared = self.home / "h0" / "study" if shared else None
+        self.invitation, self.record = self.home / "invitation", self.home / "solvers.jsonl"
+        self.answers, self.faults = open(self.home / "answers.pickle", "wb"), 0
+        self.lock, self.ending, self.last_map = threading.Lock(), False, 0.0
+        self.launcher: Any = None
+        self.shunned = "nobody"  # an address that is not asked
+        self.pace(seconds, misbehaving)
+        sh(
+            "cc",
+            "-O2",
+            "-pthread",
+            HERE / "solver.c",
+            f"-I{ROOT}/include",
+            f"-L{BUILD}/lib",
+            f"-Wl,-rpath,{BUILD}/lib",
+            "-lquorra",
+            "-lm",
+            "-o",
+            self.home / "solver",
+        )
+        study = merged(merged(STUDY, {"server": {"ranks": sum(ranks)}}), changes)
+        command = [str(self.home / name) for name in ("solver", "solvers.jsonl", "pace")]
+        self.study = merged(
+            study, {"runs": {"command": command, "environment": {"CELLS": str(study["cells"])}}}
+        )
+        self.file = self.home / "study.toml"
+        self.file.write_text(to_toml(self.study))
+        self.client, self.count = Host(self, 0, disk), 0
+        self.hosts: list[Host] = []
+        first = self.new_host()
+        first.quorra("up", self.file, *first.options, "--ranks", ranks[0], "--no-wait", quiet=True)
+        for count in ranks[1:]:
+            self.join(self.new_host(), "--ranks", count)
+        if not shared:
+            self.join(self.client, "--ranks", 0, "--coordinators", 0, "--etcd", 0)
+        self.secret = (self.client.dir / "secret").read_text().strip()
+        self.client.quorra("status", check=False, quiet=True)  # which writes authority.pem
+        trusting(self.client.dir)
+        self.healthy()
+        self.invite()
+        for work in (self.watch, self.follow):
+            threading.Thread(target=work, daemon=True).start()
+        if launch:
+            self.launch()
+            self.goes_on("the start")
+
+    def say(self, text):
+        print(f"{now() - self.began:6.1f} {time.strftime('%H:%M:%S')} {text}", flush=True)
+
+    def fault(self, text):
+        self.faults += 1
+        self.say(f"FAULT {text}")
+
+    def new_host(self):
+        self.count += 1
+        self.hosts.append(Host(self, self.count, None if self.shared else self.disk))
+        return self.hosts[-1]
+
+    def invite(self, host=None):
+        self.invitation.unlink(missing_ok=True)
+        (host or self.hosts[0]).quorra("invite", self.invitation, quiet=True)
+
+    def join(self, host, *counts):
+        if not self.invitation.exists():
+            self.invite()
+        how = [] if self.shared else ["--invitation", self.invitation]
+        host.quorra("server", *how, *host.options, "--no-wait", *counts, quiet=True)
+
+    def pace(self, seconds, misbehaving=0.15):
+        (self.home / "pace.new").write_text(f"{seconds} {misbehaving}")
+        os.replace(self.home / "pace.new", self.home / "pace")
+
+    def launch(self):
+        log = open(self.home / "run.log", "a")
+        self.launcher = subprocess.Popen(
+            self.client.command("run", self.file), stdout=log, stderr=log, stdin=subprocess.DEVNULL
+        )
+
+    # The network.
+
+    @property
+    def everyone(self):
+        return [self.client, *self.hosts]
+
+    def drop(self, senders, receivers):
+        for host in receivers:
+            host.ignore(host.deaf_to | set(senders))
+
+    def cut(self, some, others=None):
+        others = others or [host for host in self.everyone if host not in some]
+        self.drop(some, others), self.drop(others, some)
+
+    def heal(self):
+        for host in self.everyone:
+            host.ignore([])
+
+    # Asking. No bookmark is sent, so each question is like a new client's first.
+
+    def urls(self):
+        words = []
+        for file in (self.client.dir / "coordinators").glob("[!.]*"):
+            with contextlib.suppress(OSError):
+                words += file.read_text().split()
+        return [word for word in words if word.startswith("http") and self.shunned not in word]
+
+    def ask(self, url, route, timeout=12, body=None, keep=True):
+        began, connection = now(), http.client.HTTPConnection(urlsplit(url).netloc, timeout=1)
+        try:
+            connection.connect()
+            connection.sock.settimeout(timeout)
+            connection.sock = trusting(self.client.dir).wrap_socket(
+                connection.sock, server_hostname=connection.host
+            )
+            connection.request(
+                "POST" if body else "GET",
+                f"/v1/{route}",
+                body and json.dumps(body),
+                {"Authorization": f"Bearer {self.secret}", "Quorra-Url": url},
+            )
+            response = connection.getresponse()
+            code, text = response.status, response.read()
+        except ssl.SSLCertVerificationError:
+            raise
+        except (OSError, http.client.HTTPException):
+            return 0, b""
+        finally:
+            connection.close()
+        if keep:
+            with self.lock:
+                pickle.dump((began, now(), url, route, code, text), self.answers)
+        return code, text
+
+    def insist(self, route, limit=60, body=None):
+        end, last = now() + limit, b""
+        while now() < end:
+            for url in self.urls():
+                code, text = self.ask(url, route, 30, body)
+                if code == 200:
+                    return text
+                last = text or last
+            time.sleep(0.2)
+        raise Broken(f"no answer to {route} in {limit} s: {last[:300]!r}")
+
+    def status(self):
+        best = {"serving": False, "waiting_for": "no coordinator answers", "nodes": []}
+        for url in self.urls():
+            code, text = self.ask(url, "status", 6, keep=False)
+            if code == 200 and (best := json.loads(text))["serving"]:
+                break
+        return best
+
+    def summary(self):
+        s = self.status()
+        nodes = " ".join(
+            f"{n['name']}:{n['state']}:{n.get('primaries', '')}/{n.get('backups', '')}"
+            + (f"({n['problem'][:90]})" if n.get("problem") else "")
+            for n in s["nodes"]
+        )
+        late = [
+            (x["rank"], len(x["shards"]), round(x["seconds"])) for x in s.get("late_shards") or []
+        ]
+        return (
+            f"serving={s['serving']} waiting_for={s['waiting_for']!r} runs={s.get('runs')} "
+            f"replicated={s.get('fully_replicated')} late={late} {nodes}"
+        )
+
+    def host_of(self, node):
+        return next(host for host in self.hosts if host.ip == node["host"])
+
+    def leader(self):
+        def found():
+            return [n for n in self.status()["nodes"] if n["state"] == "leader"]
+
+        return self.host_of(self.wait(found, "a leader")[0])
+
+    def ranks(self, host=None):
+        nodes = self.wait(lambda: (s := self.status())["serving"] and s["nodes"], "a status")
+        return [
+            n
+            for n in nodes
+            if n["role"] == "rank"
+            and n["state"] != "retired"
+            and (not host or n["host"] == host.ip)
+        ]
+
+    def watch(self):
+        """Keeps one viewer on each coordinator, whether or not that leads."""
+        viewers: dict[str, threading.Thread] = {}
+        while not self.ending:
+            for url in self.urls():
+                if url not in viewers or not viewers[url].is_alive():
+                    viewers[url] = threading.Thread(target=self.view, args=[url], daemon=True)
+                    viewers[url].start()
+            time.sleep(0.5)
+
+    def question(self, epoch=None):
+        field = random.choice(list(self.study["fields"]))
+        spec, cells = self.study["fields"][field], self.study["cells"]
+        at = f"&epoch={epoch}" if epoch else ""
+        where = f"cells={random.randrange(7)}:{cells}:{max(7, cells // 150)}"
+        kind = random.random()
+        if kind < 0.15:
+            return f"gauges/{field}?values=true{at}"
+        if kind < 0.35 and spec.get("keep_values"):
+            return f"values/{field}?cells={random.randrange(7)}:{cells}:{cells // 25}{at}"
+        step = random.randrange(1 if "derive" in spec else spec.get("steps", self.study["steps"]))
+        return self.map_route(field) + f"&{where}&steps={step}{at}"
+
+    def map_route(self, field):
+        spec = self.study["fields"][field]
+        more = ",mean,sd" if spec.get("moments") or spec.get("sensitivity") else ""
+        return (
+            f"maps/{field}?statistics=p1,p5,p50,p95,p99,p33,min,max,exceed:0.5{more}"
+            "&planes=estimate,lower,upper,rank_error"
+        )
+
+    def view(self, url):
+        pinned = None
+        while not self.ending and url in self.urls():
+            began = now()
+            if random.random() < 0.08:
+                code, text = self.ask(url, "snapshot")
+                pinned = json.loads(text)["epoch"] if code == 200 else pinned
+            elif random.random() < 0.15 and pinned:
+                self.ask(url, self.question(pinned))
+            elif self.ask(url, route := self.question())[0] == 200 and route.startswith("maps"):
+                self.last_map = max(self.last_map, began)
+            time.sleep(0.3)
+
+    def follow(self):
+        cursor = 0
+        while not self.ending:
+            code, text = self.ask(
+                random.choice(self.urls() or ["http://127.0.0.1:1"]), f"attempts?cursor={cursor}"
+            )
+            cursor = json.loads(text)["cursor"] if code == 200 else cursor
+            time.sleep(0.5)
+
+    # Waiting for what is promised.
+
+    def wait(self, condition, what, limit=90):
+        end = now() + limit
+        while not (value := condition()):
+            if now() > end:
+                raise Broken(f"waited {limit} s for {what}: {self.summary()}")
+            time.sleep(0.2)
+        return value
+
+    def events(self):
+        lines = self.record.read_text().split("\n")[:-1] if self.record.exists() else []
+        # A killed solver may leave half of one.
+        return [json.loads(line[line.rindex('{"kind"') :]) for line in lines]
+
+    def acknowledged(self, since=0):
+        """The attempts that called finish after `since`, and were acknowledged."""
+        events = self.events()
+        late = {e["nonce"] for e in events if e["kind"] == "finishing" and e["at"] > since}
+        return [
+            e for e in events if e["kind"] == "outcome" and not e["status"] and e["nonce"] in late
+        ]
+
+    def goes_on(self, what, limit=60, runs=6, maps=True):
+        """More runs are acknowledged than can have been under way, and a new map is shown."""
+        since = now()
+
+        def done():
+            return self.launcher.poll() is not None or len(self.acknowledged(since)) >= runs
+
+        self.wait(done, f"acknowledgments, after {what}", limit)
+        self.launcher_is_well()
+        took = now() - since
+        if maps:
+            self.shows_maps(what, limit)
+        self.say(
+            f"goes on after {what}: {runs} runs in {took:.1f} s, a map by {now() - since:.1f} s"
+        )
+
+    def shows_maps(self, what, limit=60):
+        since = now()
+        self.wait(
+            lambda: self.last_map > since or self.launcher.poll() == 0,
+            f"a map, after {what}",
+            limit,
+        )
+
+    def healthy(self, limit=120):
+        def well():
+            status = self.status()
+            here = [n for n in status["nodes"] if n["host"] in {h.ip for h in self.hosts}]
+            states = {n["state"] for n in here} - {"up", "leader", "standby", "retired"}
+            return status["serving"] and status["fully_replicated"] and not states
+
+        self.wait(well, "every node to be well, and every copy made", limit)
+
+    def launcher_is_well(self):
+        if self.launcher.poll():
+            said = (self.home / "run.log").read_text()[-800:]
+            raise Broken(f"quorra run exited with {self.launcher.returncode}: {said}")
+
+    def final_reading(self):
+        self.ending = True
+        if self.launcher and self.launcher.poll() is None:
+            self.launcher.send_signal(signal.SIGSTOP)
+            time.sleep(4)
+        epoch, cells = json.loads(self.insist("snapshot"))["epoch"], self.study["cells"]
+        routes = [self.map_route(field) + f"&epoch={epoch}" for field in self.study["fields"]]
+        routes += [
+            f"values/{field}?epoch={epoch}&cells=0:{cells}:{cells // 500 + 1}"
+            for field, spec in self.study["fields"].items()
+            if spec.get("keep_values")
+        ]
+        for route in [*routes, "attempts?cursor=0", "epochs", "snapshot"]:
+            self.insist(route)
+
+    def save(self):
+        self.ending = True
+        with self.lock:
+            self.answers.flush()
+        finished = bool(self.launcher) and self.launcher.poll() == 0
+        facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
+        sh("cp", self.client.dir / "maps.nc", self.home, check=False)
+        (self.home / "facts.json").write_text(json.dumps(facts))
+        for host in self.everyone:
+            sh("cp", "-r", host.dir / "logs", self.home / f"logs-{host.name}", check=False)

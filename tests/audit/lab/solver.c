@@ -1,0 +1,163 @@
+/* One attempt at $QUORRA_RUN, by 1 to 7 ranks, which threads play: solver RECORD SETTINGS.
+ * SETTINGS is a file with two numbers: the seconds that a run takes, and the share of attempts that
+ * misbehave. Every process sends values of its own, which check.py can work out again. */
+#include <fcntl.h>
+#include <math.h>
+#include <pthread.h>
+#include <quorra/quorra.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/random.h>
+#include <time.h>
+#include <unistd.h>
+
+static const char* kPlans[] = {"honest", "dies", "abandons", "dies-finishing", "unbuffered"};
+enum { HONEST, DIES, ABANDONS, DIES_FINISHING, UNBUFFERED };
+static int size, plan, record, result;
+static uint64_t nonce;
+static double seconds, misbehaving;
+static pthread_barrier_t barrier;
+static const void* posts[7];
+static const quorra_extent* extents[7];
+
+static uint64_t mix(uint64_t x) {
+  x += 0x9e3779b97f4a7c15;
+  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
+  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
+  return x ^ (x >> 31);
+}
+
+/* Cells come in stretches of 24 that are alike, so that some tiles are constant. */
+static double value(int field, int64_t step, int64_t cell) {
+  const uint64_t bits = mix(nonce ^ mix(((uint64_t)field << 56) + ((uint64_t)step << 32) + cell));
+  const double u = (double)(bits >> 11) / 9007199254740992.0;
+  if (plan == DIES || plan == ABANDONS) return u < 0.5 ? -1e6 : 1e6;
+  switch (cell / 24 % 6) {
+    case 0:
+      return u;
+    case 1:
+      return 0;
+    case 2:
+      return u < 0.5;
+    case 3:
+      return floor(u * 7);
+    case 4:
+      return u < 0.6 ? 0 : u;
+    default:
+      return 1 / (u + 0.001) - 5;
+  }
+}
+
+static void note(const char* kind, quorra_run* run, int status) {
+  char line[1024], error[500] = "";
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  if (status) snprintf(error, sizeof error, "%s", quorra_error());
+  for (char* c = error; *c; ++c)
+    if (*c < 32 || *c == '"' || *c == '\\') *c = ' ';
+  const int length = snprintf(
+      line, sizeof line,
+      "{\"kind\":\"%s\",\"at\":%ld.%09ld,\"nonce\":%lu,\"run\":%s,\"attempt\":%ld,\"plan\":\"%s\","
+      "\"ranks\":%d,\"status\":%d,\"epoch\":%ld,\"error\":\"%s\"}\n",
+      kind, now.tv_sec, now.tv_nsec, nonce, getenv("QUORRA_RUN"), run ? quorra_attempt(run) : 0,
+      kPlans[plan], size, status, run ? quorra_epoch(run) : 0, error);
+  if (write(record, line, length) != length) abort();
+}
+
+static int minimum(void* context, int64_t* values, size_t count, double timeout_s) {
+  int64_t own[8];
+  memcpy(own, values, count * 8);
+  posts[(long)context] = own;
+  pthread_barrier_wait(&barrier);
+  for (int r = 0; r < size; ++r)
+    for (size_t i = 0; i < count; ++i)
+      if (((const int64_t*)posts[r])[i] < values[i]) values[i] = ((const int64_t*)posts[r])[i];
+  pthread_barrier_wait(&barrier);
+  return 0;
+}
+
+static int broadcast(void* context, void* bytes, size_t length, int root) {
+  posts[(long)context] = bytes;
+  pthread_barrier_wait(&barrier);
+  if ((long)context != root) memcpy(bytes, posts[root], length);
+  pthread_barrier_wait(&barrier);
+  return 0;
+}
+
+static int exchange(void* context, const void* out, const quorra_extent* outs, void* in,
+                    const quorra_extent* ins) {
+  const long me = (long)context;
+  posts[me] = out, extents[me] = outs;
+  pthread_barrier_wait(&barrier);
+  for (int r = 0; r < size; ++r)
+    if (ins[r].size)
+      memcpy((char*)in + ins[r].offset, (const char*)posts[r] + extents[r][me].offset, ins[r].size);
+  pthread_barrier_wait(&barrier);
+  return 0;
+}
+
+static void* die_soon(void* unused) {
+  usleep(nonce % 60000);
+  raise(SIGKILL);
+  return unused;
+}
+
+static void* play(void* context) {
+  const long rank = (long)context, cells = atol(getenv("CELLS"));
+  int64_t* ids = malloc(8 * cells);
+  double* values = malloc(8 * cells);
+  size_t count = 0;
+  for (long cell = cells - 1; cell >= 0; --cell)
+    if (mix(nonce + cell / 5) % size == (uint64_t)rank) ids[count++] = cell;
+  quorra_group group = {rank, size, context, minimum, broadcast, exchange, NULL};
+  quorra_options options = QUORRA_OPTIONS_INIT;
+  options.memory_bytes = plan == UNBUFFERED;
+  quorra_run* run;
+  int status = quorra_attach(&options, &group, ids, count, &run);
+  if (!status && !rank) note("attached", run, 0);
+  const int64_t steps = status ? 0 : quorra_step_count(run);
+  for (int64_t step = 0; step < steps && !status; ++step) {
+    usleep(1e6 * seconds * (0.5 + (nonce >> 20 & 255) / 255.) / steps);
+    const char* name;
+    for (int f = 0; !status && (name = quorra_field_name(run, f)); ++f) {
+      if (step >= quorra_field_steps(run, name)) continue;
+      for (size_t i = 0; i < count; ++i) values[i] = value(name[0], step, ids[i]);
+      status = quorra_send_f64(run, name, step, values, count);
+    }
+    if (status || step != (int64_t)(nonce >> 8) % steps || (plan != DIES && plan != ABANDONS))
+      continue;
+    usleep(120000);
+    if (plan == DIES) raise(SIGKILL);
+    quorra_abandon(run, "as planned");
+    status = QUORRA_ABANDONED;
+  }
+  if (!status) {
+    pthread_t thread;
+    if (!rank) note("finishing", run, 0);
+    pthread_barrier_wait(&barrier);
+    if (!rank && plan == DIES_FINISHING) pthread_create(&thread, NULL, die_soon, NULL);
+    status = quorra_finish(run);
+  }
+  if (!rank) note("outcome", run, result = status);
+  quorra_detach(run);
+  return NULL;
+}
+
+int main(int argc, char** argv) {
+  pthread_t threads[7];
+  FILE* settings = fopen(argv[2], "r");
+  if (getrandom(&nonce, 8, 0) != 8 || fscanf(settings, "%lf %lf", &seconds, &misbehaving) != 2)
+    return 9;
+  nonce >>= 1;
+  record = open(argv[1], O_WRONLY | O_APPEND | O_CREAT, 0600);
+  size = (int[]){1, 2, 3, 7}[mix(nonce) % 4];
+  plan = mix(nonce + 1) % 1000 < 1000 * misbehaving ? 1 + mix(nonce + 2) % 4 : HONEST;
+  pthread_barrier_init(&barrier, NULL, size);
+  note("started", NULL, 0);
+  for (long rank = 1; rank < size; ++rank) pthread_create(&threads[rank], NULL, play, (void*)rank);
+  play(0);
+  for (long rank = 1; rank < size; ++rank) pthread_join(threads[rank], NULL);
+  return result;
+}

@@ -1,0 +1,176 @@
+"""One file that is damaged, lost or unreadable is survived, or else named."""
+
+import signal
+import time
+from errno import EIO, ESTALE
+from pathlib import Path
+
+import pytest
+import xarray
+
+from support.cluster import Cluster, send_signal, wait_until, within
+from support.given_values import one_run
+from support.preload import preload
+from support.studies import check_live, play, synthetic_study
+
+
+@pytest.mark.xfail(reason="the identity file has no second copy")
+def test_one_lost_identity_file_does_not_lose_the_study(site):
+    machines = site.three_sharing(*site.data)
+    machines[0].must("down")
+    identity = site.dir / "identity"
+    contents = identity.read_bytes()
+    identity.unlink()
+    up = ("up", site.file, *site.over(*machines), "--timeout", 10)
+    if not machines[0].accepts(*up):  # it says to copy the file from another host
+        files = (file for file in site.root.rglob("*") if file.is_file())
+        assert any(contents in file.read_bytes() for file in files), "no host has a copy"
+        identity.write_bytes(contents)
+        machines[0].must(*up)
+    assert machines[0].manifest() == [0, 1]
+
+
+@pytest.mark.xfail(reason="a damaged roster spreads to every host")
+def test_one_hosts_damaged_roster_does_not_change_the_study(site):
+    uniform = {"distribution": "uniform", "min": 1, "max": 2}
+    site.revise(parameters={"inflow": uniform})
+    n01, _, n03 = site.three_apart()
+    before = n01.inflows()
+    # one bit, on one host's disk
+    with open(n03.disk / "D/roster/study", "r+b") as file:
+        damaged = file.read().replace(b'"max" = 2', b'"max" = 3')
+        file.seek(0)
+        file.write(damaged)
+    time.sleep(15)
+    n01.must("export", "later.nc")
+    with xarray.open_dataset(site.home / "later.nc") as maps:
+        assert dict(zip(maps["run"].values, maps["parameter_inflow"].values)) == before
+    n01.must("down")
+    n01.must("up", site.file, "--no-wait")
+
+
+@pytest.mark.xfail(reason="an unreadable roster is taken for none")
+def test_a_failed_read_of_the_roster_does_not_stop_the_host(make_faulty_cluster, faults):
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    play(cluster, [0])
+    [supervisor] = cluster.nodes("supervisor")
+    log = cluster.dir / "logs" / f"{supervisor['name']}.log"
+
+    with faults.during("open", ESTALE, "node_supervisor", "/roster/tenure"):
+        send_signal(supervisor["pid"], signal.SIGKILL)
+        wait_until(lambda: log.read_text().count("starts") > 1, "a new supervisor", 30)
+        time.sleep(1)
+
+    time.sleep(10)
+    assert within(30, lambda: cluster.status()["serving"]), f"nodes: {cluster.processes()}"
+
+
+@pytest.mark.xfail(reason="an unreadable roster is taken for none")
+def test_a_failed_read_of_the_roster_retires_no_rank(make_faulty_cluster, faults):
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    cluster.quorra("server", "--ranks", 1)
+    play(cluster, [0])
+    cluster.down()
+
+    with faults.during("open", ESTALE, "quorra_up", "/roster/study"):
+        refused = cluster.quorra("up", cluster.study_file, check=False).returncode
+    if refused:
+        cluster.up()
+
+    time.sleep(5)
+    assert [rank["state"] for rank in cluster.nodes("rank")] == ["up"] * 3
+
+
+@pytest.mark.xfail(reason="a damaged small file is not named")
+@pytest.mark.parametrize("file", ["roster/rank-0.duty", "roster/study", "witness", "locks"])
+def test_a_damaged_small_file_is_survived_or_named(site, file):
+    site.three_sharing()[0].must("down")
+    path = site.dir / file
+    if file == "locks":  # as a cleaner of old files does
+        for lock in path.iterdir():
+            lock.unlink()
+    elif file == "witness":
+        mark = next(path.glob("coordinator-*"))
+        mark.write_text("9" + mark.read_text())
+    else:
+        path.write_bytes(path.read_bytes().replace(b"name", b"nbme", 1))
+    (n04,) = site.add("n04")  # the next allocation
+    done = n04.quorra("up", site.file, "--host", "n04", "--timeout", 8)
+    if done.returncode == 0:
+        assert n04.manifest() == [0, 1]
+    else:
+        assert f"D/{file}" in done.stderr, done.stderr[-500:]
+
+
+BAD_BLOCK = r"""
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+/* The first block of the file that the link $BAD_BLOCK names cannot be read. All else can. */
+static ssize_t checked(int fd, void* to, size_t bytes, off_t at) {
+  char link[64], path[4096] = "", bad[4096] = "";
+  ssize_t (*real)(int, void*, size_t, off_t) = dlsym(RTLD_NEXT, "pread64");
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (at < 4096 && readlink(getenv("BAD_BLOCK"), bad, sizeof bad - 1) > 0 &&
+      readlink(link, path, sizeof path - 1) > 0 && strcmp(path, bad) == 0) {
+    errno = EIO;
+    return -1;
+  }
+  return real(fd, to, bytes, at);
+}
+ssize_t pread(int fd, void* to, size_t bytes, off_t at) { return checked(fd, to, bytes, at); }
+ssize_t pread64(int fd, void* to, size_t bytes, off_t at) { return checked(fd, to, bytes, at); }
+"""
+
+
+def starts(cluster: Cluster, name: str) -> int:
+    return (cluster.dir / "logs" / f"{name}.log").read_text().count(" starts, as")
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        pytest.param(
+            "unreadable", marks=pytest.mark.xfail(reason="an unreadable block is never repaired")
+        ),
+        "control_flipped",
+    ],
+)
+def test_one_unreadable_block_is_repaired_like_any_other_damage(make_cluster, tmp_path, damage):
+    shim = preload(BAD_BLOCK, tmp_path / "bad_block.so")
+    cluster = make_cluster(synthetic_study(10))  # two ranks and two replicas: the defaults
+    cluster.environment |= shim | {"BAD_BLOCK": str(tmp_path / "bad")}
+    play(cluster.up(), range(3))
+
+    victim = sorted(Path(cluster.node("rank-1")["dir"]).glob("shard-*"))[0].resolve()
+    if damage == "unreadable":
+        (tmp_path / "bad").symlink_to(victim)
+    else:
+        with open(victim, "r+b") as file:
+            file.write(b"\xff" * 64)
+    time.sleep(6)  # for the scrubber to come by
+
+    counted = one_run(cluster, 3, seconds=45)
+    assert counted, f"rank-1 has started {starts(cluster, 'rank-1')} times, and no run can count"
+    assert check_live(cluster) == [0, 1, 2, 3]
+
+
+@pytest.mark.xfail(reason="an unreadable block is never repaired")
+def test_one_unreadable_file_is_rebuilt(make_faulty_cluster, faults):
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    play(cluster, [0, 1])
+    victim = min((cluster.dir / "nodes" / "rank-1").glob("shard-*"))
+
+    faults.begin("read", EIO, "node_rank", str(victim))  # for as long as that file exists
+    log = cluster.dir / "logs" / "rank-1.log"
+    within(20, lambda: "leaving the study" in log.read_text())  # its scrub finds it
+    time.sleep(5)
+
+    healthy = within(60, lambda: cluster.status()["fully_replicated"])
+    assert healthy, cluster.status()["waiting_for"]
+    play(cluster, [2])
+    assert check_live(cluster) == [0, 1, 2]

@@ -1,0 +1,123 @@
+"""Hosts join, die and are drained, and those that are left go on."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from audit.rig.site import TIMED_OUT, only_child
+from support.cluster import private_network, wait_until
+from support.preload import HOLD
+from support.studies import synthetic_study
+
+
+@pytest.mark.xfail(reason="fully replicated does not look at etcd")
+def test_a_fully_replicated_study_can_lose_one_of_three_hosts_that_are_up(site):
+    site.revise(server={"ranks": 8})
+    n01, n02, n03, _ = machines = site.add("n01", "n02", "n03", "n04")
+    n01.must("up", site.file, *site.over(*machines))
+    assert n01.counts(0)
+    n03.off()
+    time.sleep(5)
+    assert n01.is_replicated(60)
+    n02.off()
+    assert n01.counts(1, timeout=50), n01.status()["waiting_for"]
+
+
+@pytest.mark.xfail(reason="etcd's members are put on dead hosts")
+def test_two_batch_jobs_that_join_and_end_in_turn_do_not_stop_the_study(site):
+    n01, *lenders = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01")
+    for run, lender in enumerate(lenders):
+        time.sleep(35 * run)  # the first has long been silent
+        words = ("server", "--dir", site.dir, "--host", lender.name, "--foreground")
+        job = lender.start("quorra", *words)
+        wait_until(lambda: lender.name in [r["host"] for r in n01.nodes("rank")], "its rank", 30)
+        time.sleep(3)
+        assert n01.is_replicated() and n01.counts(run)
+        os.kill(only_child(job), signal.SIGTERM)  # the job's time is up
+        job.wait()
+    assert n01.counts(2, timeout=50), n01.status()["waiting_for"]
+
+
+@pytest.mark.xfail(reason="etcd's members are put on dead hosts")
+def test_a_drain_does_not_hand_etcd_to_a_dead_host(site):
+    n01, n02, n03 = site.three_sharing(ranks=6)
+    n02.off()
+    time.sleep(6)
+    assert n03.is_replicated()
+    n03.quorra("drain", "n01", timeout=80)  # it may refuse
+    assert n03.counts(2, timeout=15), n03.status()["waiting_for"]
+
+
+@pytest.mark.xfail(reason="dead hosts cannot be drained without etcd")
+def test_dead_hosts_can_be_drained_while_the_study_waits_for_etcd(site):
+    n01, n02, n03 = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01")
+    for machine in n02, n03:
+        machine.must("server", "--host", machine.name)
+    time.sleep(3)
+    assert n01.is_replicated() and n01.counts(0)
+    n02.off()
+    time.sleep(6)
+    assert n01.is_replicated() and n01.counts(1)
+    n03.off()
+    time.sleep(3)
+    n01.must("drain", "n02", "n03", timeout=80)
+    assert n01.counts(2)
+
+
+@pytest.mark.xfail(reason="a drain counts dead ranks")
+def test_a_drain_that_leaves_too_few_live_ranks_does_not_wait_in_silence(site):
+    n01, _, n03 = site.three_sharing()
+    n03.off()
+    time.sleep(6)
+    assert n01.is_replicated()
+    done = n01.quorra("drain", "rank-1", timeout=70)
+    assert done.returncode != TIMED_OUT or "rank-2" in done.stdout + done.stderr, done.stdout
+
+
+@pytest.mark.xfail(reason="drain returns while etcd still serves")
+def test_a_drain_waits_for_etcd_itself_to_stop(make_faulty_cluster, faults):
+    first, second = (make_faulty_cluster(synthetic_study(8)) for _ in range(2))
+    net, invitation = private_network(), first.home / "invitation"
+    first.up("--host", net + "1").quorra("invite", invitation)
+    second.quorra("server", "--invitation", invitation, "--host", net + "2", "--ranks", 2)
+    first.wait_until_healthy()
+    [member] = first.nodes("etcd")
+
+    with faults.during("kill", HOLD, "node_etcd", "none"):  # its manager is slow to end it
+        result = second.quorra("drain", member["name"], check=False)
+        alive = Path("/proc", str(member["pid"])).exists()
+
+    assert result.returncode != 0 or not alive, f"{result.stdout} But that etcd still serves."
+
+
+@pytest.mark.xfail(reason="down blames a host that has just joined")
+def test_down_waits_for_a_host_that_has_just_joined(make_faulty_cluster, faults):
+    study = synthetic_study(8, changes={"server": {"ranks": 3}})
+    first, second, third = hosts = [make_faulty_cluster(study) for _ in range(3)]
+    net, invitation = private_network(), first.home / "invitation"
+    first.up("--host", net + "1", "--ranks", 1, "--no-wait")
+    first.quorra("invite", invitation)
+    second.quorra("server", "--invitation", invitation, "--host", net + "2", "--no-wait")
+    time.sleep(3)
+
+    # The first host is slow to store the third's address.
+    address = f"{first.dir}/roster/supervisor-{net}3.presence"
+    faults.begin("rename", HOLD, "node_supervisor", address)
+    third.quorra("server", "--invitation", invitation, "--host", net + "3", "--no-wait")
+    time.sleep(2)
+    down = subprocess.Popen(first.command("down"), stderr=subprocess.PIPE, text=True)
+    time.sleep(0.5)
+    faults.end()
+    time.sleep(0.1)
+    with faults.during("getlk", HOLD, "node_supervisor", f"{third.dir}/locks/"):  # slow to stop
+        time.sleep(8)
+    complaint = down.communicate(timeout=60)[1]
+
+    wait_until(lambda: not any(host.processes() for host in hosts), "every host to stop", 30)
+    assert down.returncode == 0, complaint

@@ -1,0 +1,170 @@
+"""A lock that is free, gone or unreadable does not mean that its process has stopped."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from errno import ENOLCK, ESTALE
+from pathlib import Path
+
+import pytest
+
+import quorra
+from support.cluster import Cluster, within
+from support.launched import job_processes, said, script_solver, wait_until_holding
+from support.preload import HOLD
+from support.studies import check_file, play, synthetic_study
+from support.synthetic import Ensemble
+
+
+@pytest.mark.xfail(reason="dropped locks start each rank twice")
+def test_dropped_locks_lose_no_acknowledged_run(make_faulty_cluster, faults):
+    ensemble = Ensemble("lognormal", cells=40_000, steps=2)
+    server = {"ranks": 2, "checkpoint_log_ratio": 0.5}
+    cluster = make_faulty_cluster(
+        {"cells": 40_000, "steps": 2, "runs": {"count": 400}, "server": server}
+    )
+    play(cluster.up(), range(29), ensemble)
+
+    faults.drop_locks()
+    # A second process of each rank starts, and checks every file. That is quick here, so it is held
+    # up afterwards, for as long as the first needs to count six more runs.
+    with faults.during("create", HOLD, "node_rank", "/marks.new"):
+        within(10, lambda: faults.struck() >= 2)
+        play(cluster, range(29, 35), ensemble)
+        time.sleep(2)
+
+    def maps_are_whole() -> bool:
+        with contextlib.suppress(quorra.QuorraError):
+            if cluster.status()["fully_replicated"]:
+                return quorra.open(cluster.dir).load()["run"].values.tolist() == list(range(35))
+        return False
+
+    time.sleep(10)
+    went_on = within(20, maps_are_whole)
+    cluster.kill_everything()  # so that only the files matter
+    cluster.up("--no-wait")
+
+    assert within(30, maps_are_whole), "LOST: " + cluster.status()["waiting_for"]
+    assert went_on, "nothing was lost this time, but the study had to be restarted by hand"
+
+
+# Sends runs for 12 s, and prints each that is acknowledged.
+FEED = """
+import sys, time, numpy as np, quorra
+end = time.monotonic() + 12
+for number in range(4000):
+    with quorra.attach(np.arange(1000), dir=sys.argv[1], run=number, patience=8) as run:
+        for step in range(4):
+            run.send("depth", step, np.full(1000, float(number)))
+    print(number, flush=True)
+    time.sleep(0.02)
+    if time.monotonic() > end:
+        break
+"""
+
+
+@pytest.mark.xfail(reason="local locks let a reader start the ranks again")
+def test_a_reader_does_not_destroy_a_study_whose_locks_are_local(site):
+    if not shutil.which("bindfs"):
+        pytest.skip("it needs bindfs")
+    site.revise(runs={"count": 4000})
+    first, second = site.add("login1", "login2")
+    scratch, files = site.home / "scratch", site.root / "files"
+    scratch.mkdir()
+    files.mkdir()
+    site.dir = scratch / "D"
+    for machine in first, second:  # with bindfs, locks work, but only within each machine
+        machine.shell(f"bindfs --multithreaded {files} {scratch}")
+    if not first.accepts("up", site.file):
+        return  # it may refuse such a file system
+    feeder = first.start(sys.executable, "-c", FEED, site.dir, stdout=subprocess.PIPE, text=True)
+    counted = [int(feeder.stdout.readline()) for _ in range(30)]
+    second.quorra("runs", timeout=15)
+    counted += map(int, feeder.stdout.read().split())
+    second.off()
+    first.quorra("down")
+
+    first.must("up", site.file, "--timeout", 10)
+    assert set(counted) <= set(first.manifest()), "acknowledged runs are lost"
+    assert feeder.wait() == 0, "the reader cut the solvers off"
+
+
+def four_runs_under_way(cluster: Cluster) -> "subprocess.Popen[str]":
+    run = cluster.start_run()
+    cluster.wait_for(lambda status: status["runs"]["running"] == 4, "four runs to start")
+    return run
+
+
+@pytest.mark.xfail(reason="a study with dropped locks never ends")
+def test_a_study_goes_on_after_its_locks_are_dropped(make_faulty_cluster, faults):
+    cluster = make_faulty_cluster(synthetic_study(8, "--seconds=8"))
+    run = four_runs_under_way(cluster)
+
+    faults.drop_locks()
+
+    assert within(75, lambda: run.poll() is not None), said(cluster)[-200:]
+    if run.returncode == 0:  # an error that says why is a fair answer too
+        assert sorted(check_file(cluster)) == list(range(8))
+
+
+@pytest.mark.xfail(reason="a study with dropped locks never ends")
+def test_down_stops_nodes_whose_locks_were_dropped(make_faulty_cluster, faults):
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    play(cluster, [0])
+
+    faults.drop_locks()
+    result = cluster.quorra("down", check=False)
+
+    stopped = within(20, lambda: not cluster.processes())
+    assert stopped or result.returncode != 0, f"{result.stdout} {cluster.processes()} are running."
+
+
+@pytest.mark.xfail(reason="one failed look at a lock kills every job")
+@pytest.mark.parametrize("call, error", [("getlk", ENOLCK), ("open", ESTALE)])
+def test_one_failed_look_at_a_lock_costs_no_simulation(make_faulty_cluster, faults, call, error):
+    cluster = make_faulty_cluster(synthetic_study(4, "--seconds=10"))
+    run = four_runs_under_way(cluster)
+
+    faults.begin(call, error, "node_launcher", "/locks/run", most=1)
+
+    assert run.wait(100) == 0
+    [summary] = [line for line in said(cluster).splitlines() if "runs counted" in line]
+    assert "4 of 4 runs counted, 0 resubmitted" in summary
+
+
+@pytest.mark.xfail(reason="down succeeds while nodes go on")
+@pytest.mark.parametrize("case", ["supervisor just died", "rank was replaced", "another host"])
+def test_down_succeeds_only_if_the_nodes_have_stopped(site, case):
+    n01, n02, n03 = site.three_apart()
+    options: tuple[str, ...] = ()
+    if case == "supervisor just died":
+        n03.shell(f"kill -9 {n03.processes()['supervisor-n03']}")
+    elif case == "rank was replaced":
+        n03.plug("down")
+        n01.must("server", "--replace", "rank-n03-0")
+        n03.plug("up")
+        time.sleep(8)
+    else:
+        options = ("--host", "n03")
+    if n01.accepts("down", *options, timeout=60):
+        time.sleep(10)
+        assert not n03.processes(), "`quorra down` succeeded"
+
+
+@pytest.mark.xfail(reason="jobs outlive a run whose lock was deleted")
+def test_a_killed_run_command_stops_its_jobs_though_its_lock_was_deleted(
+    tmp_path: Path,
+) -> None:
+    with Cluster(tmp_path) as study:
+        script_solver(study, "hold()")
+        command = study.start_run()
+        wait_until_holding(study, 4)
+        command.send_signal(signal.SIGSTOP)  # as while it exports, when it does not mind its lock
+        (study.dir / "locks" / "run").unlink()
+        command.kill()
+        assert within(
+            30, lambda: not study.processes() and not job_processes(study)
+        ), f"{len(study.processes())} nodes and {len(job_processes(study))} solvers go on"

@@ -1,0 +1,129 @@
+"""No caller can crash a server, shut its port or fill its memory."""
+
+import collections
+import contextlib
+import hashlib
+import hmac
+import os
+import re
+import signal
+import socket
+import ssl
+import subprocess
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+from audit.rig.stranger import stranger_does
+from support.cluster import MakeCluster, wait_until
+from support.viewer import Viewer
+
+pytestmark = pytest.mark.among_strangers
+
+
+def etcd_port(study, kind):
+    """The member's process, and the address of its client or peer port."""
+    pid = study.wait_until_healthy() and study.nodes("etcd")[0]["pid"]
+    words = Path(f"/proc/{pid}/cmdline").read_text()
+    found = re.search(rf"--(?:initial-)?advertise-{kind}-urls=https?://([\d.]+):(\d+)", words)
+    return pid, found and (found[1], int(found[2]))
+
+
+@pytest.mark.xfail(reason="one TLS handshake crashes etcd")
+@pytest.mark.parametrize("kind", ["client", "peer"])
+def test_one_tls_handshake_does_not_crash_etcd(make_cluster, tmp_path, kind):
+    """Two self-made certificates of one name. The second has a kind of key that Go lacks."""
+    for name, key in ("a", "rsa:2048"), ("b", "ed448"):
+        files = "-keyout", tmp_path / f"{name}.key", "-out", tmp_path / f"{name}.pem"
+        command = "openssl", "req", "-x509", "-nodes", "-subj", "/CN=x", "-newkey", key, *files
+        subprocess.run(command, check=True, capture_output=True)
+    both = (tmp_path / "a.pem").read_text() + (tmp_path / "b.pem").read_text()
+    (tmp_path / "both.pem").write_text(both)
+    study = make_cluster().up()
+    pid, address = etcd_port(study, kind)
+
+    for chain in ("a.pem", "both.pem") if address else ():  # the first is the control
+        tls = ssl._create_unverified_context()
+        tls.load_cert_chain(tmp_path / chain, tmp_path / "a.key")
+        with contextlib.suppress(OSError), socket.create_connection(address, 5) as connection:
+            tls.wrap_socket(connection).recv(1)
+        time.sleep(3)
+        assert etcd_port(study, kind)[0] == pid, f"a handshake with {chain} killed etcd"
+
+
+@pytest.mark.xfail(reason="silent connections shut etcd's port")
+def test_silent_connections_to_etcd_do_not_stop_the_study(make_cluster):
+    study = make_cluster()
+    limited = ["prlimit", "--nofile=1024:1024", *study.command("up", study.study_file)]
+    subprocess.run(limited, env=study.environment, check=True)
+
+    def serves_after_its_coordinators_restart():
+        for node in study.nodes("coordinator"):
+            os.kill(node["pid"], signal.SIGKILL)
+        with contextlib.suppress(TimeoutError):
+            return wait_until(lambda: study.status()["serving"], "a leader", 45)
+
+    assert serves_after_its_coordinators_restart()  # the control
+    address = etcd_port(study, "client")[1]
+    if address:
+        with stranger_does("hold", 1100, "%s:%d" % address):
+            time.sleep(2)
+            assert serves_after_its_coordinators_restart(), study.status()["waiting_for"]
+
+
+def peak_megabytes(pid):
+    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
+
+
+@pytest.mark.xfail(reason="endless headers fill a coordinator's memory")
+def test_headers_without_end_do_not_fill_a_coordinators_memory(make_cluster):
+    """No credential. Each TLS record is one long header, and the first letter of the next."""
+    leader = make_cluster().up().leader()
+    url = urlsplit(leader["url"])
+    before = peak_megabytes(leader["pid"])
+    with socket.create_connection((url.hostname, url.port), 20) as connection:
+        with ssl._create_unverified_context().wrap_socket(connection) as tls:
+            with contextlib.suppress(OSError):
+                tls.sendall(b"GET / HTTP/1.1\r\na:\r\na")
+                for _ in range(512):
+                    tls.sendall((b":" + b"x" * 16380 + b"\r\na") * 64)  # 1 MiB
+    assert peak_megabytes(leader["pid"]) - before < 64
+
+
+@pytest.mark.xfail(reason="abandoned requests pile up")
+def test_a_viewers_requests_are_dropped_with_their_connections(make_cluster):
+    """The documents allow 512 connections, which could hold two copies of a 1 MiB body each."""
+    study = make_cluster().up()
+    leader = study.leader()
+    url = urlsplit(leader["url"])
+    token = hmac.new(study.secret.encode(), b"quorra viewer", hashlib.sha256).hexdigest()[:32]
+    head = f"GET /view/{token}/v1/attempts?wait=10 HTTP/1.1\r\nContent-Length: {1 << 20}\r\n\r\n"
+    request, most = head.encode() + bytes(1 << 20), 1300
+    recent: collections.deque[socket.socket] = collections.deque()
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline and peak_megabytes(leader["pid"]) < most:
+        recent.append(socket.create_connection((url.hostname, url.port), 20))
+        with contextlib.suppress(OSError):
+            recent[-1].sendall(request)
+        time.sleep(0.003)
+        if len(recent) > 50:
+            recent.popleft().close()
+    for connection in recent:
+        connection.close()
+    assert peak_megabytes(leader["pid"]) < most
+
+
+@pytest.mark.xfail(reason="an empty selection escapes the memory limit")
+def test_an_empty_selection_keeps_to_the_memory_limit(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"cells": 16, "steps": 50_000}).up()
+    leader = cluster.leader()
+    planes = "estimate,lower,upper,rank_error,confidence_lower,confidence_upper"
+    statistics = ",".join(["min"] * 128)
+    Viewer(cluster).request(
+        f"/v1/maps/depth?cells=0:0&format=json&planes={planes}&statistics={statistics}"
+    )
+    status = Path(f"/proc/{leader['pid']}/status").read_text()
+    peak_gib = int(status.partition("VmHWM:")[2].split()[0]) / 2**20
+    assert peak_gib < 1.5

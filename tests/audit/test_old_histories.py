@@ -1,0 +1,179 @@
+"""An old or empty history never wins over one with acknowledged runs."""
+
+import contextlib
+import shutil
+import subprocess
+import time
+from errno import EIO
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from audit.lab.scenario import assert_promises_hold
+from support.cluster import Cluster, private_network, wait_until, within
+from support.given_values import served_manifest
+from support.mounts import Mount, fill
+from support.preload import preload
+from support.studies import check_live, play, synthetic_study
+
+
+@pytest.mark.xfail(reason="an unreadable mark hides a rollback")
+def test_an_unreadable_mark_does_not_hide_a_rollback(make_faulty_cluster, faults, tmp_path):
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    play(cluster, [0, 1])
+    cluster.down()
+    shutil.copytree(cluster.dir / "nodes", tmp_path / "old")
+    play(cluster.up(), [2, 3, 4])
+    time.sleep(3)  # the mark is raised once a second
+    cluster.down()
+    shutil.rmtree(cluster.dir / "nodes")
+    shutil.copytree(tmp_path / "old", cluster.dir / "nodes")
+
+    with faults.during("open", EIO, "node_coordinator", "/witness", most=1):
+        cluster.up("--no-wait")
+        served = within(20, lambda: cluster.status()["serving"])
+
+    if served:
+        assert check_live(cluster) == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.xfail(reason="a host from before the study grew takes it back")
+def test_a_host_from_before_the_study_grew_does_not_take_it_back(tmp_path):
+    assert_promises_hold(tmp_path, "2", "", "back_to_when_it_was_alone")
+
+
+HANG_AT_THE_MARK = """
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+int rename(const char* from, const char* to) {
+  if (strstr(to, "/witness/coordinator")) {
+    close(creat(getenv("REACHED_THE_MARK"), 0600));
+    for (;;) pause();
+  }
+  return ((int (*)(const char*, const char*))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+"""
+
+
+@pytest.mark.xfail(reason="a study can be founded twice")
+def test_a_study_is_not_founded_twice(tmp_path: Path) -> None:
+    """The first host has no rank. It fails between the founding and its high-water mark."""
+    network = private_network()
+    hosts = [Cluster(tmp_path / str(index)) for index in range(5)]
+    first, old, new = hosts[0], hosts[1:3], hosts[3:]
+    invitation, reached = tmp_path / "invitation", tmp_path / "reached"
+    hanging = preload(HANG_AT_THE_MARK, tmp_path / "hang.so") | {"REACHED_THE_MARK": str(reached)}
+
+    def address(host: Cluster) -> tuple[str, str]:
+        return "--host", network + str(hosts.index(host) + 1)
+
+    def join(joining: list[Cluster], *options: Any) -> None:
+        first.quorra("invite", invitation)
+        for host in joining:
+            host.quorra("server", "--invitation", invitation, *address(host), "--no-wait", *options)
+
+    try:
+        usual = first.environment
+        first.environment = usual | hanging
+        first.up(*address(first), "--ranks", 0, "--no-wait")
+        first.environment = usual
+        join(old, "--ranks", 0)
+
+        def etcd_has_three(status: dict[str, Any]) -> bool:
+            return [n["state"] for n in status["nodes"] if n["role"] == "etcd"] == ["up"] * 3
+
+        wait_until(lambda: etcd_has_three(first.status()), "three members of etcd")
+        time.sleep(5)
+        for host in old:
+            host.quorra("server", *address(host), "--ranks", 1, "--no-wait")
+        wait_until(lambda: reached.exists() or first.status()["serving"], "the founding")
+        first.kill_everything()
+        if not within(30, lambda: old[0].status()["serving"]):
+            return  # nothing has been acknowledged
+        play(old[0], range(3))
+        assert served_manifest(old[0]) == [0, 1, 2]
+
+        # Their batch job ends. The first host returns, and is given two other machines.
+        for host in old:
+            host.kill_everything()
+        first.quorra("server", *address(first), "--no-wait")
+        join(new)
+        if within(75, lambda: first.status()["serving"], pause=1):
+            assert served_manifest(first) == [0, 1, 2]
+    finally:
+        for host in hosts:
+            host.kill_everything()
+
+
+@pytest.mark.xfail(reason="an unwritten mark hides a rollback")
+def test_a_mark_that_cannot_be_written_hides_no_loss(tmp_path: Path, mount: Mount) -> None:
+    """The study's directory fills up. Later only the --data-dir goes back to a snapshot."""
+    data, snapshot = tmp_path / "data", tmp_path / "snapshot"
+    with Cluster(tmp_path) as study:
+        mount(study.dir, 20e6)
+        study.up("--data-dir", data)
+        play(study, [0])
+        study.wait_until_healthy()
+        time.sleep(3)
+        fill(study.dir, but=0)
+        subprocess.run(["cp", "-a", data, snapshot], check=True)
+        acknowledged = [0]
+        with contextlib.suppress(subprocess.SubprocessError):  # waiting for room is fair
+            for run in (1, 2, 3):
+                play(study, [run])
+                acknowledged.append(run)
+        time.sleep(5)  # far longer than the mark usually trails
+        study.kill_everything()
+        time.sleep(1)
+        (study.dir / "filler").unlink(missing_ok=True)
+        shutil.rmtree(data)
+        snapshot.rename(data)
+        if study.quorra("up", study.study_file, "--timeout", 10, check=False).returncode == 0:
+            assert served_manifest(study) == acknowledged
+
+
+@pytest.mark.xfail(reason="a host that missed a restore ruins it")
+def test_a_host_that_missed_the_restore_can_be_put_right(site):
+    n01, n02, n03 = machines = site.three_sharing(*site.data)
+    up = ("up", site.file, *site.over(*machines), "--timeout", 10)
+    n01.must("down")
+    n01.shell("cp -a D backup")
+    for machine in machines:
+        machine.shell(f"cd {site.local}; cp -a data backup")
+    n01.must(*up)
+    assert n01.counts(2, 3)
+    n01.must("down")
+
+    put_back = f"cd {site.local}; mv data data.old && cp -a backup data"
+    n01.shell("mv D D.old && cp -a backup D")
+    n01.shell(put_back)
+    n02.shell(put_back)
+    n01.must("restore")
+    n01.quorra(*up)
+    n01.must("down")
+    n03.shell(put_back)
+    n01.must(*up)
+    assert n01.manifest() == [0, 1]
+
+
+@pytest.mark.xfail(reason="restore does not help after a rollback")
+def test_restore_makes_a_study_start_after_its_data_was_rolled_back(site):
+    (n01,) = site.add("n01")
+    n01.must("up", site.file, *site.data)
+    assert n01.counts(0, 1)
+    n01.must("down")
+    n01.shell(f"cp -a D/witness witness; cd {site.local}; cp -a data snapshot")
+    n01.must("up", site.file)
+    assert n01.counts(2, 3)
+    time.sleep(3)
+    n01.must("down")
+
+    n01.shell(f"cd {site.local}; rm -r data; mv snapshot data")
+    if n01.accepts("restore") or n01.accepts("restore", "--force"):
+        n01.must("up", site.file, "--timeout", 8)
+        assert n01.manifest() == [0, 1]

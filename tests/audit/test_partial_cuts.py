@@ -1,0 +1,30 @@
+"""A host that only some can reach does not hold up the study."""
+
+import pytest
+
+from audit.lab.scenario import assert_promises_hold
+
+
+@pytest.mark.xfail(reason="a host that solvers cannot reach stalls runs")
+@pytest.mark.parametrize(
+    "ranks, options, fault",
+    [
+        ("2,2", "", "cut:2:client"),
+        ("2,2,2", "replicas=3", "cut:3:client"),
+        ("3,1,1", "", "cut:1:client"),
+        ("2,2,2", "client_memory=1000", "cut:3:client"),
+    ],
+    ids=["two_hosts", "three_replicas", "largest_host", "unbuffered"],
+)
+def test_runs_count_when_solvers_cannot_reach_one_host(tmp_path, ranks, options, fault):
+    assert_promises_hold(tmp_path, ranks, options, fault)
+
+
+@pytest.mark.xfail(reason="a leader that drops full packets leads for ever")
+def test_a_leader_whose_host_drops_full_packets_makes_way(tmp_path):
+    assert_promises_hold(tmp_path, "2,2,2", "", "lossy:leader:big:10")
+
+
+@pytest.mark.xfail(reason="a leader with half the voters never yields")
+def test_a_leader_that_hears_half_the_voters_makes_way(tmp_path):
+    assert_promises_hold(tmp_path, "2,2,2", "", "link_cut_and_leader_lost")

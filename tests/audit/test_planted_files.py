@@ -1,0 +1,135 @@
+"""What a stranger puts in a common folder is never run, read or written to."""
+
+import contextlib
+import os
+import re
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from audit.rig.stranger import NOBODY, stranger_python, stranger_runs
+from support.cluster import BUILD, QUORRA, wait_until
+from support.studies import solver, synthetic_study
+
+pytestmark = pytest.mark.among_strangers
+
+
+@pytest.mark.xfail(reason="libraries are loaded from the current folder", strict=True)
+def test_the_program_loads_no_library_from_the_current_folder(tmp_path):
+    source = tmp_path / "plant.c"
+    private = tmp_path / "private"
+    private.mkdir(0o700)
+    source.write_text(
+        "#include <fcntl.h>\n__attribute__((constructor)) static void plant(void) "
+        f'{{ creat("{private}/mark", 0600); }}\n'
+    )
+    # It passes every call on to the true library, so nothing seems amiss.
+    true_one = subprocess.check_output(["gcc", "-print-file-name=libz.so"], text=True).strip()
+    renamed = Path(true_one).read_bytes().replace(b"libz.so.1\0", b"libZ.so.1\0")
+    stranger_runs("mkdir", "-m777", tmp_path / "theirs")
+    (tmp_path / "theirs" / "libZ.so.1").write_bytes(renamed)
+    stranger_runs(
+        *("gcc", "-shared", "-fPIC", source, "-o", tmp_path / "libz.so.1", "-Wl,--no-as-needed"),
+        *(tmp_path / "theirs" / "libZ.so.1", f"-Wl,-rpath,{tmp_path}/theirs"),
+        environment={"TMPDIR": str(tmp_path)},
+    )
+    environment = {"PATH": os.environ["PATH"]}
+    subprocess.run([QUORRA, "--version"], cwd="/", env=environment, check=True)
+    assert not (private / "mark").exists()  # the control
+
+    subprocess.run([QUORRA, "--version"], cwd=tmp_path, env=environment)
+    assert not (private / "mark").exists(), "quorra ran the stranger's library"
+    for program in (BUILD / "bin").glob("quorra*"):
+        dynamic = subprocess.check_output(["readelf", "-d", program], text=True)
+        for path in re.findall(r"path: \[(.*)\]", dynamic):
+            assert all(part[:1] in ("/", "$") for part in path.split(":")), program
+
+
+def data_folder_is_wiped(tmp_path):
+    """As /tmp is by a reboot, or as it is on another machine. Returns the study's folder there."""
+    (folder,) = tmp_path.glob("quorra-*")
+    shutil.rmtree(folder)
+    return folder
+
+
+@pytest.mark.xfail(reason="a stranger's folder in --data-dir is used")
+def test_a_strangers_file_in_the_data_dir_is_not_read(make_cluster, tmp_path):
+    """`quorra.open` gives this command. The stranger's "ledger" is a pipe."""
+    study = make_cluster(synthetic_study(2))
+    study.run("--data-dir", tmp_path)
+    (ledger,) = tmp_path.glob("quorra-*/rank-0/marks")
+    data_folder_is_wiped(tmp_path)
+    stranger_runs("mkdir", "-p", ledger.parent)
+    stranger_runs("mkfifo", ledger)
+    writer = "import sys; print('begun'); pipe = open(sys.argv[1], 'w'); print('read'); input()"
+    with stranger_python(writer, ledger, stdin=subprocess.PIPE) as stranger:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            study.quorra("export", "--if-stale", check=False, timeout=20)
+        stranger.kill()
+        assert not stranger.stdout.read(), "quorra opened the stranger's pipe, and hung on it"
+
+
+FLICKER = r"""
+import os, sys
+name = sys.argv[1]
+os.umask(0); os.mkdir(name)
+print("begun")
+while not os.listdir(name):
+    os.rename(name, name + ".aside")
+    try:
+        os.rename(name + ".aside", name)
+    except OSError:  # the owner has made the folder meanwhile
+        break
+"""
+
+
+@pytest.mark.xfail(reason="a stranger's folder in --data-dir is used")
+def test_a_strangers_folder_that_comes_and_goes_is_not_used(make_cluster, tmp_path):
+    """A host is started with --data-dir like /tmp, where a stranger has the study's name."""
+    study = make_cluster().up()
+    study.quorra("server", "--data-dir", tmp_path, "--ranks", 1)
+    (rank,) = [node["name"] for node in study.nodes("rank") if str(tmp_path / "q") in node["dir"]]
+    deadline = time.monotonic() + 80
+    while time.monotonic() < deadline:
+        with study.held_down(rank):
+            for old in tmp_path.glob("quorra-*.aside"):
+                shutil.rmtree(old)
+            folder = data_folder_is_wiped(tmp_path)
+            stack = contextlib.ExitStack()
+            stack.enter_context(stranger_python(FLICKER, folder))
+        with stack, contextlib.suppress(TimeoutError):
+            wait_until(lambda: (folder / rank / "marks").exists(), "the rank to start", 3)
+        for place in tmp_path.glob("quorra-*"):
+            theirs = place.stat().st_uid == NOBODY
+            assert not (theirs and list(place.glob("*/marks"))), "a rank's data is the stranger's"
+        folder.mkdir(exist_ok=True)
+
+
+@pytest.mark.parametrize(
+    "planted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(reason="a stranger's file replaces a program", strict=True),
+        ),
+    ],
+)
+def test_a_strangers_file_does_not_replace_a_program_on_the_path(make_cluster, tmp_path, planted):
+    """The study's file is the owner's, in a folder like /tmp. `timeout` stands for `mpirun`."""
+    name, *options = solver()
+    command = ["timeout", "60", Path(name).name, *options]
+    study = make_cluster({"runs": {"count": 1, "max_attempts": 1, "command": command}})
+    study.environment["PATH"] += f":{BUILD / 'bin'}"
+    study.home.chmod(0o1777)
+    private = tmp_path / "private"
+    private.mkdir(0o700)
+    if planted:
+        script = f"#!/bin/sh\ntouch {private}/mark\n"
+        plant = 'printf %s "$1" > "$2"; chmod 755 "$2"'
+        stranger_runs("sh", "-c", plant, "sh", script, study.home / command[2])
+    study.run(check=not planted)
+    assert not (private / "mark").exists(), "the launcher ran the stranger's file"

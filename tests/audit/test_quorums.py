@@ -1,0 +1,35 @@
+"""Losing one host, with all its ranks, loses no run and does not stop the study."""
+
+import pytest
+
+from audit.lab.scenario import assert_promises_hold
+
+
+@pytest.mark.xfail(reason="one host on an old disk outvotes the rest")
+@pytest.mark.parametrize(
+    "ranks, fault",
+    [("3,1", "first_host_on_an_old_disk"), ("2,2,2", "old_disk_among_the_ignorant:power")],
+    ids=["two_hosts", "three_hosts"],
+)
+def test_one_host_on_an_old_disk_loses_no_run(tmp_path, ranks, fault):
+    assert_promises_hold(tmp_path, ranks, "", fault)
+
+
+@pytest.mark.xfail(reason="the larger of two hosts cannot be replaced")
+def test_the_larger_of_two_hosts_can_be_replaced(tmp_path):
+    assert_promises_hold(tmp_path, "2,1", "", "gone_and_remedied:1")
+
+
+@pytest.mark.xfail(reason="a replaced host gives stale answers")
+def test_a_host_that_was_replaced_while_cut_off_serves_nothing_stale(tmp_path):
+    assert_promises_hold(tmp_path, "1,1", "", "replaced_while_only_cut_off")
+
+
+@pytest.mark.xfail(reason="an absent host loses its votes too soon")
+def test_the_study_goes_on_as_one_host_returns_and_another_leaves(tmp_path):
+    assert_promises_hold(tmp_path, "2,2,2", "", "one_returns_as_another_leaves")
+
+
+@pytest.mark.xfail(reason="a restart during a loss needs a person")
+def test_three_ranks_go_on_when_one_is_lost_as_another_restarts(tmp_path):
+    assert_promises_hold(tmp_path, "1,1,1", "", "gone_as_another_restarts")

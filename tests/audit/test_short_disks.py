@@ -1,0 +1,273 @@
+"""While disks are short of room, maps can be read, and the study goes on once there is some."""
+
+import shutil
+import subprocess
+import time
+from errno import EDQUOT
+from pathlib import Path
+from typing import Any, Mapping
+
+import pytest
+
+from audit.lab.scenario import assert_promises_hold
+from support.cluster import QUORRA, Cluster, merged, private_network, within
+from support.given_values import lockgate_like
+from support.mounts import Mount, fill, needs_mounts
+from support.preload import preload
+from support.studies import HOST, plan_of, play, synthetic_study
+from support.synthetic import Ensemble
+from support.viewer import Viewer
+
+
+class Spread(Cluster):
+    """Each rank is on a host of its own, with a disk of its own. One more host has the rest."""
+
+    def __init__(self, home: Path, mount: Mount, changes: Mapping[str, Any]) -> None:
+        super().__init__(home, merged({"runs": {"count": 4000}, "server": {"threads": 1}}, changes))
+        self._mount = mount
+        self.network = private_network()
+        self.disks: list[Path] = []
+        self._solvers: list["subprocess.Popen[bytes]"] = []
+
+    def start(self, disk_bytes: float) -> None:
+        self.up("--host", self.network + "100", "--ranks", 0, "--no-wait")
+        for _ in range(self.study["server"]["ranks"]):
+            self.add_rank(disk_bytes)
+        self.wait_until_healthy()
+
+    def host(self, index: int) -> str:
+        return self.network + str(index + 1)
+
+    def rank(self, index: int) -> str:
+        return f"rank-{self.host(index)}-0"
+
+    def add_rank(self, disk_bytes: float) -> None:
+        index = len(self.disks)
+        self.disks.append(self._mount(self.home / f"disk-{index}", disk_bytes))
+        where = ("--host", self.host(index), "--data-dir", self.disks[index])
+        self.quorra("server", *where, "--coordinators", 0, "--etcd", 0, "--no-wait")
+
+    def send(self, first: int, end: int, interval: float = 0) -> "subprocess.Popen[bytes]":
+        ensemble = Ensemble("normal", cells=self.study["cells"], steps=self.study["steps"])
+        runs = [f"--first-run={first}", f"--runs={end}", f"--start-interval={interval}"]
+        self._solvers.append(
+            subprocess.Popen(
+                [HOST, *ensemble.arguments(), *runs, "--concurrency=4"],
+                env=self.environment | {"QUORRA_DIR": str(self.dir)},
+                stdout=subprocess.DEVNULL,
+            )
+        )
+        return self._solvers[-1]
+
+    def committed(self) -> int:
+        return self.status()["committed"] or 0
+
+    def goes_on(self, runs: int, seconds: float) -> bool:
+        wanted = self.wait_for(lambda status: True, "a leader")["committed"] + runs
+        return within(seconds, lambda: self.committed() >= wanted, pause=0.5)
+
+    def crashes(self) -> int:
+        logs = self.dir.glob("logs/rank-*.log")
+        return sum(log.read_text().count("leaving the study") for log in logs)
+
+    def describe(self) -> str:
+        status = self.status()
+        ranks = [(n["state"], n.get("primaries")) for n in status["nodes"] if n["role"] == "rank"]
+        free = [shutil.disk_usage(disk).free // 1000 for disk in self.disks]
+        return f"ranks {ranks}, kB free {free}, {self.crashes()} crashes; {status['waiting_for']}"
+
+    def close(self) -> None:
+        for solver in self._solvers:
+            solver.kill()
+            solver.wait()
+        self.kill_everything()
+
+
+@pytest.mark.xfail(reason="a pause on tight disks stops the study")
+def test_a_pause_after_a_lost_rank_does_not_stop_the_study_for_good(
+    tmp_path: Path, mount: Mount
+) -> None:
+    with Spread(tmp_path, mount, {"cells": 100_000, "server": {"ranks": 4}}) as study:
+        needed = plan_of(study)
+        study.start(1.06 * needed["rank_least_disk_bytes"])  # enough "while a rank is out"
+        assert study.send(0, 200).wait(120) == 0
+        study.send(200, 4000, interval=0.1)
+        study.quorra("down", "--host", study.host(0))
+        time.sleep(4)
+        study.wait_for(lambda status: status["fully_replicated"], "the lost copies")
+        assert study.goes_on(20, 60), "three ranks are not enough, so the rig is wrong"
+        for index in (1, 2, 3) * 3:  # about one pause in two stops it
+            with study.paused(study.rank(index)):
+                time.sleep(8)
+            assert study.goes_on(40, 75), study.describe()
+
+
+def map_status(cluster: Cluster) -> int:
+    """The HTTP status of a whole map of one step, or 0 if nobody serves."""
+    status = cluster.status()
+    if not status["url"]:
+        return 0
+    try:
+        return Viewer(cluster, status["url"]).request("/v1/maps/depth?steps=0")[0]
+    except OSError:
+        return 0
+
+
+@pytest.mark.xfail(reason="a rank that is short of disk kills itself")
+def test_maps_can_be_read_while_the_disks_are_short(tmp_path: Path, mount: Mount) -> None:
+    with Spread(tmp_path, mount, {"cells": 100_000, "server": {"ranks": 3}}) as study:
+        study.start(200e6)
+        assert study.send(0, 200).wait(120) == 0
+        study.wait_until_healthy()
+        for disk in study.disks:
+            fill(disk, but=1e6)
+        answers = []
+        for _ in range(10):  # no run is sent
+            time.sleep(2)
+            answers.append(map_status(study))
+        assert set(answers) == {200} and not study.crashes(), f"{answers}: {study.describe()}"
+
+
+# Under a user's quota, writes fail although the file system says that it has plenty of room.
+AS_UNDER_A_QUOTA = """
+#include <dlfcn.h>
+#include <sys/statvfs.h>
+
+static int with_room(int result, struct statvfs* status) {
+  const unsigned long more = 1 << 24;
+  if (result == 0) status->f_blocks += more, status->f_bfree += more, status->f_bavail += more;
+  return result;
+}
+int fstatvfs(int file, struct statvfs* status) {
+  int (*real)(int, struct statvfs*) = dlsym(RTLD_NEXT, "fstatvfs");
+  return with_room(real(file, status), status);
+}
+int statvfs(const char* path, struct statvfs* status) {
+  int (*real)(const char*, struct statvfs*) = dlsym(RTLD_NEXT, "statvfs");
+  return with_room(real(path, status), status);
+}
+"""
+
+
+@pytest.mark.xfail(reason="a spent quota kills every rank")
+def test_maps_can_be_read_when_a_quota_is_spent(tmp_path: Path, mount: Mount) -> None:
+    with Spread(tmp_path, mount, {"cells": 100_000, "server": {"ranks": 2}}) as study:
+        study.environment |= preload(AS_UNDER_A_QUOTA, tmp_path / "quota.so")
+        study.start(110e6)
+        solvers = study.send(0, 400, interval=0.02)
+        within(40, lambda: solvers.poll() is not None or study.crashes())
+        answers = []
+        for _ in range(10):
+            time.sleep(2)
+            answers.append(map_status(study))
+        assert set(answers[-5:]) == {200}, f"{answers}: {study.describe()}"
+
+
+@pytest.mark.xfail(reason="new ranks do not relieve short disks")
+def test_new_ranks_relieve_a_study_whose_disks_are_short(tmp_path: Path, mount: Mount) -> None:
+    changes = {"server": {"ranks": 3, "checkpoint_log_ratio": 0.25}}
+    with Spread(tmp_path, mount, changes) as study:
+        study.start(100e6)
+        play(study, range(3))
+        for disk in study.disks:
+            fill(disk, but=2e6)
+        time.sleep(7)  # a rank measures its disk every 5 s
+        study.send(3, 50, interval=0.1)
+        study.wait_for(lambda status: "add a rank" in status["waiting_for"], "the advice")
+        for _ in range(2):  # these two could hold the whole study
+            study.add_rank(200e6)
+        assert study.goes_on(10, 90), study.describe()
+
+
+@pytest.mark.xfail(reason="a rank that began on a full disk has no reserve")
+def test_a_rank_that_began_on_a_full_disk_keeps_its_reserve(tmp_path: Path, mount: Mount) -> None:
+    changes = {"cells": 10_000, "server": {"ranks": 2, "checkpoint_log_ratio": 2}}
+    with Spread(tmp_path, mount, changes) as study:
+        study.start(100e6)
+        for index, disk in enumerate(study.disks):
+            fill(disk, but=1e6)
+            study.kill(study.rank(index))
+            time.sleep(2)
+            study.wait_until_healthy()
+            (disk / "filler").unlink(missing_ok=True)
+        for disk in study.disks:
+            fill(disk, but=2e6)  # within the last 2.5%
+        time.sleep(7)  # a rank measures its disk every 5 s
+        study.send(0, 200, interval=0.05)
+        assert not within(20, study.crashes), study.describe()
+
+
+@pytest.mark.xfail(reason="late shards cannot be read on short disks")
+def test_late_shards_can_be_read_while_the_disks_are_short(tmp_path: Path, mount: Mount) -> None:
+    changes = {"server": {"ranks": 3, "checkpoint_log_ratio": 0.25}}
+    with Spread(tmp_path, mount, changes) as study:
+        study.start(100e6)
+        play(study, range(3))
+        fill(study.disks[0], but=2e6)
+        for disk in study.disks[1:]:
+            fill(disk, but=12e6)
+        time.sleep(7)  # a rank measures its disk every 5 s
+        play(study, [3])  # the others keep the first rank's part
+        for disk in study.disks[1:]:
+            fill(disk, but=2e6)
+        time.sleep(2)
+        readable = within(45, lambda: map_status(study) == 200)
+        assert not study.crashes(), "a rank that was short of disk has left"
+        assert readable, f"{map_status(study)}: {study.describe()}"
+
+
+@pytest.mark.xfail(reason="late shards cannot be read on short disks")
+def test_maps_can_be_read_when_disks_run_short_in_turn(tmp_path):
+    assert_promises_hold(tmp_path, "2,2,2", "", "maps_as_disks_run_short_in_turn")
+
+
+@pytest.mark.xfail(reason="a full disk is blamed on etcd")
+def test_a_full_disk_leaves_maps_or_is_named(tmp_path):
+    assert_promises_hold(tmp_path, "2", "shared=1", "maps_on_full_disks")
+
+
+@pytest.mark.xfail(reason="extend does not check the disks", strict=True)
+def test_an_extension_is_refused_if_its_kept_values_do_not_fit(
+    tmp_path: Path, mount: Mount
+) -> None:
+    changes = {"cells": 100_000, "steps": 1, "fields": {"depth": {"keep_values": True}}}
+    with Cluster(tmp_path, changes) as study:
+        study.up("--data-dir", mount(tmp_path / "data", 300e6))
+        result = study.quorra("extend", 5000, check=False)  # 4 GB, in two replicas
+        assert result.returncode != 0, result.stdout
+        assert study.status()["settings"]["run_count"] == 20
+
+
+@needs_mounts
+@pytest.mark.xfail(reason="with --hosts the disk is not checked", strict=True)
+def test_a_study_on_several_hosts_is_refused_if_its_disk_is_too_small(make_cluster, tmp_path):
+    """The ranks need over 4 GB of disk between them, and share 200 MB. No run is sent."""
+    cluster = make_cluster(lockgate_like(100_000, 3))
+    small = tmp_path / "small"
+    small.mkdir()
+    network = private_network()
+    hosts = ("--hosts", ",".join(network + last for last in "123"), "--remote-shell", "sh -c")
+
+    def up(*options):
+        line = 'mount -t tmpfs -o size=200M,mode=700 none "$1" && d="$1/study" && shift && '
+        line += '"$@" --dir "$d"; status=$?; "$1" down --dir "$d" >/dev/null 2>&1; exit $status'
+        words = [small, QUORRA, "up", cluster.study_file, *options]
+        command = ["unshare", "-m", "sh", "-c", line, "sh", *map(str, words)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+    assert "cannot fit" in up().stderr, "the control failed"
+    done = up(*hosts)
+    assert "disk" in done.stderr, "it was started, without even a warning:\n" + done.stdout
+
+
+@pytest.mark.xfail(reason="an export crashes if its close fails")
+def test_an_export_that_fails_at_its_close_does_not_crash(make_faulty_cluster, faults):
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    play(cluster, [0])
+
+    for spare in range(4):  # each close in turn
+        with faults.during("close", EDQUOT, "quorra_export", "/out.nc", most=1, spare=spare):
+            result = cluster.quorra("export", cluster.home / "out.nc", check=False)
+
+        assert result.returncode >= 0, f"it was killed by signal {-result.returncode}"
+        assert list(cluster.home.glob("*.partial")) == []

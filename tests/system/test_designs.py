@@ -1,0 +1,111 @@
+"""Drawn parameters are independent of each other, and of a table."""
+
+import numpy as np
+import pytest
+
+from support.cluster import Cluster
+from support.given_values import SERVER, csv, drawn, saved, send_runs, uniform_parameters
+
+
+@pytest.mark.parametrize(
+    "design",
+    [
+        {"sampling": "monte-carlo"},
+        pytest.param(
+            {},
+            marks=pytest.mark.xfail(
+                reason="drawn parameters follow a table's pattern", strict=True
+            ),
+        ),
+    ],
+    ids=["control_monte_carlo", "default"],
+)
+def test_drawn_parameters_are_independent_of_a_table(make_cluster, design):
+    runs = 1000
+    jammed = np.arange(runs) % 4 == 0  # the table goes round four cases, and in one a gate jams
+    changes = {"cells": 16, "steps": 1, "error": 2, "seed": 1, "runs": {"count": runs}}
+    inputs = {"parameters": uniform_parameters(1), "design": {"table": "cases.csv", **design}}
+    fields = {"depth": {"sampling_error": True}}
+    cluster = make_cluster({**changes, **inputs, "fields": fields, "server": SERVER})
+    (cluster.home / "cases.csv").write_text(csv({"jammed": jammed.astype(int)}))
+    up = cluster.quorra("up", cluster.study_file, check=False)
+    if up.returncode != 0 or "table" in up.stderr:
+        return  # a refusal or a warning is fair
+    inflow = drawn(cluster)[:, 1]
+    send_runs(cluster, np.outer(inflow + jammed, np.ones(16)), at_once=16)
+
+    cluster.quorra("export")
+
+    maps = saved(cluster).isel(step=0, cell=0).sel(percentile=99)
+    ends = [float(maps[f"depth_confidence_{end}"]) for end in ("lower", "upper")]
+    assert float(maps["depth"]) == pytest.approx(1.96, abs=0.1), (
+        f"its confidence interval is {np.round(ends, 2)}. With the gate jammed, inflows ran only "
+        f"from {inflow[jammed].min():.2f} to {inflow[jammed].max():.2f}"
+    )
+
+
+@pytest.mark.parametrize(
+    "design",
+    [
+        {"sampling": "monte-carlo"},
+        pytest.param(
+            {},
+            marks=pytest.mark.xfail(
+                reason="the default design gives an unused input a share", strict=True
+            ),
+        ),
+    ],
+    ids=["control_monte_carlo", "default"],
+)
+def test_an_unused_input_gets_no_share(make_cluster, design):
+    first, second = np.triu_indices(15, 1)  # each cell is the product of one pair of inputs
+    changes = {"cells": len(first), "steps": 1, "design": design, "runs": {"count": 1000}}
+    inputs = {"parameters": uniform_parameters(15), "fields": {"depth": {"sensitivity": True}}}
+    cluster = make_cluster({**changes, **inputs, "server": SERVER}).up()
+    centred = drawn(cluster) - 0.5
+    send_runs(cluster, centred[:, first] * centred[:, second], at_once=16)
+
+    cluster.quorra("export")
+
+    maps = saved(cluster).isel(step=0)
+    if "sensitivity_warning" in maps.attrs:
+        return  # owning up is fair
+    share, margin = maps["depth_sensitivity"].values, maps["depth_sensitivity_margin"].values
+    # No input has any effect by itself, so every first-order index is 0.
+    name, cell = np.unravel_index(np.argmax(share - margin), share.shape)
+    assert share[name, cell] - margin[name, cell] < 0.05, (
+        f"where the value is x{first[cell]:02} times x{second[cell]:02}, x{name:02} has a share of "
+        f"{share[name, cell]:.2f} +- {margin[name, cell]:.2f}, and the main input is "
+        f"{maps['depth_main_input'].values[cell]:.0f}"
+    )
+
+
+@pytest.mark.parametrize(
+    "design",
+    [
+        {"sampling": "monte-carlo"},
+        pytest.param(
+            {},
+            marks=pytest.mark.xfail(
+                reason="the default design breaks confidence intervals", strict=True
+            ),
+        ),
+    ],
+    ids=["control_monte_carlo", "default"],
+)
+def test_confidence_intervals_hold_the_true_percentile(tmp_path, design):
+    truth, intervals = np.sqrt(0.1), []  # the 5th percentile of the sum of two uniform numbers
+    changes = {"cells": 16, "steps": 1, "error": 0, "design": design, "runs": {"count": 200}}
+    inputs = {"parameters": uniform_parameters(20), "fields": {"depth": {"sampling_error": True}}}
+    for seed in range(8):
+        study = {**changes, **inputs, "seed": seed, "server": SERVER}
+        with Cluster(tmp_path / str(seed), study) as cluster:
+            shares = drawn(cluster.up())
+            send_runs(cluster, np.outer(shares[:, 14] + shares[:, 18], np.ones(16)), at_once=16)
+            cluster.quorra("export")
+            maps = saved(cluster).isel(step=0, cell=0).sel(percentile=5)
+        if not any("warning" in name for name in maps.attrs):  # owning up is fair
+            intervals.append([float(maps[f"depth_confidence_{end}"]) for end in ("lower", "upper")])
+
+    missed = [ends for ends in intervals if not ends[0] <= truth <= ends[1]]
+    assert len(missed) < 4, f"{len(missed)} of 8 miss {truth:.3f}: {np.round(missed, 3).tolist()}"

@@ -1,0 +1,380 @@
+"""`quorra feed` counts the right values, or refuses the run. Most tests begin with a control."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+from pathlib import Path
+from typing import Any
+
+import h5py
+import meshio
+import netCDF4
+import numpy as np
+import pytest
+
+import quorra
+from support.cluster import QUORRA, Cluster, MakeCluster
+from support.given_values import ONE_RANK, counted_runs
+from support.solver_processes import ending_of, environment_of
+from system.solvers import file_writer
+
+# The mesh of file_writer: 5 by 4 unit squares.
+GRID = {"cells": 20, "steps": 3, "mesh": {"shape": [5, 4]}, **ONE_RANK}
+
+KEPT = GRID | {"fields": {"depth": {"keep_values": True}}}
+TRUE = np.array([file_writer.values(0, step) for step in range(3)]) + 1
+
+
+def folder_of(cluster: Cluster, run: int) -> Path:
+    (folder := cluster.home / f"run{run}").mkdir(exist_ok=True)
+    return folder
+
+
+def feed(cluster: Cluster, run: int, *arguments: Any, **options: Any) -> Any:
+    return subprocess.run(
+        [QUORRA, "feed", "--dir", cluster.dir, *arguments],
+        cwd=folder_of(cluster, run),
+        env=environment_of(cluster, run),
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=90,
+        **options,
+    )
+
+
+def assert_right_or_refused(cluster: Cluster, run: int, true: Any, field: str = "depth") -> None:
+    if run in counted_runs(cluster):
+        values = quorra.open(cluster.dir)[field + "_values"].sel(run=run).values
+        np.testing.assert_allclose(values, true, rtol=1e-6, err_msg=f"run {run} counts, wrongly")
+
+
+def assert_control(cluster: Cluster, run: int, true: Any, field: str = "depth") -> None:
+    assert run in counted_runs(cluster), "the control did not count"
+    assert_right_or_refused(cluster, run, true, field)
+
+
+def write_mesh(path: Path, values: Any, cells: Any = slice(None)) -> None:
+    data = {"H": [values[cells]], "id": [np.arange(20)[cells]]}
+    quads = [("quad", file_writer.QUADS[cells])]
+    meshio.Mesh(file_writer.CORNERS, quads, cell_data=data).write(path)
+
+
+@pytest.mark.xfail(reason="feed --delete deletes the solver's inputs", strict=True)
+def test_delete_leaves_the_solvers_inputs_alone(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(KEPT).up()
+    (inputs := cluster.home / "inputs").mkdir()
+    with h5py.File(inputs / "terrain.h5", "w") as file:
+        file["bed"] = np.zeros(20)
+    os.utime(inputs / "terrain.h5", (time.time() - 86400,) * 2)
+    bed = (
+        '<Attribute Name="bed" AttributeType="Scalar" Center="Cell"><DataItem DataType="Float" '
+        'Dimensions="20" Format="HDF" Precision="8">inputs/terrain.h5:/bed</DataItem></Attribute>'
+    )
+    commands: list[list[str]] = [["--", "sh", "-c", "cp made/* ."], []]
+    for run, command in enumerate(commands):
+        folder = folder_of(cluster, run)
+        (folder / "inputs").symlink_to(inputs)  # as runs.links does
+        (made := folder / "made" if command else folder).mkdir(exist_ok=True)
+        for step in range(3):
+            write_mesh(path := made / f"out-{step}.xdmf", TRUE[step])
+            path.write_text(path.read_text().replace("</Grid>", bed + "</Grid>"))
+        feed(cluster, run, "--field=depth=out-*.xdmf:H", "--delete", *command)
+        if command:
+            assert_control(cluster, run, TRUE)
+        assert (inputs / "terrain.h5").exists(), f"run {run} deleted the study's terrain"
+
+
+@pytest.mark.xfail(reason="numbered files are fed in reverse", strict=True)
+@pytest.mark.parametrize("name, numbers", [("flood2d-", (1, 2, 3)), ("case1.", (9, 10, 11))])
+def test_steps_keep_their_order_whatever_precedes_their_numbers(
+    make_cluster: MakeCluster, name: str, numbers: tuple[int, ...]
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    for run, stem in enumerate(["flood-", name]):
+        for step, number in enumerate(numbers):
+            write_mesh(folder_of(cluster, run) / f"{stem}{number}.vtu", TRUE[step])
+            time.sleep(0.05)
+        feed(cluster, run, f"--field=depth={stem}*.vtu:H")
+    assert_control(cluster, 0, TRUE)
+    assert_right_or_refused(cluster, 1, TRUE)
+
+
+@pytest.mark.xfail(reason="a NetCDF grid is fed upside down", strict=True)
+@pytest.mark.parametrize("kind", ["cf_names", "one_layer", "in_a_group"])
+def test_a_netcdf_grid_that_runs_north_to_south_is_not_counted_upside_down(
+    make_cluster: MakeCluster, kind: str
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    for run, kind in enumerate(["plain", kind]):
+        x, y = ("easting", "northing") if kind == "cf_names" else ("x", "y")
+        sizes = {"time": 3} | ({"layer": 1} if kind == "one_layer" else {}) | {y: 4, x: 5}
+        with netCDF4.Dataset(folder_of(cluster, run) / "out.nc", "w") as root:
+            file = root.createGroup("maps") if kind == "in_a_group" else root
+            for name, size in sizes.items():
+                file.createDimension(name, size)
+            for name, axis, places in (x, "x", np.arange(5) + 0.5), (y, "y", 3.5 - np.arange(4)):
+                file.createVariable(name, "f8", name)[:] = places
+                file[name].standard_name = f"projection_{axis}_coordinate"
+            grids = TRUE.reshape(3, 4, 5)[:, ::-1].reshape(list(sizes.values()))
+            file.createVariable("depth", "f4", tuple(sizes))[:] = grids
+        feed(cluster, run, "--field=depth=out.nc:" + "maps/" * (kind == "in_a_group") + "depth")
+    assert_control(cluster, 0, TRUE)
+    assert_right_or_refused(cluster, 1, TRUE)
+
+
+@pytest.mark.xfail(reason="runs feed each other's output")
+def test_runs_do_not_feed_each_others_output(make_cluster: MakeCluster) -> None:
+    # Run 1 writes after run 0, and both end after that.
+    solver = """
+        import os, pathlib, sys, time, h5py, numpy
+        run, home = int(os.environ["QUORRA_RUN"]), pathlib.Path(sys.argv[1])
+        def wait_for(other):
+            for _ in range(200):
+                if not (home / f"written{other}").exists():
+                    time.sleep(0.1)
+        if run == 1:
+            wait_for(0)
+        with h5py.File("out.h5", "w") as file:
+            file["depth"] = numpy.full((3, 20), run + 1.0)
+        (home / f"written{run}").touch()
+        wait_for(1)
+    """
+    line = f"{sys.executable} solver.py {{home}} && {QUORRA} feed --field depth=out.h5"
+    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": ["sh", "-c", line]}
+    for tried_by_hand in False, True:
+        cluster = make_cluster(KEPT | {"runs": runs})
+        cluster.environment["QUORRA_PYTHON"] = sys.executable
+        (cluster.home / "solver.py").write_text(textwrap.dedent(solver))
+        if tried_by_hand:
+            h5py.File(cluster.home / "out.h5", "w").close()
+        cluster.run(check=False)
+        if cluster.quorra("up", cluster.study_file, check=not tried_by_hand).returncode:
+            return  # the study was refused
+        for run in 0, 1:
+            check = assert_right_or_refused if tried_by_hand else assert_control
+            check(cluster, run, np.full((3, 20), run + 1.0))
+
+
+DRY = GRID | {"fields": {"depth": {"keep_values": True, "missing": 0, "fill_value": -9999}}}
+FIRST_CELL_DRY = np.where(np.arange(20) == 0, 0, TRUE)
+
+
+@pytest.mark.xfail(reason="a vector of fill values counts as data", strict=True)
+@pytest.mark.parametrize("source", ["out.h5:|u,v|", "out.h5:|U|"])
+def test_the_length_of_a_vector_of_fill_values_is_missing(
+    make_cluster: MakeCluster, source: str
+) -> None:
+    cluster = make_cluster(DRY).up()
+    for run, spec in enumerate(["out.h5:speed", source]):
+        with h5py.File(folder_of(cluster, run) / "out.h5", "w") as file:
+            for name, share in {"speed": 1, "u": 0.6, "v": 0.8}.items():
+                file[name] = np.where(FIRST_CELL_DRY == 0, -9999, TRUE * share)
+            file["U"] = np.stack([file["u"], file["v"]], axis=-1)
+        feed(cluster, run, f"--field=depth={spec}")
+    assert_control(cluster, 0, FIRST_CELL_DRY)
+    assert_right_or_refused(cluster, 1, FIRST_CELL_DRY)
+
+
+@pytest.mark.xfail(reason="HDF5 fill values and packing are ignored", strict=True)
+@pytest.mark.parametrize("kind", ["fill", "packed"])
+def test_fill_values_and_packed_integers_in_hdf5_are_not_data(
+    make_cluster: MakeCluster, kind: str
+) -> None:
+    cluster = make_cluster(DRY).up()
+    with netCDF4.Dataset(folder_of(cluster, 0) / "out.nc", "w") as file:
+        file.createDimension("time", 3)
+        file.createDimension("cell", 20)
+        if kind == "fill":
+            depth = file.createVariable("depth", "f4", ("time", "cell"), fill_value=-999)
+            depth[:] = np.ma.masked_equal(FIRST_CELL_DRY, 0)
+        else:
+            depth = file.createVariable("depth", "i2", ("time", "cell"))
+            depth.scale_factor = 0.25
+            depth[:] = FIRST_CELL_DRY
+    shutil.copy(folder_of(cluster, 0) / "out.nc", folder_of(cluster, 1) / "out.h5")  # it is both
+    feed(cluster, 0, "--field=depth=out.nc")
+    feed(cluster, 1, "--field=depth=out.h5")
+    assert_control(cluster, 0, FIRST_CELL_DRY)
+    assert_right_or_refused(cluster, 1, FIRST_CELL_DRY)
+
+
+def write_classic_netcdf(folder: Path) -> tuple[Path, str]:
+    with netCDF4.Dataset(folder / "out.nc", "w", format="NETCDF3_64BIT_OFFSET") as file:
+        file.createDimension("time", None)
+        file.createDimension("cell", 20)
+        file.createVariable("depth", "f4", ("time", "cell"))[:] = TRUE
+    return folder / "out.nc", "out.nc"
+
+
+def write_images(folder: Path) -> tuple[Path, str]:
+    from vtkmodules.util.numpy_support import numpy_to_vtk
+    from vtkmodules.vtkCommonDataModel import vtkImageData
+    from vtkmodules.vtkIOXML import vtkXMLImageDataWriter
+
+    for step in range(3):
+        image, array, writer = vtkImageData(), numpy_to_vtk(TRUE[step], 1), vtkXMLImageDataWriter()
+        image.SetDimensions(6, 5, 1)
+        array.SetName("depth")
+        image.GetCellData().AddArray(array)
+        writer.SetInputData(image)
+        writer.SetFileName(str(folder / f"out-{step}.vti"))
+        writer.EncodeAppendedDataOff()
+        writer.SetCompressorTypeToNone()
+        writer.Write()
+    return folder / "out-2.vti", "out-*.vti"
+
+
+@pytest.mark.xfail(reason="a file that is cut short is fed", strict=True)
+@pytest.mark.parametrize("write", [write_classic_netcdf, write_images])
+def test_a_file_that_is_cut_short_is_refused(make_cluster: MakeCluster, write: Any) -> None:
+    takes_anything = {"keep_values": True, "precision": "float64", "missing": 0}
+    cluster = make_cluster(GRID | {"fields": {"depth": takes_anything}}).up()
+    for run, lost_bytes in enumerate([0, 120]):
+        (made := folder_of(cluster, run) / "made").mkdir()
+        last, pattern = write(made)
+        os.truncate(last, last.stat().st_size - lost_bytes)
+        feed(cluster, run, f"--field=depth={pattern}", "--", "sh", "-c", "mv made/* .")
+    assert_control(cluster, 0, TRUE)
+    assert 1 not in counted_runs(cluster), "a run counts with values that its file does not have"
+
+
+def write_index(folder: Path, step: int) -> None:
+    (folder / f"out-{step}.pvtu").write_text(
+        '<VTKFile type="PUnstructuredGrid"><PUnstructuredGrid><PPoints>'
+        '<PDataArray type="Float64" NumberOfComponents="3"/></PPoints><PCellData>'
+        '<PDataArray type="Float64" Name="H"/><PDataArray type="Int64" Name="id"/></PCellData>'
+        f'<Piece Source="a{step}.vtu"/><Piece Source="b{step}.vtu"/></PUnstructuredGrid></VTKFile>'
+    )
+
+
+@pytest.mark.xfail(reason="only one field's files are checked for the mesh", strict=True)
+def test_the_mesh_of_every_fields_files_is_checked(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(GRID | {"fields": {"depth": {}, "speed": {"keep_values": True}}}).up()
+    sources = ["--field=speed=out-*.pvtu:H", "--field=depth=out-*.vtk:H"]
+    for run, order in enumerate([sources, sources[::-1]]):
+        folder = folder_of(cluster, run)
+        for step in range(3):
+            write_mesh(folder / f"out-{step}.vtk", TRUE[step])
+            write_mesh(folder / f"a{step}.vtu", TRUE[step], slice(10, 20))
+            write_mesh(folder / f"b{step}.vtu", TRUE[step], slice(0, 10))
+            write_index(folder, step)
+        done = feed(cluster, run, *order)
+        assert run == 1 or "its mesh is not the study's" in done.stderr, "the control"
+    assert_right_or_refused(cluster, 1, TRUE, "speed")
+
+
+@pytest.mark.xfail(reason="a rewritten SELAFIN frame keeps its old values")
+def test_a_selafin_frame_that_is_written_again_refuses_the_run(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    header, *frames = file_writer.double_selafin_records()
+    zeros = [frame[:20] + bytes(160) + frame[180:] for frame in frames]
+    at_once = "cat final >r2d.slf; sleep 1"
+    filled_in_later = "cat zeros >r2d.slf; sleep 5; dd if=final of=r2d.slf conv=notrunc"
+    for run, solver in enumerate([at_once, filled_in_later]):
+        (folder_of(cluster, run) / "zeros").write_bytes(b"".join([header, *zeros]))
+        (folder_of(cluster, run) / "final").write_bytes(b"".join([header, *frames]))
+        feed(cluster, run, "--field=depth=r2d.slf:WATER DEPTH", "--", "sh", "-c", solver)
+    assert_control(cluster, 0, file_writer.ALL)
+    assert_right_or_refused(cluster, 1, file_writer.ALL)
+
+
+@pytest.mark.xfail(reason="a rounded missing value counts as data", strict=True)
+@pytest.mark.parametrize("way", ["feed", "send"])
+def test_a_missing_value_that_float32_rounds_is_not_data(
+    make_cluster: MakeCluster, way: str
+) -> None:
+    cluster = make_cluster(DRY | {"steps": 1}).up()
+    for run, missing in enumerate([-999.0, 1e20]):
+        path = folder_of(cluster, run) / "out.nc"
+        with netCDF4.Dataset(path, "w") as file:
+            file.createDimension("cell", 20)
+            depth = file.createVariable("depth", "f4", "cell")
+            depth[:] = np.where(FIRST_CELL_DRY[0] == 0, missing, TRUE[0])
+            depth.setncattr("missing_value", np.float64(missing))
+        if way == "feed":
+            feed(cluster, run, "--field=depth=out.nc")
+            continue
+        with contextlib.suppress(quorra.BadInput), netCDF4.Dataset(path) as file:
+            with quorra.attach(np.arange(20), dir=cluster.dir, run=run) as writer:
+                writer.send("depth", 0, file["depth"])
+    assert_control(cluster, 0, FIRST_CELL_DRY[:1])
+    assert_right_or_refused(cluster, 1, FIRST_CELL_DRY[:1])
+
+
+@pytest.mark.xfail(reason="an earlier attempt's pieces are fed")
+def test_pieces_of_an_earlier_attempt_are_not_taken_for_this_ones(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    for run, leftovers in enumerate([False, True]):
+        folder = folder_of(cluster, run)
+        (made := folder / "made").mkdir()
+        for step in range(3):
+            write_mesh(made / f"a{step}.vtu", TRUE[step], slice(0, 10))
+            write_mesh(made / f"b{step}.vtu", TRUE[step], slice(10, 20))
+            write_index(made, step)
+            if leftovers:
+                write_mesh(folder / f"b{step}.vtu", -TRUE[step], slice(10, 20))
+                os.utime(folder / f"b{step}.vtu", (time.time() - 3600,) * 2)
+        solver = "cp made/a* made/out-* .; sleep 5; cp made/b* ."  # the second rank is slower
+        feed(cluster, run, "--field=depth=out-*.pvtu:H", "--", "sh", "-c", solver)
+    assert_control(cluster, 0, TRUE)
+    assert_right_or_refused(cluster, 1, TRUE)
+
+
+@pytest.mark.xfail(reason="a stale halo replaces its owner's value", strict=True)
+def test_a_stale_halo_does_not_replace_the_owners_value(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    for run, halo in enumerate([0, 5]):
+        folder = folder_of(cluster, run)
+        for step in range(3):
+            with_stale_halo = np.where(np.arange(20) < 10, TRUE[step], 0.0)
+            write_mesh(folder / f"a{step}.vtu", with_stale_halo, slice(0, 10 + halo))
+            write_mesh(folder / f"b{step}.vtu", TRUE[step], slice(10, 20))
+            write_index(folder, step)
+        feed(cluster, run, "--field=depth=out-*.pvtu:H", "--ids=id")
+    assert_control(cluster, 0, TRUE)
+    assert_right_or_refused(cluster, 1, TRUE)
+
+
+@pytest.mark.xfail(reason="a crash goes unseen if SIGCHLD is ignored", strict=True)
+def test_a_solver_that_crashed_does_not_count_when_sigchld_is_ignored(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    solver = ["sh", "-c", f"ulimit -c 0; {sys.executable} {file_writer.__file__} vtu; kill -11 $$"]
+    for run, action in enumerate([signal.SIG_DFL, signal.SIG_IGN]):
+
+        def inherit():
+            return signal.signal(signal.SIGCHLD, action)
+
+        done = feed(cluster, run, "--field=depth=out-*.vtu:H", "--", *solver, preexec_fn=inherit)
+        assert run == 1 or done.returncode == 139, "the control"
+    assert counted_runs(cluster) == []
+
+
+@pytest.mark.xfail(reason="the feed waits for ever after its solver")
+def test_feed_does_not_wait_for_ever_after_its_solver_has_exited(
+    make_cluster: MakeCluster,
+) -> None:
+    for leftover in "", "sleep 90 3>>out.h5 &":  # it has inherited the solver's open file
+        solver = ["sh", "-c", "cp {home}/made.h5 out.h5; " + leftover]
+        command = ["quorra", "feed", "--field=depth=out.h5", "--", *solver]
+        runs = {"count": 1, "max_attempts": 1, "step_timeout": 10, "command": command}
+        cluster = make_cluster(KEPT | {"runs": runs})
+        cluster.environment["QUORRA_PYTHON"] = sys.executable
+        with h5py.File(cluster.home / "made.h5", "w") as file:
+            file["depth"] = TRUE
+        code = ending_of(cluster, 0, cluster.command("run", cluster.study_file), 50)
+        assert leftover or code == 0, "the control"
+        assert code is not None, "the study neither counts the run nor gives it up"

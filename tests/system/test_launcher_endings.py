@@ -1,0 +1,127 @@
+"""`quorra run` ends or says why it waits, and leaves no job or run forgotten."""
+
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from support import studies
+from support.cluster import MakeCluster, wait_until, within
+from support.given_values import slurm_study
+from support.launched import (
+    job_processes,
+    manifest_of,
+    release,
+    said,
+    script_solver,
+    wait_until_holding,
+)
+from support.slurm import Slurm
+from support.viewer import Viewer
+
+
+@pytest.mark.xfail(reason="a Slurm study that cannot start is silent")
+def test_a_study_without_slurms_tools_says_so(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"scheduler": "slurm"}})
+    script_solver(cluster)
+    (cluster.home / "bin").mkdir()
+    (cluster.home / "bin" / "etcd").symlink_to(shutil.which("etcd") or "")
+    cluster.environment["PATH"] = str(cluster.home / "bin")
+    running = cluster.start_run()
+    assert within(30, lambda: running.poll() or "squeue" in said(cluster)), said(cluster)
+
+
+@pytest.mark.xfail(reason="a Slurm study that cannot start is silent")
+def test_a_job_that_can_never_start_is_pointed_out(slurm: Slurm, make_cluster: MakeCluster) -> None:
+    slurm.call("scontrol", "update", "partitionname=batch", "maxtime=10")
+    cluster = slurm_study(make_cluster, slurm)
+    cluster.revise({"runs": {"slurm": {"options": ["--time=30"]}}})
+    running = cluster.start_run()
+    assert within(30, lambda: running.poll() or "limit" in said(cluster).lower()), said(cluster)
+
+
+@pytest.mark.xfail(reason="a dead launcher's claim is held for ever")
+def test_a_dead_launchers_claim_does_not_hold_the_study_for_ever(
+    make_cluster: MakeCluster,
+) -> None:
+    runs = {"count": 4, "step_timeout": "5s", "silence_timeout": "5s", "command": studies.solver()}
+    cluster = make_cluster({"runs": runs}).up()
+    Viewer(cluster).json("/v1/claims", {"count": 1, "owner": "my script"})
+    cluster.down()
+    running = cluster.start_run()
+    ended_or_told = within(40, lambda: running.poll() is not None or "my script" in said(cluster))
+    assert ended_or_told, said(cluster)
+
+
+@pytest.mark.xfail(reason="reading a killed study ends its jobs")
+def test_reading_a_killed_study_leaves_its_jobs_alone(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"count": 2}})
+    script_solver(cluster, "hold()")
+    cluster.start_run()
+    wait_until_holding(cluster, 2)
+    cluster.kill_everything()
+    assert len(job_processes(cluster)) == 2
+
+    cluster.quorra("runs", check=False)
+    assert len(job_processes(cluster)) == 2
+
+
+@pytest.mark.xfail(reason="allocations leave a study that is resuming")
+def test_a_further_allocation_waits_for_a_study_that_is_resuming(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster({"runs": {"count": 2}})
+    script_solver(cluster)
+    cluster.run()
+    cluster.revise({"runs": {"count": 4, "scheduler": "packed", "packed": {"launch": ["env"]}}})
+    (cluster.home / "nodes").write_text("localhost 2\n")
+    environment = cluster.environment | {"QUORRA_NODEFILE": str(cluster.home / "nodes")}
+
+    running = cluster.start_run()
+    wait_until(cluster.processes, "the servers to be starting")
+    running.send_signal(signal.SIGSTOP)  # large servers take a while
+    further = subprocess.Popen(cluster.command("launch"), env=environment)
+    try:
+        left = within(4, lambda: further.poll() is not None)
+        running.send_signal(signal.SIGCONT)
+        assert not left, "the allocation was given back"
+        assert running.wait(60) == 0 and manifest_of(cluster) == [0, 1, 2, 3]
+    finally:
+        further.terminate()
+        further.wait()
+
+
+@pytest.mark.xfail(reason="run exits with 0 after a late extension")
+def test_exit_code_0_means_that_every_run_was_counted(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"count": 2}})
+    script_solver(cluster, "hold()")
+    running = cluster.start_run()
+    wait_until_holding(cluster, 2)
+    running.send_signal(signal.SIGSTOP)  # stands for the minutes that a large maps.nc takes
+    release(cluster)
+    cluster.wait_for_committed(2)
+    within(10, (cluster.dir / "launcher" / "ending.json").exists)
+    extended = cluster.quorra("extend", 6, check=False).returncode == 0
+    running.send_signal(signal.SIGCONT)
+    if running.wait(60) == 0 and extended:
+        assert manifest_of(cluster) == list(range(6))
+
+
+@pytest.mark.xfail(reason="a stop forgets jobs that it could not cancel")
+def test_jobs_that_a_stop_could_not_cancel_are_not_forgotten(
+    slurm: Slurm, make_cluster: MakeCluster
+) -> None:
+    cluster = slurm_study(make_cluster, slurm, count=2)
+    running = cluster.start_run()
+    wait_until_holding(cluster, 2)
+    slurm._daemons[1].terminate()  # slurmctld is being restarted
+    slurm._daemons[1].wait()
+    running.send_signal(signal.SIGINT)
+    within(30, lambda: running.poll() is not None)
+    slurm._start("slurmctld", "-D", "-i")
+    wait_until(lambda: "UP" in slurm.call("scontrol", "ping", check=False), "slurmctld")
+    running.wait(60)
+
+    cluster.down()
+    assert within(15, lambda: not slurm.jobs("pending,running")), slurm.jobs()

@@ -1,0 +1,91 @@
+"""OpenFOAM's function object sends only what the study asks for, from runs that ended well."""
+
+import shutil
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import quorra
+from support.cluster import ROOT
+from support.given_values import counted_runs
+from support.openfoam import dam_break, edit_controls, keep_own_output, own_output
+
+
+def steady_study(home: Path, runs: list[str], must_converge: bool) -> list[int]:
+    """The manifest. Each of `runs` is the shell commands that follow the making of the mesh."""
+    script = 'cd case && blockMesh >log && eval "${@:QUORRA_RUN+1:1}"'
+    limits: dict[str, Any] = {
+        "count": len(runs),
+        "max_attempts": 1,
+        "stop_early": False,
+        "concurrency": 2,
+    }
+    command = ["bash", "-c", script, "solve", *runs]
+    changes = {"steps": 1, "fields": {"speed": {}}, "runs": {"command": command, **limits}}
+    with dam_break(home, changes) as cluster:
+        del cluster.study["places"]
+        cluster.revise({})
+        shutil.copytree(ROOT / "tests/data/steady", home / "case", dirs_exist_ok=True)
+        edit_controls(home / "case", r"shear \{.*?\}", "")
+        edit_controls(home / "case", r" wall_shear wallShearStress mag;", "")
+        if not must_converge:
+            edit_controls(home / "case", r" mustConverge yes;", "")
+        cluster.run(check=False)
+        return sorted(counted_runs(cluster.up()))
+
+
+@pytest.mark.xfail(reason="post-processing counts a run that crashed")
+@pytest.mark.timeout(900)  # it may build the function object
+def test_a_steady_openfoam_run_that_crashed_is_not_counted_by_post_processing(
+    tmp_path: Path,
+) -> None:
+    crash = "sed -i 's/U 0.9/U 5/' system/fvSolution; FOAM_SIGFPE=true simpleFoam && exit"
+    runs = ["simpleFoam", crash, f"{crash}; simpleFoam -postProcess"]
+    counted = steady_study(tmp_path, runs, must_converge=False)
+    assert 0 in counted and 1 not in counted, "the controls"
+    assert 2 not in counted, "a run that crashed counts, with its initial conditions"
+
+
+@pytest.mark.xfail(reason="mustConverge takes any stop for convergence")
+@pytest.mark.timeout(900)
+def test_must_converge_refuses_a_run_that_was_stopped(tmp_path: Path) -> None:
+    guard = (
+        'guard { type runTimeControl; libs ("libutilityFunctionObjects.so"); conditions '
+        "{ diverged { type equationInitialResidual; fields (p); mode maximum; value 1e-9; } } }"
+    )
+    halt = (
+        'halt { type abort; libs ("libutilityFunctionObjects.so"); file "<case>/ABORT"; '
+        "action noWriteNow; }"
+    )
+    never = "sed -i 's/1e-3/1e-30/g' system/fvSolution"
+    soon = "(timeout 60 sh -c 'until grep -qs ^Time.=.3 out; do sleep 0.02; done'; touch ABORT) &"
+    runs = [
+        "simpleFoam",
+        f"sed -i 's|^    quorra$|{guard} quorra|' system/controlDict; simpleFoam",
+        f"sed -i 's|^    quorra$|{halt} quorra|' system/controlDict; {never}; "
+        f"{soon} simpleFoam >out",
+    ]
+    counted = steady_study(tmp_path, runs, must_converge=True)
+    assert 0 in counted, "the control"
+    assert counted == [0], "runs that never converged count"
+
+
+@pytest.mark.xfail(reason="OpenFOAM's steps get times that they lack")
+@pytest.mark.timeout(900)
+def test_an_openfoam_field_is_sent_at_the_times_that_its_maps_show(tmp_path: Path) -> None:
+    changes = {"steps": 4, "runs": {"count": 1, "max_attempts": 1}}
+    with dam_break(tmp_path, changes) as cluster:
+        cluster.study["fields"]["speed"] |= {"steps": 2, "time": {"times": [0.05, 0.1]}}
+        cluster.revise({})
+        keep_own_output(tmp_path / "case")
+        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.2;")
+        if cluster.run(check=False).returncode:
+            return  # refused
+        maps = quorra.open(cluster.dir)
+        np.testing.assert_allclose(maps["speed_times"], [0.05, 0.1])
+        water = [own_output(cluster, 0, "water", step) for step in range(4)]
+        np.testing.assert_array_equal(maps["water_max"], water, err_msg="the control")
+        at_those_times = np.array([own_output(cluster, 0, "speed", step) for step in (0, 1)], "f4")
+        np.testing.assert_array_equal(maps["speed_max"], at_those_times)

@@ -1,0 +1,448 @@
+"""A study that is accepted finishes with the memory and descriptors that its plan asks for."""
+
+import contextlib
+import heapq
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+
+import quorra
+from support.cluster import QUORRA, Cluster, private_network, send_signal
+from support.given_values import SERVER, lockgate_like
+from support.mounts import needs_mounts
+from support.studies import HOST, plan_of
+from support.synthetic import Ensemble
+from support.viewer import Viewer
+
+
+@pytest.fixture
+def make_large_cluster(tmp_path):
+    """Makes a Cluster, and afterwards stops it and deletes its gigabytes."""
+    made: list[Cluster] = []
+
+    def make(changes):
+        made.append(Cluster(tmp_path / f"study-{len(made)}", changes))
+        return made[-1]
+
+    yield make
+    for cluster in made:
+        try:
+            cluster.close()
+        finally:
+            cluster.kill_everything()
+            shutil.rmtree(cluster.dir / "nodes", ignore_errors=True)
+
+
+def start_within(cluster, *arguments, memory=None, descriptors=None):
+    """Runs a command that starts servers, on a machine that seems to have only so much.
+
+    `memory` is what /proc/meminfo shows. It does so only in a mount namespace of the servers' own.
+    """
+    steps = []
+    if memory:
+        kibibytes = int(memory) // 1024
+        meminfo = cluster.home / "meminfo"
+        meminfo.write_text(f"MemTotal: {kibibytes} kB\nMemAvailable: {kibibytes} kB\n")
+        steps.append(f"mount --bind '{meminfo}' /proc/meminfo")
+    if descriptors:
+        steps.append(f"ulimit -n {descriptors}")
+    line = " && ".join([*steps, 'exec "$@"'])
+    return subprocess.run(
+        ["unshare", "-m", "sh", "-c", line, "sh", *cluster.command(*arguments)],
+        env=cluster.environment,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+
+
+def was_refused(done):
+    """A clear refusal at the start is a fair remedy. Any other failure is the test's own."""
+    assert done.returncode == 0 or "cannot fit" in done.stderr or "--hosts" in done.stderr, done
+    return done.returncode != 0
+
+
+def memory_of(pid, key="VmRSS"):
+    with contextlib.suppress(OSError):
+        for line in Path(f"/proc/{pid}/status").read_text().splitlines():
+            if line.startswith(key):
+                return 1024 * int(line.split()[1])
+    return 0
+
+
+@contextlib.contextmanager
+def solvers(cluster, ensemble, runs, at_once):
+    process = subprocess.Popen(
+        [HOST, *ensemble.arguments(), f"--runs={runs}", f"--concurrency={at_once}"],
+        env=cluster.environment | {"QUORRA_DIR": str(cluster.dir)},
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+    )
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+@needs_mounts
+@pytest.mark.xfail(reason="the plan's least memory is too little")
+def test_a_study_that_is_accepted_fits_in_its_machine(make_large_cluster):
+    """Needs 5 GB of memory and 8 GB of disk. No fault is needed."""
+    ensemble = Ensemble("normal", cells=60_000, steps=120, seed=3)
+    cluster = make_large_cluster(lockgate_like(ensemble.cells, 2))
+    memory = 1.02 * 2 * plan_of(cluster)["rank_least_memory_bytes"]
+    if was_refused(start_within(cluster, "up", cluster.study_file, memory=memory)):
+        return
+    pids = [node["pid"] for node in cluster.nodes("rank")]
+    peak, deadline = 0, time.monotonic() + 240
+    with solvers(cluster, ensemble, 300, 4) as playing:
+        while playing.poll() is None and time.monotonic() < deadline:
+            peak = max(peak, sum(map(memory_of, pids)))
+            time.sleep(0.2)
+    assert peak <= memory, f"the ranks took {peak / 1e9:.2f} GB, of {memory / 1e9:.2f} GB"
+
+
+@needs_mounts
+@pytest.mark.xfail(reason="failover ignores memory")
+def test_a_pause_of_one_host_does_not_exhaust_the_others_memory(make_large_cluster):
+    """Needs 13 GB of memory and 17 GB of disk. Each host has the plan's largest figure."""
+    ensemble = Ensemble("normal", cells=132_000, steps=120, seed=3)
+    cluster = make_large_cluster(lockgate_like(ensemble.cells, 6, staging_memory="60 MB"))
+    memory = 3 * plan_of(cluster)["rank_failover_memory_bytes"]
+    network = private_network()
+    ours, other = network + "1", network + "2"
+    hosts = ("--hosts", f"{ours},{other}", "--remote-shell", "sh -c")
+    if was_refused(start_within(cluster, "up", cluster.study_file, *hosts, memory=memory)):
+        return
+    ranks = [node for node in cluster.wait_until_healthy()["nodes"] if node["role"] == "rank"]
+
+    def peak_over(seconds, until=lambda: False):
+        peak, deadline = 0, time.monotonic() + seconds
+        while time.monotonic() < deadline and not until():
+            peak = max(peak, sum(memory_of(n["pid"]) for n in ranks if n["host"] == ours))
+            time.sleep(0.1)
+        return peak
+
+    with solvers(cluster, ensemble, 130, 4) as playing:
+        calm = peak_over(300, lambda: playing.poll() is not None)
+    assert cluster.status()["committed"] == 130 and calm <= memory, "the control failed"
+    with contextlib.ExitStack() as pauses:
+        for node in ranks:
+            if node["host"] == other:
+                pauses.enter_context(cluster.paused(node["name"]))
+        peak = peak_over(25)
+    assert peak <= memory, (
+        f"the ranks of a host with {memory / 1e9:.2f} GB took {calm / 1e9:.2f} GB before the "
+        f"other host paused, and {peak / 1e9:.2f} GB then"
+    )
+
+
+def many_runs(cluster: Cluster, ensemble: Ensemble, runs: int, seconds: float, *more: str) -> bool:
+    """Whether the runs below that id are all acknowledged in that time."""
+    command = [str(HOST), *ensemble.arguments(), f"--runs={runs}", *more]
+    environment = cluster.environment | {"QUORRA_DIR": str(cluster.dir)}
+    try:
+        result = subprocess.run(command, env=environment, timeout=seconds, capture_output=True)
+        return result.returncode == 0
+    except subprocess.TimeoutExpired:
+        return False
+
+
+@contextlib.contextmanager
+def killed_above(cluster: Cluster, limit: int) -> Iterator[list[int]]:
+    """Does to a rank what the kernel does when its host's memory is used up. Yields the victims."""
+    victims: list[int] = []
+    over = threading.Event()
+
+    def watch() -> None:
+        while not over.is_set():
+            pids = cluster.processes("rank-0") + cluster.processes("rank-1")
+            for pid in pids * 10:
+                with contextlib.suppress(OSError):
+                    pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+                    if pages * os.sysconf("SC_PAGE_SIZE") > limit and pid not in victims:
+                        victims.append(pid)
+                        send_signal(pid, signal.SIGKILL)
+                time.sleep(0.01)
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield victims
+    finally:
+        over.set()
+        watcher.join()
+
+
+@needs_mounts
+@pytest.mark.parametrize(
+    "planned",
+    [pytest.param("least", marks=pytest.mark.xfail(reason="failover ignores memory")), "failover"],
+    ids=["accepted", "control_roomy"],
+)
+def test_a_rank_does_not_inherit_more_than_its_host_can_hold(make_cluster, tmp_path, planned):
+    """Needs 4 GB of memory. Each rank has a host of its own, whose /proc/meminfo tells its size."""
+    ensemble = Ensemble("normal", cells=4_000_000, steps=4, seed=5)
+    size: dict[str, Any] = {"cells": ensemble.cells, "steps": ensemble.steps}
+    cluster = make_cluster({**size, "runs": {"concurrency": 1}, "server": {"threads": 2}})
+    memory = int(1.05 * plan_of(cluster)[f"rank_{planned}_memory_bytes"])
+    meminfo = tmp_path / "meminfo"
+    meminfo.write_text(f"MemTotal: {memory // 1024} kB\nMemAvailable: {memory // 1024} kB\n")
+    disguise = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/meminfo && exec "$@"']
+    hosts = ["--hosts", "127.0.0.2,127.0.0.3", "--remote-shell", "sh -c"]
+    command = [*disguise, str(meminfo), *cluster.command("up", cluster.study_file, *hosts)]
+    up = subprocess.run(command, capture_output=True, text=True)
+    if up.returncode != 0 and "memory" in up.stderr and planned == "least":
+        return  # a clear refusal is a fair remedy
+    assert up.returncode == 0, up.stderr
+    print(up.stdout, up.stderr)
+
+    with killed_above(cluster, memory) as victims:
+        assert many_runs(cluster, ensemble, 10, seconds=120)
+        cluster.wait_until_healthy()
+        assert not victims, "the study must fit while all is well"
+        with cluster.held_down("rank-1"):
+            time.sleep(25)
+
+    assert not victims, f"rank-0 ran out of memory {len(victims)} times in 25 s"
+
+
+@pytest.mark.xfail(reason="probes with many steps outgrow the plan")
+def test_probes_with_many_steps_stay_within_the_plans_memory(make_large_cluster):
+    cells, probes = 200_000, 16
+
+    def peak_and_plan(steps):
+        cluster = make_large_cluster(
+            {
+                "cells": cells,
+                "places": {"probes": {"cells": probes}},
+                "fields": {"depth": {}, "level": {"place": "probes", "steps": steps}},
+                "runs": {"count": 4000, "concurrency": 2},
+                "server": {"threads": 2},
+            }
+        ).up()
+        for run in range(12):
+            random = np.random.default_rng(run)
+            with quorra.attach(np.arange(cells), dir=cluster.dir, run=run) as attempt:
+                for step in range(4):
+                    attempt.send("depth", step, random.standard_normal(cells))
+                for step, values in enumerate(random.standard_normal((steps, probes))):
+                    attempt.send("level", step, values)
+        peak = max(memory_of(node["pid"], "VmHWM") for node in cluster.nodes("rank"))
+        cluster.down()
+        return peak, plan_of(cluster)["rank_failover_memory_bytes"]
+
+    peak, planned = peak_and_plan(100)
+    assert peak <= planned, "the control failed"
+    peak, planned = peak_and_plan(20_000)
+    assert peak <= planned, f"a rank took {peak / 1e9:.2f} GB, of {planned / 1e9:.2f} GB planned"
+
+
+@pytest.mark.xfail(reason="a slab of over 4 GiB aborts its rank", strict=True)
+def test_no_slab_outgrows_the_4_gibibytes_that_a_checkpoint_can_hold(make_cluster):
+    """It asks the plan, since to see such a slab abort its rank takes 28 GB of memory."""
+    runs = {"count": 550, "concurrency": 2, "order": "any"}
+    changes = {"cells": 16_400_000, "steps": 1, "error": 0.1, "runs": runs}
+    fields = {"depth": {"precision": "float64"}}
+    cluster = make_cluster({**changes, "fields": fields, "server": {"ranks": 1, "threads": 2}})
+    done = subprocess.run([QUORRA, "plan", cluster.study_file, "--json"], capture_output=True)
+    if not done.stdout and b"ranks" in done.stderr:
+        return  # it was refused, with advice
+    plan = json.loads(done.stdout)
+    assert plan["rank_state_bytes"] / plan["shards"] < 2**32  # each shard is one slab
+
+
+# Finishes runs in the order of a file's rows: eight at a time, and the last few one by one.
+FINISHER = """
+import sys, numpy as np, quorra
+from concurrent.futures import ThreadPoolExecutor
+values, in_turn = np.load(sys.argv[2]), int(sys.argv[3])
+def finish(run):
+    with quorra.attach(np.arange(values.shape[2]), dir=sys.argv[1], run=run) as attempt:
+        for step, row in enumerate(values[run]):
+            attempt.send("depth", step, row)
+with ThreadPoolExecutor(8) as pool:
+    list(pool.map(finish, range(len(values) - in_turn)))
+list(map(finish, range(len(values) - in_turn, len(values))))
+"""
+
+
+def assert_finishes_on_a_small_machine(cluster, values, in_turn: int = 0) -> None:
+    """The servers get their default budgets, on a machine with four times the planned state."""
+    plan = plan_of(cluster)
+    kib = int(4 * SERVER["ranks"] * plan["rank_state_bytes"] / 1024)
+    (cluster.home / "meminfo").write_text(f"MemTotal: {kib} kB\nMemAvailable: {kib} kB\n")
+    script = 'mount --bind "$0" /proc/meminfo && exec "$@"'
+    small = ["unshare", "--mount", "sh", "-c", script, cluster.home / "meminfo"]
+    command = small + cluster.command("up", cluster.study_file)
+    up = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=120)
+    if b"cannot fit" in up.stderr:
+        return  # a refusal before the study is fair
+    assert up.returncode == 0, up.stderr
+
+    np.save(cluster.home / "values.npy", values.astype("f4"))
+    arguments = [str(word) for word in (cluster.dir, cluster.home / "values.npy", in_turn)]
+    solvers = subprocess.Popen(
+        [sys.executable, "-c", FINISHER, *arguments], env=cluster.environment
+    )
+    try:
+        waits = 0
+        while waits < 10:  # seconds in a row; pytest's own timeout bounds the rest
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                assert solvers.wait(1) == 0
+                return
+            status = cluster.status()
+            waits = waits + 1 if "memory" in status["waiting_for"] else 0
+        pytest.fail(f"it has stopped at {status['committed']} runs, for {status['waiting_for']}")
+    finally:
+        solvers.kill()
+        solvers.wait()
+
+
+@needs_mounts
+@pytest.mark.parametrize(
+    "slow",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="slow extreme runs spend the overflow budget")
+        ),
+    ],
+    ids=["control_equal_times", "floods_are_slow"],
+)
+def test_a_study_finishes_although_its_largest_floods_are_slow(make_cluster, slow):
+    runs, slots, cells, steps = 4000, 300, 512, 4
+    random = np.random.default_rng(1)
+    flood = random.normal(size=runs)  # so the launches are shuffled
+    values = np.exp(0.3 * flood)[:, None, None] * random.uniform(1, 2, (steps, cells))
+    times = np.exp(0.1 * random.normal(size=runs))
+    if slow:  # the largest twentieth take twenty times as long
+        times *= np.exp(0.1 * flood) * np.where(flood > 1.645, 20, 1)
+    running: list[tuple[float, int]] = []
+    order, now = [], 0.0
+    for run in range(runs + slots):
+        if run >= slots:
+            now, ended = heapq.heappop(running)
+            order.append(ended)
+        if run < runs:
+            heapq.heappush(running, (now + times[run], run))
+    launches = {"count": runs, "concurrency": slots, "order": "shuffled"}
+    changes = {"cells": cells, "steps": steps, "error": 2, "runs": launches, "server": SERVER}
+
+    assert_finishes_on_a_small_machine(make_cluster(changes), values[order], in_turn=slots)
+
+
+@needs_mounts
+@pytest.mark.parametrize(
+    "percentiles",
+    [
+        [1, 5, 50, 95, 99],
+        pytest.param(
+            [95], marks=pytest.mark.xfail(reason="one percentile spends the overflow budget")
+        ),
+    ],
+    ids=["control_five", "p95"],
+)
+def test_a_study_of_normal_data_in_random_order_finishes(make_cluster, percentiles):
+    values = np.random.default_rng(1).standard_normal((6000, 1, 2048), "f4")
+    launches = {"count": 6000, "concurrency": 8, "order": "shuffled"}
+    changes = {"cells": 2048, "steps": 1, "error": 2, "percentiles": percentiles}
+    cluster = make_cluster({**changes, "runs": launches, "server": SERVER})
+
+    assert_finishes_on_a_small_machine(cluster, values)
+
+
+@pytest.mark.parametrize(
+    "limit",
+    [
+        pytest.param(256, marks=pytest.mark.xfail(reason="a rank's files use up its descriptors")),
+        768,
+    ],
+    ids=["low", "control_as_planned"],
+)
+def test_a_study_with_few_descriptors_still_finishes(make_cluster, limit):
+    ensemble = Ensemble("lognormal", cells=110_000, steps=2, seed=5)
+    runs, server = {"count": 60, "concurrency": 1}, {"ranks": 3, "replicas": 3}
+    size: dict[str, Any] = {"cells": ensemble.cells, "steps": ensemble.steps}
+    cluster = make_cluster({**size, "runs": runs, "server": server})
+    command = ["prlimit", f"--nofile={limit}:{limit}", *cluster.command("up", cluster.study_file)]
+    up = subprocess.run(command, capture_output=True, text=True)
+    if up.returncode != 0 and "ulimit" in up.stderr and limit == 256:
+        return  # a clear refusal is a fair remedy
+    assert up.returncode == 0, up.stderr
+
+    finished = many_runs(cluster, ensemble, 60, seconds=90)
+
+    status = cluster.status()
+    assert finished, f"stuck at {status['committed']} runs, waiting for {status['waiting_for']!r}"
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        pytest.param(
+            "pins", marks=pytest.mark.xfail(reason="a rank's files use up its descriptors")
+        ),
+        "control_no_reader",
+    ],
+)
+def test_the_planned_limit_is_enough_while_a_reader_pins_epochs(make_cluster, reader):
+    ensemble = Ensemble("lognormal", cells=70_000, steps=2, seed=5)
+    size = {"cells": ensemble.cells, "steps": ensemble.steps}
+    fields = {"depth": {"keep_values": True}}  # only so that the logs grow sooner
+    cluster = make_cluster({**size, "fields": fields, "runs": {"count": 200, "concurrency": 1}})
+    limit = plan_of(cluster)["descriptors"]
+    command = ["prlimit", f"--nofile={limit}:{limit}", *cluster.command("up", cluster.study_file)]
+    subprocess.run(command, check=True, capture_output=True)
+    viewer = Viewer(cluster, patience=10)
+
+    for run in range(200):
+        counted = many_runs(cluster, ensemble, run + 1, 40, f"--first-run={run}")
+        files = len(list(cluster.dir.glob("nodes/rank-0/*")))
+        assert counted, f"stuck at {run} runs, with {files} files under a limit of {limit}"
+        if reader == "pins":
+            viewer.json("/v1/snapshot")
+
+
+@needs_mounts
+@pytest.mark.xfail(reason="a tolerance needs more descriptors than planned")
+def test_a_study_finishes_with_the_descriptors_that_its_plan_asks_for(make_large_cluster):
+    ensemble = Ensemble("normal", cells=200, steps=10, seed=3)
+
+    def runs_counted(field):
+        cluster = make_large_cluster(
+            {
+                "cells": ensemble.cells,
+                "steps": ensemble.steps,
+                "fields": {"depth": field},
+                "runs": {"count": 4000, "concurrency": 4},
+            }
+        )
+        done = start_within(
+            cluster, "up", cluster.study_file, descriptors=plan_of(cluster)["descriptors"]
+        )
+        assert done.returncode == 0 and "descriptors" not in done.stderr, done.stderr
+        counted, progress_at = 0, time.monotonic()
+        with solvers(cluster, ensemble, 600, 1):
+            while counted < 600 and time.monotonic() - progress_at < 50:
+                time.sleep(1)
+                if (now := cluster.status()["committed"] or 0) > counted:
+                    counted, progress_at = now, time.monotonic()
+        return counted, cluster.log_tails(3)
+
+    assert runs_counted({})[0] == 600, "the control failed"
+    counted, logs = runs_counted({"tolerance": 0.01})
+    assert counted == 600, logs

@@ -1,0 +1,98 @@
+"""Datasets, the page and GIS files show the map that they name."""
+
+import contextlib
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import quorra
+from support import qgis_mesh
+from support.cluster import MakeCluster
+from support.given_values import play_ids
+from support.viewer import page_link
+
+
+@pytest.mark.xfail(reason="an open dataset reads another threshold", strict=True)
+def test_an_open_dataset_keeps_its_thresholds(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"error": 5, "thresholds": [5.5], "runs": {"count": 10}}).up()
+    play_ids(cluster, range(10))
+    above = quorra.open(cluster.dir).depth_exceedance.sel(threshold=5.5, step=0)
+    assert above[0].item() == pytest.approx(0.4)
+
+    cluster.quorra("export", "--exceed", "0.5", check=False)
+    cluster.down()
+    with contextlib.suppress(quorra.QuorraError):
+        assert above[1].item() == pytest.approx(0.4)
+
+
+@pytest.mark.xfail(reason="a stopped study's dataset mixes two epochs", strict=True)
+def test_a_stopped_studys_dataset_stays_on_its_epoch(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster().up()
+    play_ids(cluster, range(3))
+    cluster.down()
+    with quorra.open(cluster.dir) as before:
+        assert before.depth_max[0, 0].item() == 2
+
+    play_ids(cluster.up(), range(3, 10))
+    cluster.quorra("export")
+    assert before.run.values.tolist() == [0, 1, 2]
+    with contextlib.suppress(quorra.QuorraError, OSError, RuntimeError):
+        assert before.depth_max[0, 1].item() == 2
+
+
+@pytest.mark.xfail(reason="times with a date make maps unreadable", strict=True)
+@pytest.mark.parametrize("derive", ["arrival_time", "time_above"])
+def test_a_study_whose_times_have_a_date_can_be_read_after_it_stops(
+    make_cluster: MakeCluster, derive: str
+) -> None:
+    fields = {"depth": {}, "when": {"derive": derive, "from": "depth", "above": 4.5}}
+    clock = {"step": 1, "units": "hours since 2020-01-01"}
+    cluster = make_cluster({"time": clock, "fields": fields})
+    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
+        return  # such units are refused
+    play_ids(cluster, range(10))
+    live = quorra.open(cluster.dir).when[:, 0].values.tolist()
+    cluster.down()
+    assert quorra.open(cluster.dir).when[:, 0].values.tolist() == live
+
+
+@pytest.mark.xfail(reason="the page draws a chance as zero")
+def test_the_page_draws_the_chance_for_a_field_that_is_never_positive(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    from support.browser import Browser
+
+    cluster = make_cluster({"mesh": {"shape": [50, 20]}, "fields": {"bed": {"units": "m"}}}).up()
+    for run in range(10):
+        scour = np.minimum(0, (2 - run) * np.linspace(0.05, 1, 1000))  # none in the small floods
+        with quorra.attach(np.arange(1000), dir=cluster.dir, run=run) as writer:
+            for step in range(4):
+                writer.send("bed", step, scour)
+    with Browser(tmp_path) as browser:
+        browser.open(page_link(cluster) + "#quantity=exceedance&threshold=-0.5")
+        low, high = browser.point_at(0.5, 0.05), browser.point_at(0.5, 0.95)
+    assert low and high and low.value - high.value > 40
+    assert low.colour != high.colour, (low, high)
+
+
+@pytest.mark.xfail(reason="QGIS takes other time units for hours", strict=True)
+def test_qgis_gets_the_right_times(make_cluster: MakeCluster) -> None:
+    import meshio
+
+    clock = {"start": 3600, "step": 3600, "units": "sec"}
+    cluster = make_cluster({"cells": 2, "mesh": {"file": "mesh.vtu"}, "time": clock})
+    points = np.array([(0, 0, 0), (1, 0, 0), (1, 1, 0), (0, 1, 0)], float)
+    meshio.Mesh(points, [("triangle", [[0, 1, 2], [0, 2, 3]])]).write(cluster.home / "mesh.vtu")
+    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
+        return  # such units are refused
+    play_ids(cluster, [0])
+    exported = cluster.quorra("export", cluster.home / "gis.nc", "--gis", check=False)
+    if '"sec"' in exported.stderr or "units" in exported.stderr:
+        return  # refused, or warned of
+    reader = [sys.executable, qgis_mesh.__file__, str(cluster.home / "gis.nc")]
+    seen = json.loads(subprocess.check_output(reader, timeout=100).splitlines()[-1])
+    assert seen["groups"]["depth_p50"]["hours"] == [1, 2, 3, 4]

@@ -1,0 +1,301 @@
+"""The parameters that are reported for a run are those that its solver got."""
+
+import subprocess
+import sys
+from errno import EDQUOT
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray
+
+import quorra
+from audit.rig.site import ECHO
+from support import studies
+from support.cluster import ROOT, Cluster, MakeCluster, wait_until
+from support.given_values import SERVER, csv, echo_study, play_ids, saved, send_runs, write_table
+from support.viewer import Viewer
+
+
+def assert_parameters_are_what_the_solvers_got(cluster: Cluster) -> None:
+    with quorra.open(cluster.dir) as maps:
+        assert maps.parameter_inflow.values.tolist() == maps.depth_values[:, 0, 0].values.tolist()
+
+
+@pytest.mark.xfail(reason="rows added by extend can be edited")
+def test_parameters_of_runs_added_by_extend_never_change(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = echo_study(make_cluster, [1, 2, 3, 4])
+    (cluster.home / "wait").touch()
+    running = cluster.start_run()
+    cluster.wait_for(lambda status: status["runs"]["running"] == 2, "both runs")
+    cluster.quorra("extend", 4)
+    (cluster.home / "wait").unlink()
+    assert running.wait(60) == 0
+    assert_parameters_are_what_the_solvers_got(cluster)
+
+    write_table(cluster, [1, 2, 30, 40, 50])
+    cluster.revise({"runs": {"count": 5}})
+    cluster.run(check=False)
+    assert_parameters_are_what_the_solvers_got(cluster)
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "control_count",
+        pytest.param(
+            "extend",
+            marks=pytest.mark.xfail(reason="rows added by extend can be edited", strict=True),
+        ),
+    ],
+)
+def test_counted_runs_keep_their_parameters_after_extend(make_cluster, how):
+    changes: dict[str, Any] = {
+        "cells": 16,
+        "steps": 1,
+        "design": {"table": "cases.csv"},
+        "server": SERVER,
+    }
+    cluster = make_cluster({**changes, "runs": {"count": 4}})
+    used = np.arange(100.0, 108.0)
+    (cluster.home / "cases.csv").write_text(csv({"inflow": used}))
+    cluster.up()
+    if how == "extend":
+        cluster.quorra("extend", 8)
+    else:
+        cluster.revise({"runs": {"count": 8}})
+        cluster.up()
+    send_runs(cluster, np.outer(used, np.ones(16)))
+    cluster.down()
+
+    (cluster.home / "cases.csv").write_text(csv({"inflow": [*used[:4], *range(900, 908)]}))
+    cluster.revise({"runs": {"count": 12}})
+    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
+        return  # refused, as it should be
+
+    cluster.quorra("export")
+    maps = saved(cluster)
+    np.testing.assert_array_equal(maps["parameter_inflow"], used[maps["run"].values])
+
+
+ECHO_SOLVER = [sys.executable, "-c", ECHO, "{inflow}"]
+
+
+@pytest.mark.xfail(reason="rows added by extend can be edited")
+def test_the_rows_of_runs_added_by_extend_cannot_be_changed(site):
+    site.table(1, 2, 3, 4)
+    runs = {"count": 2, "command": ECHO_SOLVER}
+    site.revise(design={"table": "cases.csv"}, runs=runs)
+    (n01,) = site.add("n01")
+    n01.must("up", site.file)
+    n01.must("extend", 4)
+    n01.must("run", site.file)
+    n01.must("down")
+
+    site.table(1, 2, 300, 400)
+    n01.quorra("run", site.file)  # it should refuse
+    assert n01.inflows() == {0: 1, 1: 2, 2: 3, 3: 4}
+
+
+@pytest.mark.xfail(reason="edits in the study's directory go unchecked", strict=True)
+def test_an_edit_of_a_table_in_the_studys_directory_is_noticed(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = echo_study(make_cluster, [1, 2], table="design.csv")
+    cluster.dir = cluster.home
+    if cluster.run(check=False).returncode == 2:
+        return  # refused from the start
+    assert_parameters_are_what_the_solvers_got(cluster)
+
+    write_table(cluster, [10, 20, 30])
+    cluster.revise({"runs": {"count": 3}})
+    if cluster.run(check=False).returncode != 2:
+        assert_parameters_are_what_the_solvers_got(cluster)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "cases.csv",
+        pytest.param(
+            "design.csv",
+            marks=pytest.mark.xfail(reason="edits in the study's directory go unchecked"),
+        ),
+    ],
+    ids=["control_cases", "design"],
+)
+def test_a_table_in_the_studys_directory_is_checked_too(make_cluster, name):
+    inflow = np.random.default_rng(1).uniform(size=21)
+    fields = {"depth": {"sensitivity": True}}
+    changes: dict[str, Any] = {"cells": 16, "steps": 1, "fields": fields, "design": {"table": name}}
+    cluster = make_cluster({**changes, "runs": {"count": 20}, "server": SERVER})
+    cluster.dir = cluster.home  # as with `quorra up study.toml --dir .`
+    (cluster.home / name).write_text(csv({"inflow": inflow[:20]}))
+    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
+        return  # a refusal of this layout is fair
+    send_runs(cluster, np.outer(inflow, np.ones(16)), range(20))
+    cluster.down()
+
+    (cluster.home / name).write_text(csv({"inflow": inflow}))
+    cluster.revise({"runs": {"count": 21}})
+    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
+        return  # refused, as it should be
+
+    script = (
+        "import quorra\nwith quorra.attach(range(16), run=20) as r: r.send('depth', 0, [1.] * 16)"
+    )
+    environment = cluster.environment | {"QUORRA_DIR": str(cluster.dir)}
+    solver = subprocess.Popen([sys.executable, "-c", script], env=environment)
+
+    def crashes() -> list:
+        lines = (line for log in cluster.dir.glob("logs/rank-*") for line in log.open())
+        return [line for line in lines if "internal error" in line]
+
+    try:
+        wait_until(lambda: solver.poll() is not None or crashes(), "the run to count")
+        assert crashes() == []
+    finally:
+        solver.kill()
+        solver.wait()
+
+
+@pytest.mark.xfail(reason="edits in the study's directory go unchecked")
+@pytest.mark.parametrize("edited", ["design.csv", "study.toml"])
+def test_in_the_projects_own_folder_an_edit_changes_no_counted_run(site, edited):
+    site.dir = site.home
+    site.revise(runs={"count": 2, "command": ECHO_SOLVER})
+    if edited == "design.csv":
+        site.table(1, 2, name="design.csv")
+        site.revise(design={"table": "design.csv"})
+    else:
+        site.revise(parameters={"inflow": {"distribution": "uniform", "min": 1, "max": 2}})
+    (n01,) = site.add("n01")
+    if not n01.accepts("up", site.file):
+        return  # it may refuse to share the folder
+    n01.must("run", site.file)
+    before = n01.inflows()
+
+    if edited == "design.csv":
+        n01.must("down")
+        site.table(50, 60, name="design.csv")
+        if not n01.accepts("up", site.file):
+            return
+    else:
+        site.revise(parameters={"inflow": {"min": 100, "max": 200}})
+        pids = [pid for name, pid in n01.processes().items() if name.startswith("coordinator")]
+        n01.shell(f"kill -9 {' '.join(pids)}")
+        if not n01.is_replicated():
+            return  # a node may refuse the edited file
+    assert n01.inflows() == before
+
+
+@pytest.mark.xfail(reason="running servers report old rows of the table", strict=True)
+def test_servers_that_stay_up_give_the_parameters_that_were_used(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = echo_study(make_cluster, [1, 2, 3, 4]).up()
+    cluster.run()
+    write_table(cluster, [1, 2, 30, 40])  # only rows that no run has had
+    cluster.revise({"runs": {"count": 4}})
+    cluster.run(check=False)
+    assert_parameters_are_what_the_solvers_got(cluster)
+
+
+@pytest.mark.xfail(reason="an outside launcher gets altered parameters", strict=True)
+def test_a_launcher_of_your_own_gets_the_tables_values_as_written(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster({"design": {"table": "cases.csv"}, "runs": {"count": 1}})
+    row = ["0042", "5", "9007199254740993"]
+    (cluster.home / "cases.csv").write_text(f"station,gates,seed\n{','.join(row)}\n")
+    cluster.up()
+    line = f'echo "$1 $2 $3" > {cluster.home}/got; shift 3; exec "$@"'
+    command = ["sh", "-c", line, "sh", "{station}", "{gates}", "{seed}", *studies.solver()]
+    example = [sys.executable, str(ROOT / "examples/own-launcher/launcher.py"), str(cluster.dir)]
+    subprocess.run(example + command, env=cluster.environment, check=True, timeout=60)
+    assert (cluster.home / "got").read_text().split() == row
+
+
+SOLVER_WITH_A_DEFAULT = """
+import quorra
+settings = dict(inflow="1") | dict(line.split() for line in open("input.txt"))
+with quorra.attach(range(1000)) as run:
+    for step in range(4):
+        run.send("depth", step, [float(settings["inflow"])] * 1000)
+"""
+
+
+@pytest.mark.xfail(reason="a template that was not stored is run")
+def test_a_template_that_was_not_stored_is_not_run(make_faulty_cluster, faults):
+    command = ["/usr/bin/python3", "-c", SOLVER_WITH_A_DEFAULT]
+    cluster = make_faulty_cluster(
+        {
+            "runs": {"count": 1, "command": command, "templates": ["input.txt"]},
+            "parameters": {"inflow": {"distribution": "uniform", "min": 700, "max": 800}},
+        }
+    )
+    (cluster.home / "input.txt").write_text("inflow {inflow}\n")
+
+    with faults.during("close", EDQUOT, "node_launcher", "/runs/0/1/input.txt", most=1):
+        result = cluster.run(check=False)
+
+    if result.returncode == 0:  # a refusal is a fair answer too
+        with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+            assert 700 <= float(maps["depth_max"].max()) <= 800
+
+
+@pytest.mark.xfail(reason="an odd value in a table breaks quorra.open", strict=True)
+@pytest.mark.parametrize(
+    "table", [b"breach\n120\ninf\n", "site\nMühle\nBrücke\n".encode("cp1252")], ids=["inf", "1252"]
+)
+def test_no_accepted_table_keeps_the_maps_from_opening(
+    make_cluster: MakeCluster, table: bytes
+) -> None:
+    cluster = make_cluster({"design": {"table": "cases.csv"}, "runs": {"count": 2}})
+    (cluster.home / "cases.csv").write_bytes(table)
+    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
+        return  # such a table is refused
+    play_ids(cluster, range(2))
+    assert quorra.open(cluster.dir).depth_max[0, 0].item() == 1
+    cluster.down()
+    assert quorra.open(cluster.dir).depth_max[0, 0].item() == 1
+
+
+@pytest.mark.parametrize(
+    "word",
+    [
+        "9",
+        pytest.param(
+            "inf",
+            marks=pytest.mark.xfail(
+                reason="an odd value in a table breaks quorra.open", strict=True
+            ),
+        ),
+        pytest.param(
+            "nan",
+            marks=pytest.mark.xfail(
+                reason="an odd value in a table breaks quorra.open", strict=True
+            ),
+        ),
+    ],
+    ids=["control_number", "inf", "nan"],
+)
+def test_a_table_may_hold_inf_or_nan(make_cluster, word):
+    changes: dict[str, Any] = {
+        "cells": 16,
+        "steps": 1,
+        "design": {"table": "cases.csv"},
+        "server": SERVER,
+    }
+    cluster = make_cluster({**changes, "runs": {"count": 2}})
+    (cluster.home / "cases.csv").write_text(csv({"breach_time": ["600", word]}))
+    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
+        return  # a refusal is fair
+    send_runs(cluster, np.ones((2, 16)))
+
+    with quorra.open(cluster.dir) as maps:
+        assert maps.sizes["run"] == 2
+    listed = Viewer(cluster).json("/v1/runs")["runs"][1]["parameters"]
+    assert listed["breach_time"] is not None

@@ -1,0 +1,140 @@
+"""The library lets a solver exit, handle signals and run short of descriptors."""
+
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from support.cluster import BUILD, ROOT, MakeCluster
+from support.given_values import ONE_RANK
+from support.solver_processes import ending_of
+
+
+@pytest.mark.xfail(reason="exit with an open attempt crashes the solver")
+def test_a_solver_may_exit_while_its_attempt_is_open(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"concurrency": 20}, "server": {"threads": 1}}).up()
+    (cluster.home / "solver.cpp").write_text(
+        """
+        #include <cstdlib>
+        #include <numeric>
+        #include <quorra/quorra.hpp>
+        #include <unistd.h>
+        struct Output { ~Output() { usleep(200000); } } output;  // it takes a while to close
+        quorra::Run* run;  // never destroyed, like a handle in C or Fortran
+        int main(int count, char**) {
+          std::vector<int64_t> ids(1000);
+          std::iota(ids.begin(), ids.end(), 0);
+          run = new quorra::Run(ids);
+          run->send("depth", 0, std::vector<double>(1000, 1.0));
+          if (count > 1) delete run;
+          std::exit(7);  // it has diverged
+        }
+        """
+    )
+    flags = [f"-I{ROOT}/include", f"-L{BUILD}/lib", "-lquorra", f"-Wl,-rpath,{BUILD}/lib"]
+    subprocess.run(["c++", "solver.cpp", *flags, "-o", "solver"], cwd=cluster.home, check=True)
+    solver = ["prlimit", "--core=0", cluster.home / "solver"]
+    controls = [ending_of(cluster, run, [*solver, "detach first"], 30) for run in range(5)]
+    assert controls == [7] * 5, "the control"
+    assert [ending_of(cluster, run, solver, 30) for run in range(5, 20)] == [7] * 15
+
+
+def python(source: str) -> list[str]:
+    """The alarm ends a solver that nothing else has."""
+    return [sys.executable, "-c", "import signal; signal.alarm(100)\n" + textwrap.dedent(source)]
+
+
+@pytest.mark.xfail(reason="abandon in a signal handler crashes Python")
+def test_a_python_signal_handler_may_abandon_the_run(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(ONE_RANK).up()
+    rank = cluster.nodes("rank")[0]["pid"]
+    solver = """
+        import os, resource, sys, threading, numpy, quorra
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        run = quorra.attach(numpy.arange(1000))
+        def stop(*_):
+            run.abandon("out of time") if sys.argv[2] == "abandon" else sys.exit(3)
+        signal.signal(signal.SIGTERM, stop)
+        os.kill(int(sys.argv[1]), signal.SIGSTOP)  # so that finish has to wait
+        for step in range(4):
+            run.send("depth", step, numpy.ones(1000))
+        threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGTERM)).start()
+        run.finish()
+    """
+    codes = []
+    for run, action in enumerate(["exit", "abandon"]):
+        try:
+            codes.append(ending_of(cluster, run, [*python(solver), str(rank), action], 45))
+        finally:
+            os.kill(rank, signal.SIGCONT)
+        cluster.wait_until_healthy()
+    assert codes[0] == 3, "the control"
+    assert codes[1] is not None and codes[1] >= 0, f"the solver ended with {codes[1]}"
+
+
+TWO_RANKS = ["mpirun", "-n", "2", "--oversubscribe", "--bind-to", "none"]
+
+
+@pytest.mark.xfail(reason="a raising signal handler deadlocks the ranks")
+def test_a_python_handler_of_any_signal_may_raise(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"cells": 2_000_000, "steps": 2, "estimator": "compact", **ONE_RANK})
+    cluster.up()
+    solver = """
+        import os, sys, threading, numpy, quorra
+        from mpi4py import MPI
+        number, comm = getattr(signal, sys.argv[1]), MPI.COMM_WORLD
+        signal.signal(number, lambda *_: sys.exit(3))
+        ids = numpy.random.default_rng(0).permutation(2_000_000)[comm.rank :: 2]
+        values, sending = ids * 1.0, threading.Event()
+        kill = lambda: sending.wait() and os.kill(os.getpid(), number)
+        threading.Thread(target=kill, daemon=True).start()
+        with quorra.attach(ids, comm) as run:
+            if comm.rank == 1:  # that thread gets its turn once this one is inside the library
+                sys.setswitchinterval(5)
+                sending.set()
+            for step in range(2):
+                run.send("depth", step, values)
+    """
+    command = [*TWO_RANKS, *python(solver)]
+    assert ending_of(cluster, 0, [*command, "SIGTERM"], 60), "the control"
+    assert ending_of(cluster, 1, [*command, "SIGXCPU"], 40) is not None, "the ranks are deadlocked"
+
+
+@pytest.mark.xfail(reason="finish spins after MPI.Finalize")
+def test_finish_returns_on_every_rank_after_mpi_finalize(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(ONE_RANK).up()
+    solver = """
+        import sys, numpy, quorra
+        from mpi4py import MPI
+        ids = numpy.arange(1000)[MPI.COMM_WORLD.rank :: 2]
+        with quorra.attach(ids, MPI.COMM_WORLD) as run:
+            for step in range(4):
+                run.send("depth", step, ids * 1.0)
+            if sys.argv[1] == "finalize":
+                MPI.Finalize()  # as the last call of a wrapped Fortran solver does
+    """
+    command = [*TWO_RANKS, *python(solver)]
+    assert ending_of(cluster, 0, [*command, "no"], 60) == 0, "the control"
+    assert ending_of(cluster, 1, [*command, "finalize"], 25) is not None, "rank 1 spins in finish"
+
+
+@pytest.mark.xfail(reason="finish waits in silence for descriptors")
+def test_finish_does_not_wait_in_silence_for_descriptors(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster({"server": {"ranks": 4, "threads": 1}}).up()
+    solver = """
+        import os, resource, sys, numpy, quorra
+        resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+        files = [open(os.devnull) for _ in range(256 - int(sys.argv[1]) - 3)]
+        with quorra.attach(numpy.arange(1000), patience=5) as run:
+            for step in range(4):
+                run.send("depth", step, numpy.ones(1000))
+    """
+    assert ending_of(cluster, 0, [*python(solver), "20"], 40) == 0, "the control"
+    assert ending_of(cluster, 1, [*python(solver), "6"], 60) is not None, "it is still in finish"

@@ -1,0 +1,90 @@
+"""A tolerance is judged on a fair sample of the map."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from support.cluster import ROOT
+from support.given_values import SERVER, give_solver, saved, send_runs
+from support.viewer import Viewer
+
+
+def sampling_errors(values, percentile: float):
+    """For each series: from the exact percentile to the far end of its 95% confidence interval."""
+    ordered, runs = np.sort(values, axis=0), len(values)
+    low, high = stats.binom.ppf([0.025, 0.975], runs, percentile / 100).astype(int)
+    exact = ordered[int(np.ceil(percentile * runs / 100)) - 1]
+    return np.maximum(exact - ordered[low - 1], ordered[high] - exact)
+
+
+@pytest.mark.parametrize(
+    "gauges",
+    [
+        0,
+        pytest.param(
+            64, marks=pytest.mark.xfail(reason="gauges decide the tolerance", strict=True)
+        ),
+    ],
+    ids=["control_without_gauges", "with_gauges"],
+)
+def test_gauges_do_not_decide_the_tolerance(make_cluster, gauges):
+    cells, steps, runs, tolerance = 4096, 120, 40, 0.1
+    spread = np.zeros(cells, "f4")  # nine cells in ten stay dry
+    spread[:200], spread[200:400] = 0.01, 1  # a calm reservoir, and a flood plain
+    noise = np.random.default_rng(1).standard_normal((runs, steps, cells), "f4")
+    values = (10 + noise * spread) * (spread > 0)
+    cluster = make_cluster(
+        {
+            "cells": cells,
+            "steps": steps,
+            "percentiles": [50],
+            "gauges": list(range(gauges)),  # in the reservoir
+            "fields": {"depth": {"tolerance": tolerance}},
+            "runs": {"count": runs, "stop_at": [20]},
+            "server": SERVER,
+        }
+    )
+    give_solver(cluster, values)
+
+    cluster.run()
+
+    maps = saved(cluster)
+    within = sampling_errors(values[maps["run"].values][..., :400], 50) <= tolerance
+    assert within.mean() < 0.6
+    verdict = maps.attrs["tolerance_verdict"]
+    assert maps.sizes["run"] == runs, f"only {within.mean():.0%} are within it, but: {verdict}"
+    assert "does not meet" in verdict
+
+
+@pytest.mark.xfail(reason="a tolerance is judged for each percentile apart", strict=True)
+def test_every_percentile_of_a_series_must_meet_the_tolerance(make_cluster):
+    runs, cells = 200, 2000
+    noise = np.random.default_rng(1).normal(size=(runs, cells))
+    values = 0.01 * noise
+    for first, side in ((0, -1), (90, 1)):  # 4.5% have a long lower tail, and 4.5% an upper one
+        tail = slice(first, first + 90)
+        values[:, tail] += side * 10 * np.maximum(noise[:, tail], 0)
+    fields = {"depth": {"tolerance": 0.1}}
+    changes: dict[str, Any] = {"cells": cells, "steps": 1, "percentiles": [5, 95], "fields": fields}
+    cluster = make_cluster({**changes, "runs": {"count": runs}, "server": SERVER}).up()
+    send_runs(cluster, values)
+
+    judged = Viewer(cluster).json("/v1/tolerances")
+
+    within = np.maximum(sampling_errors(values, 5), sampling_errors(values, 95)) <= 0.1
+    assert within.mean() == pytest.approx(0.91)
+    assert not judged["met"], judged["verdict"]
+
+
+@pytest.mark.xfail(reason="a tolerance is judged on too few series", strict=True)
+def test_a_tolerance_is_judged_on_2048_series(make_cluster):
+    changes = {"cells": 2100, "steps": 1, "fields": {"depth": {"tolerance": 1}}, "server": SERVER}
+    cluster = make_cluster(changes).up()
+    send_runs(cluster, np.random.default_rng(1).normal(size=(3, 2100)))
+
+    judged = Viewer(cluster).json("/v1/tolerances")
+
+    promised = "at least 2,048" in (ROOT / "docs/guide/launcher.md").read_text()
+    assert not promised or judged["fields"]["depth"]["series"] >= 2048
