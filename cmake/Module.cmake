@@ -34,3 +34,10 @@ function(quorra_module)
   target_include_directories(${library} ${scope} ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${library} ${scope} ${ARGN})
 endfunction()
+
+# quorra_final_rpath(target [folder...]), for every program or library that is installed. CMake
+# would otherwise pad its search path with empty entries, each of which means the current folder.
+function(quorra_final_rpath target)
+  set_target_properties(${target} PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH_USE_LINK_PATH ON)
+  set_property(TARGET ${target} APPEND PROPERTY INSTALL_RPATH ${ARGN})
+endfunction()

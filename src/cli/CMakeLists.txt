@@ -9,4 +9,5 @@ target_link_libraries(quorra_program PRIVATE
   quorra_cli_node
   quorra_cli_start
 )
+quorra_final_rpath(quorra_program)
 install(TARGETS quorra_program)

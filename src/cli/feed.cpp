@@ -25,6 +25,11 @@ sys.path[:] = [sys.argv[1] + "/python", sys.argv[1] + "/lib/python3/dist-package
 from quorra.feed.main import main
 sys.exit(main(sys.argv[2])))";
 
+constexpr char kProbe[] = R"(import sys
+sys.path[:] = filter(None, sys.path)
+import importlib.util
+assert importlib.util.find_spec("numpy"))";
+
 struct FeedOptions {
   std::vector<std::string> sources;
   std::vector<std::string> command;
@@ -37,7 +42,6 @@ struct FeedOptions {
 std::string choose_python() {
   if (const char* const chosen = std::getenv("QUORRA_PYTHON")) return chosen;
   for (const char* python : {"python3", "/usr/bin/python3"}) {
-    constexpr char kProbe[] = "import importlib.util as u; assert u.find_spec('numpy')";
     if (run_tool({python, "-c", kProbe}, own_environment(), std::chrono::minutes(5)).succeeded) {
       return python;
     }

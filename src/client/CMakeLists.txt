@@ -10,6 +10,7 @@ target_link_options(quorra_shared PRIVATE LINKER:--no-undefined,--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(quorra_shared PROPERTIES OUTPUT_NAME quorra EXPORT_NAME quorra
                       VERSION ${PROJECT_VERSION} SOVERSION 0 QUORRA_STATIC_OPENSSL ON)
+quorra_final_rpath(quorra_shared)
 
 # Its loops become vector code only with these, and run where nothing traps (journal/fields.md).
 set_source_files_properties(derived.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")

@@ -63,6 +63,18 @@ def test_every_format_reaches_the_maps_and_is_deleted(
     assert not list(tmp_path.iterdir())
 
 
+def test_no_python_module_is_loaded_from_the_current_folder(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("QUORRA_PYTHON", raising=False)
+    (folder := tmp_path / "shared").mkdir()
+    for module in *sys.stdlib_module_names, "numpy", "quorra":
+        (folder / f"{module}.py").write_text(f"open('{tmp_path}/loaded', 'w')")
+    _, done = feed(cluster, folder, f"{WRITE} vtu", VTU)
+    assert not (tmp_path / "loaded").exists()
+    assert done.returncode == 0, done.stderr
+
+
 UNTIL_SENT = "while [ -e out-9.5.vtu ]; do sleep 0.1; done"
 
 

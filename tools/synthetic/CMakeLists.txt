@@ -14,7 +14,7 @@ target_link_libraries(quorra_scenario PUBLIC quorra_ensemble Quorra::quorra CLI1
 add_executable(quorra-synthetic-host host_main.cpp)
 target_link_libraries(quorra-synthetic-host PRIVATE quorra_scenario Threads::Threads)
 install(TARGETS quorra-synthetic-host)
-set_target_properties(quorra-synthetic-host PROPERTIES INSTALL_RPATH $ORIGIN/../${CMAKE_INSTALL_LIBDIR})
+quorra_final_rpath(quorra-synthetic-host $ORIGIN/../${CMAKE_INSTALL_LIBDIR} $ORIGIN/../lib)
 
 set(MPI_CXX_SKIP_MPICXX ON)
 find_package(MPI REQUIRED COMPONENTS CXX)

@@ -12,10 +12,9 @@ _FROM_PIP = _PACKAGE / "bundle" / "bin" / "quorra"
 
 def find_program() -> str | None:
     """The one that was installed with this package, or else any on the PATH."""
-    beside_us = [
-        _FROM_PIP.parent,
-        *(folder / "bin" for folder in _PACKAGE.parents[1:4]),
-    ]
+    # No other folder above the package is searched: it could be one like /tmp.
+    prefix = _PACKAGE.parents[1:2] if _PACKAGE.parent.name == "python" else _PACKAGE.parents[3:4]
+    beside_us = [_FROM_PIP.parent, *(folder / "bin" for folder in prefix)]
     return shutil.which("quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()]))
 
 

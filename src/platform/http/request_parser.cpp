@@ -33,17 +33,20 @@ RequestParser::Progress RequestParser::consume(std::string& input) {
     if (input.empty()) return Progress::kNeedsMore;
     const bool had_head = beast_->is_header_done();
     boost::beast::error_code error;
-    input.erase(0, beast_->put(boost::asio::const_buffer(input.data(), input.size()), error));
-    // The second test is for headers and chunk sizes that never end.
-    if (error == beast::error::need_more && input.size() <= kMostHeadBytes) {
-      return Progress::kNeedsMore;
-    }
-    if (error == beast::error::body_limit || error == beast::error::header_limit ||
-        error == beast::error::need_more) {
+    const size_t used = beast_->put(boost::asio::const_buffer(input.data(), input.size()), error);
+    input.erase(0, used);
+    used_ += used;
+    // Beast's own limit holds only for one call, and not for chunks' sizes or trailers.
+    const bool needs_more = error == beast::error::need_more;
+    const size_t besides_body =
+        used_ - beast_->get().body().size() + (needs_more ? input.size() : 0);
+    if (besides_body > kMostHeadBytes || error == beast::error::body_limit ||
+        error == beast::error::header_limit) {
       throw Error(413,
                   fmt::format("a request may have {} bytes of headers and {} of body. Split it.",
                               kMostHeadBytes, kMostBodyBytes));
     }
+    if (needs_more) return Progress::kNeedsMore;
     if (error) throw Error(400, fmt::format("this is not an HTTP request: {}.", error.message()));
     if (!had_head && beast_->is_header_done()) {
       take_head();

@@ -27,6 +27,7 @@ class RequestParser {
   void take_head();
 
   std::unique_ptr<Beast> beast_;
+  size_t used_ = 0;  // bytes of input
   Request request_;
 };
 
