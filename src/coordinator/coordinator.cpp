@@ -48,7 +48,9 @@ class CoordinatorNode : public Coordinator {
       health.waiting_for = "etcd to answer. Most of its members must be running, and reachable";
     } else if (!other_leader()) {
       health.leader.reset();
-      health.waiting_for = "a coordinator to be elected";
+      health.waiting_for = unread_mark_.empty()
+                               ? "a coordinator to be elected"
+                               : "a coordinator that can read the high-water mark: " + unread_mark_;
     }
     return health;
   }
@@ -75,7 +77,16 @@ class CoordinatorNode : public Coordinator {
     inbound_.dismiss_all();  // they call again, and say everything afresh
     if (!leadership_) return;
     spdlog::info("elected");
-    std::optional<uint64_t> high_water_mark = high_water_mark_.read();
+    std::optional<uint64_t> high_water_mark;
+    try {
+      high_water_mark = high_water_mark_.read();
+      unread_mark_.clear();
+    } catch (const UserError& error) {
+      // Without the mark a rollback would go unseen. Another coordinator may be able to read it.
+      unread_mark_ = error.what();
+      spdlog::error("resigning: {}", unread_mark_);
+      return election_.resign(1s);
+    }
     founding_recorded_ = founding_recorded_ || high_water_mark > 0;
     if (published_ > 0) high_water_mark = std::max(high_water_mark.value_or(0), published_);
     leader_.emplace(loop_, inbound_, store_, election_, config_, high_water_mark,
@@ -119,6 +130,7 @@ class CoordinatorNode : public Coordinator {
   std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards()};
   uint64_t published_ = 0;
   uint64_t raised_to_ = 0;
+  std::string unread_mark_;  // why it could not be read at the last election
   bool raising_ = false;
   bool founding_recorded_ = false;  // the high-water mark is above 0
   Deferred follow_election_{loop_, [this] { follow_election(); }};

@@ -48,7 +48,7 @@ std::vector<NodeCores> nodes_of_slurm(const std::string& list) {
 }
 
 std::vector<NodeCores> nodes_in_file(const std::string& path) {
-  const std::optional<std::string> text = read_file(path);
+  const std::optional<std::string> text = try_read_file(path);
   if (text) return read_node_file(*text);
   throw UserError(
       fmt::format("cannot read the allocation's node file, {}: {}.", path, std::strerror(errno)));

@@ -28,7 +28,7 @@ void write_ending(const std::filesystem::path& study_dir, const Ending& ending) 
 
 std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
   const std::optional<std::string> text =
-      read_file(study_dir / study::Entry::kLauncher / kEndingFile);
+      try_read_file(study_dir / study::Entry::kLauncher / kEndingFile);
   if (!text) return std::nullopt;
   try {
     const auto json = nlohmann::json::parse(*text);
@@ -48,7 +48,7 @@ void write_wait_reason(const std::filesystem::path& study_dir, const std::string
 }
 
 std::string read_wait_reason(const std::filesystem::path& study_dir) {
-  return read_file(study_dir / study::Entry::kLauncher / kWaitReasonFile).value_or("");
+  return try_read_file(study_dir / study::Entry::kLauncher / kWaitReasonFile).value_or("");
 }
 
 }  // namespace quorra::launcher

@@ -33,7 +33,7 @@ bool has_exited(pid_t child) {
 }
 
 std::string proc_file(pid_t pid, std::string_view name) {
-  return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+  return try_read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
 }
 
 bool is_alive(pid_t pid) {

@@ -43,7 +43,12 @@ Environment environment_for_launch(const BatchSystem* system) {
 }
 
 void write_input(const fs::path& file, const std::string& text) {
-  if (make_folder(file.parent_path()) && std::ofstream(file) << text << std::flush) return;
+  if (make_folder(file.parent_path())) {
+    std::ofstream stream(file);
+    stream << text;
+    stream.close();  // NFS may report a failed write only now
+    if (stream) return;
+  }
   throw StartRefused(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)),
                      false);
 }

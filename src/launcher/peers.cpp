@@ -69,7 +69,7 @@ void Peers::post(Post post, TimePoint now) {
   write(name_, own_);
 }
 
-std::optional<PeerNews> Peers::read(TimePoint now) {
+std::optional<PeerNews> Peers::read(TimePoint now) try {
   if (now < next_read_) return std::nullopt;
   next_read_ = now + kInterval;
   if (name_ != kFirstName) {
@@ -80,6 +80,10 @@ std::optional<PeerNews> Peers::read(TimePoint now) {
     if (name != name_) hear(name, text, now);
   }
   return news_for_first(now);
+} catch (const FileError&) {
+  if (heard_.empty()) throw;
+  for (auto& [name, heard] : heard_) heard.changed = now;  // it is not they who are silent
+  return std::nullopt;
 }
 
 bool Peers::first_has_left() const {

@@ -24,9 +24,19 @@ constexpr std::string_view kLateMark = ".attaches-late";
 constexpr size_t kMostRemovals = 8;
 constexpr size_t kBytesPerQuotedLine = 160;
 
-bool present(const fs::path& path) {
-  std::error_code ignored;
-  return fs::exists(path, ignored);
+// Any word of a command is tried as a path, so one that this user cannot follow is simply no path.
+// Throws fs::filesystem_error if that cannot be told.
+bool present(const fs::path& path) try {
+  return is_there(path);
+} catch (const FileError& error) {
+  if (!may_pass(error.code())) return false;
+  throw fs::filesystem_error("cannot examine", path, {error.code(), std::generic_category()});
+}
+
+bool may_be_there(const fs::path& path) try {
+  return is_there(path);
+} catch (const FileError&) {
+  return true;
 }
 
 // Where an input goes in the work directory: at the same relative path, if it has one.
@@ -44,7 +54,7 @@ void copy_filled(const fs::path& from, const fs::path& to, const study::Placehol
     }
     return;
   }
-  const std::optional<std::string> text = read_file(from);
+  const std::optional<std::string> text = try_read_file(from);
   if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
   const bool binary = text->find('\0') != text->npos;
   if (!(std::ofstream(to) << (binary ? *text : study::fill(*text, values)) << std::flush)) {
@@ -120,9 +130,9 @@ JobSpec WorkDirs::prepare(JobId id) try {
   throw StartRefused(error.what(), true);
 }
 
-bool WorkDirs::was_prepared(JobId id) const { return present(work_dir(id)); }
+bool WorkDirs::was_prepared(JobId id) const { return may_be_there(work_dir(id)); }
 
-bool WorkDirs::attaches_late(JobId id) const { return present(work_dir(id) / kLateMark); }
+bool WorkDirs::attaches_late(JobId id) const { return may_be_there(work_dir(id) / kLateMark); }
 
 void announce_late_attach(const fs::path& study_dir) {
   const char* const run = std::getenv("QUORRA_RUN");
@@ -200,9 +210,8 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
   const std::string path = argument.substr(start);
   const bool outside = path.starts_with("../");
   if (!outside && present(work_dir / path)) return argument;
-  std::error_code ignored;
   const fs::path target = study_.home / path;
-  if (!(outside ? present(target) : fs::is_regular_file(target, ignored))) return argument;
+  if (!present(target) || !(outside || fs::is_regular_file(target))) return argument;
   return argument.substr(0, start) + (outside ? target : target.lexically_normal()).string();
 }
 

@@ -79,7 +79,11 @@ class Api:
         secret = (directory / "secret").read_text().strip()
 
         def urls() -> list[str]:
-            texts = [file.read_text() for file in sorted(directory.glob("coordinators/[!.]*"))]
+            texts = []
+            with contextlib.suppress(OSError):  # these are hints, and are read again at each try
+                for file in sorted(directory.glob("coordinators/[!.]*")):
+                    with contextlib.suppress(OSError):
+                        texts.append(file.read_text())
             return list(dict.fromkeys(word for word in " ".join(texts).split() if "://" in word))
 
         api = cls(

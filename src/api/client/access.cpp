@@ -13,7 +13,7 @@ ApiAccess api_access(const study::StudyDirectory& directory) {
       issue_certificate(directory.credentials(), http::kTlsPurpose, {}).authority;
   const std::filesystem::path file = directory.path() / study::Entry::kAuthority;
   try {
-    if (!same_key(read_file(file).value_or(""), authority) && !directory.is_gone())
+    if (!same_key(try_read_file(file).value_or(""), authority) && !directory.is_gone())
       replace_file(file, authority);
   } catch (const UserError&) {
     // The disk is full or read-only. That must not stop us, who do not need the file.

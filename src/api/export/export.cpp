@@ -380,7 +380,7 @@ std::string digest_of_sources(const study::StudyDirectory& directory, const stud
     if (!given || given->is_grid()) continue;
     const study::MeshSpec mesh = directory.recorded_mesh(*given, place);
     Encoder(sources).put(mesh.fingerprint);
-    Encoder(sources).put(checksum(bytes_of(read_file(mesh.file).value_or(""))));
+    Encoder(sources).put(checksum(bytes_of(try_read_file(mesh.file).value_or(""))));
   }
   return fmt::format("{:016x}", checksum(sources));
 }

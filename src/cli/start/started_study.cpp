@@ -79,8 +79,12 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
 StartedStudy::~StartedStudy() {
   supervisors_.reset();  // waits for any that a stop could not find yet
   if (directory_->is_replaced()) return;
-  if (run_lock_) stop_launching(*directory_, *roster_);
-  if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) bring_down(*directory_);
+  try {
+    if (run_lock_) stop_launching(*directory_, *roster_);
+    if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) bring_down(*directory_);
+  } catch (const UserError& error) {
+    fmt::print(stderr, "warning: the servers may be left running: {}\n", error.what());
+  }
 }
 
 bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {

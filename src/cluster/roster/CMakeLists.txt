@@ -1,1 +1,1 @@
-quorra_module(quorra_study_directory quorra_protocol_ledger nlohmann_json::nlohmann_json)
+quorra_module(quorra_study_directory quorra_protocol_ledger nlohmann_json::nlohmann_json spdlog::spdlog)

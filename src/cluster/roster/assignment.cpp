@@ -61,7 +61,7 @@ std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string&
 }
 
 bool uses_this_directory(const Roster& roster, const std::string& host) {
-  return std::filesystem::exists(roster.lock_file(supervisor_name(host)));
+  return is_there(roster.lock_file(supervisor_name(host)));
 }
 
 void configure_host(Roster& roster, const HostConfig& host_config) {
@@ -108,7 +108,7 @@ void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_c
       if (spec.host_config.host != host || spec.state == NodeSpec::State::kRetired) continue;
       if (spec.role == Role::kSupervisor) continue;
       const bool out_of_reach = spec.role == Role::kRank && !spec.host_config.data_dir.empty() &&
-                                !std::filesystem::exists(roster.data_dir(spec));
+                                !is_there(roster.data_dir(spec));
       if (out_of_reach || FileLock::holder(roster.lock_file(spec.name))) {
         emptied = false;
       } else {

@@ -1,6 +1,7 @@
 #include "cluster/roster/replicated_map.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <charconv>
 #include <ranges>
@@ -26,10 +27,19 @@ uint64_t microseconds_now() { return std::chrono::system_clock::now().time_since
 
 ReplicatedMap::ReplicatedMap(std::filesystem::path folder, std::function<bool()> may_store)
     : folder_(std::move(folder)), may_store_(std::move(may_store)) {
-  refresh();
+  read();
 }
 
 void ReplicatedMap::refresh() {
+  try {
+    read();
+    unreadable_ = false;
+  } catch (const FileError& error) {
+    if (!std::exchange(unreadable_, true)) spdlog::warn(error.what());
+  }
+}
+
+void ReplicatedMap::read() {
   const auto now = std::chrono::steady_clock::now();
   std::error_code ignored;
   const auto written = std::filesystem::last_write_time(folder_, ignored);
@@ -40,7 +50,7 @@ void ReplicatedMap::refresh() {
   const std::chrono::milliseconds rest =
       in_doubt ? kUnreadInDoubtPerHundredItems * (items / 100)
                : std::max<std::chrono::milliseconds>(kLongestUnread, kUnreadPerItem * items);
-  if (!disturbed && now < last_read_ + rest) return;
+  if (!disturbed && !unreadable_ && now < last_read_ + rest) return;
   last_read_ = now;
   for (const auto& [key, contents] : read_folder(folder_)) {
     MapItem item{.key = key};

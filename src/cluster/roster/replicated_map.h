@@ -25,10 +25,12 @@ struct MapItem {
 class ReplicatedMap {
  public:
   // Changes are only remembered, and not written to the folder, while `may_store` says no.
+  // Throws FileError unless it can read the whole folder.
   explicit ReplicatedMap(
       std::filesystem::path folder, std::function<bool()> may_store = [] { return true; });
 
-  // Reads what other processes have written. Cheap if there is nothing.
+  // Reads what other processes have written. Cheap if there is nothing. If some of that cannot be
+  // read, none is taken in, and the next call tries again.
   void refresh();
   const std::map<std::string, MapItem>& items() const { return items_; }
   std::vector<MapItem> list() const;
@@ -41,6 +43,7 @@ class ReplicatedMap {
   void merge(const std::vector<MapItem>& items);
 
  private:
+  void read();
   bool is_news(const MapItem& item) const;
   void remember(const MapItem& item);
   void store(const MapItem& item);
@@ -49,6 +52,7 @@ class ReplicatedMap {
   std::function<bool()> may_store_;
   std::map<std::string, MapItem> items_;
   uint64_t changes_ = 0;
+  bool unreadable_ = false;  // at the last try
   std::filesystem::file_time_type folder_written_;
   std::chrono::steady_clock::time_point last_read_;
   std::chrono::steady_clock::time_point last_disturbed_;

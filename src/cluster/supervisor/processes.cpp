@@ -56,7 +56,7 @@ int start_detached(const std::vector<std::string>& words, const std::filesystem:
 
 // Each word ends with a zero byte. Empty if there is no such process.
 std::string command_line_of(int pid) {
-  return read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
+  return try_read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
 }
 
 // If the process is the named node of this directory, waits a while for it to hold its lock.
@@ -106,8 +106,7 @@ bool was_left_behind(const study::StudyDirectory& directory, const Roster& roste
   const std::string words = pid ? command_line_of(*pid) : "";
   const size_t option = words.find(kOption);
   if (option == words.npos) return false;
-  std::error_code gone;
-  return !std::filesystem::equivalent(&words[option + kOption.size()], directory.path(), gone);
+  return !is_same_file(&words[option + kOption.size()], directory.path());
 }
 
 bool LockKeeper::keep() {

@@ -8,7 +8,9 @@
 #include <cstring>
 #include <mutex>
 #include <random>
+#include <thread>
 #include <utility>
+#include <vector>
 
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
@@ -20,17 +22,85 @@ namespace {
 namespace fs = std::filesystem;
 
 [[noreturn]] void fail(std::string_view action, const fs::path& path, int error) {
-  throw UserError(
-      fmt::format("cannot {} {}: {}.\n  Check that its disk has room, and that you may "
-                  "write there.",
-                  action, path.string(), std::strerror(error)));
+  throw FileError(fmt::format("cannot {} {}: {}.\n  Check that its disk has room, and that you may "
+                              "write there.",
+                              action, path.string(), std::strerror(error)),
+                  error);
 }
 
-void sync_name_of(const fs::path& path) {
-  const int folder = open_file(fs::absolute(path).parent_path().c_str(), O_RDONLY);
-  if (folder < 0) return;
-  ::fsync(folder);
-  ::close(folder);
+bool shows_absence(int error) {
+  return error == ENOENT || error == ENOTDIR || error == ENAMETOOLONG;
+}
+
+// Calls `once`, which returns false and sets errno if it fails. On NFS, a file that another host is
+// replacing can be stale for a moment. A lack of descriptors has been waited out already.
+bool look(const auto& once) {
+  for (const int pause_ms : {0, 10, 60}) {
+    if (once()) return true;
+    if (!may_pass(errno) || lacks_descriptors(errno)) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms));
+  }
+  return once();
+}
+
+std::optional<struct stat> status_of(const fs::path& path) {
+  struct stat status;
+  if (look([&] { return ::stat(path.c_str(), &status) == 0; })) return status;
+  if (shows_absence(errno)) return std::nullopt;
+  throw FileError("examine", path, errno);
+}
+
+bool read_once(const fs::path& path, std::string& contents) {
+  const int descriptor = open_file(path.c_str(), O_RDONLY);
+  if (descriptor < 0) return false;
+  contents.clear();
+  char block[16384];
+  ssize_t size;
+  while ((size = TEMP_FAILURE_RETRY(::read(descriptor, block, sizeof block))) > 0) {
+    contents.append(block, size);
+  }
+  const int error = errno;
+  ::close(descriptor);
+  errno = error;
+  return size == 0;
+}
+
+bool list_once(const fs::path& folder, std::vector<std::string>& names) {
+  names.clear();
+  std::error_code error;
+  for (fs::directory_iterator entry = open_folder(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  errno = error.value();
+  return !error;
+}
+
+// Tells `on_failure` of each path that may be there, but cannot be read.
+std::map<std::string, std::string> read_each(const fs::path& folder, const auto& on_failure) {
+  std::vector<std::string> names;
+  if (!look([&] { return list_once(folder, names); }) && !shows_absence(errno)) on_failure(folder);
+  std::map<std::string, std::string> files;
+  for (const std::string& name : names) {
+    if (name.starts_with('.')) continue;
+    const fs::path file = folder / name;
+    if (auto contents = try_read_file(file)) {
+      files[name] = std::move(*contents);
+    } else if (!shows_absence(errno) && errno != EISDIR) {
+      on_failure(file);
+    }
+  }
+  return files;
+}
+
+// False if that fails; errno says why. A folder that may be written but not read cannot be synced,
+// nor can any on some file systems, and neither is a reason to refuse it.
+bool sync_name_of(const fs::path& path) {
+  const fs::path above = fs::absolute(path).parent_path();
+  Descriptor folder;
+  look([&] { return bool(folder = Descriptor(open_file(above.c_str(), O_RDONLY))); });
+  if (!folder) return errno == EACCES;
+  return ::fsync(folder.get()) == 0 || errno == EINVAL || errno == ENOTSUP || errno == ENOSYS;
 }
 
 void make_folder_of(const fs::path& path) {
@@ -55,16 +125,18 @@ fs::path draft_of(const fs::path& path) {
 void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
   make_folder_of(path);
   const fs::path draft = draft_of(path);
-  const Descriptor file(open_file(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode));
+  Descriptor file(open_file(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode));
   if (!file) fail("write", path, errno);
+  // NFS may report a failed write only at the close.
   const bool done = write_all(file.get(), contents(file.get())) &&
-                    (!sync || ::fsync(file.get()) == 0) &&
+                    (!sync || ::fsync(file.get()) == 0) && ::close(file.release()) == 0 &&
                     ::rename(draft.c_str(), path.c_str()) == 0;
   const int error = errno;
   if (!done) {
     ::unlink(draft.c_str());
     fail("write", path, error);
   }
+  if (sync && !sync_name_of(path)) fail("write", path, errno);
 }
 
 // Closing any descriptor of a file drops the process's lock on it, so these must not be opened.
@@ -85,53 +157,72 @@ struct flock whole_file() {
 
 }  // namespace
 
+bool may_pass(int error) {
+  switch (error) {
+    case EACCES:
+    case EEXIST:
+    case EINVAL:
+    case EISDIR:
+    case ELOOP:
+    case EPERM:
+    case EROFS:
+    case ESRCH:  // from /proc, of a process that has ended
+      return false;
+    default:
+      return !shows_absence(error);
+  }
+}
+
+FileError::FileError(std::string_view action, const fs::path& path, int code)
+    : FileError(fmt::format("cannot {} {}: {}.\n  Check its disk and its permissions, and try again.",
+                            action, path.string(), std::strerror(code)),
+                code) {}
+
 bool make_folder(const fs::path& folder) {
-  if (::access(folder.c_str(), F_OK) == 0) return true;
+  if (look([&] { return ::access(folder.c_str(), F_OK) == 0; })) return true;
+  if (may_pass(errno)) return false;
   const fs::path above = fs::absolute(folder).parent_path();
   struct stat status;
   if (!make_folder(above) || ::stat(above.c_str(), &status) != 0) return false;
   const bool shared = (status.st_mode & 07777) == kOpenToGroup;
   if (::mkdir(folder.c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
-  sync_name_of(folder);
-  return true;
+  return sync_name_of(folder);
+}
+
+bool is_there(const fs::path& path) { return status_of(path).has_value(); }
+
+bool is_same_file(const fs::path& one, const fs::path& other) {
+  const std::optional<struct stat> first = status_of(one), second = status_of(other);
+  return first && second && first->st_dev == second->st_dev && first->st_ino == second->st_ino;
+}
+
+std::optional<std::string> try_read_file(const fs::path& path) {
+  std::string contents;
+  if (look([&] { return read_once(path, contents); })) return contents;
+  return std::nullopt;
 }
 
 std::optional<std::string> read_file(const fs::path& path) {
-  const int descriptor = open_file(path.c_str(), O_RDONLY);
-  if (descriptor < 0) return std::nullopt;
-  std::string contents;
-  char block[16384];
-  ssize_t size;
-  while ((size = TEMP_FAILURE_RETRY(::read(descriptor, block, sizeof block))) > 0) {
-    contents.append(block, size);
-  }
-  const int error = errno;
-  ::close(descriptor);
-  errno = error;
-  return size == 0 ? std::optional(contents) : std::nullopt;
+  std::optional<std::string> contents = try_read_file(path);
+  if (!contents && !shows_absence(errno)) throw FileError("read", path, errno);
+  return contents;
 }
 
 std::map<std::string, std::string> read_folder(const fs::path& folder) {
-  std::map<std::string, std::string> files;
-  std::error_code error;
-  for (fs::directory_iterator entry = open_folder(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (name.starts_with('.')) continue;
-    if (auto contents = read_file(entry->path())) files[name] = std::move(*contents);
-  }
-  return files;
+  return read_each(folder, [](const fs::path& path) { throw FileError("read", path, errno); });
+}
+
+std::map<std::string, std::string> try_read_folder(const fs::path& folder) {
+  return read_each(folder, [](const fs::path&) {});
 }
 
 void replace_file(const fs::path& path, std::string_view contents, int mode) {
   replace(
       path, [=](int) { return contents; }, mode, true);
-  sync_name_of(path);
 }
 
 void replace_file(const fs::path& path, const std::function<std::string(int)>& contents) {
   replace(path, contents, 0644, true);
-  sync_name_of(path);
 }
 
 void replace_hint(const fs::path& path, std::string_view contents) {
@@ -228,12 +319,14 @@ bool FileLock::is_released(const fs::path& path) {
 std::optional<int> FileLock::holder(const fs::path& path) {
   const std::lock_guard guard(held_mutex);
   if (descriptor_holding(path)) return ::getpid();
-  const int descriptor = open_file(path.c_str(), O_RDONLY);
-  if (descriptor < 0) return lacks_descriptors(errno) ? std::optional(0) : std::nullopt;
-  struct flock range = whole_file();
-  const bool held = ::fcntl(descriptor, F_GETLK, &range) == 0 && range.l_type != F_UNLCK;
-  ::close(descriptor);
-  return held ? std::optional(std::max(range.l_pid, 0)) : std::nullopt;
+  struct flock range;
+  const bool answered = look([&] {
+    const Descriptor file(open_file(path.c_str(), O_RDONLY));
+    range = whole_file();
+    return file && ::fcntl(file.get(), F_GETLK, &range) == 0;
+  });
+  if (!answered) return shows_absence(errno) ? std::nullopt : std::optional(0);
+  return range.l_type == F_UNLCK ? std::nullopt : std::optional(std::max(range.l_pid, 0));
 }
 
 }  // namespace quorra::inline platform

@@ -1,4 +1,5 @@
-// Small whole files that many processes share.
+// Small whole files that many processes share. "I could not look" is never "it is not there": a
+// look that fails is repeated a few times, within a tenth of a second, and then throws FileError.
 #pragma once
 
 #include <filesystem>
@@ -8,7 +9,24 @@
 #include <string>
 #include <string_view>
 
+#include "platform/base/errors.h"
+
 namespace quorra::inline platform {
+
+// Whether this errno tells of a fault of the moment, and not of the path or its permissions.
+bool may_pass(int error);
+
+// A file could not be examined, read or written. It may well be there.
+class FileError : public UserError {
+ public:
+  FileError(const std::string& message, int code) : UserError(message), code_(code) {}
+  // For a failure to `action` the path, such as "read".
+  FileError(std::string_view action, const std::filesystem::path& path, int code);
+  int code() const { return code_; }
+
+ private:
+  int code_;
+};
 
 // The mode of a folder that has been opened to its group, which new entries inherit.
 constexpr unsigned kOpenToGroup = 02750;
@@ -17,14 +35,23 @@ constexpr unsigned kOpenToGroup = 02750;
 // has been opened to a group. False if that fails; errno says why.
 bool make_folder(const std::filesystem::path& folder);
 
-// Nothing if it cannot be read; errno says why.
+// These follow links. Two paths are not the same file if either leads nowhere.
+bool is_there(const std::filesystem::path& path);
+bool is_same_file(const std::filesystem::path& one, const std::filesystem::path& other);
+
+// Nothing only if there is no such file.
 std::optional<std::string> read_file(const std::filesystem::path& path);
 
 // The contents of each file in `folder`, by name, less those that replace_file() is still writing.
+// Empty if there is no such folder.
 std::map<std::string, std::string> read_folder(const std::filesystem::path& folder);
 
+// These never throw, and leave out whatever cannot be read. They are for hints, and for callers
+// that report errno themselves. Nothing may be concluded from what they do not return.
+std::optional<std::string> try_read_file(const std::filesystem::path& path);
+std::map<std::string, std::string> try_read_folder(const std::filesystem::path& folder);
+
 // Readers see the old contents or the new, even after a power cut. Makes the folder if need be.
-// Throws UserError.
 void replace_file(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
 
 // The same, for contents that describe the file that they go into.
@@ -35,7 +62,6 @@ void replace_file(const std::filesystem::path& path,
 void replace_hint(const std::filesystem::path& path, std::string_view contents);
 
 // Returns once all that any program has written on this folder's file system is on its disk.
-// Throws UserError.
 void sync_file_system(const std::filesystem::path& folder);
 
 // A lock that lasts until it is destroyed or its process ends, however that happens. Its children
@@ -45,7 +71,8 @@ class FileLock {
   // Nothing if another process holds it. Throws UserError.
   static std::optional<FileLock> try_take(const std::filesystem::path& path);
   static FileLock take(const std::filesystem::path& path);
-  // The holder's process id, which is 0 if it cannot be seen from here; nothing if there is none.
+  // The holder's process id; nothing if there is none. It is 0 if the process cannot be seen from
+  // here, or the lock could not be examined.
   static std::optional<int> holder(const std::filesystem::path& path);
   // Whether its file is there, and has no holder. A deleted file does not tell if its holder lives.
   static bool is_released(const std::filesystem::path& path);

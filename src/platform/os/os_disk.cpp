@@ -11,6 +11,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
 #include "platform/os/os_file.h"
 
 namespace quorra::inline platform {
@@ -38,8 +39,10 @@ class OsDisk final : public Disk {
     std::error_code error;
     for (fs::directory_iterator entry = open_folder(path_, error), end; entry != end;
          entry.increment(error)) {
-      std::error_code vanished;
-      if (entry->is_regular_file(vanished)) names.push_back(entry->path().filename());
+      std::error_code unseen;
+      if (entry->is_regular_file(unseen)) names.push_back(entry->path().filename());
+      if (unseen && may_pass(unseen.value()))
+        throw_disk_error("examine", entry->path(), unseen.value());
     }
     if (error) throw_disk_error("list", path_, error.value());
     std::ranges::sort(names);

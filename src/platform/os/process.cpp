@@ -259,7 +259,7 @@ ToolResult run_tool(const std::vector<std::string>& command, const Environment& 
       if (std::chrono::steady_clock::now() > deadline) ::kill(-pid, SIGKILL);
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
     }
-    result = {status == 0, read_file(fmt::format("/proc/self/fd/{}", file)).value_or("")};
+    result = {status == 0, try_read_file(fmt::format("/proc/self/fd/{}", file)).value_or("")};
     if (WIFSIGNALED(status)) result.output += command.front() + " did not answer in time";
   } catch (const std::system_error& error) {
     const bool passing = lacks_descriptors(error.code().value());

@@ -73,7 +73,7 @@ void read_table(TomlTable& design, const std::filesystem::path& table_copy, Stud
   std::string name;
   design.get("table", name);
   const std::filesystem::path file = table_copy.empty() ? study.home / name : table_copy;
-  const std::optional<std::string> text = read_file(file);
+  const std::optional<std::string> text = try_read_file(file);
   if (!text) {
     design.refuse("table", fmt::format("names {}, which cannot be read: {}.", file.string(),
                                        std::strerror(errno)));

@@ -177,7 +177,7 @@ std::string warnings_about(const Study& study) {
 }
 
 Study read_study(const std::filesystem::path& file) {
-  const std::optional<std::string> text = read_file(file);
+  const std::optional<std::string> text = try_read_file(file);
   if (!text) {
     throw UserError(
         fmt::format("cannot read the study file {}: {}.", file.string(), std::strerror(errno)));

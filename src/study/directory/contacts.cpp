@@ -36,7 +36,7 @@ std::vector<std::string> FileContacts::urls() const {
 void FileContacts::learn(const std::vector<Address>& coordinators) {
   const std::string lines = fmt::format("{}\n", fmt::join(coordinators, "\n"));
   try {
-    if (read_file(folder_ / kLearnt) == lines) return;
+    if (try_read_file(folder_ / kLearnt) == lines) return;
     // A directory that has been moved or deleted is not made again.
     if (std::error_code error; std::filesystem::exists(folder_.parent_path(), error))
       replace_hint(folder_ / kLearnt, lines);
@@ -48,7 +48,7 @@ void FileContacts::learn(const std::vector<Address>& coordinators) {
 void FileContacts::announce(const std::string& name, const Address& address,
                             const std::string& url) {
   const std::string line = fmt::format("{} {}\n", address, url);
-  if (read_file(folder_ / name) != line) replace_file(folder_ / name, line);
+  if (try_read_file(folder_ / name) != line) replace_file(folder_ / name, line);
 }
 
 void FileContacts::withdraw(const std::string& name) {
@@ -72,7 +72,7 @@ std::vector<FileContacts::Contact> FileContacts::read() const {
       }
     }
   };
-  std::map<std::string, std::string> files = read_folder(folder_);
+  std::map<std::string, std::string> files = try_read_folder(folder_);
   add(files[kLearnt]);
   for (const auto& [name, contents] : files) add(contents);
   return contacts;

@@ -33,7 +33,7 @@ T unguessable() {
 }
 
 std::string must_read(const fs::path& file) {
-  if (auto contents = read_file(file)) return *contents;
+  if (auto contents = try_read_file(file)) return *contents;
   throw UserError(
       fmt::format("cannot read {}: {}.\n  The study cannot be used without it. Restore it, or copy "
                   "it from another host of the study.",
@@ -41,10 +41,7 @@ std::string must_read(const fs::path& file) {
 }
 
 // Empty if there is no such file, which must not be confused with one that cannot be read.
-std::string read_if_there(const fs::path& file) {
-  std::error_code error;
-  return fs::exists(file, error) || error ? must_read(file) : "";
-}
+std::string read_if_there(const fs::path& file) { return is_there(file) ? must_read(file) : ""; }
 
 void write_identity(const fs::path& path, const Identity& identity) {
   Bytes bytes = encode(identity);
@@ -54,8 +51,7 @@ void write_identity(const fs::path& path, const Identity& identity) {
 
 Identity read_identity(const fs::path& path) {
   const fs::path file = path / Entry::kIdentity;
-  std::error_code error;
-  if (!check_study_directory(path) || (!fs::exists(file, error) && !error)) {
+  if (!check_study_directory(path) || !is_there(file)) {
     throw UserError(
         fmt::format("there is no study in {}.\n  Name the directory that was given to `quorra run` "
                     "or `quorra up` as --dir.",
@@ -129,8 +125,7 @@ StudyDirectory::StudyDirectory(const fs::path& path)
       folder_inode_(inode_of(path_)) {}
 
 bool StudyDirectory::holds_study(const fs::path& path) {
-  std::error_code error;
-  return fs::exists(path / Entry::kIdentity, error);
+  return is_there(path / Entry::kIdentity);
 }
 
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
@@ -148,15 +143,15 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) 
 }
 
 void StudyDirectory::store_texts(const std::string& study, const std::string& table) const {
-  if (!table.empty() && read_file(table_file()) != table) replace_file(table_file(), table);
-  if (read_file(study_file()) != study) replace_file(study_file(), study);
+  if (!table.empty() && try_read_file(table_file()) != table) replace_file(table_file(), table);
+  if (try_read_file(study_file()) != study) replace_file(study_file(), study);
 }
 
 void StudyDirectory::store_mesh_fingerprints(const MeshFingerprints& meshes) const {
   const fs::path file = path_ / Entry::kFingerprint;
   const bool any = std::ranges::any_of(meshes, [](const auto& mesh) { return mesh.has_value(); });
   const std::string contents(any ? text_of(encode(meshes)) : "");
-  if (read_file(file).value_or("") != contents) replace_file(file, contents);
+  if ((is_there(file) ? try_read_file(file) : "") != contents) replace_file(file, contents);
 }
 
 MeshFingerprints StudyDirectory::mesh_fingerprints() const {
@@ -178,7 +173,7 @@ void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fin
   const fs::path copy = mesh_copy(path_, encode(fingerprint));
   if (file == copy) return;
   const std::string contents = must_read(file);
-  if (read_file(copy) != contents) replace_file(copy, contents);
+  if (try_read_file(copy) != contents) replace_file(copy, contents);
 }
 
 MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {
@@ -190,7 +185,7 @@ MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {
     mesh.fingerprint = "unknown";  // no file matches it, but the study can still be started
   }
   const fs::path copy = mesh_copy(path_, bytes_of(mesh.fingerprint));
-  if (std::error_code error; fs::exists(copy, error)) mesh.file = copy;
+  if (is_there(copy)) mesh.file = copy;
   return mesh;
 }
 
@@ -232,12 +227,13 @@ bool StudyDirectory::is_gone() const try {
 
 bool StudyDirectory::is_replaced() const {
   const uint64_t inode = inode_of(path_);
-  return (inode != 0 && inode != folder_inode_) || is_gone();
+  return (inode != 0 && folder_inode_ != 0 && inode != folder_inode_) || is_gone();
 }
 
 std::optional<fs::path> StudyDirectory::place_outside(const fs::path& entry) const {
   std::error_code error;
   const fs::path place = fs::weakly_canonical(entry, error);
+  if (error && may_pass(error.value())) throw FileError("examine", entry, error.value());
   const bool within = std::ranges::mismatch(path_, place).in1 == path_.end();
   return error || within ? std::nullopt : std::optional(place);
 }

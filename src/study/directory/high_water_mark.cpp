@@ -36,8 +36,8 @@ std::optional<uint64_t> FileHighWaterMark::read() {
 
 void FileHighWaterMark::raise(uint64_t index) {
   const std::lock_guard lock(raising_);
-  if (index <= index_in(read_file(file_).value_or("0")) || directory_.is_replaced()) return;
   try {
+    if (index <= index_in(read_file(file_).value_or("0")) || directory_.is_replaced()) return;
     replace_file(file_, std::to_string(index) + "\n");
     std::error_code ignored;
     std::filesystem::remove(file_.parent_path() / "created", ignored);

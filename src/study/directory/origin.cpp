@@ -94,11 +94,13 @@ bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
          birth_of(about) <= birth_of_file;
 }
 
-bool are_twins(const fs::path& one, const fs::path& other) {
-  std::error_code error;
-  if (fs::equivalent(one, other, error) || error) return false;
+// One that is closed to this user is somebody else's study. One that cannot be read may be a twin.
+bool are_twins(const fs::path& one, const fs::path& other) try {
+  if (is_same_file(one, other)) return false;
   const std::optional<std::string> secret = read_file(one / Entry::kSecret);
   return secret && secret == read_file(other / Entry::kSecret);
+} catch (const FileError& error) {
+  return may_pass(error.code());
 }
 
 }  // namespace
@@ -118,7 +120,7 @@ Origin examine_origin(const fs::path& study_path) {
   if (vouched_for && fs::equivalent(vouched_for, study_path, missing)) return Origin::kMoved;
   const auto found = recorded_and_observed(study_path);
   if (!found)
-    return fs::exists(study_path / Entry::kOrigin, missing) ? Origin::kMaybeCopy : Origin::kUnknown;
+    return is_there(study_path / Entry::kOrigin) ? Origin::kMaybeCopy : Origin::kUnknown;
   const auto& [then, now] = *found;
   if (then.inode != now.inode ||
       (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||

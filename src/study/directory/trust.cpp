@@ -19,9 +19,12 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kGroupHeading = "This study is open to the group ";
 
+// Nothing if it is not there, or out of this user's reach, and so cannot be used either.
 std::optional<struct stat> status_of(const fs::path& path) {
   struct stat status;
-  return ::lstat(path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
+  if (::lstat(path.c_str(), &status) == 0) return status;
+  if (may_pass(errno)) throw FileError("examine", path, errno);
+  return std::nullopt;
 }
 
 // Only this user's own word counts: anyone can make a directory that claims to be open to a group.
@@ -86,7 +89,9 @@ std::string Trust::who_else_can_change(const fs::path& path, bool common) const 
   if (!trusts_user(status->st_uid)) return "belongs to another user, " + user_name(status->st_uid);
   if (S_ISLNK(status->st_mode)) {
     std::error_code dangling;
-    return who_else_can_change(fs::canonical(path, dangling), common);
+    const fs::path target = fs::canonical(path, dangling);
+    if (dangling && may_pass(dangling.value())) throw FileError("examine", path, dangling.value());
+    return who_else_can_change(target, common);
   }
   if (common && (status->st_mode & S_ISVTX)) return "";
   const Writers writers = writers_of(path, *status);
@@ -102,7 +107,7 @@ std::string Trust::who_else_can_change(const fs::path& path, bool common) const 
 }
 
 bool Trust::check(const fs::path& path) const {
-  if (::access(path.c_str(), F_OK) != 0) return false;
+  if (!is_there(path)) return false;
   const fs::path named = path.has_filename() ? path : path.parent_path();  // or a link is followed
   if (const std::string fact = who_else_can_change(named, false); !fact.empty())
     refuse(named, fact);
@@ -111,7 +116,8 @@ bool Trust::check(const fs::path& path) const {
 
 bool Trust::check_secret(const fs::path& file) const {
   struct stat status;
-  if (!check(file) || ::stat(file.c_str(), &status) != 0) return false;
+  if (!check(file)) return false;
+  if (::stat(file.c_str(), &status) != 0) throw FileError("examine", file, errno);
   // In a rootless container, the group to which the study was opened has no id of its own.
   const bool shared = opened_ || std::ranges::count(groups_, status.st_gid) > 0;
   if (!(status.st_mode & (shared ? S_IRWXO : S_IRWXO | S_IRWXG))) return true;
@@ -131,6 +137,7 @@ void Trust::check_entry(const fs::path& entry, int levels) const {
        inner.increment(error)) {
     check_entry(inner->path(), levels - 1);
   }
+  if (error && may_pass(error.value())) throw FileError("read", entry, error.value());
 }
 
 void Trust::make_data_folder(const fs::path& folder) const {

@@ -171,7 +171,7 @@ std::array<std::array<double, 3>, 2> Mesh::bounds() const {
 }
 
 Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes) try {
-  std::optional<std::string> contents = read_file(file);
+  std::optional<std::string> contents = try_read_file(file);
   if (!contents) throw CorruptData(std::strerror(errno));
   Mesh mesh = parse_mesh(VtuFile(std::move(*contents)));
   if (const size_t found = at_nodes ? mesh.points.size() / 3 : mesh.types.size(); found != cells) {

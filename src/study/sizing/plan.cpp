@@ -9,6 +9,7 @@
 #include "estimator/moments/moments.h"
 #include "estimator/stated/promise.h"
 #include "platform/base/readable.h"
+#include "platform/os/files.h"
 #include "platform/os/memory.h"
 #include "study/descriptors.h"
 #include "study/kept_values.h"
@@ -109,6 +110,7 @@ Machine this_machine(const fs::path& data) {
   std::error_code error;
   fs::path existing = fs::absolute(data);
   while (!fs::exists(existing, error) && existing.has_relative_path()) {
+    if (error && may_pass(error.value())) throw FileError("examine", existing, error.value());
     existing = existing.parent_path();
   }
   machine.free_disk = static_cast<double>(fs::space(existing, error).available);
