@@ -26,16 +26,12 @@ constexpr size_t kBytesPerQuotedLine = 160;
 
 // Any word of a command is tried as a path, so one that this user cannot follow is simply no path.
 // Throws fs::filesystem_error if that cannot be told.
-bool present(const fs::path& path) try {
-  return is_there(path);
-} catch (const FileError& error) {
+bool present(const fs::path& path) try { return is_there(path); } catch (const FileError& error) {
   if (!may_pass(error.code())) return false;
   throw fs::filesystem_error("cannot examine", path, {error.code(), std::generic_category()});
 }
 
-bool may_be_there(const fs::path& path) try {
-  return is_there(path);
-} catch (const FileError&) {
+bool may_be_there(const fs::path& path) try { return is_there(path); } catch (const FileError&) {
   return true;
 }
 

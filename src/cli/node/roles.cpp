@@ -203,12 +203,12 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   cluster::catch_stop_signals();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
   const study::StudyDirectory directory(study_path);
-  cluster::Roster roster(directory);
-  std::optional<FileLock> lock = FileLock::try_take(roster.lock_file(name));
+  std::optional<FileLock> lock = FileLock::try_take(directory.path() / study::Entry::kLocks / name);
   if (!lock) return spdlog::info("{} is running already", name);
   std::move(*lock).hold_until_exit();
 
   spdlog::info("{} starts, as process {}", name, ::getpid());
+  cluster::Roster roster(directory);
   try {
     constexpr void (*kRoles[])(Node&) = {be_launcher, be_coordinator, be_rank, be_etcd_member,
                                          be_supervisor};

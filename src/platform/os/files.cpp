@@ -174,9 +174,10 @@ bool may_pass(int error) {
 }
 
 FileError::FileError(std::string_view action, const fs::path& path, int code)
-    : FileError(fmt::format("cannot {} {}: {}.\n  Check its disk and its permissions, and try again.",
-                            action, path.string(), std::strerror(code)),
-                code) {}
+    : FileError(
+          fmt::format("cannot {} {}: {}.\n  Check its disk and its permissions, and try again.",
+                      action, path.string(), std::strerror(code)),
+          code) {}
 
 bool make_folder(const fs::path& folder) {
   if (look([&] { return ::access(folder.c_str(), F_OK) == 0; })) return true;

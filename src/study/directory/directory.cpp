@@ -124,9 +124,7 @@ StudyDirectory::StudyDirectory(const fs::path& path)
       secret_(read_secret(path_)),
       folder_inode_(inode_of(path_)) {}
 
-bool StudyDirectory::holds_study(const fs::path& path) {
-  return is_there(path / Entry::kIdentity);
-}
+bool StudyDirectory::holds_study(const fs::path& path) { return is_there(path / Entry::kIdentity); }
 
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
   replace_file(path / Entry::kSecret, new_secret() + "\n", 0600);

@@ -119,8 +119,7 @@ Origin examine_origin(const fs::path& study_path) {
   const char* vouched_for = std::getenv(kOriginalVariable);
   if (vouched_for && fs::equivalent(vouched_for, study_path, missing)) return Origin::kMoved;
   const auto found = recorded_and_observed(study_path);
-  if (!found)
-    return is_there(study_path / Entry::kOrigin) ? Origin::kMaybeCopy : Origin::kUnknown;
+  if (!found) return is_there(study_path / Entry::kOrigin) ? Origin::kMaybeCopy : Origin::kUnknown;
   const auto& [then, now] = *found;
   if (then.inode != now.inode ||
       (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||
