@@ -49,7 +49,6 @@ def test_one_hosts_damaged_roster_does_not_change_the_study(site):
     n01.must("up", site.file, "--no-wait")
 
 
-@pytest.mark.xfail(reason="an unreadable roster is taken for none")
 def test_a_failed_read_of_the_roster_does_not_stop_the_host(make_faulty_cluster, faults):
     cluster = make_faulty_cluster(synthetic_study(8)).up()
     play(cluster, [0])
@@ -65,7 +64,6 @@ def test_a_failed_read_of_the_roster_does_not_stop_the_host(make_faulty_cluster,
     assert within(30, lambda: cluster.status()["serving"]), f"nodes: {cluster.processes()}"
 
 
-@pytest.mark.xfail(reason="an unreadable roster is taken for none")
 def test_a_failed_read_of_the_roster_retires_no_rank(make_faulty_cluster, faults):
     cluster = make_faulty_cluster(synthetic_study(8)).up()
     cluster.quorra("server", "--ranks", 1)

@@ -122,7 +122,6 @@ def test_down_stops_nodes_whose_locks_were_dropped(make_faulty_cluster, faults):
     assert stopped or result.returncode != 0, f"{result.stdout} {cluster.processes()} are running."
 
 
-@pytest.mark.xfail(reason="one failed look at a lock kills every job")
 @pytest.mark.parametrize("call, error", [("getlk", ENOLCK), ("open", ESTALE)])
 def test_one_failed_look_at_a_lock_costs_no_simulation(make_faulty_cluster, faults, call, error):
     cluster = make_faulty_cluster(synthetic_study(4, "--seconds=10"))

@@ -18,7 +18,6 @@ from support.preload import preload
 from support.studies import check_live, play, synthetic_study
 
 
-@pytest.mark.xfail(reason="an unreadable mark hides a rollback")
 def test_an_unreadable_mark_does_not_hide_a_rollback(make_faulty_cluster, faults, tmp_path):
     cluster = make_faulty_cluster(synthetic_study(8)).up()
     play(cluster, [0, 1])
