@@ -17,6 +17,7 @@ namespace {
 
 constexpr auto kPoll = 200ms;
 constexpr auto kTimeout = 60s;
+constexpr auto kWaitBeforeStandingIn = 5s;
 // For a study that was not serving to begin with, and may need more than this drain.
 constexpr auto kShortTimeout = 10s;
 
@@ -63,7 +64,8 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
   }
 }
 
-void set_state(cluster::Roster& roster, cluster::NodeSpec spec, cluster::NodeSpec::State state) {
+void set_state(cluster::Roster& roster, const std::string& name, cluster::NodeSpec::State state) {
+  cluster::NodeSpec spec = roster.spec(name).value();
   spec.state = state;
   roster.set(spec);
 }
@@ -91,22 +93,33 @@ Remaining ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>
 }
 
 void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster,
-                 std::vector<cluster::NodeSpec> ranks) {
+                 const std::vector<cluster::NodeSpec>& leaving) {
+  std::vector<cluster::NodeSpec> ranks = leaving;
   std::erase_if(ranks,
                 [](const cluster::NodeSpec& spec) { return spec.role != cluster::Role::kRank; });
-  api::ApiClient api(api::api_access(directory), kTimeout);
-  Remaining remaining = ask_to_leave(api, ranks);
+  api::ApiClient api(api::api_access(directory), kWaitBeforeStandingIn);
+  const auto ask = [&] {
+    for (const auto deadline = std::chrono::steady_clock::now() + kTimeout;;) {
+      try {
+        return ask_to_leave(api, ranks);
+      } catch (const api::ApiError& error) {
+        if (!error.temporary() || std::chrono::steady_clock::now() > deadline) throw;
+      }
+      stand_in_for_the_dead(directory, roster, leaving);
+    }
+  };
+  Remaining remaining = ask();
   for (const cluster::NodeSpec& rank : ranks)
-    set_state(roster, rank, cluster::NodeSpec::State::kLeaving);
+    set_state(roster, rank.name, cluster::NodeSpec::State::kLeaving);
   if (remaining.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", remaining.shards);
   if (remaining.handoffs) fmt::print("Waiting for late shards to catch up\n");
   std::fflush(stdout);
   while (remaining.shards > 0 || remaining.votes || remaining.handoffs) {
     std::this_thread::sleep_for(kPoll);
-    remaining = ask_to_leave(api, ranks);
+    remaining = ask();
   }
   // A takeover asks for their votes until a later entry records that they were given up.
-  ask_to_leave(api, ranks);
+  ask();
 }
 
 // `nodes` may include some that are still wanted.
@@ -164,7 +177,7 @@ int drain(const std::string& path, const std::vector<std::string>& names) {
   std::vector<cluster::NodeSpec> watched = roster.wanted_nodes(server);
   watched.insert(watched.end(), named.begin(), named.end());
   for (const cluster::NodeSpec& spec : leaving)
-    set_state(roster, spec, cluster::NodeSpec::State::kRetired);
+    set_state(roster, spec.name, cluster::NodeSpec::State::kRetired);
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   cluster::stop_nodes(roster, leaving);
   await_handover(directory, roster, watched, was_serving);

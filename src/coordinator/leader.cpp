@@ -241,11 +241,16 @@ std::string Leader::waiting_for() const {
         describe_shards(lost), ledger.epoch(), absent_holders(lost));
   }
   if (const auto missing = sequencer_.missing_voters(); !missing.empty()) {
+    const auto is_beside_the_first = [&](const RankName& name) {
+      return sessions_.at(name).host() == sessions_.at(missing.front()).host();
+    };
+    std::vector<RankName> of_one_host;
+    std::ranges::copy_if(missing, std::back_inserter(of_one_host), is_beside_the_first);
     return fmt::format(
-        "{}, before more runs are acknowledged. The other ranks are too few to vote alone. Bring "
-        "it back; or, if its machine is gone for good, start it on another with `quorra server "
-        "--replace {}`",
-        describe_ranks(ledger, missing), missing.front());
+        "{}, before more runs are acknowledged. The other ranks are too few to vote alone, or all "
+        "on one host. Bring it back; or, if its machine is gone for good, drain that, or run "
+        "`quorra server --replace {}` on another",
+        describe_ranks(ledger, missing), fmt::join(of_one_host, " "));
   }
   std::vector<RankName> full;
   for (const auto& [name, rank] : sessions_.views()) {
@@ -253,7 +258,8 @@ std::string Leader::waiting_for() const {
   }
   if (!full.empty() && epochs_.held_up()) {
     return fmt::format(
-        "room on the disks of {}, before more runs are acknowledged. Make some, or add a rank",
+        "room on the disks of {}, before more runs are acknowledged. Make some, or add a rank on "
+        "the same host or a new one",
         describe_ranks(ledger, full));
   }
   if (epochs_.handoffs_full()) {

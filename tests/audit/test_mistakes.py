@@ -723,10 +723,28 @@ def test_a_machine_that_was_replaced_may_come_back(make_cluster: MakeCluster) ->
     assert_holds(study, [0, 1, 2])
 
 
+@pytest.mark.parametrize("dead", ["the first, with etcd and most ranks", "the second"])
+def test_either_of_two_hosts_can_be_drained_when_it_is_dead(
+    make_cluster: MakeCluster, dead: str
+) -> None:
+    first = make_cluster({"server": {"ranks": 3}}).up("--host", "127.0.0.2")
+    second = joined(make_cluster, first, "127.0.0.3")
+    second.quorra("server", "--ranks", 1)
+    play(first, [0])
+    first.wait_until_healthy()
+    lost, left = (second, first) if dead == "the second" else (first, second)
+    lost.kill_everything()
+    left.quorra("drain", "127.0.0.3" if lost is second else "127.0.0.2")
+    play(left, [1])
+    left.wait_until_healthy()
+    assert check_live(left) == [0, 1]
+
+
 def test_a_host_left_behind_never_exports_old_maps_as_new(make_cluster: MakeCluster) -> None:
     """Its own directory looks like that of a stopped study."""
     study = make_cluster().up("--host", "127.0.0.2")
     other = joined(make_cluster, study, "127.0.0.3")
+    joined(make_cluster, study, "127.0.0.4")  # one of two hosts could not go on alone
     play(study, [0])
     study.wait_until_healthy()
     other.quorra("export")
@@ -745,6 +763,7 @@ def test_an_invited_host_takes_no_other_mesh_for_the_studys(
     study = make_cluster({"mesh": {"file": "mesh.vtu"}})
     write_mesh(study, 0)
     other = joined(make_cluster, study.up("--host", "127.0.0.2"), "127.0.0.3")
+    joined(make_cluster, study, "127.0.0.4")  # one of two hosts could not go on alone
     play(study, [0])
     study.wait_until_healthy()
     write_mesh(study, 5000)

@@ -206,7 +206,8 @@ def test_a_host_that_is_cut_off_neither_says_that_the_study_has_stopped_nor_stop
         result = other.quorra("down", check=False)
     assert result.returncode == 1 and net + "1" in result.stderr and not other.processes()
 
-    assert other.status()["serving"]
+    # The study runs on, and like any on two hosts it waits for the second.
+    wait_until(lambda: f"({net}2:" in other.status()["waiting_for"], "the study to miss the host")
     other.quorra("drain", net + "2")
     play(study, [0])
 

@@ -1,9 +1,12 @@
 #include "cli/operate/handover.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <thread>
 
 #include "api/client/access.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/os_network.h"
 #include "protocol/wire/messages.h"
@@ -66,7 +69,64 @@ std::optional<std::string> why_not_serving(const study::StudyDirectory& director
   }
 }
 
+// Those of `leaving` that are down, if the leader asks for them to be replaced, and if that is no
+// more than the loss of one host.
+std::vector<cluster::NodeSpec> ranks_to_replace(const study::StudyDirectory& directory,
+                                                std::vector<cluster::NodeSpec> leaving) try {
+  const nlohmann::json status = api::ApiClient(api::api_access(directory), 0ms).get("/v1/status");
+  std::erase_if(leaving, [&](const cluster::NodeSpec& spec) {
+    return spec.role != cluster::Role::kRank ||
+           std::ranges::none_of(status.at("nodes"), [&](const nlohmann::json& node) {
+             return node.at("name") == spec.name && node.at("state") == "down";
+           });
+  });
+  const std::string wanted = status.at("waiting_for");
+  const auto is_wanted = [&](const cluster::NodeSpec& rank) {
+    return wanted.find("--replace") != std::string::npos &&
+           wanted.find(rank.name + " (") != std::string::npos;
+  };
+  const auto is_beside_the_first = [&](const cluster::NodeSpec& rank) {
+    return rank.host_config.host == leaving.front().host_config.host;
+  };
+  if (study::read_study(directory).server.replicas == 1 ||
+      std::ranges::none_of(leaving, is_wanted) ||
+      !std::ranges::all_of(leaving, is_beside_the_first)) {
+    return {};
+  }
+  return leaving;
+} catch (const api::ApiError& error) {
+  if (!error.temporary()) throw;
+  return {};
+}
+
 }  // namespace
+
+void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
+                           const std::vector<cluster::NodeSpec>& leaving) {
+  const std::set<std::string> up = cluster::gossip_once(directory, roster).answering;
+  std::optional<cluster::NodeSpec> heir;
+  for (const cluster::NodeSpec& rank : cluster::active(roster, cluster::Role::kRank)) {
+    if (up.contains(rank.host_config.host) &&
+        std::ranges::count(leaving, rank.name, &cluster::NodeSpec::name) == 0) {
+      heir = roster.spec(cluster::supervisor_name(rank.host_config.host));
+    }
+  }
+  if (!heir) return;
+  for (cluster::NodeSpec spec : leaving) {
+    if (spec.role != cluster::Role::kCoordinator && spec.role != cluster::Role::kEtcd) continue;
+    if (up.contains(spec.host_config.host) ||
+        roster.spec(spec.name).value().state == cluster::NodeSpec::State::kRetired)
+      continue;
+    spec.state = cluster::NodeSpec::State::kRetired;
+    roster.set(spec);
+  }
+  for (const cluster::NodeSpec& rank : ranks_to_replace(directory, leaving)) {
+    if (roster.spec(rank.name).value().host_config.host == heir->host_config.host) continue;
+    cluster::replace_rank(roster, rank.name, heir->host_config);
+    fmt::print("Replaced {} on {}, to hand over its vote\n", rank.name, heir->host_config.host);
+  }
+  cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
+}
 
 std::vector<std::string> await_departure(const study::StudyDirectory& directory,
                                          cluster::Roster& roster,

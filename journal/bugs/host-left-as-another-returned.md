@@ -1,0 +1,17 @@
+# The study stopped if a host left just as another returned
+
+**How it showed.** One of three hosts was cut off for some seconds, and came back as a second was cut off. Two were well
+at every moment, but nothing was acknowledged until the second was back.
+
+**Cause.** The absent host lost its votes once its shards had moved. Its ranks could not be appointed again without a
+quorum.
+
+**Fix.** A third host that has only fallen silent keeps one vote for 30 s. It cannot keep it for ever. If A and C may go
+on when B leaves, then A and B may not go on after A reboots, since that looks just like A on an old disk, having
+forgotten what it did with C. Any later power cut would then need a person. So after a longer absence the study still
+waits for the second host, and names it.
+
+**Cost.** For those 30 s, a reboot of one of the other two hosts waits for the third, or for a person.
+
+**Test.** `Hosts.OneThatWasCutOffReturnsAsAnotherLeaves`, and `Hosts.StudyThatHasLostOneOfThreeSurvivesALaterPowerCut`
+for the other side.
