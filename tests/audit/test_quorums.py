@@ -5,7 +5,6 @@ import pytest
 from audit.lab.scenario import assert_promises_hold
 
 
-@pytest.mark.xfail(reason="one host on an old disk outvotes the rest")
 @pytest.mark.parametrize(
     "ranks, fault",
     [("3,1", "first_host_on_an_old_disk"), ("2,2,2", "old_disk_among_the_ignorant:power")],
@@ -15,17 +14,14 @@ def test_one_host_on_an_old_disk_loses_no_run(tmp_path, ranks, fault):
     assert_promises_hold(tmp_path, ranks, "", fault)
 
 
-@pytest.mark.xfail(reason="the larger of two hosts cannot be replaced")
 def test_the_larger_of_two_hosts_can_be_replaced(tmp_path):
     assert_promises_hold(tmp_path, "2,1", "", "gone_and_remedied:1")
 
 
-@pytest.mark.xfail(reason="a replaced host gives stale answers")
 def test_a_host_that_was_replaced_while_cut_off_serves_nothing_stale(tmp_path):
     assert_promises_hold(tmp_path, "1,1", "", "replaced_while_only_cut_off")
 
 
-@pytest.mark.xfail(reason="an absent host loses its votes too soon")
 def test_the_study_goes_on_as_one_host_returns_and_another_leaves(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "one_returns_as_another_leaves")
 

@@ -6,7 +6,7 @@ but the study waited for ever, even after `--replace`.
 **Cause.** The larger host was a quorum by itself. So with its ranks empty, no leader could be sure of what had been
 acknowledged.
 
-**Fix.** [Every quorum spans two hosts](host-on-an-old-disk.md), so the survivor has seen all that was published. The
+**Fix.** [Every quorum spans two hosts](one-host-on-old-disk-outvotes-rest.md), so the survivor has seen all that was published. The
 status names all the ranks to replace, and `quorra drain` of the dead host does that by itself.
 
 **Cost.** The larger host no longer goes on without the smaller.
