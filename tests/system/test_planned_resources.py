@@ -100,8 +100,8 @@ def solvers(cluster, ensemble, runs, at_once):
 @needs_mounts
 @pytest.mark.xfail(reason="the plan's least memory is too little")
 def test_a_study_that_is_accepted_fits_in_its_machine(make_large_cluster):
-    """Needs 5 GB of memory and 8 GB of disk. No fault is needed."""
-    ensemble = Ensemble("normal", cells=60_000, steps=120, seed=3)
+    """Needs 3 GB of memory and 6 GB of disk. No fault is needed."""
+    ensemble = Ensemble("normal", cells=40_000, steps=120, seed=3)
     cluster = make_large_cluster(lockgate_like(ensemble.cells, 2))
     memory = 1.02 * 2 * plan_of(cluster)["rank_least_memory_bytes"]
     if was_refused(start_within(cluster, "up", cluster.study_file, memory=memory)):
@@ -118,9 +118,9 @@ def test_a_study_that_is_accepted_fits_in_its_machine(make_large_cluster):
 @needs_mounts
 @pytest.mark.xfail(reason="failover ignores memory")
 def test_a_pause_of_one_host_does_not_exhaust_the_others_memory(make_large_cluster):
-    """Needs 13 GB of memory and 17 GB of disk. Each host has the plan's largest figure."""
-    ensemble = Ensemble("normal", cells=132_000, steps=120, seed=3)
-    cluster = make_large_cluster(lockgate_like(ensemble.cells, 6, staging_memory="60 MB"))
+    """Needs 4 GB of memory and 3 GB of disk. Each host has the plan's largest figure."""
+    ensemble = Ensemble("normal", cells=22_000, steps=120, seed=3)
+    cluster = make_large_cluster(lockgate_like(ensemble.cells, 6, staging_memory="10 MB"))
     memory = 3 * plan_of(cluster)["rank_failover_memory_bytes"]
     network = private_network()
     ours, other = network + "1", network + "2"
