@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from audit.rig.site import READ, TIMED_OUT
+from audit.rig.site import READ
 from support.cluster import wait_until
 from support.studies import solver
 
@@ -102,7 +102,7 @@ def test_server_does_not_hang_after_quorra_run_was_killed(site):
     n01.off()  # a power cut
     job.wait()
     n01.on()
-    assert n01.quorra("server", "--host", "n01", timeout=40).returncode != TIMED_OUT
+    n01.must("server", "--host", "n01", timeout=40)
 
 
 @pytest.mark.xfail(reason="a finished study on local disks cannot be opened")
