@@ -74,8 +74,9 @@ void AsyncTransport::attach(const wire::Attach& attempt) {
   });
 }
 
-void AsyncTransport::seal(std::vector<uint32_t> rounded_fields) {
-  post([this, rounded_fields] { links_->attempt.value().seal(rounded_fields); });
+void AsyncTransport::seal(std::vector<uint32_t> rounded_fields,
+                          std::vector<protocol::PlaceMesh> places) {
+  post([this, rounded_fields, places] { links_->attempt.value().seal(rounded_fields, places); });
 }
 
 void AsyncTransport::note_unkept_send() {

@@ -111,7 +111,9 @@ RunWriter::Result RunWriter::attach_place(const char* name, const int64_t* cell_
     });
     agree_on_call(failure, kAttachPlaceCall - place);
     try {
-      plan_shuffle(place, std::span(cell_ids, count), {.centres = centres, .axes = axes});
+      const auto mesh =
+          plan_shuffle(place, std::span(cell_ids, count), {.centres = centres, .axes = axes});
+      if (mesh) place_meshes_.push_back({wanted, *mesh});
     } catch (SharedFailure& shared) {
       shared.reason = fmt::format("on the place \"{}\", {}", wanted, shared.reason);
       throw;
@@ -314,7 +316,7 @@ RunWriter::Result RunWriter::finish() {
   return guarded([&] {
     wait_for_room();  // to keep in step with any rank that has strayed into send()
     agree_on_call(failure_of([this] { step_order_->check_complete(); }), kFinishCall);
-    if (first()) transport_->seal(rounded_fields_);
+    if (first()) transport_->seal(rounded_fields_, place_meshes_);
     give_notice();
     epoch_ = wait_for_outcome();
     transport_.reset();  // first, since its thread may yet begin a detour

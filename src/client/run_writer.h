@@ -92,7 +92,8 @@ class RunWriter {
   uint32_t attempt_ = 0;
   Epoch epoch_ = 0;
   uint32_t slabs_sent_ = 0;
-  std::vector<uint32_t> rounded_fields_;  // as in wire::Progress
+  std::vector<uint32_t> rounded_fields_;  // this and the next are as in wire::Progress
+  std::vector<protocol::PlaceMesh> place_meshes_;
   Result ended_;
   std::optional<Blocks> blocks_;
   std::optional<StepOrder> step_order_;

@@ -5,10 +5,10 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "platform/base/errors.h"
-#include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
@@ -42,22 +42,54 @@ fs::path destination_of(const fs::path& input) {
   return path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
 }
 
-void copy_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values) {
-  if (fs::is_directory(from)) {
-    fs::create_directories(to);
-    for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
-      copy_filled(entry.path(), to / entry.path().filename(), values);
-    }
-    return;
-  }
+void copy_file_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values) {
   const std::optional<std::string> text = try_read_file(from);
   if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
   const bool binary = text->find('\0') != text->npos;
-  if (!(std::ofstream(to) << (binary ? *text : study::fill(*text, values)) << std::flush)) {
-    throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
-  }
+  std::ofstream copy(to);
+  copy << (binary ? *text : study::fill(*text, values));
+  copy.close();  // where NFS reports a spent quota
+  if (!copy) throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
   const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
   fs::permissions(to, (fs::status(from).permissions() | fs::perms::owner_write) & ~by_others);
+}
+
+// Whether this is a study's directory, or Quorra's own entry in one. A case's folder may hold
+// either.
+bool belongs_to_a_study(const fs::path& path) {
+  const auto holds_study = [](const fs::path& folder) {
+    return fs::is_directory(folder) && fs::exists(folder / study::Entry::kIdentity) &&
+           fs::exists(folder / study::Entry::kSecret);
+  };
+  const auto names_it = [&](const study::EntryFacts& facts) {
+    const bool input = facts.entry == study::Entry::kStudyFile ||
+                       facts.entry == study::Entry::kTable || facts.entry == study::Entry::kMeshes;
+    return !input && path.filename() == facts.name;
+  };
+  return holds_study(path) ||
+         (std::ranges::any_of(study::kEntries, names_it) && holds_study(path.parent_path()));
+}
+
+// `above` has the folders that are being read or written, into which no link may lead back.
+void copy_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values,
+                 std::set<fs::path> above) {
+  if (!fs::is_directory(from)) return copy_file_filled(from, to, values);
+  if (!above.insert(fs::canonical(from)).second) return;
+  fs::create_directories(to);
+  for (const fs::path& entry : fs::directory_iterator(from)) {
+    if (!belongs_to_a_study(entry)) copy_filled(entry, to / entry.filename(), values, above);
+  }
+}
+
+// Whatever has the name of a new work directory is not known to be Quorra's, so it is kept.
+void set_aside(const fs::path& path) {
+  if (!fs::exists(fs::symlink_status(path)) ||
+      (fs::is_directory(fs::symlink_status(path)) && fs::is_empty(path)))
+    return;
+  fs::path aside = path;
+  while (fs::exists(fs::symlink_status(aside))) aside += ".earlier";
+  fs::rename(path, aside);
+  spdlog::warn("{} was there already, and is now called {}", path.string(), aside.string());
 }
 
 std::vector<std::string> last_lines(const fs::path& file, size_t count) {
@@ -94,7 +126,12 @@ JobSpec WorkDirs::prepare(JobId id) try {
   if (!make_folder(spec.work_dir.parent_path())) {
     throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
   }
-  fs::remove_all(spec.work_dir);  // of an earlier study in this directory
+  if (prepared_.contains(spec.work_dir)) {
+    fs::remove_all(spec.work_dir);
+  } else {
+    set_aside(spec.work_dir);
+  }
+  prepared_.insert(spec.work_dir);
   fs::create_directory(spec.work_dir);
   place_inputs(spec.work_dir, values);
   for (const std::string& argument : study_.runs.command) {
@@ -119,9 +156,10 @@ JobSpec WorkDirs::prepare(JobId id) try {
       std::to_string(study::claim_for(credentials_, id.run, id.attempt));
   return spec;
 } catch (const fs::filesystem_error& error) {
-  throw StartRefused(
-      fmt::format("its work directory could not be prepared: {}", error.what()),
-      error.code() != std::errc::no_space_on_device && !lacks_descriptors(error.code().value()));
+  throw StartRefused(fmt::format("its work directory could not be prepared: {}", error.what()),
+                     !may_pass(error.code().value()));
+} catch (const FileError& error) {
+  throw StartRefused(error.what(), !may_pass(error.code()));
 } catch (const UserError& error) {
   throw StartRefused(error.what(), true);
 }
@@ -138,6 +176,7 @@ void announce_late_attach(const fs::path& study_dir) {
 
 // On other threads, since a case of many files can take seconds. Links are not followed.
 void WorkDirs::release(JobId id) {
+  prepared_.erase(work_dir(id));
   if (!study_.runs.remove_work_dirs) return;
   if (removals_.size() == kMostRemovals) removals_.pop_front();  // waits for it
   removals_.push_back(std::async(std::launch::async, [folder = work_dir(id)] {
@@ -191,7 +230,8 @@ void WorkDirs::place_inputs(const fs::path& work_dir, const study::Placeholders&
     return place;
   };
   for (const std::string& input : study_.runs.templates) {
-    copy_filled(study_.home / input, place_for(input), values);
+    copy_filled(study_.home / input, place_for(input), values,
+                {fs::canonical(work_dir.parent_path().parent_path())});
   }
   for (const std::string& input : study_.runs.links) {
     const std::string filled = study::fill(input, values);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <filesystem>
 #include <future>
+#include <set>
 
 #include "launcher/workspace.h"
 #include "platform/os/credentials.h"
@@ -38,6 +39,8 @@ class WorkDirs : public Workspace {
   Credentials credentials_;
   uint32_t planned_runs_;
   study::ParameterTable table_;
+  // A job that could not be started is prepared again. Those that counted are forgotten.
+  std::set<std::filesystem::path> prepared_;
   std::deque<std::future<void>> removals_;
 };
 

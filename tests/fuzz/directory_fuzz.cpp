@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr const char* kFiles[] = {"identity",
                                   "secret",
                                   "origin",
+                                  "definition",
                                   "invitation",
                                   "coordinators/a",
                                   "witness/created",

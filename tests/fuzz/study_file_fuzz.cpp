@@ -13,10 +13,8 @@ constexpr uint32_t kMostRunsDrawn = 100;
 
 void read(ByteView input) {
   const auto [text, table] = http::cut(text_of(input), kSeparator);
-  const std::filesystem::path home = fresh_folder();
-  write_file(home / "design.csv", bytes_of(table));
   const study::Study study =
-      study::parse_study(std::string(text), "study.toml", home, home / "design.csv");
+      study::parse_study(std::string(text), "study.toml", fresh_folder(), std::string(table));
   QUORRA_CHECK(study.fresh_layout().shards() > 0);
   const uint32_t runs = std::min(study.runs.count, kMostRunsDrawn);
   study::draw_parameters(study.design, runs, runs).describe(0);

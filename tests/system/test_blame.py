@@ -243,7 +243,6 @@ def test_retried_runs_that_fail_again_do_not_block_the_rest(
         assert maps.failed_run.size == 16 and "warning" in maps.attrs
 
 
-@pytest.mark.xfail(reason="one failed work directory ends the study")
 @pytest.mark.parametrize("error", [ESTALE, EIO])
 def test_one_failed_work_directory_does_not_end_the_study(make_faulty_cluster, faults, error):
     cluster = make_faulty_cluster(synthetic_study(8))

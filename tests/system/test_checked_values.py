@@ -12,7 +12,6 @@ from support.given_values import served_manifest
 from support.preload import preload
 
 
-@pytest.mark.xfail(reason="a place's numbering is not checked", strict=True)
 def test_a_wall_that_is_numbered_differently_is_refused(tmp_path: Path) -> None:
     changes = {
         "cells": 16,

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray
 
 import quorra
 from support import qgis_mesh
@@ -16,7 +17,6 @@ from support.given_values import play_ids
 from support.viewer import page_link
 
 
-@pytest.mark.xfail(reason="an open dataset reads another threshold", strict=True)
 def test_an_open_dataset_keeps_its_thresholds(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"error": 5, "thresholds": [5.5], "runs": {"count": 10}}).up()
     play_ids(cluster, range(10))
@@ -29,7 +29,6 @@ def test_an_open_dataset_keeps_its_thresholds(make_cluster: MakeCluster) -> None
         assert above[1].item() == pytest.approx(0.4)
 
 
-@pytest.mark.xfail(reason="a stopped study's dataset mixes two epochs", strict=True)
 def test_a_stopped_studys_dataset_stays_on_its_epoch(make_cluster: MakeCluster) -> None:
     cluster = make_cluster().up()
     play_ids(cluster, range(3))
@@ -44,7 +43,6 @@ def test_a_stopped_studys_dataset_stays_on_its_epoch(make_cluster: MakeCluster) 
         assert before.depth_max[0, 1].item() == 2
 
 
-@pytest.mark.xfail(reason="times with a date make maps unreadable", strict=True)
 @pytest.mark.parametrize("derive", ["arrival_time", "time_above"])
 def test_a_study_whose_times_have_a_date_can_be_read_after_it_stops(
     make_cluster: MakeCluster, derive: str
@@ -60,7 +58,6 @@ def test_a_study_whose_times_have_a_date_can_be_read_after_it_stops(
     assert quorra.open(cluster.dir).when[:, 0].values.tolist() == live
 
 
-@pytest.mark.xfail(reason="the page draws a chance as zero")
 def test_the_page_draws_the_chance_for_a_field_that_is_never_positive(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
@@ -79,7 +76,6 @@ def test_the_page_draws_the_chance_for_a_field_that_is_never_positive(
     assert low.colour != high.colour, (low, high)
 
 
-@pytest.mark.xfail(reason="QGIS takes other time units for hours", strict=True)
 def test_qgis_gets_the_right_times(make_cluster: MakeCluster) -> None:
     import meshio
 
@@ -96,3 +92,37 @@ def test_qgis_gets_the_right_times(make_cluster: MakeCluster) -> None:
     reader = [sys.executable, qgis_mesh.__file__, str(cluster.home / "gis.nc")]
     seen = json.loads(subprocess.check_output(reader, timeout=100).splitlines()[-1])
     assert seen["groups"]["depth_p50"]["hours"] == [1, 2, 3, 4]
+
+
+def test_a_stopped_studys_dataset_outlives_its_handle_but_not_its_labels(make_cluster: MakeCluster):
+    cluster = make_cluster({"error": 5, "thresholds": [5.5], "runs": {"count": 10}}).up()
+    play_ids(cluster, range(10))
+    cluster.down()
+    with quorra.open(cluster.dir) as maps, quorra.open(cluster.dir) as other:
+        pass
+    assert other.depth_exceedance[0, 0, 0].item() == pytest.approx(0.4)
+
+    cluster.quorra("export", "--exceed", "0.5")
+    with pytest.raises(quorra.Expired):
+        maps.depth_exceedance[0, 0, 1].item()
+
+
+@pytest.mark.parametrize(
+    "units, in_gis, factor",
+    [
+        ("ms", "seconds since 1970-01-01 00:00:00", 0.001),
+        ("hours", "hours since 1970-01-01 00:00:00", 1),
+        ("Hrs since 2020-01-01", "hours since 2020-01-01", 1),
+    ],
+)
+def test_other_programs_read_the_times(make_cluster: MakeCluster, units, in_gis, factor):
+    fields = {"depth": {}, "when": {"derive": "arrival_time", "from": "depth", "above": 4.5}}
+    clock = {"step": 2, "units": units}
+    cluster = make_cluster({"time": clock, "fields": fields, "mesh": {"shape": [50, 20]}}).up()
+    play_ids(cluster, range(10))
+    cluster.quorra("export", cluster.home / "all.nc")
+    cluster.quorra("export", cluster.home / "gis.nc", "--gis")
+    with xarray.open_dataset(cluster.home / "all.nc") as maps:
+        assert (maps.when_min[0].item(), maps.when_max[0].item()) == (0, np.inf)
+    with xarray.open_dataset(cluster.home / "gis.nc", decode_times=False) as maps:
+        assert (maps.time.units, maps.time[1].item()) == (in_gis, 2 * factor)

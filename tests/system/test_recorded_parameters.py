@@ -22,7 +22,6 @@ def assert_parameters_are_what_the_solvers_got(cluster: Cluster) -> None:
         assert maps.parameter_inflow.values.tolist() == maps.depth_values[:, 0, 0].values.tolist()
 
 
-@pytest.mark.xfail(reason="rows added by extend can be edited")
 def test_parameters_of_runs_added_by_extend_never_change(
     make_cluster: MakeCluster,
 ) -> None:
@@ -45,10 +44,7 @@ def test_parameters_of_runs_added_by_extend_never_change(
     "how",
     [
         "control_count",
-        pytest.param(
-            "extend",
-            marks=pytest.mark.xfail(reason="rows added by extend can be edited", strict=True),
-        ),
+        "extend",
     ],
 )
 def test_counted_runs_keep_their_parameters_after_extend(make_cluster, how):
@@ -83,7 +79,6 @@ def test_counted_runs_keep_their_parameters_after_extend(make_cluster, how):
 ECHO_SOLVER = [sys.executable, "-c", ECHO, "{inflow}"]
 
 
-@pytest.mark.xfail(reason="rows added by extend can be edited")
 def test_the_rows_of_runs_added_by_extend_cannot_be_changed(site):
     site.table(1, 2, 3, 4)
     runs = {"count": 2, "command": ECHO_SOLVER}
@@ -99,7 +94,6 @@ def test_the_rows_of_runs_added_by_extend_cannot_be_changed(site):
     assert n01.inflows() == {0: 1, 1: 2, 2: 3, 3: 4}
 
 
-@pytest.mark.xfail(reason="edits in the study's directory go unchecked", strict=True)
 def test_an_edit_of_a_table_in_the_studys_directory_is_noticed(
     make_cluster: MakeCluster,
 ) -> None:
@@ -119,10 +113,7 @@ def test_an_edit_of_a_table_in_the_studys_directory_is_noticed(
     "name",
     [
         "cases.csv",
-        pytest.param(
-            "design.csv",
-            marks=pytest.mark.xfail(reason="edits in the study's directory go unchecked"),
-        ),
+        "design.csv",
     ],
     ids=["control_cases", "design"],
 )
@@ -161,7 +152,6 @@ def test_a_table_in_the_studys_directory_is_checked_too(make_cluster, name):
         solver.wait()
 
 
-@pytest.mark.xfail(reason="edits in the study's directory go unchecked")
 @pytest.mark.parametrize("edited", ["design.csv", "study.toml"])
 def test_in_the_projects_own_folder_an_edit_changes_no_counted_run(site, edited):
     site.dir = site.home
@@ -191,7 +181,6 @@ def test_in_the_projects_own_folder_an_edit_changes_no_counted_run(site, edited)
     assert n01.inflows() == before
 
 
-@pytest.mark.xfail(reason="running servers report old rows of the table", strict=True)
 def test_servers_that_stay_up_give_the_parameters_that_were_used(
     make_cluster: MakeCluster,
 ) -> None:
@@ -203,7 +192,6 @@ def test_servers_that_stay_up_give_the_parameters_that_were_used(
     assert_parameters_are_what_the_solvers_got(cluster)
 
 
-@pytest.mark.xfail(reason="an outside launcher gets altered parameters", strict=True)
 def test_a_launcher_of_your_own_gets_the_tables_values_as_written(
     make_cluster: MakeCluster,
 ) -> None:
@@ -227,7 +215,6 @@ with quorra.attach(range(1000)) as run:
 """
 
 
-@pytest.mark.xfail(reason="a template that was not stored is run")
 def test_a_template_that_was_not_stored_is_not_run(make_faulty_cluster, faults):
     command = ["/usr/bin/python3", "-c", SOLVER_WITH_A_DEFAULT]
     cluster = make_faulty_cluster(
@@ -246,7 +233,6 @@ def test_a_template_that_was_not_stored_is_not_run(make_faulty_cluster, faults):
             assert 700 <= float(maps["depth_max"].max()) <= 800
 
 
-@pytest.mark.xfail(reason="an odd value in a table breaks quorra.open", strict=True)
 @pytest.mark.parametrize(
     "table", [b"breach\n120\ninf\n", "site\nMühle\nBrücke\n".encode("cp1252")], ids=["inf", "1252"]
 )
@@ -267,18 +253,8 @@ def test_no_accepted_table_keeps_the_maps_from_opening(
     "word",
     [
         "9",
-        pytest.param(
-            "inf",
-            marks=pytest.mark.xfail(
-                reason="an odd value in a table breaks quorra.open", strict=True
-            ),
-        ),
-        pytest.param(
-            "nan",
-            marks=pytest.mark.xfail(
-                reason="an odd value in a table breaks quorra.open", strict=True
-            ),
-        ),
+        "inf",
+        "nan",
     ],
     ids=["control_number", "inf", "nan"],
 )
@@ -299,3 +275,46 @@ def test_a_table_may_hold_inf_or_nan(make_cluster, word):
         assert maps.sizes["run"] == 2
     listed = Viewer(cluster).json("/v1/runs")["runs"][1]["parameters"]
     assert listed["breach_time"] is not None
+
+
+def test_spare_rows_may_be_edited_while_the_study_is_stopped(make_cluster: MakeCluster) -> None:
+    cluster = echo_study(make_cluster, [1, 2, 3, 4, 5]).up()
+    cluster.quorra("extend", 3)
+    cluster.run()
+    cluster.down()
+    write_table(cluster, [1, 2, 30, 4, 5])
+    assert "changes the parameters of run 2" in cluster.run(check=False).stderr
+
+    write_table(cluster, [1, 2, 3, 40, 50])
+    cluster.revise({"runs": {"count": 5}})
+    cluster.run()
+    assert sorted(quorra.open(cluster.dir).parameter_inflow.values) == [1, 2, 3, 40, 50]
+    assert_parameters_are_what_the_solvers_got(cluster)
+
+
+def test_a_parameter_reads_the_same_live_and_from_the_file(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"design": {"table": "cases.csv"}, "runs": {"count": 2}})
+    rows = ["station,seed,width,breach,site", "0042,9007199254740993,1.50,inf,7", "7,5,2e3,3,Mühle"]
+    (cluster.home / "cases.csv").write_text("\n".join(rows), encoding="utf-8")
+    play_ids(cluster.up(), range(2))
+    expected = [["0042", "7"], [9007199254740993, 5], [1.5, 2000.0], [np.inf, 3.0], ["7", "Mühle"]]
+
+    def columns() -> list[list[Any]]:
+        with quorra.open(cluster.dir) as maps:
+            return [maps[f"parameter_{name}"].values.tolist() for name in rows[0].split(",")]
+
+    given = Viewer(cluster).json("/v1/runs/0")["parameters"]
+    assert ",".join(str(given[name]) for name in rows[0].split(",")) == rows[1]
+    assert columns() == expected
+    cluster.down()
+    assert columns() == expected
+
+
+def test_a_damaged_definition_is_named_and_written_again(make_cluster: MakeCluster) -> None:
+    cluster = echo_study(make_cluster, [1, 2])
+    cluster.run()
+    file = cluster.dir / "definition"
+    file.write_bytes(file.read_bytes().replace(b"inflow\n1", b"inflow\n3"))
+    assert f"{file}: it is damaged" in cluster.quorra("runs", check=False).stderr
+    cluster.run()
+    assert_parameters_are_what_the_solvers_got(cluster)

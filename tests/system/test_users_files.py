@@ -5,11 +5,10 @@ import subprocess
 import pytest
 
 from support.cluster import MakeCluster
-from support.given_values import echo_study
+from support.given_values import echo_study, write_table
 from support.launched import script_solver
 
 
-@pytest.mark.xfail(reason="a new study deletes the user's files", strict=True)
 def test_a_new_study_destroys_no_file_of_the_users(make_cluster: MakeCluster) -> None:
     cluster = echo_study(make_cluster, [1, 2])
     own = [cluster.dir / name for name in ("runs/0/1/U", "runs/1/1/U", "design.csv", "report.txt")]
@@ -22,7 +21,6 @@ def test_a_new_study_destroys_no_file_of_the_users(make_cluster: MakeCluster) ->
     assert [file.read_bytes() for file in kept].count(b"the only copy") == len(own)
 
 
-@pytest.mark.xfail(reason="a template is copied into itself", strict=True)
 def test_a_template_is_not_copied_into_itself(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"count": 1, "templates": ["."]}})
     script_solver(cluster)
@@ -36,3 +34,28 @@ def test_a_template_is_not_copied_into_itself(make_cluster: MakeCluster) -> None
             assert len(subprocess.check_output(found, cwd=cluster.dir).splitlines()) == 0
     finally:
         subprocess.run(["rm", "-rf", str(cluster.dir / "runs")])
+
+
+@pytest.mark.ordinary
+def test_a_study_in_the_projects_folder_leaves_its_files_and_edits(make_cluster: MakeCluster):
+    cluster = echo_study(make_cluster, [1, 2, 3])
+    cluster.dir = cluster.home
+    cluster.home.chmod(0o700)
+    own = [cluster.home / name for name in ("design.csv", "logs/job.out", "meshes/dam.msh")]
+    for file in own:
+        file.parent.mkdir(exist_ok=True)
+        file.write_text("the only copy")
+    cluster.revise({"runs": {"templates": ["."]}})
+    cluster.run()
+    assert not [*cluster.dir.glob("runs/*/*/secret"), *cluster.dir.glob("runs/*/*/runs")]
+
+    (cluster.dir / "runs/2/1").mkdir(parents=True)
+    (cluster.dir / "runs/2/1/U").write_text("the only copy")
+    write_table(cluster, [1, 2, 30])
+    cluster.revise({"runs": {"count": 3}})
+    edited = cluster.study_file.read_text()
+    cluster.quorra("runs")  # which starts the study as it last was
+    assert cluster.study_file.read_text() == edited
+    cluster.run()
+    kept = [*own, cluster.dir / "runs/2/1.earlier/U"]
+    assert [file.read_text() for file in kept] == ["the only copy"] * 4

@@ -103,6 +103,7 @@ def _study(study: Any) -> bool:
             estimator=_text,
             stated_error=_optional(_object(statement=_text)),
             parameters=_list(_text),
+            parameter_types=_list(_one_of("whole", "real", "text")),
         )(study)
         and _place(study)
         and _stepped(study)

@@ -7,7 +7,7 @@ import functools
 import math
 import threading
 import weakref
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterator, Sequence
 from urllib.parse import quote
 
 import numpy as np
@@ -119,14 +119,16 @@ class Snapshot:
         period = min(answer["pin_seconds"] / 4, 5.0)
         threading.Thread(target=_renew, args=(api, self.epoch, period, closed), daemon=True).start()
 
-    def lasting(self, name: str, read: Callable[..., Any]) -> Callable[..., Any]:
+    def lasting(
+        self, name: str, read: Callable[..., Any], labels: Sequence[float] = ()
+    ) -> Callable[..., Any]:
         """`read`, which turns to that variable of maps.nc once the servers have stopped."""
 
         def read_from_either(*indices: Indices) -> Any:
             with contextlib.suppress(Stopped):
                 return read(*indices)
             saved = (self.api.directory, self._identity, self.epoch, len(self.manifest))
-            return read_saved(*saved, name, indices)
+            return read_saved(*saved, name, indices, labels)
 
         return read_from_either
 
@@ -364,7 +366,8 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         in_units = statistic in _IN_FIELD_UNITS and suffix != "_rank_error"
         units = field["units"] if in_units else "1"
         read_live = functools.partial(read, plane, statistics, bool(axis))
-        read_lasting = snapshot.lasting(name + suffix, read_live)
+        labels = field["thresholds"] if statistic == "threshold" else ()
+        read_lasting = snapshot.lasting(name + suffix, read_live, labels)
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
         variables[name + suffix] = array.variable(tuple(shape), meaning.format(name), units)
     if field["keep_values"]:
@@ -434,7 +437,17 @@ def _place_axes(snapshot: Snapshot, place: Any) -> dict[str, Any]:
     return axes
 
 
-def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
+def _column(values: list[Any], type_name: str) -> NDArray[Any]:
+    """A number comes as text if JSON would alter the way in which it is written."""
+    convert, dtype = {"whole": (int, "i8"), "real": (float, "f8"), "text": (str, "O")}[type_name]
+    try:
+        return np.array([convert(value) for value in values], dtype)
+    except (ValueError, OverflowError):  # rows of another type have been added to the table
+        return np.array([str(value) for value in values], object)
+
+
+def _parameters(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
+    names = study["parameters"]
     # A run that had failed may be running again by now, but will always have lost an attempt.
     runs = snapshot.api.json("/v1/runs?state=committed,resubmitted")["runs"] if names else []
     rows = {run["run"]: run["parameters"] for run in runs}
@@ -443,14 +456,14 @@ def _parameters(snapshot: Snapshot, names: list[str]) -> dict[str, xr.Variable]:
     return {
         f"{prefix}parameter_{name}": xr.Variable(
             f"{prefix}run",
-            [rows[run][name] for run in ids],
+            _column([rows[run][name] for run in ids], type_name),
             _labels(f"{name} of each {noun}"),
         )
         for prefix, noun, ids in [
             ("", "run", snapshot.manifest),
             ("failed_", "failed run", snapshot.failed),
         ]
-        for name in names
+        for name, type_name in zip(names, study["parameter_types"])
     }
 
 
@@ -494,7 +507,7 @@ class LiveStudy(BackendEntrypoint):
         api: Api = filename_or_obj
         study = api.json("/v1/study")
         snapshot = Snapshot(api, study["study_id"])
-        variables = _parameters(snapshot, study["parameters"])
+        variables = _parameters(snapshot, study)
         axes = _axes(snapshot, study)
         for field in study["fields"]:
             maps, own_axes = _maps(snapshot, study, field)

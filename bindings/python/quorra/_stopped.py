@@ -3,15 +3,18 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import json
 import mmap
 import subprocess
 import warnings
 from pathlib import Path
-from typing import Any
+from typing import Any, Sequence
 
+import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from quorra._command import find_program
 from quorra.errors import Expired, QuorraError, Unavailable
@@ -43,21 +46,52 @@ def has_stopped(directory: Path) -> bool:
     return not any(node["running"] for node in nodes)
 
 
-def _open_maps(file: Path, **options: Any) -> xr.Dataset:
+def _open_netcdf(file: Path) -> Any:
     """HDF5 will not open a file that is locked, as anyone who can read it may arrange.
 
     Nothing ever writes into a maps.nc, so it is then read through a memory map, which takes no
-    lock. That is the second choice only because such a dataset cannot be pickled.
+    lock.
     """
-    try:
-        return xr.open_dataset(file, decode_timedelta=False, **options)
-    except OSError:
-        import netCDF4
+    import netCDF4  # a running study is read without it
 
+    try:
+        return netCDF4.Dataset(file)
+    except OSError:
         with file.open("rb") as opened:
             memory = mmap.mmap(opened.fileno(), 0, access=mmap.ACCESS_READ)
-        store = xr.backends.NetCDF4DataStore(netCDF4.Dataset(file.name, memory=memory))
-        return xr.open_dataset(store, decode_timedelta=False, **options)
+        return netCDF4.Dataset(file.name, memory=memory)
+
+
+def _digest(maps: Any) -> str:
+    """Of all that gives meaning to a position in the file: its epoch, source and labels."""
+    facts = [getattr(maps, name, None) for name in ("study_id", "bookmark", "made_from", "epoch")]
+    for name, axis in maps.dimensions.items():
+        is_labelled = name == "percentile" or name.endswith(("threshold", "_thresholds"))
+        facts.append((name, maps[name][:].tolist() if is_labelled else axis.size))
+    return hashlib.sha256(repr(facts).encode()).hexdigest()
+
+
+def _reopen(file: Path, digest: str, mode: str) -> Any:
+    """xarray opens a file again after close(), in another process, or to save on descriptors."""
+    maps = _open_netcdf(file)
+    if _digest(maps) == digest:
+        return maps
+    maps.close()
+    raise Expired(
+        f"{file} has been written again since this dataset was opened, so it can be read no "
+        f"further.\n  Open the study again: quorra.open({str(file.parent)!r})"
+    )
+
+
+def _open_maps(file: Path, **options: Any) -> xr.Dataset:
+    with NETCDF4_PYTHON_LOCK, _open_netcdf(file) as maps:
+        digest = _digest(maps)
+    opener = xr.backends.CachingFileManager(_reopen, file, digest, mode="r")
+    store = xr.backends.NetCDF4DataStore(opener)
+    # Times stay numbers, as they are while the study runs.
+    dataset = xr.open_dataset(store, decode_times=False, decode_timedelta=False, **options)
+    dataset.encoding["source"] = str(file)
+    return dataset
 
 
 def current_maps(directory: Path) -> xr.Dataset:
@@ -72,11 +106,13 @@ def read_saved(
     runs: int,
     name: str,
     indices: tuple[Any, ...],
+    labels: Sequence[float] = (),
 ) -> NDArray[Any]:
     """Part of a variable of maps.nc, if that holds this very epoch. Otherwise says what to do.
 
     `identity` has the `study_id` and `bookmark` that the file must have. The epoch's number and
     manifest would not do: a study that is restored can reach both again, with other values.
+    `labels` are those of the dataset's first axis, if an export may have added to that.
     """
     if directory is None:
         raise Unavailable(
@@ -88,7 +124,12 @@ def read_saved(
         with _open_maps(file, drop_variables="cell") as saved:
             if saved.attrs.get("study_id") == identity["study_id"] and name in saved.variables:
                 if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
-                    return saved.variables[name][indices].values
+                    variable = saved.variables[name]
+                    if labels:
+                        in_file = saved[variable.dims[0]].values.tolist()
+                        places = np.array([in_file.index(label) for label in labels])
+                        indices = (places[indices[0]], *indices[1:])
+                    return variable[indices].values
                 if saved.epoch > epoch:
                     raise Expired(
                         f"the study has stopped, and its maps.nc holds epoch {saved.epoch}, with "

@@ -161,7 +161,7 @@ study::ParameterTable parameters_of(const std::vector<RunId>& runs, const study:
                                     uint32_t planned_runs) {
   const uint32_t count = runs.empty() ? 0 : std::ranges::max(runs) + 1;
   const study::ParameterTable all = study::draw_parameters(study.design, planned_runs, count);
-  study::ParameterTable table = {all.names};
+  study::ParameterTable table = {.names = all.names, .types = all.types};
   for (const RunId run : runs) table.rows.push_back(all.rows[run]);
   return table;
 }

@@ -7,6 +7,7 @@
 #include "api/export/flat_maps.h"
 #include "api/export/netcdf_writer.h"
 #include "platform/base/errors.h"
+#include "study/time_units.h"
 
 namespace quorra::api {
 namespace {
@@ -14,14 +15,27 @@ namespace {
 constexpr char kCrs[] = "projected_coordinate_system";
 constexpr size_t kFacesAtOnce = 1 << 16;
 
-// CF knows no time without a date, and MDAL would take a bare "s" for hours.
-std::string dated(const std::string& units) {
-  static const std::map<std::string, std::string> kLongNames = {
-      {"s", "seconds"}, {"min", "minutes"}, {"h", "hours"}, {"d", "days"}};
-  for (const auto& [symbol, name] : kLongNames) {
-    if (units == symbol || units == name) return name + " since 1970-01-01 00:00:00";
+struct DatedUnits {
+  std::string text;
+  double factor = 1;  // by which times in the study's units are multiplied
+};
+
+// CF knows no time without a date. MDAL knows only these four names, and takes all else for hours.
+DatedUnits dated(const std::string& text) {
+  static const std::map<double, std::string> kNames = {
+      {1, "seconds"}, {60, "minutes"}, {3600, "hours"}, {86'400, "days"}};
+  const study::TimeUnits units(text);
+  if (!units.seconds) {
+    fmt::print(stderr,
+               "warning: the time's units, \"{}\", are no known length of time, so a GIS will call "
+               "them hours.\n",
+               text);
+    return {text};
   }
-  return units;
+  const double unit = kNames.contains(*units.seconds) ? *units.seconds : 1;
+  return {fmt::format("{} since {}", kNames.at(unit),
+                      units.since.empty() ? "1970-01-01 00:00:00" : units.since),
+          *units.seconds / unit};
 }
 
 bool is_flat(study::CellType type) {
@@ -53,10 +67,11 @@ class GisFile final : public NetcdfWriter {
     raster_ ? put_raster() : put_mesh(*contents_.meshes[contents_.fields.front().place]);
     if (const study::FieldSpec& field = longest_field(contents_); field.steps > 1) {
       const study::TimeSpec time = field.time.value_or(study::TimeSpec());
+      const DatedUnits units = dated(time.units);
       const int axis = define_axis("time", field.steps, NC_DOUBLE,
-                                   field.time ? "simulated time" : "timestep", dated(time.units));
+                                   field.time ? "simulated time" : "timestep", units.text);
       put_text(axis, "standard_name", "time");
-      fill(axis, field.steps, [&](size_t step) { return time.at(step); });
+      fill(axis, field.steps, [&](size_t step) { return units.factor * time.at(step); });
     }
     for (const FlatMap& map : flat_maps(contents_)) define_map(map);
     for (const study::FieldSpec& field : contents_.fields) {

@@ -127,17 +127,14 @@ void NetcdfWriter::put_runs(const std::string& prefix, const char* meaning, cons
   fill(define_axis(prefix + "run", runs, NC_INT64, meaning), runs,
        [&](size_t i) { return ids[i]; });
   for (size_t column = 0; column < table.names.size(); ++column) {
-    const auto numbers = table.numbers(column);
-    const int variable =
-        define(prefix + "parameter_" + table.names[column], numbers ? NC_DOUBLE : NC_STRING,
-               {prefix + "run"}, table.names[column] + " of each " + noun);
-    if (numbers) {
-      fill(variable, runs, [&](size_t i) { return (*numbers)[i]; });
-    } else {
-      std::vector<const char*> texts;
-      for (const auto& row : table.rows) texts.push_back(row[column].c_str());
-      check(nc_put_var_string(id_, variable, texts.data()));
-    }
+    const auto put = [&](nc_type type, const auto& values) {
+      const int variable = define(prefix + "parameter_" + table.names[column], type,
+                                  {prefix + "run"}, table.names[column] + " of each " + noun);
+      if (runs > 0) check(nc_put_var(id_, variable, values.data()));
+    };
+    constexpr nc_type kTypes[] = {NC_INT64, NC_DOUBLE, NC_STRING};
+    const study::ParameterTable::Column typed = table.typed(column);
+    std::visit([&](const auto& values) { put(kTypes[typed.index()], values); }, typed);
   }
 }
 

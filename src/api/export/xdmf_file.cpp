@@ -145,15 +145,16 @@ class XdmfArrays final : public MapFile {
     put(prefix + "run", H5T_NATIVE_UINT32, {ids.size()}, ids.data());
     const Handle text_type = H5Tcopy(H5T_C_S1);
     Handle::check(H5Tset_size(text_type, H5T_VARIABLE));
+    Handle::check(H5Tset_cset(text_type, H5T_CSET_UTF8));
     for (size_t column = 0; column < table.names.size(); ++column) {
       const std::string name = prefix + "parameter_" + table.names[column];
-      if (const auto numbers = table.numbers(column)) {
-        put(name, H5T_NATIVE_DOUBLE, {numbers->size()}, numbers->data());
-      } else {
-        std::vector<const char*> texts;
-        for (const auto& row : table.rows) texts.push_back(row[column].c_str());
-        put(name, text_type, {texts.size()}, texts.data());
-      }
+      const hid_t types[] = {H5T_NATIVE_INT64, H5T_NATIVE_DOUBLE, text_type};
+      const study::ParameterTable::Column typed = table.typed(column);
+      std::visit(
+          [&](const auto& values) {
+            put(name, types[typed.index()], {values.size()}, values.data());
+          },
+          typed);
     }
   }
 

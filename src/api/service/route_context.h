@@ -54,6 +54,7 @@ class RouteContext {
   const AnswerCache::Counts& answer_counts() const { return answer_cache_.counts(); }
 
   const StudyInfo& study_info;
+  std::function<void(uint32_t runs)> before_extension;  // see QueryService::serve()
   const Credentials credentials;
   LongLists long_lists;
 

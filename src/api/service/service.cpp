@@ -155,9 +155,11 @@ class QueryService::Router {
 
   const std::string& url() const { return server_.url(); }
 
-  void serve(Loop& loop, coordinator::Coordinator& coordinator) {
+  void serve(Loop& loop, coordinator::Coordinator& coordinator,
+             std::function<void(uint32_t)> before_extension) {
     context_.emplace(study_info_, credentials_, loop, coordinator,
                      [this] { server_.reclaim_payload(); });
+    context_->before_extension = std::move(before_extension);
     server_.start({[this](http::Request& request) { admit(request); },
                    [this](http::Request request, http::Reply reply) {
                      const auto call = std::make_shared<Call>(std::move(request), std::move(reply));
@@ -224,8 +226,9 @@ QueryService::~QueryService() = default;
 
 const std::string& QueryService::url() const { return router_->url(); }
 
-void QueryService::serve(Loop& loop, coordinator::Coordinator& coordinator) {
-  router_->serve(loop, coordinator);
+void QueryService::serve(Loop& loop, coordinator::Coordinator& coordinator,
+                         std::function<void(uint32_t)> before_extension) {
+  router_->serve(loop, coordinator, std::move(before_extension));
 }
 
 }  // namespace quorra::api

@@ -56,6 +56,18 @@ Json field_json(const study::Study& study, const study::FieldSpec& field) {
   return json;
 }
 
+Json parameter_json(const std::string& text, study::ColumnType type) {
+  if (type == study::ColumnType::kText) return text;
+  constexpr double kLargestExactWhole = 0x1p53;  // for a reader that has only doubles
+  const double number = study::parse_number(text).value_or(NAN);
+  if (!std::isfinite(number)) return text;
+  if (const auto whole = study::parse_whole(text))
+    return std::abs(number) < kLargestExactWhole ? Json(*whole) : Json(text);
+  const bool reads_back = text == fmt::format("{}", number) || text == Json(number).dump() ||
+                          text == fmt::format("{:.12g}", number);
+  return reads_back ? Json(number) : Json(text);
+}
+
 Json grid_json(const study::MeshSpec& grid) {
   return {{"kind", "grid"},        {"at", at_of(grid)},       {"shape", grid.shape},
           {"origin", grid.origin}, {"spacing", grid.spacing}, {"units", grid.units}};
@@ -103,7 +115,7 @@ std::shared_ptr<const study::Study> StudyInfo::latest() const {
   const std::lock_guard lock(latest_mutex_);
   if (!directory_) return latest_;
   try {
-    std::string texts = directory_->study_text();
+    std::string texts(text_of(encode(directory_->definition())));
     for (uint32_t place = 0; place < layout.places.size(); ++place)
       texts += directory_->recorded_mesh({}, place).fingerprint;
     if (texts != latest_texts_)
@@ -126,6 +138,10 @@ Json StudyInfo::describe() const {
                       {"gauges", layout.estimator.gauges},
                       {"parameters", parameters(0)->names},
                       {"time", time_json(now->time)}};
+  const auto columns = parameters(0);
+  description["parameter_types"] = Json::array();
+  for (size_t column = 0; column < columns->names.size(); ++column)
+    description["parameter_types"].push_back(study::name_of(columns->type_of(column)));
   description.update(place_json(now->places[0]));
   for (const study::PlaceSpec& place : now->places) {
     description["places"].emplace_back(place_json(place))["name"] = place.name;
@@ -150,8 +166,10 @@ Json StudyInfo::describe() const {
 std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs) const {
   const std::lock_guard lock(parameters_mutex_);
   if (!parameters_ || parameters_->rows.size() < runs) {
+    // Another coordinator may have extended the study along rows that were added since.
+    const auto now = runs > study.design.given.rows.size() ? latest() : nullptr;
     parameters_ = std::make_shared<study::ParameterTable>(
-        study::draw_parameters(study.design, layout.estimator.planned_runs, runs));
+        study::draw_parameters((now ? *now : study).design, layout.estimator.planned_runs, runs));
   }
   return parameters_;
 }
@@ -207,9 +225,7 @@ std::shared_ptr<const Buffer> StudyInfo::mesh(const std::optional<std::string>& 
 Json parameters_json(const study::ParameterTable& table, RunId run) {
   Json row = Json::object();
   for (size_t column = 0; column < table.names.size(); ++column) {
-    const std::string& text = table.rows.at(run)[column];
-    const std::optional<double> number = study::parse_number(text);
-    row[table.names[column]] = number ? Json(*number) : Json(text);
+    row[table.names[column]] = parameter_json(table.rows.at(run)[column], table.type_of(column));
   }
   return row;
 }

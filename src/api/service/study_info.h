@@ -18,7 +18,7 @@ class StudyInfo {
       : study(std::move(study)), layout(std::move(layout)), directory_(std::move(directory)) {}
 
   // The study as it was last started, since its mesh, time and units may be corrected while it
-  // runs. This reads two small files.
+  // runs. This reads two files.
   std::shared_ptr<const study::Study> latest() const;
 
   // Throws a 404 that lists the fields.
@@ -64,7 +64,7 @@ class StudyInfo {
 // A field's value. JSON has no infinity, so that is "never"; NaN is null.
 inline Json value_json(double value) { return value == INFINITY ? Json("never") : Json(value); }
 
-// One run's row, as an object whose values are numbers wherever they can be.
+// One run's row, as an object. A value is a number only if that reads back as the solver's text.
 Json parameters_json(const study::ParameterTable& table, RunId run);
 
 }  // namespace quorra::api

@@ -225,7 +225,11 @@ void post_settings(RouteContext& context, const CallPtr& call) {
   };
   const protocol::Amend amend = amend_in(changes);
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    if (amend.run_count) check_run_count(*amend.run_count, ledger.settings(), context.study_info);
+    if (amend.run_count) {
+      check_run_count(*amend.run_count, ledger.settings(), context.study_info);
+      if (!context.study_info.study.design.given.names.empty())
+        context.before_extension(*amend.run_count);
+    }
     context.submit(call, {amend}, confirm);
   });
 }

@@ -125,7 +125,9 @@ void be_coordinator(Node& node) {
        .descriptor_limit = descriptor_limit(),
        .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size())});
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
-  served->serve(loop, *coordinator);
+  served->serve(loop, *coordinator, [&node](uint32_t runs) {
+    cluster::Roster(node.directory()).note_extension(node.spec().name, runs);
+  });
   node.announce(card);
   node.run(loop, [&] { coordinator->step_down(); });
 }

@@ -80,10 +80,10 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
 
 void write_invitation(const study::StudyDirectory& directory, const fs::path& file) {
   cluster::Roster roster(directory);
+  const study::Definition definition = directory.definition();
   Invitation invitation{directory.secret(),
                         read_file(directory.path() / study::Entry::kIdentity).value_or(""),
-                        {directory.study_text(), read_file(directory.table_file()).value_or(""),
-                         directory.mesh_fingerprints()}};
+                        {definition.study, definition.table, directory.mesh_fingerprints()}};
   invitation.items = roster.map().list();
   invitation.earlier_timelines = directory.earlier_timelines();
   replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
@@ -92,7 +92,10 @@ void write_invitation(const study::StudyDirectory& directory, const fs::path& fi
 std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::path& path) {
   const Invitation invitation = read_invitation(file, study::Trust(path));
   study::take_directory(path);
-  if (!study::StudyDirectory::holds_study(path)) check_a_host_answers(invitation, file, path);
+  if (!study::StudyDirectory::holds_study(path)) {
+    study::StudyDirectory::check_vacant(path);
+    check_a_host_answers(invitation, file, path);
+  }
   // Asked again, since another command may have accepted it meanwhile.
   if (!study::StudyDirectory::holds_study(path)) found_directory(invitation, path);
   const study::StudyDirectory directory(path);
@@ -111,7 +114,7 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
                     "Nothing was changed. Use another --dir.",
                     path.string(), file.string()));
   }
-  if (!fs::exists(directory.study_file())) {
+  if (!study::has_definition(path)) {
     directory.store_mesh_fingerprints(invitation.texts.meshes);
     directory.store_texts(invitation.texts.study, invitation.texts.table);
   }

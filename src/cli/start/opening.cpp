@@ -20,11 +20,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The roster's copy comes first, because the user's own file may be the one in the directory.
+// The roster's copy comes first, because it may have news from other hosts.
 study::Study last_started(const study::StudyDirectory& directory, const cluster::Roster& roster) {
   const std::optional<cluster::StudyTexts> texts = roster.study_texts();
-  return study::parse_study(texts ? texts->study : directory.study_text(), directory.study_file(),
-                            directory.identity().home, directory.table_file());
+  if (!texts) return study::read_study(directory);
+  return study::parse_study(texts->study, directory.study_file(), directory.identity().home,
+                            texts->table);
 }
 
 // A study that has begun must start without its mesh's file, which this host may not have.
@@ -52,11 +53,12 @@ void check_vacant(const fs::path& path, const study::Study& study) {
                     path.string()));
   }
   if (read_file(path / study::Entry::kStudyFile).value_or(study.text) != study.text) {
-    throw UserError(
-        fmt::format("{} has a study.toml of its own, which would be overwritten.\n  Nothing was "
-                    "changed. Use another --dir.",
-                    path.string()));
+    throw UserError(fmt::format(
+        "{} has a study.toml of its own, which would be taken for this study's.\n  Nothing was "
+        "changed. Use another --dir.",
+        path.string()));
   }
+  study::StudyDirectory::check_vacant(path);
 }
 
 void set_count(cluster::Roster& roster, cluster::Role role, size_t wanted,
@@ -103,13 +105,29 @@ study::Machine machine_of_ranks(const study::StudyDirectory& directory,
 
 }  // namespace
 
+void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
+                      const study::Study& study, bool servers_run) {
+  const study::Study before = last_started(directory, roster);
+  study::check_revision(before, study, directory.path());
+  const auto& old_rows = before.design.given.rows;
+  const auto& new_rows = study.design.given.rows;
+  const uint32_t extended = std::min<size_t>(roster.extended_to(), old_rows.size());
+  study::check_parameters_unchanged(before, study, directory.layout().estimator.planned_runs,
+                                    std::max(before.runs.count, extended));
+  // They could be asked at any moment to extend the study along the table that they know.
+  const auto changed = std::ranges::mismatch(old_rows, new_rows).in1;
+  if (!servers_run || changed == old_rows.end()) return;
+  throw UserError(fmt::format(
+      "the row of design.table for run {} has changed, while the servers are up with the old one.\n"
+      "  Nothing was changed. Stop them with `quorra down`, and give this command again.",
+      changed - old_rows.begin()));
+}
+
 study::StudyDirectory open_or_create(const fs::path& path, const study::Study& study,
                                      const HostOptions& host_options) {
   if (study::StudyDirectory::holds_study(path)) {
     const study::StudyDirectory directory(path);
-    const study::Study before = last_started(directory, cluster::Roster(directory));
-    study::check_revision(before, study, directory.path());
-    study::check_parameters_unchanged(before, study, directory.layout().estimator.planned_runs);
+    check_same_study(directory, cluster::Roster(directory), study, false);
     study::check_run_count(directory.layout(), study.runs.count);
     return directory;
   }

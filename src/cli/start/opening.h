@@ -21,6 +21,10 @@ struct HostOptions {
   std::string group;              // to open the directory to
 };
 
+// Refuses a study file that would change what is fixed, or any run's parameters.
+void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
+                      const study::Study& study, bool servers_run);
+
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study.
 // The caller keeps others out.
 study::StudyDirectory open_or_create(const std::filesystem::path& path, const study::Study& study,

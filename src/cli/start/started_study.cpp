@@ -59,6 +59,9 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
       *directory_, study_, {command, asked_host_config(study_, host_options), host_options.group});
   host_config_ = host_config;
   cluster::Roster& roster = roster_.emplace(*directory_);
+  // Again, now that the other hosts have been heard.
+  if (command != Request::Command::kRead)
+    check_same_study(*directory_, roster, study_, !decision.running.empty());
   cluster::stop_processes(roster, {cluster::kLauncherName});
   const bool stays_up = command == Request::Command::kUp;
   if (!stays_up) run_lock_ = FileLock::take(roster.lock_file(cluster::Roster::kRunLock));

@@ -31,7 +31,9 @@ void AttemptLink::advance(uint32_t slabs_sent) {
   if (std::exchange(progress_.slabs_sent, slabs_sent) != slabs_sent) progress_.idle_ms = 0;
 }
 
-void AttemptLink::seal(std::vector<uint32_t> rounded_fields) {
+void AttemptLink::seal(std::vector<uint32_t> rounded_fields,
+                       std::vector<protocol::PlaceMesh> places) {
+  progress_.places = std::move(places);
   progress_.rounded_fields = std::move(rounded_fields);
   progress_.sealed = true;
   report();

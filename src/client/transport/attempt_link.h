@@ -26,7 +26,8 @@ class AttemptLink {
   // Every rank of the run has handed over this many slabs.
   void advance(uint32_t slabs_sent);
   // Every rank has handed over every slab: the attempt may be committed.
-  void seal(std::vector<uint32_t> rounded_fields = {});
+  void seal(std::vector<uint32_t> rounded_fields = {},
+            std::vector<protocol::PlaceMesh> places = {});
   // Asks for the attempt to be fenced, even before admission. Only on_outcome tells whether it was.
   void abandon(std::string reason, bool counts = true, bool bad_input = false);
 

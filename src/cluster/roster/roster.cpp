@@ -39,6 +39,7 @@ void from_json(const nlohmann::json& json, NodeSpec& spec) {
 
 namespace {
 
+constexpr char kExtensionSuffix[] = ".extension";
 constexpr char kNodeStatusSuffix[] = ".presence";
 // With fewer hosts than this, no number of etcd members could survive the loss of any one host.
 constexpr size_t kHostsForQuorum = 3;
@@ -144,6 +145,18 @@ std::optional<protocol::Settings> Roster::applied_settings() const {
 
 void Roster::set_applied(const protocol::Settings& settings) {
   map_.post("settings", to_text(settings));
+}
+
+uint32_t Roster::extended_to() const {
+  uint32_t most = 0;
+  for (const auto& [key, item] : map_.items()) {
+    if (key.ends_with(kExtensionSuffix)) most = std::max(most, read<uint32_t>(key).value_or(0));
+  }
+  return most;
+}
+
+void Roster::note_extension(const std::string& coordinator, uint32_t runs) {
+  if (runs > extended_to()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
 }
 
 std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server) const {

@@ -100,6 +100,11 @@ class Roster {
   // What the study file said when its settings were last handed to the coordinator.
   std::optional<protocol::Settings> applied_settings() const;
   void set_applied(const protocol::Settings& settings);
+  // The most runs that a coordinator has been asked for, beyond the study file's count. It notes
+  // that before the ledger has it, so that a stopped study can tell which rows of its table are
+  // taken.
+  uint32_t extended_to() const;
+  void note_extension(const std::string& coordinator, uint32_t runs);
 
   // The nodes that should be running. Every host has a spec for a coordinator and for an etcd
   // member, but only a few are chosen, on as many hosts as possible; the rest are spares.

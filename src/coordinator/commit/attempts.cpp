@@ -125,6 +125,9 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
   if (progress.sealed && !watch.sealed_at) {
     watch.sealed_at = watch.last_progress = context_.now();
     watch.rounded_fields = progress.rounded_fields;
+    // The ledger takes operations in order, so a mismatch voids any Commit that has this attempt.
+    if (!progress.places.empty())
+      sequencer_.submit(protocol::ComparePlaces{found->first, progress.places});
     sealed_.push_back(found->first);
     if (watch.admitted_here) run_times_.add(context_.now() - watch.began);
     ++seals_seen_;

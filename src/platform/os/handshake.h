@@ -7,7 +7,7 @@
 namespace quorra::inline platform {
 
 // Raise it with any change to frames or messages that an older process would misread.
-constexpr uint16_t kProtocolVersion = 8;
+constexpr uint16_t kProtocolVersion = 9;
 
 // An IPv6 address (or an IPv4 one mapped to it) and a port, in network order.
 using RawEndpoint = std::array<std::byte, 18>;

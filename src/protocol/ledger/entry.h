@@ -77,6 +77,21 @@ struct Admit {
   QUORRA_FIELDS(run, token, claim, unbuffered, mesh)
 };
 
+// The fingerprint of the centres that a solver gave for a further place.
+struct PlaceMesh {
+  std::string place;
+  study::MeshFingerprint mesh;
+  QUORRA_FIELDS(place, mesh)
+};
+
+// Fences a live attempt if it numbers a place otherwise than the runs that are live or committed.
+// Places are attached after admission, so this comes when the attempt is sealed, before its Commit.
+struct ComparePlaces {
+  Token token = 0;
+  std::vector<PlaceMesh> places;
+  QUORRA_FIELDS(token, places)
+};
+
 // Ends an open attempt, so that it can never be committed.
 struct Fence {
   RunId run = 0;
@@ -156,7 +171,7 @@ struct SilenceTimer {
 
 using Operation =
     std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
-                 Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer, Cancel>;
+                 Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer, Cancel, ComparePlaces>;
 
 struct Entry {
   Term term = 0;

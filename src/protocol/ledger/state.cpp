@@ -183,21 +183,29 @@ void LedgerState::apply(const Admit& admit) {
   attempt.unbuffered = admit.unbuffered;
   attempt.state = Attempt::State::kLive;
   admitted_[admit.token] = {admit.run, attempt.number};
-  if (admit.mesh) hold_to_one_mesh(attempt, *admit.mesh);
+  if (admit.mesh) hold_to_one_mesh(attempt, {"", *admit.mesh});
+}
+
+void LedgerState::apply(const ComparePlaces& compare) {
+  const Attempt* attempt = find(compare.token);
+  for (const PlaceMesh& given : compare.places) {
+    if (attempt && attempt->state == Attempt::State::kLive) hold_to_one_mesh(*attempt, given);
+  }
 }
 
 // An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
-void LedgerState::hold_to_one_mesh(const Attempt& attempt, const study::MeshFingerprint& mesh) {
-  if (runs_on_mesh_.empty()) mesh_ = mesh;
-  const std::optional<double> distance = study::mesh_mismatch(mesh, mesh_);
-  if (!distance) return void(runs_on_mesh_.insert(attempt.run));
-  apply(
-      Fence{attempt.run, attempt.number,
-            fmt::format("its mesh is not that of run {}: cells with the same ids lie about {:.2g} "
-                        "apart, so the maps would mix different places. Give every run the same "
-                        "mesh, numbered in the same way. If that run's was the wrong one, and it "
-                        "has been counted, start again in a new directory",
-                        *runs_on_mesh_.begin(), *distance)});
+void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given) {
+  auto& [runs, mesh] = meshes_[given.place];
+  if (runs.empty()) mesh = given.mesh;
+  const std::optional<double> distance = study::mesh_mismatch(given.mesh, mesh);
+  if (!distance) return void(runs.insert(attempt.run));
+  const std::string what = given.place.empty() ? "mesh" : fmt::format("place \"{}\"", given.place);
+  apply(Fence{attempt.run, attempt.number,
+              fmt::format("its {} is not that of run {}: cells with the same ids lie about {:.2g} "
+                          "apart, so the maps would mix different places. Give every run the same "
+                          "mesh, numbered in the same way. If that run's was the wrong one, and it "
+                          "has been counted, start again in a new directory",
+                          what, *runs.begin(), *distance)});
 }
 
 void LedgerState::apply(const Fence& fence) {
@@ -210,7 +218,7 @@ void LedgerState::apply(const Fence& fence) {
       });
   attempt.reason = fence.reason;
   attempt.counts = fence.counts;
-  runs_on_mesh_.erase(fence.run);
+  for (auto& [place, shared] : meshes_) shared.runs.erase(fence.run);
   end(attempt, Attempt::State::kFenced);
 }
 

@@ -118,6 +118,7 @@ class LedgerState {
   void apply(const Amend& amend);
   void apply(const Claim& claim);
   void apply(const Admit& admit);
+  void apply(const ComparePlaces& compare);
   void apply(const Fence& fence);
   void apply(const Cancel& cancel);
   void apply(const Commit& commit);
@@ -128,7 +129,7 @@ class LedgerState {
   void apply(const SilenceTimer& timer);
 
   std::string why_refused(const Admit& admit) const;
-  void hold_to_one_mesh(const Attempt& attempt, const study::MeshFingerprint& mesh);
+  void hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given);
   Attempt& open_attempt(RunId run);
   void end(Attempt& attempt, Attempt::State state);
 
@@ -144,8 +145,11 @@ class LedgerState {
   std::map<Token, AttemptTimer> timers_;
   std::vector<std::pair<RunId, uint32_t>> ended_;
   // The runs, live or committed, that gave a fingerprint, and the one that they all match.
-  std::set<RunId> runs_on_mesh_;
-  study::MeshFingerprint mesh_;
+  struct SharedMesh {
+    std::set<RunId> runs;
+    study::MeshFingerprint mesh;
+  };
+  std::map<std::string, SharedMesh> meshes_;  // by place; the study's own has no name
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;
   std::vector<RankName> homes_;

@@ -95,8 +95,9 @@ struct Progress {
   bool sealed = false;  // every rank of the run has handed over every step of every field
   // Once sealed: the float32 fields in which the run had a value rounded.
   std::vector<uint32_t> rounded_fields;
-  uint32_t idle_ms = 0;  // from the last StepTimer, if it was for this `slabs_sent`
-  QUORRA_FIELDS(slabs_sent, sealed, rounded_fields, idle_ms)
+  uint32_t idle_ms = 0;           // from the last StepTimer, if it was for this `slabs_sent`
+  std::vector<PlaceMesh> places;  // once sealed: the further places whose centres it gave
+  QUORRA_FIELDS(slabs_sent, sealed, rounded_fields, idle_ms, places)
 };
 
 // From the leader, once a second during a long step: how long the attempt has stood at `slabs_sent`

@@ -69,11 +69,11 @@ bool contains(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-void read_table(TomlTable& design, const std::filesystem::path& table_copy, Study& study) {
+void read_table(TomlTable& design, const std::optional<std::string>& table_text, Study& study) {
   std::string name;
   design.get("table", name);
-  const std::filesystem::path file = table_copy.empty() ? study.home / name : table_copy;
-  const std::optional<std::string> text = try_read_file(file);
+  const std::filesystem::path file = study.home / name;
+  const std::optional<std::string> text = table_text ? table_text : try_read_file(file);
   if (!text) {
     design.refuse("table", fmt::format("names {}, which cannot be read: {}.", file.string(),
                                        std::strerror(errno)));
@@ -95,11 +95,11 @@ void read_table(TomlTable& design, const std::filesystem::path& table_copy, Stud
 
 }  // namespace
 
-void read_design(TomlTable design, TomlTable parameters, const std::filesystem::path& table_copy,
-                 Study& study) {
+void read_design(TomlTable design, TomlTable parameters,
+                 const std::optional<std::string>& table_text, Study& study) {
   study.design.seed = study.estimator.seed;
   design.get_choice("sampling", study.design.sampling, {"monte-carlo", "latin-hypercube", "sobol"});
-  if (design.has("table")) read_table(design, table_copy, study);
+  if (design.has("table")) read_table(design, table_text, study);
   design.finish();
   for (const std::string& name : parameters.keys()) {
     if (!is_identifier(name)) {
@@ -129,11 +129,11 @@ void check_placeholders(const TomlTable& runs, const Study& study) {
   for (const auto& [name, value] : study.runs.environment) check("environment", value);
 }
 
-void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs) {
-  const uint32_t count = std::min(before.runs.count, after.runs.count);
-  const ParameterTable old_table = draw_parameters(before.design, planned_runs, count);
-  const ParameterTable new_table = draw_parameters(after.design, planned_runs, count);
-  for (uint32_t run = 0; run < count; ++run) {
+void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs,
+                                uint32_t runs) {
+  const ParameterTable old_table = draw_parameters(before.design, planned_runs, runs);
+  const ParameterTable new_table = draw_parameters(after.design, planned_runs, runs);
+  for (uint32_t run = 0; run < runs; ++run) {
     if (old_table.describe(run) == new_table.describe(run)) continue;
     throw UserError(fmt::format(
         "the study file changes the parameters of run {}.\n  They were: {}\n  They would be: {}\n"

@@ -7,14 +7,15 @@
 namespace quorra::study {
 
 // Reads [design] and [parameters] into a study that has its `home`, seed and [runs]. The table is
-// read from `table_copy`, if that is given, and not from where the file says.
-void read_design(TomlTable design, TomlTable parameters, const std::filesystem::path& table_copy,
-                 Study& study);
+// `table_text`, if that is given, and not the file that the study names.
+void read_design(TomlTable design, TomlTable parameters,
+                 const std::optional<std::string>& table_text, Study& study);
 
 // Refuses an argument such as {inflw}, which would otherwise reach every solver as it is.
 void check_placeholders(const TomlTable& runs, const Study& study);
 
-// Throws UserError unless each run of the study `before` keeps its parameters `after`.
-void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs);
+// Throws UserError unless the first `runs` of the study `before` keep their parameters `after`.
+void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs,
+                                uint32_t runs);
 
 }  // namespace quorra::study

@@ -7,6 +7,7 @@
 #include "estimator/kept_series.h"
 #include "study/config/error_keys.h"
 #include "study/config/geometry.h"
+#include "study/time_units.h"
 
 namespace quorra::study {
 namespace {
@@ -206,7 +207,7 @@ FieldSpec read_derived(const std::string& name, TomlTable table, const std::vect
   if (how.is_time()) {
     Source& source = study.sources[how.source];
     note_times(table, from, source);
-    field.units = from.time.value_or(TimeSpec()).units;
+    field.units = TimeUnits(from.time.value_or(TimeSpec()).units).plain;
     // Many runs share each time. If that were rounded, they could not be told from near misses.
     const auto is_float = [](double time) { return static_cast<float>(time) == time; };
     if (!std::ranges::all_of(source.times, is_float))

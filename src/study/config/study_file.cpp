@@ -125,7 +125,7 @@ toml::table parse_toml(const std::string& text, const std::string& file) {
 }  // namespace
 
 Study parse_study(const std::string& text, const std::string& file,
-                  const std::filesystem::path& home, const std::filesystem::path& table_copy) {
+                  const std::filesystem::path& home, const std::optional<std::string>& table_text) {
   const toml::table table = parse_toml(text, file);
   TomlTable top(table, file);
   Study study{.home = home, .text = text};
@@ -145,7 +145,7 @@ Study parse_study(const std::string& text, const std::string& file,
 
   if (top.has("time")) study.time = read_time_table(time, study.steps);
   study.runs = read_runs(runs);
-  read_design(design, parameters, table_copy, study);
+  read_design(design, parameters, table_text, study);
   state_assumptions(runs, study);
   check_placeholders(runs, study);
   study.server = read_server(server);
@@ -186,8 +186,9 @@ Study read_study(const std::filesystem::path& file) {
 }
 
 Study read_study(const StudyDirectory& directory) {
-  Study study = parse_study(directory.study_text(), directory.study_file(),
-                            directory.identity().home, directory.table_file());
+  const Definition definition = directory.definition();
+  Study study = parse_study(definition.study, directory.study_file(), directory.identity().home,
+                            definition.table);
   for (uint32_t place = 0; place < study.places.size(); ++place) {
     std::optional<MeshSpec>& mesh = study.places[place].mesh;
     if (mesh && !mesh->is_grid()) mesh = directory.recorded_mesh(*mesh, place);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "study/directory/directory.h"
@@ -10,9 +11,9 @@
 namespace quorra::study {
 
 // `file` is only for messages. Relative paths in the text start from `home`, but the CSV file of
-// parameters is read from `table_copy` if that is given.
+// parameters is not read if its contents are given as `table`.
 Study parse_study(const std::string& text, const std::string& file,
-                  const std::filesystem::path& home, const std::filesystem::path& table_copy = {});
+                  const std::filesystem::path& home, const std::optional<std::string>& table = {});
 Study read_study(const std::filesystem::path& file);
 // The study as it was last started in this directory.
 Study read_study(const StudyDirectory& directory);

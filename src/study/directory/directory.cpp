@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 5\n";
+constexpr std::string_view kIdentityHeading = "quorra identity, format 6\n";
 constexpr size_t kShortestSecret = 32;
 
 template <class T>
@@ -66,9 +66,11 @@ Identity read_identity(const fs::path& path) {
       return decode<Identity>(body);
     }
   }
-  if (contents.starts_with("quorra study, format ")) {
+  if (contents.starts_with("quorra study, format ") ||
+      contents.starts_with("quorra identity, format 5\n")) {
     throw UserError(fmt::format(
-        "the study in {} was made by Quorra 0.1 or 0.2, whose files this version cannot use.\n  "
+        "the study in {} was made by Quorra 0.3 or earlier, whose files this version cannot use.\n "
+        " "
         "Nothing was changed. Finish or export it with that version. Its maps.nc needs no Quorra.",
         path.string()));
   }
@@ -126,11 +128,28 @@ StudyDirectory::StudyDirectory(const fs::path& path)
 
 bool StudyDirectory::holds_study(const fs::path& path) { return is_there(path / Entry::kIdentity); }
 
+void StudyDirectory::check_vacant(const fs::path& path) {
+  // The secret is written first, so it vouches for what a creation that was cut short has left.
+  const std::string secret = read_file(path / Entry::kSecret).value_or("");
+  const size_t digits = new_secret().size();
+  const bool begun =
+      secret.size() == digits + 1 && secret.find_first_not_of("0123456789abcdef") == digits;
+  for (const EntryFacts& facts : kEntries) {
+    const fs::path entry = path / facts.entry;
+    const bool at_stake = facts.kind == EntryKind::kResult || facts.entry == Entry::kRuns ||
+                          (!begun && !may_be_the_users(facts.entry));
+    if (!at_stake || !is_there(entry) || (fs::is_directory(entry) && fs::is_empty(entry))) continue;
+    throw UserError(
+        fmt::format("{} exists already, and a new study needs that name for itself.\n  Nothing was "
+                    "changed. Move it away, or use another --dir.",
+                    entry.string()));
+  }
+}
+
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
   replace_file(path / Entry::kSecret, new_secret() + "\n", 0600);
   record_origin(path);
-  if (!study.table_text.empty()) replace_file(path / Entry::kTable, study.table_text);
-  replace_file(path / Entry::kStudyFile, study.text);
+  store_definition(path, {study.text, study.table_text});
   FileHighWaterMark::begin(path);
   const Identity identity{.study_id = unguessable<uint64_t>(),
                           .name = study.name,
@@ -141,8 +160,7 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) 
 }
 
 void StudyDirectory::store_texts(const std::string& study, const std::string& table) const {
-  if (!table.empty() && try_read_file(table_file()) != table) replace_file(table_file(), table);
-  if (try_read_file(study_file()) != study) replace_file(study_file(), study);
+  store_definition(path_, {study, table});
 }
 
 void StudyDirectory::store_mesh_fingerprints(const MeshFingerprints& meshes) const {
@@ -239,7 +257,5 @@ std::optional<fs::path> StudyDirectory::place_outside(const fs::path& entry) con
 std::string StudyDirectory::id() const { return fmt::format("{:016x}", identity_.study_id); }
 
 Credentials StudyDirectory::credentials() const { return {timeline(), secret_, identity_.tls}; }
-
-std::string StudyDirectory::study_text() const { return must_read(study_file()); }
 
 }  // namespace quorra::study

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "platform/os/credentials.h"
+#include "study/directory/definition.h"
 #include "study/directory/entries.h"
 #include "study/fingerprint.h"
 #include "study/study.h"
@@ -41,6 +42,9 @@ class StudyDirectory {
   // Opens a study that exists, unless others can change it: see trust.h.
   explicit StudyDirectory(const std::filesystem::path& path);
   static bool holds_study(const std::filesystem::path& path);
+  // Refuses a folder that has files of the user's which a study would overwrite, or take for its
+  // own.
+  static void check_vacant(const std::filesystem::path& path);
   // Begins a new study, with a new id and secret. The caller keeps others from doing the same.
   static StudyDirectory create(const std::filesystem::path& path, const Study& study);
 
@@ -79,8 +83,7 @@ class StudyDirectory {
   const std::string& secret() const { return secret_; }
   Credentials credentials() const;
   std::filesystem::path study_file() const { return path_ / Entry::kStudyFile; }
-  std::filesystem::path table_file() const { return path_ / Entry::kTable; }
-  std::string study_text() const;
+  Definition definition() const { return read_definition(path_); }
   // Has an entry for each place.
   MeshFingerprints mesh_fingerprints() const;
   // `mesh`, with the fingerprint that the study was last started with, and with this directory's

@@ -15,6 +15,7 @@ enum class Entry : uint8_t {
   kAuthority,
   kInvitation,
   kGroup,
+  kDefinition,
   kStudyFile,
   kTable,
   kFingerprint,
@@ -53,8 +54,9 @@ constexpr EntryFacts kEntries[] = {
     {Entry::kAuthority, "authority.pem", EntryKind::kInput},         // for clients of HTTPS
     {Entry::kInvitation, "invitation", EntryKind::kInput},           // into a restored study
     {Entry::kGroup, "group", EntryKind::kInput},                     // see trust.h
-    {Entry::kStudyFile, "study.toml", EntryKind::kInput},            // as last started
-    {Entry::kTable, "design.csv", EntryKind::kInput},         // the table that that names, if any
+    {Entry::kDefinition, "definition", EntryKind::kInput},           // see definition.h
+    {Entry::kStudyFile, "study.toml", EntryKind::kInput},  // copies of its texts, for people
+    {Entry::kTable, "design.csv", EntryKind::kInput},
     {Entry::kFingerprint, "fingerprint", EntryKind::kInput},  // of its [mesh], encoded
     {Entry::kMeshes, "meshes", EntryKind::kInput},            // called after their fingerprints
     {Entry::kCoordinators, "coordinators", EntryKind::kWorkspace},  // see contacts.h
@@ -75,6 +77,13 @@ static_assert([] {
   }
   return std::size(kEntries) == static_cast<size_t>(Entry::kReport) + 1;
 }());
+
+// Whether the user may have an entry of this name before the study begins. Quorra only adds to
+// these folders, and leaves these files as they are.
+constexpr bool may_be_the_users(Entry entry) {
+  return entry == Entry::kStudyFile || entry == Entry::kTable || entry == Entry::kInvitation ||
+         entry == Entry::kMeshes || entry == Entry::kLogs || entry == Entry::kLocks;
+}
 
 inline std::filesystem::path operator/(const std::filesystem::path& study_path, Entry entry) {
   return study_path / kEntries[static_cast<size_t>(entry)].name;

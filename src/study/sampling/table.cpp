@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <set>
 
 #include "platform/base/errors.h"
+#include "platform/base/utf8.h"
 
 namespace quorra::study {
 namespace {
@@ -75,16 +77,74 @@ void drop_run_column(ParameterTable& table, std::string_view source) {
   }
 }
 
+// Whether a double keeps all that the text says. It drops leading zeros, and a seed's last digits.
+bool is_real(std::string_view text) {
+  const std::optional<double> number = parse_number(text);
+  if (!number || text.ends_with(')')) return false;  // as in nan(1)
+  const std::string_view digits = text.substr(text.starts_with('-'));
+  if (digits.size() > 1 && digits[0] == '0' && std::isdigit(digits[1])) return false;
+  return digits.find_first_not_of("0123456789") != digits.npos ||
+         fmt::format("{:.0f}", *number) == text;
+}
+
+ColumnType narrowest_type(const std::vector<Row>& rows, size_t column) {
+  if (std::ranges::all_of(rows,
+                          [&](const Row& row) { return parse_whole(row[column]).has_value(); }))
+    return ColumnType::kWhole;
+  const bool real = std::ranges::all_of(rows, [&](const Row& row) { return is_real(row[column]); });
+  return real ? ColumnType::kReal : ColumnType::kText;
+}
+
+// Neither JSON nor NetCDF could give other bytes back as they are.
+void check_encoding(std::string_view text, std::string_view source) {
+  const size_t bad = std::min(utf8_prefix(text), text.find('\0'));
+  if (bad == text.size()) return;
+  throw UserError(fmt::format(
+      "line {} of {} is not UTF-8, so its values could not be shown as they are.\n  Save the file "
+      "as UTF-8, which a spreadsheet may call \"CSV UTF-8\".",
+      1 + std::ranges::count(text.substr(0, bad), '\n'), source));
+}
+
 }  // namespace
+
+const char* name_of(ColumnType type) {
+  switch (type) {
+    case ColumnType::kWhole:
+      return "whole";
+    case ColumnType::kReal:
+      return "real";
+    case ColumnType::kText:
+      break;
+  }
+  return "text";
+}
 
 std::optional<std::vector<double>> ParameterTable::numbers(size_t column) const {
   std::vector<double> values;
   for (const Row& row : rows) {
     const std::optional<double> value = parse_number(row[column]);
     if (!value) return std::nullopt;
-    values.push_back(*value);
+    values.push_back(std::isnan(*value) ? INFINITY : *value);
   }
   return values;
+}
+
+ParameterTable::Column ParameterTable::typed(size_t column) const {
+  const auto each = [&](auto convert) {
+    std::vector<decltype(convert(""))> values;
+    values.reserve(rows.size());
+    for (const Row& row : rows) values.push_back(convert(row[column].c_str()));
+    return values;
+  };
+  switch (type_of(column)) {
+    case ColumnType::kWhole:
+      return each([](const char* text) { return parse_whole(text).value(); });
+    case ColumnType::kReal:
+      return each([](const char* text) { return parse_number(text).value(); });
+    case ColumnType::kText:
+      break;
+  }
+  return each([](const char* text) { return text; });
 }
 
 std::string ParameterTable::describe(size_t run) const {
@@ -107,7 +167,14 @@ std::optional<double> parse_number(std::string_view text) {
   return value;
 }
 
+std::optional<int64_t> parse_whole(std::string_view text) {
+  int64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value);
+  return std::to_string(value) == text ? std::optional(value) : std::nullopt;
+}
+
 ParameterTable parse_csv(std::string_view text, std::string_view source) {
+  check_encoding(text, source);
   const std::vector<Row> rows = split_rows(text, source);
   if (rows.empty()) {
     throw UserError(
@@ -122,6 +189,8 @@ ParameterTable parse_csv(std::string_view text, std::string_view source) {
                                 fmt::join(table.rows[run], ",")));
   }
   if (table.names.front() == "run") drop_run_column(table, source);
+  for (size_t column = 0; column < table.names.size(); ++column)
+    table.types.push_back(narrowest_type(table.rows, column));
   return table;
 }
 

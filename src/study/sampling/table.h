@@ -1,20 +1,34 @@
 // The parameters of a study's runs, and their form as a CSV file.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 namespace quorra::study {
+
+// The narrowest type that holds every value of a column as it is meant. So 0042 is text.
+enum class ColumnType : uint8_t { kWhole, kReal, kText };
+const char* name_of(ColumnType type);
 
 // Values are kept as the text that the solver is given, so a column may also name meshes or models.
 struct ParameterTable {
   std::vector<std::string> names;
   std::vector<std::vector<std::string>> rows;  // rows[run][column]
+  std::vector<ColumnType> types;  // of the columns from a file; those after them are drawn
 
-  // A column for every run, or nothing unless all of it is numbers.
+  ColumnType type_of(size_t column) const {
+    return column < types.size() ? types[column] : ColumnType::kReal;
+  }
+  // A column for every run, or nothing unless all of it is numbers. It is for putting the runs in
+  // order, so a NaN is given as infinity.
   std::optional<std::vector<double>> numbers(size_t column) const;
+  // A column as its type says. The texts last as long as the table.
+  using Column = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<const char*>>;
+  Column typed(size_t column) const;
   // "inflow=812.5, roughness=0.014"; empty if there are no parameters.
   std::string describe(size_t run) const;
 };
@@ -22,9 +36,11 @@ struct ParameterTable {
 // Letters, digits and underscores, not starting with a digit.
 bool is_identifier(std::string_view name);
 std::optional<double> parse_number(std::string_view text);
+// Only if the number is written in the one usual way.
+std::optional<int64_t> parse_whole(std::string_view text);
 
-// RFC 4180, with the names in the first row. A first column called "run" must count from 0, and is
-// dropped. Throws UserError, which names `source` and the row.
+// RFC 4180 in UTF-8, with the names in the first row. A first column called "run" must count from
+// 0, and is dropped. Throws UserError, which names `source` and the row.
 ParameterTable parse_csv(std::string_view text, std::string_view source);
 
 }  // namespace quorra::study

@@ -75,7 +75,7 @@ export const QUANTITIES = {
     label: "Chance of exceeding",
     legend: "chance",
     needs: ["threshold"],
-    ask: ({ threshold }) => ({ statistics: `exceed:${threshold},max` }),
+    ask: ({ threshold }) => ({ statistics: `exceed:${threshold},min,max` }),
     unitless: 1,
     value: (i, [chance]) => 100 * chance[i],
     title: ({ field, threshold }, units) =>

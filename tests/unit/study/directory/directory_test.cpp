@@ -56,7 +56,7 @@ TEST_F(Directory, RefusesAnIdentityWithAnyByteChanged) {
 
 TEST_F(Directory, RefusesAStudyOfTheFirstFormatAndSaysWhy) {
   replace_file(path_ / "identity", "quorra study, format 1\n");
-  expect_refusal("made by Quorra 0.1");
+  expect_refusal("made by Quorra 0.3 or earlier");
 }
 
 TEST_F(Directory, ACopyIsKnownForOneUnlessTheUserSaysOtherwise) {

@@ -107,6 +107,7 @@ TEST(Table, MistakesAreNamed) {
     EXPECT_THAT(draw, ThrowsMessage<UserError>(HasSubstr(message)));
   };
   refused("", "is empty");
+  refused("site\nx\nM\xFChle\n", "line 3 of t.csv is not UTF-8");
   refused("1,2\n3,4\n", "column called \"1\"");
   refused("a,b\n1,2\n3\n", "row for run 1 has 1");
   refused("a\n\"1\n", "never closed");

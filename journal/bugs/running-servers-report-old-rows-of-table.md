@@ -1,0 +1,13 @@
+# Running servers reported a table's old rows
+
+**How it showed.** Spare rows were edited while the servers were up. The solvers got the new values, and the API showed
+the old.
+
+**Cause.** A coordinator keeps the table that it started with.
+
+**Fix.** A changed row is refused until the servers have been stopped. They cannot safely take it up while they run:
+hosts hear of it at different times, and any of them may be asked meanwhile to extend the study.
+
+**Cost.** Editing spare rows needs `quorra down`.
+
+**Test.** `test_servers_that_stay_up_give_the_parameters_that_were_used`, in `tests/system/test_recorded_parameters.py`.

@@ -1,0 +1,10 @@
+# A template that was not stored was run
+
+**How it showed.** NFS reported a spent quota only at `close`. The solver found an empty input, ran with its defaults,
+and counted.
+
+**Cause.** The launcher checked the flush, but not the close.
+
+**Fix.** It closes the file, and checks that. The run waits until its inputs can be written.
+
+**Test.** `test_a_template_that_was_not_stored_is_not_run`, in `tests/system/test_recorded_parameters.py`.

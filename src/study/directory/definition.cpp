@@ -1,0 +1,76 @@
+#include "study/directory/definition.h"
+
+#include <fmt/format.h>
+
+#include "platform/base/errors.h"
+#include "platform/os/files.h"
+#include "study/directory/entries.h"
+
+namespace quorra::study {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Record {
+  Definition definition;
+  bool wrote_study_file = false;  // and not the user
+  bool wrote_table = false;
+  QUORRA_FIELDS(definition, wrote_study_file, wrote_table)
+};
+
+std::string contents_of(const Record& record) {
+  Bytes bytes = encode(record);
+  Encoder(bytes).put(checksum(bytes));
+  return std::string(text_of(bytes));
+}
+
+std::optional<Record> record_in(const std::optional<std::string>& contents) {
+  if (!contents || contents->size() <= sizeof(uint64_t)) return std::nullopt;
+  const ByteView bytes = bytes_of(*contents);
+  const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
+  if (checksum(body) != decode<uint64_t>(bytes.last(sizeof(uint64_t)))) return std::nullopt;
+  return decode<Record>(body);
+}
+
+// Returns whether the file is now Quorra's copy of `text`.
+bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text,
+                const std::string& text) {
+  if (text.empty()) return false;
+  if (std::error_code error; fs::symlink_status(file, error).type() != fs::file_type::not_found) {
+    if (!was_ours) return false;
+    const std::optional<std::string> present = try_read_file(file);
+    if (present != old_text || present == text) return present == text;
+  }
+  replace_file(file, text);
+  return true;
+}
+
+}  // namespace
+
+bool has_definition(const fs::path& study_path) {
+  return record_in(read_file(study_path / Entry::kDefinition)).has_value();
+}
+
+Definition read_definition(const fs::path& study_path) {
+  const fs::path file = study_path / Entry::kDefinition;
+  const std::optional<std::string> contents = read_file(file);
+  if (std::optional<Record> record = record_in(contents)) return std::move(record->definition);
+  throw UserError(
+      fmt::format("cannot read {}: {}.\n  The study's results are safe. Give `quorra up` or "
+                  "`quorra run` the study's file, which writes it again.",
+                  file.string(), contents ? "it is damaged" : "it is missing"));
+}
+
+void store_definition(const fs::path& study_path, const Definition& definition) {
+  const std::optional<std::string> before = try_read_file(study_path / Entry::kDefinition);
+  const Record old = record_in(before).value_or(Record());
+  const std::string contents =
+      contents_of({definition,
+                   renew_copy(study_path / Entry::kStudyFile, old.wrote_study_file,
+                              old.definition.study, definition.study),
+                   renew_copy(study_path / Entry::kTable, old.wrote_table, old.definition.table,
+                              definition.table)});
+  if (contents != before) replace_file(study_path / Entry::kDefinition, contents);
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,31 @@
+// The study's file and its table, as the study was last started with them. Every node and command
+// takes the runs' parameters from this one checksummed file.
+//
+// `study.toml` and `design.csv` beside it are for people to read. Nothing believes them, because
+// with `--dir .` they are the user's own files, and may be edited at any moment.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "platform/base/codec.h"
+
+namespace quorra::study {
+
+struct Definition {
+  std::string study;
+  std::string table;  // empty if the study names none
+  bool operator==(const Definition&) const = default;
+  QUORRA_FIELDS(study, table)
+};
+
+// Whether the directory has one that can be read, and is sound.
+bool has_definition(const std::filesystem::path& study_path);
+
+// Throws UserError if it is missing or damaged.
+Definition read_definition(const std::filesystem::path& study_path);
+
+// Renews the copies for people too, unless the user has made or edited them. Throws UserError.
+void store_definition(const std::filesystem::path& study_path, const Definition& definition);
+
+}  // namespace quorra::study
