@@ -1,4 +1,4 @@
-// CPU time for each byte that links carry over loopback, with and without TLS.
+// CPU time for each byte that links carry over loopback.
 #include <fmt/core.h>
 
 #include <list>
@@ -31,8 +31,8 @@ double send_until_closed(const Credentials& credentials, const std::string& addr
   return thread_nanoseconds();
 }
 
-void measure(bool tls, size_t size, Duration pause) {
-  const Credentials credentials{"study", "secret", tls};
+void measure(size_t size, Duration pause) {
+  const Credentials credentials{"study", "secret"};
   OsLoop loop;
   OsNetwork network(loop, credentials, "127.0.0.1:0");
   std::vector<std::unique_ptr<Link>> links;
@@ -52,8 +52,8 @@ void measure(bool tls, size_t size, Duration pause) {
   const double receiving = thread_nanoseconds() - start;
   links.clear();
   sender.join();
-  fmt::print("{:5} {:4} KB: receiver {:.3f} ns/B, sender {:.3f}\n", tls ? "TLS" : "plain",
-             size / 1000, receiving / received, sending / received);
+  fmt::print("{:4} KB: receiver {:.3f} ns/B, sender {:.3f}\n", size / 1000, receiving / received,
+             sending / received);
 }
 
 }  // namespace
@@ -64,7 +64,6 @@ int main(int count, char** arguments) {
   const size_t pace = count > 1 ? std::stoul(arguments[1]) : 0;
   for (size_t size : {250'000, 1'000'000}) {
     // The first round of each size also pays for fresh pages.
-    for (int round = 0; round < 7; ++round)
-      quorra::measure(round % 2, size, quorra::Duration(pace * size));
+    for (int round = 0; round < 4; ++round) quorra::measure(size, quorra::Duration(pace * size));
   }
 }

@@ -93,7 +93,6 @@ void AsyncTransport::start_sending(const wire::Routes& routes, Sender::Options o
     update_news([&](News& news) { news.dropped_bytes += bytes; });
   };
   post([this, routes, options] {
-    if (!options.keep_bytes) links_->network.value().lend_payload();
     links_->sender.emplace(links_->loop, links_->network.value(), links_->contacts, links_->layout,
                            routes, options);
   });

@@ -156,8 +156,7 @@ void RunWriter::get_admitted() {
   transport_->start_sending(admitted.routes, {.token = config_.attempt.token,
                                               .block = block,
                                               .keep_bytes = store_->keep_bytes(),
-                                              .concurrency = admitted.concurrency,
-                                              .on_detour = [this] { detoured_ = true; }});
+                                              .concurrency = admitted.concurrency});
 }
 
 template <class Value>
@@ -319,8 +318,6 @@ RunWriter::Result RunWriter::finish() {
     if (first()) transport_->seal(rounded_fields_, place_meshes_);
     give_notice();
     epoch_ = wait_for_outcome();
-    transport_.reset();  // first, since its thread may yet begin a detour
-    if (!detoured_) store_->allow_reuse();
     end({QUORRA_BAD_INPUT, "it sent a step after finish. Attach anew for another run"});
   });
 }

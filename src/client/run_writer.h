@@ -101,7 +101,6 @@ class RunWriter {
   std::vector<Uses> uses_;                // by source
   std::vector<double> filled_;            // a step, with its missing values filled in
   std::optional<SlabStore> store_;
-  bool detoured_ = false;  // see Sender::Options; the transport's thread has it while that lasts
   std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one
 };
 

@@ -1,11 +1,8 @@
 #include "client/slab_store.h"
 
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <utility>
-
-#include "platform/os/os_network.h"
 
 namespace quorra::client {
 namespace {
@@ -29,18 +26,6 @@ SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
   keep_bytes_ = *budget - std::min(*budget, largest);
 }
 
-SlabStore::~SlabStore() {
-  for (Buffer& buffer : shared_) {
-    if (buffer.size() < OsNetwork::kLentFrom) continue;
-    // Memory that the solver has locked cannot be replaced, and so is never freed. Its buffer is
-    // left on the stack, undestroyed: a failure to allocate here would end the solver.
-    if (madvise(buffer.data(), buffer.size(), MADV_DONTNEED) != 0) {
-      alignas(Buffer) std::byte forgotten[sizeof(Buffer)];
-      new (forgotten) Buffer(std::move(buffer));
-    }
-  }
-}
-
 // Slabs that are kept to the end share large buffers, which the kernel fills with huge pages.
 Buffer SlabStore::take(size_t size) {
   taken_ += size;
@@ -48,7 +33,7 @@ Buffer SlabStore::take(size_t size) {
   const size_t padded = round_up(size, kAlignment);
   if (spare_.size() < padded) {
     const size_t slabs = round_up(std::min<uint64_t>(kSharedBytes, still_to_come_), size) / size;
-    spare_ = shared_.emplace_back(Buffer::allocate(round_up(slabs * padded, getpagesize())));
+    spare_ = Buffer::allocate(round_up(slabs * padded, getpagesize()));
   }
   still_to_come_ -= size;
   return std::exchange(spare_, spare_.slice(padded, spare_.size() - padded)).slice(0, size);

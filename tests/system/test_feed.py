@@ -67,6 +67,10 @@ def test_no_python_module_is_loaded_from_the_current_folder(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.delenv("QUORRA_PYTHON", raising=False)
+    # Without -S, this machine's own start-up files might import all that is needed beforehand.
+    (tmp_path / "python3").write_text(f'#!/bin/sh\nexec {sys.executable} -S "$@"')
+    (tmp_path / "python3").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
     (folder := tmp_path / "shared").mkdir()
     for module in *sys.stdlib_module_names, "numpy", "quorra":
         (folder / f"{module}.py").write_text(f"open('{tmp_path}/loaded', 'w')")

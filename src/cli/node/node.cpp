@@ -82,13 +82,14 @@ uint16_t Node::port_of(const std::string& address) {
 std::unique_ptr<OsNetwork> Node::open_network(OsLoop& loop) const {
   return bind_port(0, last_status_.address, [&](uint16_t port) {
     return std::make_unique<OsNetwork>(loop, directory_.credentials(),
-                                       fmt::format("{}:{}", listen_host(), port));
+                                       fmt::format("{}:{}", listen_host(), port),
+                                       spec_.host_config.host);
   });
 }
 
 protocol::NodeCard Node::card(const OsNetwork& network) const {
   return {.name = spec_.name,
-          .address = fmt::format("{}:{}", spec_.host_config.host, port_of(network.address())),
+          .address = network.address(),
           .host = spec_.host_config.host,
           .dir = data_dir_,
           .pid = static_cast<uint32_t>(::getpid())};

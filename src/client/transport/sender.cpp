@@ -61,7 +61,6 @@ void Sender::follow(const Directions& directions) {
 
 void Sender::route(const wire::Routes& routes) {
   if (routes.version < routes_version_) streams_.clear();  // to reopen them with the lower version
-  if (routes.version != routes_version_) options_.on_detour();
   routes_version_ = routes.version;
   routed_shards_ = 0;
   primaries_.clear();
@@ -93,7 +92,6 @@ void Sender::hand_off(const wire::HandOff& order) {
     if (!keeper.shards.empty()) wanted.emplace(keeper.address, keeper.shards);
   }
   std::erase_if(handoffs_, [&](const auto& stream) { return !wanted.contains(stream.first); });
-  if (!wanted.empty()) options_.on_detour();
   for (const auto& [keeper, shards] : wanted) {
     const wire::OpenStream opening{options_.token, options_.block, 0, shards};
     handoffs_.try_emplace({keeper, shards}, loop_, network_, keeper, retention_, false,

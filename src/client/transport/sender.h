@@ -25,9 +25,6 @@ class Sender {
     // Optional. Told the size of each dropped slab. Must not destroy the sender.
     std::function<void(size_t bytes)> on_dropped;
     uint32_t concurrency = 0;  // see Forecast
-    // Optional. Told when values may go to a keeper, or the routes change. From then on, the
-    // attempt can be counted while some rank has yet to read what it was sent.
-    Task on_detour = [] {};
   };
 
   // `layout` must outlive the sender. `routes` are those of the admission.

@@ -45,13 +45,6 @@ Endpoint Endpoint::local_end_of(int socket) {
   return endpoint;
 }
 
-Endpoint Endpoint::remote_end_of(int socket) {
-  Endpoint endpoint;
-  socklen_t size = sizeof endpoint;
-  if (getpeername(socket, &endpoint.any, &size) != 0) throw NetworkError(error_text());
-  return endpoint;
-}
-
 bool Endpoint::is_loopback() const {
   if (any.sa_family == AF_INET) return ntohl(v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
   return IN6_IS_ADDR_LOOPBACK(&v6.sin6_addr);

@@ -27,7 +27,6 @@ struct HostPort {
 
 union Endpoint {
   static Endpoint local_end_of(int socket);
-  static Endpoint remote_end_of(int socket);
   socklen_t size() const { return any.sa_family == AF_INET ? sizeof v4 : sizeof v6; }
   uint16_t port() const { return ntohs(any.sa_family == AF_INET ? v4.sin_port : v6.sin6_port); }
   bool is_loopback() const;

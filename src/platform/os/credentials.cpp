@@ -11,6 +11,10 @@
 namespace quorra::inline platform {
 
 Digest keyed_digest(ByteView key, ByteView message) {
+  // Every use of OpenSSL begins with a key from here. Its handler at exit would free what a
+  // solver's background thread is still using.
+  static const bool kReady = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  QUORRA_CHECK(kReady);
   Digest digest;
   const void* key_data = key.empty() ? digest.data() : key.data();  // OpenSSL refuses null.
   QUORRA_CHECK(HMAC(EVP_sha256(), key_data, key.size(),

@@ -13,7 +13,7 @@ namespace quorra::inline platform {
 struct Credentials {
   std::string study_id;  // no secret; a copy of a study has another
   std::string secret;    // any bytes, with at least 128 bits of entropy
-  bool tls = false;      // whether links are encrypted: all of a study's processes must agree
+  bool tls = false;      // whether the HTTP API refuses plain HTTP
 };
 
 using Digest = std::array<std::byte, 32>;

@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "platform/base/errors.h"
-#include "platform/os/os_network.h"
+#include "platform/env/network.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -73,11 +73,7 @@ void FrameQueue::push(Bytes head, std::vector<Buffer> payload) {
   const Buffer front = Buffer::allocate(sizeof sizes + head.size());
   std::memcpy(front.data(), sizes, sizeof sizes);
   std::copy_n(head.data(), head.size(), front.data() + sizeof sizes);
-  // In pieces too small to be lent, because its memory is reused as soon as it has been written.
-  constexpr size_t kPiece = OsNetwork::kLentFrom - 1;
-  for (size_t offset = 0; offset < front.size(); offset += kPiece) {
-    pieces_.push_back(front.slice(offset, std::min(kPiece, front.size() - offset)));
-  }
+  pieces_.push_back(front);
   bytes_ += front.size() + payload_size;
   for (Buffer& piece : payload) {
     if (!piece.empty()) pieces_.push_back(std::move(piece));

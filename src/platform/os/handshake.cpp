@@ -18,12 +18,10 @@ ByteView raw(const auto& value) { return std::as_bytes(std::span(&value, 1)); }
 }  // namespace
 
 LinkKey::LinkKey(const Credentials& credentials)
-    : key(derive_key(credentials, "link")),
-      study(checksum(bytes_of(credentials.study_id))),
-      tls(credentials.tls) {}
+    : key(derive_key(credentials, "link")), study(checksum(bytes_of(credentials.study_id))) {}
 
-Handshake::Handshake(const LinkKey& key, Side side, const RawEndpoint& listener)
-    : key_(key.key), mine_{kMagic, key.version, key.study, side, key.tls, listener} {
+Handshake::Handshake(const LinkKey& key, Side side, std::string_view listener)
+    : key_(key.key), mine_{kMagic, key.version, key.study, checksum(bytes_of(listener)), side} {
   fill_random(mine_.nonce);
   if (side == Side::kDialer) say(raw(mine_));
 }
@@ -51,11 +49,9 @@ void Handshake::on_hello() {
   // TCP can connect a socket to itself, when it dials a free port of its own host.
   if (hello.side == mine_.side) throw HandshakeError("nothing is listening there");
   if (hello.study != mine_.study) refuse("the peer belongs to another study");
-  if (hello.tls != mine_.tls) refuse("one side uses TLS and the other does not; make them agree");
-  // Whoever took over a dead node's port could pass the proofs on, and then own the connection.
-  if (!mine_.tls && hello.listener != mine_.listener) {
-    refuse("the connection passes through a proxy or address translation, which needs TLS on");
-  }
+  // Or else whoever took over a dead node's port could relay to a live node, which would pass for
+  // it.
+  if (hello.listener != mine_.listener) refuse("the node that answers there has another address");
   if (mine_.side == Side::kListener) say(proof_by(Side::kListener));
 }
 

@@ -9,16 +9,12 @@ namespace quorra::inline platform {
 // Raise it with any change to frames or messages that an older process would misread.
 constexpr uint16_t kProtocolVersion = 9;
 
-// An IPv6 address (or an IPv4 one mapped to it) and a port, in network order.
-using RawEndpoint = std::array<std::byte, 18>;
-
 // What handshakes need of the credentials, worked out once.
 struct LinkKey {
   explicit LinkKey(const Credentials& credentials);
 
   Digest key;
   uint64_t study;
-  bool tls;
   uint16_t version = kProtocolVersion;
 };
 
@@ -33,8 +29,8 @@ class Handshake {
  public:
   enum class Side : uint8_t { kDialer = 1, kListener = 2 };
 
-  // `listener` is the listening end of the connection, as this side sees it.
-  Handshake(const LinkKey& key, Side side, const RawEndpoint& listener);
+  // `listener` is the address that was dialled, or that the listener has published as its own.
+  Handshake(const LinkKey& key, Side side, std::string_view listener);
 
   // Where the peer's next bytes belong. Empty once the peer has proved itself.
   MutableBytes gap();
@@ -51,10 +47,9 @@ class Handshake {
     std::array<char, 6> magic;
     uint16_t version;
     uint64_t study;
+    uint64_t listener;
     Side side;
-    uint8_t tls;
-    RawEndpoint listener;
-    std::array<std::byte, 28> nonce;
+    std::array<std::byte, 39> nonce;
   };
   struct Greeting {
     Hello hello;

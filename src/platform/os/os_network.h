@@ -10,11 +10,11 @@
 namespace quorra::inline platform {
 
 // How the reason given to on_closed begins when the peer has another secret, study, protocol
-// version or TLS setting. Trying that same peer again will not help.
+// version or address. Trying that same peer again will not help.
 constexpr std::string_view kHandshakeRefused = "handshake refused";
 
-// The real Network: TCP, as specified in docs/guide/security.md. An address is "host:port", where
-// the host is a name, an IPv4 address, or an IPv6 address in brackets.
+// The real Network: TLS over TCP, as specified in docs/guide/security.md. An address is
+// "host:port", where the host is a name, an IPv4 address, or an IPv6 address in brackets.
 //
 // Use it and its links only on the loop's thread, or while the loop is not running. Links may
 // outlive it, but not the loop.
@@ -23,20 +23,16 @@ class OsNetwork final : public Network {
   // Can only connect.
   OsNetwork(OsLoop& loop, const Credentials& credentials);
   // Binds at once, to that host alone; port 0 lets the kernel choose. Throws UserError.
-  OsNetwork(OsLoop& loop, const Credentials& credentials, const std::string& bind_address);
+  // `host` is the name by which others dial it, if not the one that is bound.
+  OsNetwork(OsLoop& loop, const Credentials& credentials, const std::string& bind_address,
+            const std::string& host = {});
   ~OsNetwork() override;
 
-  // The host as it was given, with the real port.
+  // The host as it was given, with the real port. Callers must dial exactly this.
   const std::string& address() const;
 
   std::unique_ptr<Link> connect(const std::string& address) override;
   void listen(Acceptor accept) override;
-
-  // Links that are dialled from now on may send payload without copying it. LendingStream says what
-  // the caller must then guarantee.
-  void lend_payload();
-  // Smaller pieces are always copied.
-  static constexpr size_t kLentFrom = 64 << 10;
 
  private:
   struct Parts;

@@ -123,9 +123,9 @@ size_t Socket::read(std::span<const iovec> parts) {
   return bytes_moved(result);
 }
 
-size_t Socket::write(std::span<const iovec> parts, bool more) {
+size_t Socket::write(std::span<const iovec> parts) {
   const msghdr message = message_of(parts);
-  return bytes_moved(sendmsg(number_, &message, MSG_NOSIGNAL | (more ? MSG_MORE : 0)));
+  return bytes_moved(sendmsg(number_, &message, MSG_NOSIGNAL));
 }
 
 void Socket::set_low_water(size_t bytes) {

@@ -39,9 +39,7 @@ class Socket final : public Stream {
   ~Socket() override { loop_sockets_.erase(number_); }
 
   size_t read(std::span<const iovec> parts) override;
-  size_t write(std::span<const iovec> parts) override { return write(parts, false); }
-  // With `more`, the last bytes may wait to share a packet with those of the next write.
-  size_t write(std::span<const iovec> parts, bool more);
+  size_t write(std::span<const iovec> parts) override;
 
   // Each calls `ready` once, unless the socket is destroyed first. An error counts as ready.
   void when_readable(Task ready) { wait(Waitable::wait_read, std::move(ready)); }

@@ -1,7 +1,5 @@
 #include "platform/os/tcp_link.h"
 
-#include <cstring>
-
 #include "platform/base/errors.h"
 
 namespace quorra::inline platform {
@@ -17,19 +15,6 @@ constexpr size_t kScratchBytes = 16 << 10;
 // While payload is arriving, the loop sleeps until this much of it has, or the rest.
 constexpr size_t kLowWater = 512 << 10;
 
-RawEndpoint raw_endpoint(const Endpoint& endpoint) {
-  RawEndpoint raw{};
-  if (endpoint.any.sa_family == AF_INET) {
-    raw[10] = raw[11] = std::byte{0xff};
-    std::memcpy(&raw[12], &endpoint.v4.sin_addr, 4);
-  } else {
-    std::memcpy(&raw[0], &endpoint.v6.sin6_addr, 16);
-  }
-  const uint16_t port = htons(endpoint.port());
-  std::memcpy(&raw[16], &port, sizeof port);
-  return raw;
-}
-
 // Cuts `parts` down to at most `most` bytes.
 std::span<iovec> limit(std::span<iovec> parts, size_t most) {
   size_t used = 0;
@@ -41,27 +26,28 @@ std::span<iovec> limit(std::span<iovec> parts, size_t most) {
 
 }  // namespace
 
-TcpLink::TcpLink(OsLoop& loop, const LinkKey& key)
-    : loop_(loop), key_(key), last_heard_(loop.now()) {
+TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, Handshake::Side side, const Address& listener)
+    : loop_(loop),
+      handshake_(std::make_unique<Handshake>(key, side, listener)),
+      last_heard_(loop.now()) {
   loop_.after(kOpeningDeadline, lifetime_.guard([this] {
     if (stage_ == Stage::kOpening) close("the peer did not answer in time");
   }));
 }
 
-TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const std::string& address, bool lends)
-    : TcpLink(loop, key) {
-  dialing_ = Socket::dial(loop, address, [this, address, lends](auto socket, const auto& problem) {
+TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const Address& address)
+    : TcpLink(loop, key, Handshake::Side::kDialer, address) {
+  dialing_ = Socket::dial(loop, address, [this, address](auto socket, const auto& problem) {
     dialing_.reset();
     if (!socket) return close("cannot connect to " + address + ": " + problem);
     socket_ = std::move(socket);
-    if (lends) lender_.emplace(*socket_);
     task (&TcpLink::greet)();
   });
 }
 
-TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, Descriptor socket,
+TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const Address& own_address, Descriptor socket,
                  std::function<void(bool)> vetted)
-    : TcpLink(loop, key) {
+    : TcpLink(loop, key, Handshake::Side::kListener, own_address) {
   vetted_ = std::move(vetted);
   socket_ = std::make_unique<Socket>(loop, std::move(socket));
   socket_->when_readable(task(&TcpLink::greet));
@@ -104,7 +90,6 @@ void TcpLink::close(const std::string& reason) {
   stage_ = Stage::kClosed;
   dialing_.reset();
   tls_.reset();
-  lender_.reset();
   socket_.reset();
   incoming_ = {};
   outgoing_ = {};
@@ -112,18 +97,7 @@ void TcpLink::close(const std::string& reason) {
   if (const auto handlers = handlers_; handlers && handlers->on_closed) handlers->on_closed(reason);
 }
 
-Stream& TcpLink::stream() {
-  if (tls_) return *tls_;
-  return lender_ ? static_cast<Stream&>(*lender_) : *socket_;
-}
-
 void TcpLink::greet() {
-  if (!handshake_) {
-    const int number = socket_->number();
-    handshake_ = std::make_unique<Handshake>(
-        key_, vetted_ ? Handshake::Side::kListener : Handshake::Side::kDialer,
-        raw_endpoint(vetted_ ? Endpoint::local_end_of(number) : Endpoint::remote_end_of(number)));
-  }
   try {
     while (!handshake_->gap().empty()) {
       say_handshake();
@@ -136,7 +110,6 @@ void TcpLink::greet() {
     return close(error.what());
   }
   say_handshake();
-  if (!key_.tls) return finish_opening();
   tls_ = std::make_unique<TlsStream>(*socket_, handshake_->session_key(), !vetted_);
   open_tls();
 }
@@ -168,7 +141,7 @@ void TcpLink::receive() {
     const MutableBytes gap = incoming_.payload_gap();
     iovec parts[] = {{gap.data(), gap.size()}, {scratch, sizeof scratch}};
     const size_t room = std::min(gap.size(), kTurnBytes) + sizeof scratch;
-    const size_t count = stream().read(limit(parts, room));
+    const size_t count = tls_->read(limit(parts, room));
     if (count > 0) last_heard_ = loop_.now();
     const size_t in_place = std::min(count, gap.size());
     incoming_.filled(in_place);
@@ -200,19 +173,19 @@ bool TcpLink::deliver(ByteView input) {
 
 void TcpLink::await_input() {
   // TLS may already hold most of a record that the frame still lacks.
-  const size_t held = tls_ ? 2 * kScratchBytes : 0;
+  constexpr size_t kHeld = 2 * kScratchBytes;
   const size_t missing = incoming_.payload_gap().size();
-  holding_off_ = missing > held + kScratchBytes;
+  holding_off_ = missing > kHeld + kScratchBytes;
   unread_seen_ = 0;
-  socket_->set_low_water(holding_off_ ? std::min(missing - held, kLowWater) : 1);
+  socket_->set_low_water(holding_off_ ? std::min(missing - kHeld, kLowWater) : 1);
   socket_->when_readable(task(&TcpLink::receive));
 }
 
 void TcpLink::transmit() {
   iovec room[kTurnPieces];
   const std::span<iovec> parts = limit(outgoing_.peek(room), kTurnBytes + kScratchBytes);
-  if (!parts.empty()) outgoing_.drop(stream().write(parts));
-  if (!stream().flush() || outgoing_.bytes() > 0) {
+  if (!parts.empty()) outgoing_.drop(tls_->write(parts));
+  if (!tls_->flush() || outgoing_.bytes() > 0) {
     return socket_->when_writable(task(&TcpLink::transmit));
   }
   transmitting_ = false;

@@ -5,19 +5,19 @@
 #include "platform/env/network.h"
 #include "platform/os/frames.h"
 #include "platform/os/handshake.h"
-#include "platform/os/lending_stream.h"
 #include "platform/os/socket.h"
 #include "platform/os/tls.h"
 
 namespace quorra::inline platform {
 
-// A Link's life: connect, handshake, perhaps TLS's handshake, and then frames.
+// A Link's life: connect, handshake, TLS's handshake, and then frames.
 class TcpLink final : public Link {
  public:
-  // Dials. If it `lends`, and has no TLS, it writes through a LendingStream.
-  TcpLink(OsLoop& loop, const LinkKey& key, const std::string& address, bool lends);
+  // Dials.
+  TcpLink(OsLoop& loop, const LinkKey& key, const Address& address);
   // Answers. `vetted` is told, once, whether the peer proved itself; it may destroy the link.
-  TcpLink(OsLoop& loop, const LinkKey& key, Descriptor socket, std::function<void(bool)> vetted);
+  TcpLink(OsLoop& loop, const LinkKey& key, const Address& own_address, Descriptor socket,
+          std::function<void(bool)> vetted);
 
   void start(Handlers handlers) override;
   void send(Bytes head, std::vector<Buffer> payload) override;
@@ -28,11 +28,10 @@ class TcpLink final : public Link {
   enum class Stage { kOpening, kOpen, kClosed };
   using Step = void (TcpLink::*)();
 
-  TcpLink(OsLoop& loop, const LinkKey& key);
+  TcpLink(OsLoop& loop, const LinkKey& key, Handshake::Side side, const Address& listener);
   // A task that takes `step` if the link is still there, and closes the link if that fails.
   Task task(Step step);
   void close(const std::string& reason);
-  Stream& stream();
 
   void greet();
   void say_handshake();
@@ -46,14 +45,12 @@ class TcpLink final : public Link {
   void transmit();
 
   OsLoop& loop_;
-  const LinkKey key_;
   Stage stage_ = Stage::kOpening;
   std::shared_ptr<void> dialing_;
   std::function<void(bool)> vetted_;
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<TlsStream> tls_;
-  std::optional<LendingStream> lender_;
   std::shared_ptr<const Handlers> handlers_;  // shared with any call to them that is under way
   FrameReader incoming_;
   FrameQueue outgoing_;

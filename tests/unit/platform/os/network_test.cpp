@@ -4,11 +4,9 @@
 
 #include <list>
 #include <random>
-#include <thread>
 
 #include "platform/base/codec.h"
 #include "platform/os/os_network.h"
-#include "platform/os/signals_blocked.h"
 #include "platform/os/tcp_link.h"
 #include "unit/platform/os/harness.h"
 
@@ -46,13 +44,12 @@ class DescriptorLimit {
   rlimit before_;
 };
 
-// The parameter is whether TLS is on.
-class RealNetwork : public testing::TestWithParam<bool> {
+class RealNetwork : public testing::Test {
  protected:
   RealNetwork() { listen(); }
 
-  void listen() {
-    server.emplace(loop, credentials, "127.0.0.1:0");
+  void listen(const std::string& bound = "127.0.0.1:0", const std::string& host = {}) {
+    server.emplace(loop, credentials, bound, host);
     server->listen([this](auto link) { accepted.emplace_back(std::move(link)); });
   }
 
@@ -61,14 +58,6 @@ class RealNetwork : public testing::TestWithParam<bool> {
   }
   End& dial() { return dial(credentials, server->address()); }
 
-  End& dial_to_lend() {
-    OsNetwork network(loop, credentials);
-    network.lend_payload();
-    return dialed.emplace_back(network.connect(server->address()));
-  }
-
-  void expect_frames_of_any_shape_in_order(End& end);
-
   std::string refusal(const Credentials& as, const std::string& address) {
     const End& end = dial(as, address);
     EXPECT_TRUE(run_until(loop, [&] { return !end.closed.empty(); }));
@@ -76,18 +65,21 @@ class RealNetwork : public testing::TestWithParam<bool> {
   }
 
   std::unique_ptr<Socket> raw_socket() {
+    const HostPort bound{"127.0.0.1", HostPort::parse(server->address()).port};
     std::unique_ptr<Socket> socket;
     const auto dialing =
-        Socket::dial(loop, server->address(), [&](auto made, auto) { socket = std::move(made); });
+        Socket::dial(loop, bound.text(), [&](auto made, auto) { socket = std::move(made); });
     EXPECT_TRUE(run_until(loop, [&] { return socket != nullptr; }));
     return socket;
   }
 
-  // Passes bytes both ways between a new link and the server, as an intruder might.
-  End& dial_through_relay() {
-    HostPort address{"127.0.0.1"};
+  // Passes bytes both ways between a new link and the server, as an intruder might. The relay may
+  // be at the address that the server publishes, like a router that translates addresses.
+  End& dial_through_relay(bool at_published_address = true) {
+    HostPort address{"127.0.0.2"};
     const Descriptor door = bind_socket(address);
     ::listen(door.get(), 1);
+    if (at_published_address) listen(HostPort{"127.0.0.1", address.port}.text(), address.host);
     End& end = dial(credentials, address.text());
     int number = -1;
     EXPECT_TRUE(run_until(loop, [&] {
@@ -116,21 +108,16 @@ class RealNetwork : public testing::TestWithParam<bool> {
   // A peer that holds the secret, but sends whatever bytes a test likes.
   Stream& insider() {
     near = raw_socket();
-    RawEndpoint listener{};
-    const Endpoint end = Endpoint::remote_end_of(near->number());
-    listener[10] = listener[11] = std::byte{0xff};
-    std::memcpy(&listener[12], &end.v4.sin_addr, 4);
-    std::memcpy(&listener[16], &end.v4.sin_port, 2);
-    Handshake handshake(LinkKey(credentials), Handshake::Side::kDialer, listener);
+    Handshake handshake(LinkKey(credentials), Handshake::Side::kDialer, server->address());
     EXPECT_TRUE(run_until(loop, [&] {
       handshake.filled(near->read_into(handshake.gap()));
       near->write_from(handshake.take_output());
       return handshake.gap().empty();
     }));
-    if (GetParam()) tls.emplace(*near, handshake.session_key(), true);
+    tls.emplace(*near, handshake.session_key(), true);
     const size_t before = accepted.size();
-    EXPECT_TRUE(run_until(loop, [&] { return (!tls || tls->open()) && accepted.size() > before; }));
-    return tls ? static_cast<Stream&>(*tls) : *near;
+    EXPECT_TRUE(run_until(loop, [&] { return tls->open() && accepted.size() > before; }));
+    return *tls;
   }
 
   void expect_service() {
@@ -140,7 +127,7 @@ class RealNetwork : public testing::TestWithParam<bool> {
         loop, [&] { return accepted.size() > before && accepted.back().frames.size() == 1; }));
   }
 
-  const Credentials credentials{"study", "secret", GetParam()};
+  const Credentials credentials{"study", "secret"};
   OsLoop loop;
   std::optional<OsNetwork> server;
   std::list<End> accepted, dialed;
@@ -151,10 +138,8 @@ class RealNetwork : public testing::TestWithParam<bool> {
   bool tamper = false;
 };
 
-INSTANTIATE_TEST_SUITE_P(, RealNetwork, testing::Bool(),
-                         [](auto info) { return info.param ? "Tls" : "Plain"; });
-
-void RealNetwork::expect_frames_of_any_shape_in_order(End& end) {
+TEST_F(RealNetwork, CarriesFramesOfAnyShapeInOrder) {
+  End& end = dial();
   const Buffer noise = Buffer::allocate(8 << 20);
   fill_random(noise.writable());
   std::mt19937 random(1);
@@ -182,36 +167,7 @@ void RealNetwork::expect_frames_of_any_shape_in_order(End& end) {
   EXPECT_GT(end.drained, 0);
 }
 
-TEST_P(RealNetwork, CarriesFramesOfAnyShapeInOrder) { expect_frames_of_any_shape_in_order(dial()); }
-
-TEST_P(RealNetwork, CarriesLentFramesOfAnyShapeInOrder) {
-  const SignalsBlocked blocked;
-  expect_frames_of_any_shape_in_order(dial_to_lend());
-}
-
-TEST_P(RealNetwork, WhatOneLinkCouldNotLendNeverReachesAnother) {
-  std::jthread([this] {  // whose SIGPIPE, if any, ends with it
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    const Buffer noise = Buffer::allocate(32 << 20);
-    fill_random(noise.writable());
-    const End& broken = dial_to_lend();
-    ASSERT_TRUE(run_until(loop, [&] { return !accepted.empty(); }));
-    broken.link->send(Bytes(1), {noise});
-    accepted.clear();
-    ASSERT_TRUE(run_until(loop, [&] { return !broken.closed.empty(); }));
-
-    for (int i = 0; i < 2; ++i) dial_to_lend().link->send(Bytes(1), {noise});
-    const auto has_frame = [](const End& end) { return !end.frames.empty(); };
-    ASSERT_TRUE(run_until(loop, [&] { return std::ranges::count_if(accepted, has_frame) == 2; }));
-    for (const End& end : accepted) {
-      EXPECT_TRUE(text_of(end.frames.front().payload.view()) == text_of(noise.view()));
-    }
-  });
-}
-
-TEST_P(RealNetwork, CarriesTheWholeLedgerOfTheLongestStudy) {
+TEST_F(RealNetwork, CarriesTheWholeLedgerOfTheLongestStudy) {
   constexpr size_t kBytes = 490'000 * 200;  // runs, and the entries of each
   dial().link->send(Bytes(kBytes), {});
   ASSERT_TRUE(
@@ -220,7 +176,7 @@ TEST_P(RealNetwork, CarriesTheWholeLedgerOfTheLongestStudy) {
   EXPECT_EQ(head.size(), kBytes);
 }
 
-TEST_P(RealNetwork, DeliversWhatWasWrittenBeforeAClose) {
+TEST_F(RealNetwork, DeliversWhatWasWrittenBeforeAClose) {
   End& end = dial();
   end.link->send(Bytes(5), {});
   ASSERT_TRUE(run_until(loop, [&] { return !accepted.empty() && end.drained; }));
@@ -231,9 +187,9 @@ TEST_P(RealNetwork, DeliversWhatWasWrittenBeforeAClose) {
   EXPECT_EQ(accepted.front().closed, "closed by the peer");
 }
 
-TEST_P(RealNetwork, ALinkDestroyedInItsHandlerHearsNoMore) {
-  auto link =
-      server->connect("localhost:" + std::to_string(HostPort::parse(server->address()).port));
+TEST_F(RealNetwork, ALinkDestroyedInItsHandlerHearsNoMore) {
+  listen("127.0.0.1:0", "localhost");
+  auto link = server->connect(server->address());
   std::string heard;
   link->start({[&](ByteView head, Buffer) {
     link.reset();
@@ -246,14 +202,13 @@ TEST_P(RealNetwork, ALinkDestroyedInItsHandlerHearsNoMore) {
   EXPECT_EQ(heard, "a");
 }
 
-TEST_P(RealNetwork, SaysWhyItCannotOpen) {
+TEST_F(RealNetwork, SaysWhyItCannotOpen) {
   const auto refused = [](auto why) {
     return AllOf(StartsWith(kHandshakeRefused), HasSubstr(why));
   };
   const std::string address = server->address();
-  EXPECT_THAT(refusal({"study", "guess", GetParam()}, address), refused("different secret"));
-  EXPECT_THAT(refusal({"other", "secret", GetParam()}, address), refused("another study"));
-  EXPECT_THAT(refusal({"study", "secret", !GetParam()}, address), refused("TLS"));
+  EXPECT_THAT(refusal({"study", "guess"}, address), refused("different secret"));
+  EXPECT_THAT(refusal({"other", "secret"}, address), refused("another study"));
   EXPECT_THAT(refusal(credentials, "nonsense"), HasSubstr("host:port"));
   EXPECT_THROW(OsNetwork(loop, credentials, address), UserError);
   server.reset();
@@ -261,25 +216,25 @@ TEST_P(RealNetwork, SaysWhyItCannotOpen) {
   EXPECT_TRUE(accepted.empty());
 }
 
-TEST_P(RealNetwork, ARelayCanNeitherReadNorAlter) {
+TEST_F(RealNetwork, ARelayCanNeitherReadNorAlter) {
   End& end = dial_through_relay();
   end.link->send(encode(std::string("confidential")), {});
-  if (GetParam()) {
-    ASSERT_TRUE(
-        run_until(loop, [&] { return !accepted.empty() && accepted.back().frames.size(); }));
-    tamper = true;
-    end.link->send(Bytes(9), {});
-    ASSERT_TRUE(run_until(loop, [&] { return !accepted.back().closed.empty(); }));
-    EXPECT_EQ(accepted.back().frames.size(), 1);
-  } else {
-    ASSERT_TRUE(run_until(loop, [&] { return !end.closed.empty(); }));
-    EXPECT_THAT(end.closed, HasSubstr("proxy"));
-    EXPECT_TRUE(accepted.empty());
-  }
+  ASSERT_TRUE(run_until(loop, [&] { return !accepted.empty() && accepted.back().frames.size(); }));
+  tamper = true;
+  end.link->send(Bytes(9), {});
+  ASSERT_TRUE(run_until(loop, [&] { return !accepted.back().closed.empty(); }));
+  EXPECT_EQ(accepted.back().frames.size(), 1);
   EXPECT_THAT(overheard, testing::Not(HasSubstr("confidential")));
 }
 
-TEST_P(RealNetwork, AnOversizedFrameClosesOnlyItsLink) {
+TEST_F(RealNetwork, ARelayCannotMakeOneNodePassForAnother) {
+  const End& end = dial_through_relay(false);
+  ASSERT_TRUE(run_until(loop, [&] { return !end.closed.empty(); }));
+  EXPECT_THAT(end.closed, AllOf(StartsWith(kHandshakeRefused), HasSubstr("another address")));
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(RealNetwork, AnOversizedFrameClosesOnlyItsLink) {
   Stream& stream = insider();
   stream.write_from(encode(UINT64_MAX));
   stream.flush();
@@ -288,7 +243,7 @@ TEST_P(RealNetwork, AnOversizedFrameClosesOnlyItsLink) {
   expect_service();
 }
 
-TEST_P(RealNetwork, ATrickleOfPayloadCountsAsBeingHeard) {
+TEST_F(RealNetwork, ATrickleOfPayloadCountsAsBeingHeard) {
   Stream& stream = insider();
   for (int i = 0; i < 4; ++i) {
     const Time before = accepted.back().link->last_heard();
@@ -301,7 +256,7 @@ TEST_P(RealNetwork, ATrickleOfPayloadCountsAsBeingHeard) {
   EXPECT_EQ(accepted.back().link->last_heard(), last);
 }
 
-TEST_P(RealNetwork, StrangersAreFewAndCannotKeepMembersOut) {
+TEST_F(RealNetwork, StrangersAreFewAndCannotKeepMembersOut) {
   {
     const DescriptorLimit limit(64);  // Room for 16 strangers.
     listen();
@@ -317,7 +272,7 @@ TEST_P(RealNetwork, StrangersAreFewAndCannotKeepMembersOut) {
   EXPECT_EQ(accepted.size(), 1);
 }
 
-TEST_P(RealNetwork, SurvivesRunningOutOfDescriptors) {
+TEST_F(RealNetwork, SurvivesRunningOutOfDescriptors) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "the sanitizers need spare descriptors of their own";
 #endif
@@ -334,7 +289,7 @@ TEST_P(RealNetwork, SurvivesRunningOutOfDescriptors) {
   EXPECT_TRUE(run_until(loop, [&] { return !accepted.empty(); }));
 }
 
-TEST_P(RealNetwork, NoDescriptorSurvivesAnExec) {
+TEST_F(RealNetwork, NoDescriptorSurvivesAnExec) {
   const auto inheritable = [] {
     int count = 0;
     for (int number = 0; number < 256; ++number) count += fcntl(number, F_GETFD) == 0;

@@ -1,0 +1,14 @@
+# A bit that flipped on the network entered the maps
+
+**How it showed.** One flipped bit turned 1234.5 into 80,904,184. The run was acknowledged, and both replicas had the
+wrong value.
+
+**Cause.** Without TLS, nothing but TCP's 16-bit checksum covered a frame.
+
+**Fix.** [Every link uses TLS](links-taken-over.md). A damaged record closes the link, and the solver sends its values
+again.
+
+**Cost.** That of TLS.
+
+**Test.** `test_a_bit_that_flips_on_the_network_does_not_reach_the_maps`, and
+`RealNetwork.ARelayCanNeitherReadNorAlter`, which flips a bit of a record.
