@@ -1,7 +1,7 @@
 # Links: what a byte costs, and whom to let in
 
 Since 0.4.0 every link uses TLS: binding the proofs to an address, as described below,
-[was not enough](bugs/links-taken-over.md).
+[was not enough](bugs/relay-takes-over-authenticated-link.md).
 
 **The problem.** The whole server has about 4 ns for each value, and a float32 value is four bytes on
 the wire. Receiving is the one cost that no estimator can avoid.

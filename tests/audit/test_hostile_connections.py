@@ -77,7 +77,6 @@ def peak_megabytes(pid):
     return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
 
 
-@pytest.mark.xfail(reason="endless headers fill a coordinator's memory")
 def test_headers_without_end_do_not_fill_a_coordinators_memory(make_cluster):
     """No credential. Each TLS record is one long header, and the first letter of the next."""
     leader = make_cluster().up().leader()

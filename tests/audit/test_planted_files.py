@@ -17,7 +17,6 @@ from support.studies import solver, synthetic_study
 pytestmark = pytest.mark.among_strangers
 
 
-@pytest.mark.xfail(reason="libraries are loaded from the current folder", strict=True)
 def test_the_program_loads_no_library_from_the_current_folder(tmp_path):
     source = tmp_path / "plant.c"
     private = tmp_path / "private"

@@ -90,9 +90,7 @@ for _ in range(20):
     "tls",
     [
         True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="a relay takes over an authenticated link")
-        ),
+        False,
     ],
     ids=["tls", "default"],
 )
@@ -124,9 +122,7 @@ def test_a_stranger_on_a_stopped_nodes_port_gets_no_command_run(make_cluster, tm
     "tls",
     [
         True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="a relay takes over an authenticated link")
-        ),
+        False,
     ],
     ids=["tls", "default"],
 )
@@ -213,9 +209,7 @@ while True:
     "tls",
     [
         False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="a relay passes for a host that is down")
-        ),
+        True,
     ],
     ids=["default", "tls"],
 )

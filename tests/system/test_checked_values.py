@@ -59,9 +59,7 @@ ssize_t recvmsg(int fd, struct msghdr* message, int flags) {
 @pytest.mark.parametrize(
     "tls",
     [
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="values on the network have no checksum")
-        ),
+        False,
         True,
     ],
     ids=["plain", "control_tls"],
@@ -81,3 +79,37 @@ def test_a_bit_that_flips_on_the_network_does_not_reach_the_maps(make_cluster, t
     maps = quorra.open(cluster.dir)
     assert maps.depth_lower.values[0, 0, 77] <= 1234.5
     np.testing.assert_array_equal(maps.depth_max.values.ravel(), sent)
+
+
+NOISY_LINK = r"""
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+/* Flips a bit in the middle of the first large read, whatever that holds. */
+ssize_t recvmsg(int fd, struct msghdr* message, int flags) {
+  ssize_t (*real)(int, struct msghdr*, int) = dlsym(RTLD_NEXT, "recvmsg");
+  const ssize_t count = real(fd, message, flags);
+  if (count > 12000 && message->msg_iov[0].iov_len > 12000 && unlink(getenv("ARMED")) == 0) {
+    ((char*)message->msg_iov[0].iov_base)[6000] ^= 8;
+  }
+  return count;
+}
+"""
+
+
+def test_values_that_were_damaged_on_the_network_are_sent_again(make_cluster, tmp_path):
+    cells = 400_000
+    cluster = make_cluster({"cells": cells, "steps": 1})
+    shim = preload(NOISY_LINK, tmp_path / "noisy_link.so")
+    cluster.environment |= shim | {"ARMED": str(armed := tmp_path / "armed")}
+    cluster.up()
+    sent = np.arange(cells, dtype="f4")
+
+    with quorra.attach(np.arange(cells), dir=cluster.dir, run=0) as attempt:
+        armed.touch()
+        attempt.send("depth", 0, sent)
+
+    assert not armed.exists(), "no bit was flipped"
+    np.testing.assert_array_equal(quorra.open(cluster.dir).depth_max.values.ravel(), sent)

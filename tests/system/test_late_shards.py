@@ -99,9 +99,9 @@ def test_a_keeper_is_drained_only_when_nothing_depends_on_its_handoffs(make_clus
         assert check_live(cluster) == [0, 1, 2]
 
 
-def unread_by(pid: int) -> bytes:
-    """What waits in the sockets of a paused process."""
-    process, found = os.pidfd_open(pid), b""
+def unread_by(pid: int) -> list[bytes]:
+    """What waits in each socket of a paused process."""
+    process, found = os.pidfd_open(pid), []
     for entry in Path(f"/proc/{pid}/fd").iterdir():
         if not os.readlink(entry).startswith("socket:"):
             continue
@@ -109,26 +109,24 @@ def unread_by(pid: int) -> bytes:
         if copy < 0:
             pytest.skip("cannot look into another process's sockets")
         with socket.socket(fileno=copy) as peeker, contextlib.suppress(OSError):
-            found += peeker.recv(1 << 24, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            found.append(peeker.recv(1 << 24, socket.MSG_PEEK | socket.MSG_DONTWAIT))
     os.close(process)
     return found
 
 
 def test_a_solvers_next_run_does_not_overwrite_what_a_late_rank_has_yet_to_read(make_cluster):
-    """The kernel sends from the solver's own pages, and the rank may still fold or keep them."""
+    """The rank may still fold or keep those values. They are encrypted, but must not change."""
     cells = 400_000
     cluster = make_cluster(merged(STUDY, {"cells": cells, "steps": 1})).up()
     first, second = (np.arange(cells, dtype="f4") * sign for sign in (1, -1))
-
-    def holds(unread: bytes, values: np.ndarray) -> bool:
-        return any(values[at : at + 8].tobytes() in unread for at in range(0, cells, 4000))
 
     with quorra.attach(np.arange(cells), dir=cluster.dir, run=0) as attempt:
         cluster.wait_for(lambda _: cluster.node("rank-1")["stats"]["staged_bytes"], "a grant")
         pid = cluster.node("rank-1")["pid"]
         send_signal(pid, signal.SIGSTOP)
         attempt.send("depth", 0, first)
-    assert holds(unread_by(pid), first)
+    waiting = max(unread_by(pid), key=len)
+    assert len(waiting) > 64 << 10, "the rank has no values to read"
     with quorra.attach(np.arange(cells), dir=cluster.dir, run=1) as attempt:
         attempt.send("depth", 0, second)
-    assert not holds(unread_by(pid), second)
+    assert any(unread.startswith(waiting) for unread in unread_by(pid))

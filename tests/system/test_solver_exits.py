@@ -13,7 +13,6 @@ from support.given_values import ONE_RANK
 from support.solver_processes import ending_of
 
 
-@pytest.mark.xfail(reason="exit with an open attempt crashes the solver")
 def test_a_solver_may_exit_while_its_attempt_is_open(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"concurrency": 20}, "server": {"threads": 1}}).up()
     (cluster.home / "solver.cpp").write_text(

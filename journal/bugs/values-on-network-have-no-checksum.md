@@ -5,10 +5,10 @@ wrong value.
 
 **Cause.** Without TLS, nothing but TCP's 16-bit checksum covered a frame.
 
-**Fix.** [Every link uses TLS](links-taken-over.md). A damaged record closes the link, and the solver sends its values
+**Fix.** [Every link uses TLS](relay-takes-over-authenticated-link.md). A damaged record closes the link, and the solver sends its values
 again.
 
 **Cost.** That of TLS.
 
 **Test.** `test_a_bit_that_flips_on_the_network_does_not_reach_the_maps`, and
-`RealNetwork.ARelayCanNeitherReadNorAlter`, which flips a bit of a record.
+`test_values_that_were_damaged_on_the_network_are_sent_again`, which flips a bit of a record.
