@@ -7,7 +7,7 @@ file and the run's id, and never of the run count.
 That is natural for Monte Carlo (each draw is a hash of seed, name and run) and for a Sobol
 sequence. It is not for a Latin hypercube, whose strata depend on the count. We fix the strata at
 the count with which the study began; an extension draws further, independent hypercubes of that
-size. An extension by less than a whole one is a fair sample, but only partly stratified.
+size, or of its first multiple from 100. An extension by less than a whole one is a fair sample, but only partly stratified.
 
 **Which is the default?** We first made it the Latin hypercube, as the one that engineers know. Then
 we measured. The model is a flood's depth by Manning's formula, from three uncertain inputs. The
@@ -21,13 +21,15 @@ figures are the RMS error of the exact sample quantile of 4,000 runs, over 200 s
 | p99 | 1.58% | 0.94% | 0.47% |
 
 Sobol's error at p99 is what Monte Carlo would reach with about 11 times the runs, and it extends to
-any count, so it became the default. This is a smooth model with few inputs; expect less gain with
-dozens of them.
+any count, so it became the default. That was a mistake, which a smooth model with three inputs could
+not show: the points [follow the run's number](bugs/drawn-parameters-follow-tables-pattern.md), and with many inputs
+[each other](bugs/default-design-gives-unused-input-share.md). Since 0.4.0 the default is the Latin hypercube again,
+and Sobol's points are drawn in independent pairs, so the last column is history.
 
 **Details that mattered.**
 
-- Boost's generator leaves out the origin, which costs the first 2^k points their balance. We put
-  it back. Its normal quantile would be minus infinity, so points are scrambled (Owen's way, by
+- Sobol's sequence must begin with the origin, or the first 2^k points lose their balance.
+  Its normal quantile would be minus infinity, so points are scrambled (Owen's way, by
   hashing), which also lets the seed give independent replicates.
 - Values are rounded to 12 digits and kept as text. The solver, the report and the API then see the
   same number, and a maths library that differs in the last bit will hardly ever change a run.

@@ -37,7 +37,7 @@ The third rule stops sooner, but a stated error is promised only at counts that 
 epoch is no. So no run beyond a count can start before the verdict, whoever launches it, and a launcher that dies is followed by one that reads the same verdict. A
 flag in the launcher would have had to be saved, and agreed between the launchers of several allocations. The cost is that the status shows the next count as the total.
 
-**The verdict uses series that keep their values,** at least 2,048 of them, and the distance from the map's estimate to the ends of their exact confidence intervals. By
+**The verdict uses series that keep their values,** at least 2,048 random ones, and the distance from the map's estimate to the ends of their exact confidence intervals. By
 the maps' own intervals a study with the default estimator would hardly ever stop: in the model, its p99 reached the maximum in 96% of series.
 
 A table whose first rows are unlike the rest is refused with `stop_at`, since the runs up to a count would be no sample of the study. So is a first count too small to

@@ -14,7 +14,7 @@ from support.synthetic import Array
 _RUNS = 4000
 _UNCOUNTED = 20
 _SERIES = 1024  # of each family
-_SOBOL_SERIES = 128
+_DRAWN_SERIES = 128
 _PERCENTILES = np.array([1, 5, 50, 95, 99])
 _PLANES = "estimate,confidence_lower,confidence_upper"
 # Rising functions of a normal value, so the true percentiles are known.
@@ -34,14 +34,14 @@ def _largest_last(z: Array) -> Array:
 def _coverage(error: float, uncounted: int, seed: int, scratch: str) -> dict[str, Array]:
     """For each family and percentile. The uncounted runs have every series' largest values."""
     even = {"distribution": "uniform", "min": 0, "max": 1}
-    changes = {"seed": seed, "parameters": {f"x{i}": even for i in range(_SOBOL_SERIES)}}
-    cells = len(_FAMILIES) * _SERIES + _SOBOL_SERIES
+    changes = {"seed": seed, "parameters": {f"x{i}": even for i in range(_DRAWN_SERIES)}}
+    cells = len(_FAMILIES) * _SERIES + _DRAWN_SERIES
     workload = Workload(_RUNS, cells, 1, ranks=3, concurrency=40, error=error, scratch=scratch)
     with Study(workload, changes) as study:
         design = [list(run["parameters"].values()) for run in study.api.json("/v1/runs")["runs"]]
         random = np.random.default_rng(seed)
         scores = {name: random.standard_normal((_RUNS, _SERIES)) for name in _FAMILIES}
-        scores["Sobol' design"] = stats.norm.ppf(design)
+        scores["default design"] = stats.norm.ppf(design)
         shapes = [*_FAMILIES.values(), _FAMILIES["normal"]]
         arranged = (_largest_last(z) if uncounted else z for z in scores.values())
         sent = np.hstack([shape(z) for shape, z in zip(shapes, arranged)])

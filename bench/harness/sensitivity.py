@@ -88,7 +88,7 @@ def _serve(trials: int, seed: int, scratch: str) -> dict[str, list[Array]]:
     even = {"distribution": "uniform", "min": 0, "max": 1}
     changes = {
         "seed": seed,
-        "design": {"sampling": "monte-carlo"},  # the default, Sobol's points, does better
+        "design": {"sampling": "monte-carlo"},  # the default, a Latin hypercube, does better
         "parameters": {name: even for some in names for name in some},
         "fields": {field: {"sensitivity": inputs} for field, (_, inputs) in fields.items()},
     }

@@ -69,7 +69,8 @@ json plan_of(const study::Study& study, const Options& options) {
   for (const estimator::PercentileAccuracy& one :
        study::forecast_accuracy(layout.estimator, study.runs.count)) {
     const bool guaranteed = layout.estimator.kind != estimator::EstimatorKind::kCompact;
-    const auto ranks = estimator::confidence_ranks(one.percentile, study.runs.count, 0);
+    const auto ranks = estimator::confidence_ranks(one.percentile, study.runs.count, 0,
+                                                   study::runs_per_draw(study.design));
     const auto percentile_of = [&](uint32_t rank) {
       return rank > 0 ? json(100.0 * rank / study.runs.count) : json();
     };

@@ -18,9 +18,11 @@ struct ConfidenceRanks {
   QUORRA_FIELDS(lower, upper)
 };
 
-// The `counted` and `uncounted` runs must together be a random sample. The ranks hold whatever the
-// values of the uncounted ones, which have failed or are still running. 0 < `percentile` < 100.
-ConfidenceRanks confidence_ranks(double percentile, uint32_t counted, uint32_t uncounted);
+// The `counted` and `uncounted` runs must together be a random sample, in which `runs_per_draw` are
+// at least as good as one independent draw. The ranks hold whatever the values of the uncounted
+// runs, which have failed or are still running. 0 < `percentile` < 100.
+ConfidenceRanks confidence_ranks(double percentile, uint32_t counted, uint32_t uncounted,
+                                 uint32_t runs_per_draw = 1);
 
 // A percentile whose target_rank() is `rank`.
 constexpr double percentile_at(uint32_t rank, uint32_t runs) { return 100 * (rank - 0.5) / runs; }

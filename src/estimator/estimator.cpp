@@ -449,6 +449,7 @@ class SlabEstimator final : public Estimator {
     std::vector<TileReading<Real>> readings(plans.size());
     std::vector<Confidence> found;
     for (auto& [cell, values] : kept_series(state, 0, UINT64_MAX)) {
+      if (!kept_.is_sampled(cell, state.slab.step)) continue;
       std::ranges::sort(values);
       if (values.empty() || values.front() == values.back()) continue;
       read(state, cell - state.slab.first_cell - cell % kTileCells, 1, cell % kTileCells + 1, plans,

@@ -130,7 +130,7 @@ struct KeptSeries {
 };
 
 // Answered with an encoded std::vector<Confidence>, as [series][percentile of the study], for the
-// kept series that vary.
+// series of the random sample that vary.
 struct ConfidenceQuestion {
   std::vector<ConfidenceRanks> ranks;  // for each percentile
   bool rounded = false;                // as in MapQuestion

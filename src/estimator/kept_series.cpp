@@ -23,13 +23,20 @@ KeptCells::KeptCells(const EstimatorSpec& spec, Precision precision, size_t byte
   period_ = std::clamp<uint64_t>(spec.longest_period, 1, period_);
 }
 
+uint64_t KeptCells::sampled_in(uint64_t block, uint32_t step) const {
+  const std::array<uint64_t, 2> place = {block, step};
+  return block * period_ + checksum(std::as_bytes(std::span(place)), seed_) % period_;
+}
+
+bool KeptCells::is_sampled(uint64_t cell, uint32_t step) const {
+  return cell == sampled_in(cell / period_, step);
+}
+
 std::vector<uint32_t> KeptCells::in(const Slab& slab) const {
   const uint64_t end = slab.first_cell + slab.cells;
   std::vector<uint32_t> cells;
   for (uint64_t block = slab.first_cell / period_; block * period_ < end; ++block) {
-    const std::array<uint64_t, 2> place = {block, slab.step};
-    const uint64_t cell =
-        block * period_ + checksum(std::as_bytes(std::span(place)), seed_) % period_;
+    const uint64_t cell = sampled_in(block, slab.step);
     if (cell >= slab.first_cell && cell < end) cells.push_back(cell - slab.first_cell);
   }
   for (auto gauge = std::ranges::lower_bound(gauges_, slab.first_cell);

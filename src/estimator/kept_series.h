@@ -22,7 +22,12 @@ class KeptCells {
   // Ascending, and counted from the slab's first cell.
   std::vector<uint32_t> in(const Slab& slab) const;
 
+  // Whether chance picked it. Gauges are chosen on purpose, so they cannot speak for a field.
+  bool is_sampled(uint64_t cell, uint32_t step) const;
+
  private:
+  uint64_t sampled_in(uint64_t block, uint32_t step) const;
+
   uint64_t seed_;
   uint64_t period_;  // at each step, one cell of every so many is sampled
   std::vector<uint64_t> gauges_;

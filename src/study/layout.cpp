@@ -77,10 +77,14 @@ estimator::EstimatorSpec Layout::spec_of(const Field& field) const {
   for (const Input& input : field.inputs) {
     spec.inputs.push_back(quantiles_of(input, spec.seed, spec.planned_runs));
   }
-  if (field.tolerance) {
-    spec.longest_period = divide_up(places[field.place].cells * field.steps, kSeriesToJudge);
-  }
+  spec.longest_period = sampling_period(field);
   return spec;
+}
+
+// Each step is sampled by itself, and only its whole periods are sure to have a series.
+uint64_t Layout::sampling_period(const Field& field) const {
+  if (!field.tolerance) return UINT64_MAX;
+  return std::max<uint64_t>(places[field.place].cells / divide_up(kSeriesToJudge, field.steps), 1);
 }
 
 std::optional<uint32_t> Layout::kept_as(const Source& source) const {

@@ -83,6 +83,8 @@ struct Layout {
   }
   // The study's estimator, with the field's own options.
   estimator::EstimatorSpec spec_of(const Field& field) const;
+  // At least one in so many of its series is sampled, so that its tolerance can be judged.
+  uint64_t sampling_period(const Field& field) const;
   // The field that is a source's own, if that is kept.
   std::optional<uint32_t> kept_as(const Source& source) const;
 

@@ -53,8 +53,8 @@ std::string stopping_statement(const Study& study) {
   }
   return fmt::format(
       "The study ends after {} runs, and not {}, if every true percentile is then within its "
-      "tolerance of the map ({}), with 95% confidence, in {:g}% of a sample of the series that "
-      "vary. "
+      "tolerance of the map ({}), with 95% confidence, in {:g}% of the series that vary, as "
+      "judged from a sample. "
       "At each of those counts it waits for the last run to end, which leaves cores idle for up to "
       "the length of a run.",
       fmt::join(study.runs.stop_at, " or "), study.runs.count, fmt::join(tolerances, ", "),

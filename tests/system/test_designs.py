@@ -6,20 +6,14 @@ import pytest
 from support.cluster import Cluster
 from support.given_values import SERVER, csv, drawn, saved, send_runs, uniform_parameters
 
-
-@pytest.mark.parametrize(
+DESIGNS = pytest.mark.parametrize(
     "design",
-    [
-        {"sampling": "monte-carlo"},
-        pytest.param(
-            {},
-            marks=pytest.mark.xfail(
-                reason="drawn parameters follow a table's pattern", strict=True
-            ),
-        ),
-    ],
-    ids=["control_monte_carlo", "default"],
+    [{"sampling": "monte-carlo"}, {"sampling": "sobol"}, {}],
+    ids=["monte_carlo", "sobol", "default"],
 )
+
+
+@DESIGNS
 def test_drawn_parameters_are_independent_of_a_table(make_cluster, design):
     runs = 1000
     jammed = np.arange(runs) % 4 == 0  # the table goes round four cases, and in one a gate jams
@@ -28,9 +22,7 @@ def test_drawn_parameters_are_independent_of_a_table(make_cluster, design):
     fields = {"depth": {"sampling_error": True}}
     cluster = make_cluster({**changes, **inputs, "fields": fields, "server": SERVER})
     (cluster.home / "cases.csv").write_text(csv({"jammed": jammed.astype(int)}))
-    up = cluster.quorra("up", cluster.study_file, check=False)
-    if up.returncode != 0 or "table" in up.stderr:
-        return  # a refusal or a warning is fair
+    cluster.up()
     inflow = drawn(cluster)[:, 1]
     send_runs(cluster, np.outer(inflow + jammed, np.ones(16)), at_once=16)
 
@@ -44,19 +36,7 @@ def test_drawn_parameters_are_independent_of_a_table(make_cluster, design):
     )
 
 
-@pytest.mark.parametrize(
-    "design",
-    [
-        {"sampling": "monte-carlo"},
-        pytest.param(
-            {},
-            marks=pytest.mark.xfail(
-                reason="the default design gives an unused input a share", strict=True
-            ),
-        ),
-    ],
-    ids=["control_monte_carlo", "default"],
-)
+@DESIGNS
 def test_an_unused_input_gets_no_share(make_cluster, design):
     first, second = np.triu_indices(15, 1)  # each cell is the product of one pair of inputs
     changes = {"cells": len(first), "steps": 1, "design": design, "runs": {"count": 1000}}
@@ -68,8 +48,7 @@ def test_an_unused_input_gets_no_share(make_cluster, design):
     cluster.quorra("export")
 
     maps = saved(cluster).isel(step=0)
-    if "sensitivity_warning" in maps.attrs:
-        return  # owning up is fair
+    assert "sensitivity_warning" not in maps.attrs
     share, margin = maps["depth_sensitivity"].values, maps["depth_sensitivity_margin"].values
     # No input has any effect by itself, so every first-order index is 0.
     name, cell = np.unravel_index(np.argmax(share - margin), share.shape)
@@ -80,19 +59,7 @@ def test_an_unused_input_gets_no_share(make_cluster, design):
     )
 
 
-@pytest.mark.parametrize(
-    "design",
-    [
-        {"sampling": "monte-carlo"},
-        pytest.param(
-            {},
-            marks=pytest.mark.xfail(
-                reason="the default design breaks confidence intervals", strict=True
-            ),
-        ),
-    ],
-    ids=["control_monte_carlo", "default"],
-)
+@DESIGNS
 def test_confidence_intervals_hold_the_true_percentile(tmp_path, design):
     truth, intervals = np.sqrt(0.1), []  # the 5th percentile of the sum of two uniform numbers
     changes = {"cells": 16, "steps": 1, "error": 0, "design": design, "runs": {"count": 200}}
@@ -104,8 +71,7 @@ def test_confidence_intervals_hold_the_true_percentile(tmp_path, design):
             send_runs(cluster, np.outer(shares[:, 14] + shares[:, 18], np.ones(16)), at_once=16)
             cluster.quorra("export")
             maps = saved(cluster).isel(step=0, cell=0).sel(percentile=5)
-        if not any("warning" in name for name in maps.attrs):  # owning up is fair
-            intervals.append([float(maps[f"depth_confidence_{end}"]) for end in ("lower", "upper")])
+        intervals.append([float(maps[f"depth_confidence_{end}"]) for end in ("lower", "upper")])
 
     missed = [ends for ends in intervals if not ends[0] <= truth <= ends[1]]
     assert len(missed) < 4, f"{len(missed)} of 8 miss {truth:.3f}: {np.round(missed, 3).tolist()}"

@@ -122,6 +122,38 @@ def test_a_study_stops_at_the_first_count_that_meets_its_tolerance_whoever_dies(
     assert judged["errors"][0] == pytest.approx(sampling_error(48), rel=0.1)
 
 
+@pytest.mark.parametrize("cells, met", [(2000, True), (100_000, False)])
+def test_a_few_wet_series_meet_a_tolerance_only_if_they_are_all_that_there_is(
+    make_cluster, cells, met
+):
+    changes = {"cells": cells, "steps": 1, "percentiles": [50]}
+    cluster = make_cluster({**changes, "fields": {"depth": {"tolerance": 100}}}).up()
+    for run in range(8):
+        with quorra.attach(np.arange(cells), dir=cluster.dir, run=run) as attempt:
+            attempt.send("depth", 0, np.where(np.arange(cells) < cells / 100, run, 0.0))
+
+    judged = Viewer(cluster).json("/v1/tolerances")
+
+    assert judged["fields"]["depth"]["series"] in (20, 21)
+    assert judged["met"] == met and ("too few" in judged["verdict"]) != met
+
+
+def test_sobols_points_get_the_wider_intervals_that_their_worst_case_needs(make_cluster):
+    even = {"distribution": "uniform", "min": 0, "max": 1}
+    inputs: dict = {"design": {"sampling": "sobol"}, "parameters": {"x": even, "y": even}}
+    fields = {"depth": {"sampling_error": True, "tolerance": 7}}
+    changes: dict = {"cells": CELLS, "steps": 1, "percentiles": [50], "error": 0, "fields": fields}
+    cluster = make_cluster({**changes, **inputs, "runs": {"count": 40}}).up()
+    for run in range(40):
+        send(cluster, run, np.full(CELLS, run + 1))
+
+    maps = quorra.open(cluster.dir).isel(step=0, cell=0, percentile=0)
+
+    # Forty independent draws would give the ranks 14 and 27.
+    assert [float(maps["depth" + end]) for end in ENDS] == pytest.approx([11, 30])
+    assert "does not meet" in maps.attrs["tolerance_verdict"]
+
+
 @pytest.mark.parametrize(
     "changes, words",
     [

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from support.cluster import ROOT
 from support.given_values import SERVER, give_solver, saved, send_runs
 from support.viewer import Viewer
 
@@ -19,16 +18,7 @@ def sampling_errors(values, percentile: float):
     return np.maximum(exact - ordered[low - 1], ordered[high] - exact)
 
 
-@pytest.mark.parametrize(
-    "gauges",
-    [
-        0,
-        pytest.param(
-            64, marks=pytest.mark.xfail(reason="gauges decide the tolerance", strict=True)
-        ),
-    ],
-    ids=["control_without_gauges", "with_gauges"],
-)
+@pytest.mark.parametrize("gauges", [0, 64], ids=["control_without_gauges", "with_gauges"])
 def test_gauges_do_not_decide_the_tolerance(make_cluster, gauges):
     cells, steps, runs, tolerance = 4096, 120, 40, 0.1
     spread = np.zeros(cells, "f4")  # nine cells in ten stay dry
@@ -58,7 +48,6 @@ def test_gauges_do_not_decide_the_tolerance(make_cluster, gauges):
     assert "does not meet" in verdict
 
 
-@pytest.mark.xfail(reason="a tolerance is judged for each percentile apart", strict=True)
 def test_every_percentile_of_a_series_must_meet_the_tolerance(make_cluster):
     runs, cells = 200, 2000
     noise = np.random.default_rng(1).normal(size=(runs, cells))
@@ -78,7 +67,6 @@ def test_every_percentile_of_a_series_must_meet_the_tolerance(make_cluster):
     assert not judged["met"], judged["verdict"]
 
 
-@pytest.mark.xfail(reason="a tolerance is judged on too few series", strict=True)
 def test_a_tolerance_is_judged_on_2048_series(make_cluster):
     changes = {"cells": 2100, "steps": 1, "fields": {"depth": {"tolerance": 1}}, "server": SERVER}
     cluster = make_cluster(changes).up()
@@ -86,5 +74,4 @@ def test_a_tolerance_is_judged_on_2048_series(make_cluster):
 
     judged = Viewer(cluster).json("/v1/tolerances")
 
-    promised = "at least 2,048" in (ROOT / "docs/guide/launcher.md").read_text()
-    assert not promised or judged["fields"]["depth"]["series"] >= 2048
+    assert judged["fields"]["depth"]["series"] >= 2048

@@ -8,7 +8,8 @@ using estimator::Plane;
 using Kind = estimator::Statistic::Kind;
 
 // One end of a confidence interval is the same end of the guaranteed interval of another rank.
-LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field) {
+LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field,
+                      const study::Design& design) {
   const auto runs = static_cast<uint32_t>(snapshot.manifest.size());
   const bool rounded = snapshot.rounded_fields.contains(field);
   LayerPlan::Question own{{.statistics = selection.statistics, .rounded = rounded}};
@@ -26,7 +27,8 @@ LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint
     }
     const auto ranks =
         statistic.kind == Kind::kPercentile
-            ? estimator::confidence_ranks(statistic.argument, runs, snapshot.uncounted)
+            ? estimator::confidence_ranks(statistic.argument, runs, snapshot.uncounted,
+                                          study::runs_per_draw(design))
             : estimator::ConfidenceRanks{};
     const bool is_lower = plane == Plane::kConfidenceLower;
     if (const uint32_t rank = is_lower ? ranks.lower : ranks.upper; rank > 0) {

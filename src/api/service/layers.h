@@ -22,6 +22,7 @@ struct LayerPlan {
   std::vector<Constant> constants;  // the ends of confidence intervals that have no limit
 };
 
-LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field);
+LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field,
+                      const study::Design& design);
 
 }  // namespace quorra::api

@@ -78,7 +78,7 @@ class MapQuery final : public Query {
          {"steps", selection_.steps},
          {"shape",
           {selection_.statistics.size(), selection_.planes.size(), steps, selection_.cells()}}});
-    layers_ = plan_layers(selection_, snapshot, field_);
+    layers_ = plan_layers(selection_, snapshot, field_, study_info_.study.design);
     if (std::ranges::any_of(selection_.statistics, [](const estimator::Statistic& statistic) {
           return about(statistic.kind).needs == estimator::Option::kSensitivity;
         })) {

@@ -12,11 +12,12 @@ constexpr size_t kMostStepsInPart = 1024;
 class ToleranceQuery final : public Query {
  public:
   explicit ToleranceQuery(const StudyInfo& study_info)
-      : layout_(study_info.layout), percentiles_(layout_.estimator.percentiles) {
+      : layout_(study_info.layout),
+        percentiles_(layout_.estimator.percentiles),
+        runs_per_draw_(study::runs_per_draw(study_info.study.design)) {
     for (const auto now = study_info.latest(); const study::FieldSpec& field : now->fields) {
       if (!field.tolerance) continue;
-      judged_.push_back({study_info.field_named(field.name), *field.tolerance, field.units,
-                         std::vector<std::vector<double>>(percentiles_.size())});
+      judged_.push_back({study_info.field_named(field.name), *field.tolerance, field.units});
     }
   }
 
@@ -35,7 +36,8 @@ class ToleranceQuery final : public Query {
     runs_ = static_cast<uint32_t>(snapshot.manifest.size());
     estimator::ConfidenceQuestion question;
     for (const double percentile : percentiles_) {
-      question.ranks.push_back(estimator::confidence_ranks(percentile, runs_, snapshot.uncounted));
+      question.ranks.push_back(
+          estimator::confidence_ranks(percentile, runs_, snapshot.uncounted, runs_per_draw_));
     }
     std::vector<wire::Read> parts;
     for (Judged& field : judged_) {
@@ -66,7 +68,8 @@ class ToleranceQuery final : public Query {
     for (size_t i = 0; i < found.size(); ++i) {
       const auto [lower, estimate, upper] = found[i];
       const double error = std::max(distance(lower, estimate), distance(estimate, upper));
-      field.errors[i % percentiles_.size()].push_back(std::isinf(upper - lower) ? INFINITY : error);
+      if (i % percentiles_.size() == 0) field.series.emplace_back();
+      field.series.back().push_back(std::isinf(upper - lower) ? INFINITY : error);
     }
   }
 
@@ -76,16 +79,11 @@ class ToleranceQuery final : public Query {
     answer_["fields"] = Json::object();
     for (Judged& field : judged_) {
       const std::string& name = layout_.fields[field.index].name;
-      std::vector<double> errors;
-      for (std::vector<double>& all : field.errors) {
-        std::ranges::sort(all);
-        errors.push_back(
-            all.empty() ? INFINITY : estimator::exact_quantile(all, study::kSeriesWithinTolerance));
-      }
+      const std::vector<double> errors = errors_of_most(field);
       const bool within = std::ranges::max(errors) <= field.tolerance;
       met = met && within;
       answer_["fields"][name] = {{"tolerance", field.tolerance},
-                                 {"series", field.errors[0].size()},
+                                 {"series", field.series.size()},
                                  {"errors", errors},
                                  {"met", within}};
       sentences.push_back(fmt::format("With {} runs, {} {} its tolerance of {}: {}.", runs_, name,
@@ -102,11 +100,37 @@ class ToleranceQuery final : public Query {
     uint32_t index;
     double tolerance;
     std::string units;
-    std::vector<std::vector<double>> errors;  // [percentile][kept series that varies]
+    std::vector<std::vector<double>> series;  // the errors, by sampled series and percentile
   };
 
+  // How many of the sampled series that vary must be within the tolerance. A sample needs more than
+  // its own share to speak for the field, and 0 means that it is too small to do so.
+  uint32_t series_needed(const Judged& field) const {
+    const auto series = static_cast<uint32_t>(field.series.size());
+    if (series == 0) return 0;
+    return layout_.sampling_period(layout_.fields[field.index]) == 1
+               ? estimator::target_rank(study::kSeriesWithinTolerance, series)
+               : estimator::confidence_ranks(study::kSeriesWithinTolerance, series, 0).upper;
+  }
+
+  // Each percentile's largest error in that many series. They are the same series for all, since a
+  // series is within the tolerance only if its worst percentile is.
+  std::vector<double> errors_of_most(Judged& field) const {
+    const uint32_t needed = series_needed(field);
+    std::ranges::sort(field.series, {}, [](const auto& one) { return std::ranges::max(one); });
+    std::vector<double> errors(percentiles_.size(), needed > 0 ? 0 : INFINITY);
+    for (const std::vector<double>& one : std::span(field.series).first(needed)) {
+      std::ranges::transform(errors, one, errors.begin(), std::ranges::max);
+    }
+    return errors;
+  }
+
   std::string evidence(const Judged& field, const std::vector<double>& errors) const {
-    if (field.errors[0].empty()) return "none of its sampled series has varied";
+    if (field.series.empty()) return "none of its sampled series has varied";
+    if (series_needed(field) == 0) {
+      return fmt::format("only {} of its sampled series varied, too few to speak for the rest",
+                         field.series.size());
+    }
     const size_t worst = std::ranges::max_element(errors) - errors.begin();
     if (std::isinf(errors[worst])) {
       return fmt::format("the runs set no limit to the true p{:g}", percentiles_[worst]);
@@ -114,12 +138,13 @@ class ToleranceQuery final : public Query {
     return fmt::format(
         "in {:g}% of {} sampled series, the true percentiles are within {} of the map (at p{:g}, "
         "the least sure), with 95% confidence",
-        study::kSeriesWithinTolerance, field.errors[0].size(),
+        study::kSeriesWithinTolerance, field.series.size(),
         study::with_units(errors[worst], field.units), percentiles_[worst]);
   }
 
   const study::Layout& layout_;
   const std::vector<double>& percentiles_;
+  const uint32_t runs_per_draw_;
   std::vector<Judged> judged_;
   std::vector<Judged*> targets_;  // of each part
   uint32_t runs_ = 0;

@@ -49,7 +49,8 @@ void check_stop_at(const TomlTable& table, const Study& study) {
   }
   const uint32_t first = study.runs.stop_at.front();
   for (const double percentile : study.estimator.percentiles) {
-    const auto [lower, upper] = estimator::confidence_ranks(percentile, first, 0);
+    const auto [lower, upper] =
+        estimator::confidence_ranks(percentile, first, 0, runs_per_draw(study.design));
     if (lower > 0 && upper > 0) continue;
     table.refuse(
         "stop_at",

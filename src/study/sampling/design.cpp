@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/random/sobol.hpp>
 #include <numeric>
 
 #include "platform/base/bytes.h"
@@ -11,6 +10,10 @@
 
 namespace quorra::study {
 namespace {
+
+// A hypercube of n runs can have n / (n - 1) times the variance of independent draws. So a small
+// pilot study that is extended must not go on with hypercubes of its own size.
+constexpr uint32_t kFewestRunsInLaterBlock = 100;
 
 // Random numbers are hashes of their position, so that none depends on how many others are drawn.
 uint64_t random_at(uint64_t stream, uint64_t position) {
@@ -23,10 +26,31 @@ uint64_t substream(uint64_t seed, std::string_view name) { return checksum(bytes
 double fraction_of(uint64_t bits) { return (static_cast<double>(bits >> 32) + 0.5) * 0x1p-32; }
 
 std::vector<uint32_t> shuffled(uint64_t stream, uint32_t count) {
+  std::vector<uint64_t> keys(count);
+  for (uint32_t item = 0; item < count; ++item) keys[item] = random_at(stream, item);
   std::vector<uint32_t> order(count);
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [stream](uint32_t item) { return random_at(stream, item); });
+  std::ranges::stable_sort(order, {}, [&](uint32_t item) { return keys[item]; });
   return order;
+}
+
+// A design is even over each block of consecutive runs, and a run has one of its block's points.
+struct Point {
+  uint32_t block_begin, block_size, within_block;
+};
+
+// Deals each block's points to its runs at random, so that a run's number says nothing of its
+// point. Runs that are chosen by their number, or by their row of a table, are then a fair sample.
+std::vector<Point> dealt(uint64_t stream, uint32_t planned_runs, uint32_t count) {
+  std::vector<Point> points;
+  for (uint32_t size = std::max(planned_runs, 1u); points.size() < count;) {
+    const auto begin = static_cast<uint32_t>(points.size());
+    for (const uint32_t point : shuffled(random_at(stream, begin), size)) {
+      if (points.size() < count) points.push_back({begin, size, point});
+    }
+    size *= (kFewestRunsInLaterBlock - 1) / size + 1;
+  }
+  return points;
 }
 
 std::vector<double> monte_carlo(uint64_t stream, uint32_t count) {
@@ -35,12 +59,12 @@ std::vector<double> monte_carlo(uint64_t stream, uint32_t count) {
   return shares;
 }
 
-std::vector<double> latin_hypercubes(uint64_t stream, uint32_t strata, uint32_t count) {
+std::vector<double> latin_hypercubes(uint64_t stream, uint32_t planned_runs, uint32_t count) {
   std::vector<double> shares = monte_carlo(stream, count);
-  std::vector<uint32_t> order;
-  for (uint32_t run = 0; run < count; ++run) {
-    if (run % strata == 0) order = shuffled(random_at(substream(stream, "strata"), run), strata);
-    shares[run] = (order[run % strata] + shares[run]) / strata;
+  for (size_t run = 0;
+       const Point& point : dealt(substream(stream, "strata"), planned_runs, count)) {
+    shares[run] = (point.within_block + shares[run]) / point.block_size;
+    ++run;
   }
   return shares;
 }
@@ -56,25 +80,41 @@ uint64_t scrambled(uint64_t stream, uint64_t point) {
   return result;
 }
 
-std::vector<double> sobol(uint64_t stream, size_t dimension, uint32_t count) {
-  boost::random::sobol sequence(dimension + 1);
-  std::vector<uint64_t> point(dimension + 1, 0);  // Boost leaves out the origin, so begin with it
-  std::vector<double> shares(count);
-  for (double& share : shares) {
-    share = fraction_of(scrambled(stream, point.back()));
-    std::ranges::generate(point, std::ref(sequence));
+// One coordinate of a point of Sobol's sequence in the plane, as a binary fraction.
+uint64_t sobol_coordinate(uint64_t number, bool second) {
+  uint64_t coordinate = 0;
+  for (uint64_t direction = uint64_t{1} << 63; number > 0; number >>= 1) {
+    if (number & 1) coordinate ^= direction;
+    direction = (second ? direction : 0) ^ (direction >> 1);
+  }
+  return coordinate;
+}
+
+// Each pair of parameters has the plane's points, dealt independently of any other pair's. In more
+// dimensions, the leading digits of some coordinates would fix those of another.
+std::vector<double> sobol_pairs(uint64_t seed, uint64_t stream, size_t index, uint32_t planned_runs,
+                                uint32_t count) {
+  const uint64_t of_pair = random_at(substream(seed, "pairs of parameters"), index / 2);
+  std::vector<double> shares;
+  for (const Point& point : dealt(of_pair, planned_runs, count)) {
+    const uint64_t number = uint64_t{point.block_begin} + point.within_block;
+    shares.push_back(fraction_of(scrambled(stream, sobol_coordinate(number, index % 2 == 1))));
   }
   return shares;
 }
 
 }  // namespace
 
+uint32_t runs_per_draw(const Design& design) {
+  return design.sampling == Sampling::kSobol && design.parameters.size() > 1 ? 2 : 1;
+}
+
 std::vector<double> draw_shares(Sampling sampling, uint64_t seed, std::string_view name,
                                 size_t index, uint32_t planned_runs, uint32_t count) {
   const uint64_t stream = substream(seed, name);
-  if (sampling == Sampling::kSobol) return sobol(stream, index, count);
+  if (sampling == Sampling::kSobol) return sobol_pairs(seed, stream, index, planned_runs, count);
   if (sampling == Sampling::kMonteCarlo) return monte_carlo(stream, count);
-  return latin_hypercubes(stream, std::max(planned_runs, 1u), count);
+  return latin_hypercubes(stream, planned_runs, count);
 }
 
 ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint32_t count) {

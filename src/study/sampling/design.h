@@ -18,15 +18,19 @@ struct Parameter {
 };
 
 struct Design {
-  Sampling sampling = Sampling::kSobol;
+  Sampling sampling = Sampling::kLatinHypercube;
   uint64_t seed = 0;
   std::vector<Parameter> parameters;  // drawn independently of each other
   ParameterTable given;               // further columns, from the user's CSV file
 };
 
+// How many of the design's runs are as good as one independent draw, at worst. Sobol's points are
+// more even than random ones at most scales, and pay for it with twice the variance at one.
+uint32_t runs_per_draw(const Design& design);
+
 // The parameters of runs 0 to count - 1. A run's row does not depend on `count`, so a study can be
-// extended: each `planned_runs` consecutive runs are one Latin hypercube. Throws UserError if the
-// user's file has too few rows.
+// extended. It does depend on `planned_runs`, the count with which the study began: the design is
+// even over those first runs. Throws UserError if the user's file has too few rows.
 ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint32_t count);
 
 // For each of those runs, the share of the distribution that lies below its value of the parameter

@@ -11,7 +11,7 @@ namespace quorra::study {
 struct Input {
   std::string name;
   // If it is drawn from a distribution.
-  Sampling sampling = Sampling::kSobol;
+  Sampling sampling = Sampling::kLatinHypercube;
   uint32_t dimension = 0;  // its place among those that are
   // If it is a column of design.table: each row's middle rank among the rows.
   std::vector<estimator::Quantile> table;

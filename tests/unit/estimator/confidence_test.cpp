@@ -33,6 +33,14 @@ TEST(Confidence, UncountedRunsMayLieOnEitherSide) {
   EXPECT_EQ(ranks(99, 3972, 28).second, 0);
 }
 
+TEST(Confidence, RunsThatAreWorthHalfADrawGetTheIntervalOfHalfAsMany) {
+  const ConfidenceRanks median = confidence_ranks(50, 200, 0, 2);
+  EXPECT_EQ(std::pair(median.lower, median.upper), std::pair(79U, 122U));
+  EXPECT_EQ(confidence_ranks(99, 735, 0, 2).upper, 0);
+  EXPECT_EQ(confidence_ranks(99, 736, 0, 2).upper, 736);
+  EXPECT_EQ(confidence_ranks(50, 1, 0, 2).upper, 0);
+}
+
 TEST(Confidence, AnyRankCanBeAskedForAsAPercentile) {
   for (const uint32_t runs : {1, 7, 4000, 1 << 20}) {
     for (uint32_t rank = 1; rank <= runs; ++rank) {

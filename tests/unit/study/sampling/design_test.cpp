@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "estimator/confidence.h"
 #include "platform/base/errors.h"
 
 namespace quorra::study {
@@ -14,6 +15,9 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 using Kind = Distribution::Kind;
+
+constexpr std::array kSamplings = {Sampling::kMonteCarlo, Sampling::kLatinHypercube,
+                                   Sampling::kSobol};
 
 Design unit_square(Sampling sampling) {
   const Distribution unit = {.min = 0, .max = 1};
@@ -56,7 +60,7 @@ TEST(Distribution, BoundsRestrictTheLawRatherThanPileUpOnIt) {
 }
 
 TEST(Design, ExtendingAStudyChangesNoRun) {
-  for (Sampling sampling : {Sampling::kMonteCarlo, Sampling::kLatinHypercube, Sampling::kSobol}) {
+  for (const Sampling sampling : kSamplings) {
     ParameterTable extended = draw_parameters(unit_square(sampling), 100, 350);
     EXPECT_EQ(std::set(extended.rows.begin(), extended.rows.end()).size(), 350);
     extended.rows.resize(130);
@@ -74,7 +78,7 @@ TEST(Design, EachLatinHypercubeHasOneRunInEveryStratum) {
 }
 
 TEST(Design, SobolPointsFillEveryDyadicGrid) {
-  const ParameterTable table = draw_parameters(unit_square(Sampling::kSobol), 1, 256);
+  const ParameterTable table = draw_parameters(unit_square(Sampling::kSobol), 256, 256);
   for (int across = 1; across <= 256; across *= 2) {
     EXPECT_EQ(boxes_hit(table, across, 256 / across), 256) << across;
   }
@@ -83,6 +87,79 @@ TEST(Design, SobolPointsFillEveryDyadicGrid) {
 TEST(Design, MonteCarloCoversTheSquareAsIndependentDrawsDo) {
   const ParameterTable table = draw_parameters(unit_square(Sampling::kMonteCarlo), 1, 10'000);
   EXPECT_NEAR(boxes_hit(table, 100, 100), 10'000 * (1 - std::exp(-1)), 150);
+}
+
+// As [parameter][run].
+std::vector<std::vector<double>> shares_of(Sampling sampling, uint64_t seed, size_t parameters,
+                                           uint32_t planned_runs, uint32_t count) {
+  std::vector<std::vector<double>> shares;
+  for (size_t i = 0; i < parameters; ++i) {
+    shares.push_back(
+        draw_shares(sampling, seed, "input " + std::to_string(i), i, planned_runs, count));
+  }
+  return shares;
+}
+
+// The first binary digit after the point is number 0.
+int sign_of_digit(double share, int digit) { return int(std::ldexp(share, digit + 1)) % 2 * 2 - 1; }
+
+TEST(Design, ARunsNumberSaysNothingOfItsParameters) {
+  constexpr uint32_t kRuns = 1024;
+  for (const Sampling sampling : kSamplings) {
+    for (const std::vector<double>& shares : shares_of(sampling, 1, 4, 600, kRuns)) {
+      for (const uint32_t cycle : {2, 3, 4, 8, 12}) {
+        std::vector<double> sums(cycle);
+        for (uint32_t run = 0; run < kRuns; ++run)
+          sums[run % cycle] += sign_of_digit(shares[run], 0);
+        for (const double sum : sums) EXPECT_LT(std::abs(sum), 4.5 * std::sqrt(kRuns / cycle));
+      }
+    }
+  }
+}
+
+TEST(Design, NoTwoOfTwentyParametersSayAnythingOfAThird) {
+  constexpr uint32_t kRuns = 1000;
+  for (const Sampling sampling : kSamplings) {
+    const auto shares = shares_of(sampling, 1, 20, kRuns, kRuns);
+    int most = 0;
+    for (size_t choice = 0; choice < size_t{20} * 20 * 20 * 2; ++choice) {
+      const size_t a = choice % 20, b = choice / 20 % 20, c = choice / 400 % 20;
+      if (a >= b || c == a || c == b) continue;
+      int sum = 0;
+      for (uint32_t run = 0; run < kRuns; ++run) {
+        sum += sign_of_digit(shares[a][run], 0) * sign_of_digit(shares[b][run], 0) *
+               sign_of_digit(shares[c][run], int(choice / 8000));
+      }
+      most = std::max(most, std::abs(sum));
+    }
+    EXPECT_LT(most, 5 * std::sqrt(kRuns)) << int(sampling);
+  }
+}
+
+// A chessboard of any scale is the worst that two inputs can do together. Its black half stands for
+// the values below the true median.
+TEST(Design, ConfidenceHoldsForEveryChessboardWhereverAStudyStopsOrIsExtended) {
+  constexpr int kSeeds = 600, kDigits = 8;
+  for (const Sampling sampling : kSamplings) {
+    for (const auto& [planned, runs] : {std::pair(128U, 128U), {200, 120}, {2, 200}}) {
+      const auto ranks =
+          estimator::confidence_ranks(50, runs, 0, runs_per_draw(unit_square(sampling)));
+      std::array<int, kDigits> held{};
+      for (int seed = 0; seed < kSeeds; ++seed) {
+        const auto shares = shares_of(sampling, seed, 2, planned, runs);
+        for (int digit = 0; digit < kDigits; ++digit) {
+          uint32_t black = 0;
+          for (uint32_t run = 0; run < runs; ++run) {
+            black += sign_of_digit(shares[0][run], digit / 2) ==
+                     sign_of_digit(shares[1][run], (digit + 1) / 2);
+          }
+          held[digit] += ranks.lower <= black && black < ranks.upper;
+        }
+      }
+      // Three standard errors below 95%.
+      EXPECT_GT(std::ranges::min(held), 0.923 * kSeeds) << int(sampling) << " of " << planned;
+    }
+  }
 }
 
 TEST(Design, TheSeedChangesParametersAndOrder) {
