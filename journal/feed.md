@@ -18,14 +18,14 @@ parallel file must exist, since each rank goes at its own pace. And before the r
 time that it had then, or must still be deleted. A wrong guess therefore refuses a run, unless another machine is writing to a file that has been deleted.
 
 An HDF5 file, and so a NetCDF-4 one, is not consistent while it is being written, so it waits for the exit. SELAFIN is only appended to, so
-the same rule is applied to its frames.
+the same rule is applied to its frames, which are read again at the end.
 
 ## When to attach
 
 Attaching at the start would have needed a new message, to stop the leader's step timer. It would also have left the mesh unchecked, since the
 centres are given at attach, and a wrong order of cells is the likeliest mistake with files. So the feed attaches with its first step, and leaves a
 mark in its work directory that lifts the launcher's limit on the time to attach. The protocol did not change. The price is that a solver that hangs before its
-first output is ended only by `--start-timeout`, by its scheduler's limit, or by `quorra cancel`.
+first output needs [a limit of the feed's own](bugs/fed-solver-that-hangs-early-is-never-ended.md).
 
 ## The readers
 
@@ -33,6 +33,7 @@ VTK, netCDF4 and h5py read their own formats. They are large, so the feed is Pyt
 
 XDMF was first read with VTK's XDMF 2 reader, which takes more kinds of grid than meshio. On a time series that meshio had written, it returned a
 second block for the bare mesh, which carried the first step's values at every time. Its XDMF 3 reader aborted the process when given a relative
-path. So meshio reads XDMF.
+path. So meshio read XDMF, until we found that it [drops an array's attributes](bugs/hdf5-fill-values-and-packing-are-ignored.md) and ignores
+its byte order. The feed now reads the XML itself.
 
 SELAFIN has a reader of its own, of 100 lines, because it must stop cleanly at any byte of a growing file. It is tested on a file that GDAL wrote.

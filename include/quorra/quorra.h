@@ -156,6 +156,12 @@ QUORRA_API quorra_status quorra_check_directory(const char* dir);
  * that cannot be told. */
 QUORRA_API quorra_status quorra_directory_is_copy(const char* dir, int* is_copy);
 
+/* QUORRA_BAD_INPUT if the place has a mesh, and these are not its cells: `axes` coordinates for
+ * each of its `count` ids, in order. For a run that has its fields from several files: attaching
+ * makes the same check, but of one set of centres. */
+QUORRA_API quorra_status quorra_check_centres(const char* dir, const char* place,
+                                              const double* centres, size_t count, size_t axes);
+
 /* Explains this thread's last failed call. Valid until its next one. */
 QUORRA_API const char* quorra_error(void);
 

@@ -10,7 +10,9 @@
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/process.h"
+#include "study/config/study_file.h"
 #include "study/directory/directory.h"
+#include "study/sampling/placeholders.h"
 
 namespace quorra::cli {
 namespace {
@@ -30,13 +32,19 @@ sys.path[:] = filter(None, sys.path)
 import importlib.util
 assert importlib.util.find_spec("numpy"))";
 
+using Seconds = std::chrono::duration<double>;
+
+constexpr Seconds kLeastStartTimeout = std::chrono::seconds(30);
+// For a process that the solver has left behind, with one of its files open.
+constexpr Seconds kMostTimeToClose = std::chrono::seconds(30);
+
 struct FeedOptions {
   std::vector<std::string> sources;
   std::vector<std::string> command;
   std::string ids;
   bool remove = false;
   bool any_mesh = false;
-  double start_timeout = 0;
+  std::optional<double> start_timeout;
 };
 
 std::string choose_python() {
@@ -51,23 +59,59 @@ std::string choose_python() {
       "one that is.");
 }
 
+// A solver with one file for all its steps shows nothing until it ends. So it gets as long as a
+// linked one could take to attach, to send each step, and to finish.
+Seconds usual_start_timeout(const study::Study& study) {
+  const uint32_t steps = std::ranges::max(study.sources, {}, &study::Source::steps).steps;
+  return std::max(kLeastStartTimeout, (steps + 2.0) * Seconds(study.runs.step_timeout));
+}
+
+nlohmann::json describe_source(size_t index, const study::Study& study) {
+  const study::Source& source = study.sources[index];
+  const study::PlaceSpec& place = study.places[source.place];
+  nlohmann::json field = {{"cells", place.cells}, {"steps", source.steps}, {"place", place.name}};
+  if (source.fill_value) field["fill_value"] = *source.fill_value;
+  if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
+  if (place.mesh && place.mesh->is_grid()) field["grid"] = place.mesh->value_shape();
+  if (const std::optional<study::TimeSpec>& time = study.source_times[index]) {
+    field["time"] = {{"start", time->start},
+                     {"step", time->step},
+                     {"times", time->times},
+                     {"units", time->units}};
+  }
+  return field;
+}
+
+// Which folders are this attempt's own, and which all runs share.
+nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& study) {
+  std::vector<std::string> links;
+  for (const std::string& link : study.runs.links) {
+    const std::string path = study::fill(link, {{"home", study.home}});
+    if (path.find('{') == path.npos) links.push_back(study.home / path);
+  }
+  return {{"work_dir", work_dir},
+          {"run", work_dir.parent_path().filename()},
+          {"home", study.home},
+          {"links", links}};
+}
+
 int feed(const std::string& path, const FeedOptions& options) {
   const study::StudyDirectory directory(path);
-  const study::Layout& layout = directory.layout();
-  nlohmann::json job = {{"dir", directory.path()},
-                        {"sources", options.sources},
-                        {"command", options.command},
-                        {"ids", options.ids},
-                        {"delete", options.remove},
-                        {"check_mesh", !options.any_mesh},
-                        {"start_timeout", options.start_timeout}};
-  job["own_place"] = {{"name", layout.places[0].name}, {"cells", layout.places[0].cells}};
-  for (const study::Source& field : layout.sources) {
-    job["fields"][field.name] = {{"cells", layout.places[field.place].cells},
-                                 {"steps", field.steps},
-                                 {"place", layout.places[field.place].name}};
-  }
-  launcher::announce_late_attach(directory.path());
+  const study::Study study = study::read_study(directory);
+  nlohmann::json job = {
+      {"dir", directory.path()},
+      {"sources", options.sources},
+      {"command", options.command},
+      {"ids", options.ids},
+      {"delete", options.remove},
+      {"check_mesh", !options.any_mesh},
+      {"own_place", {{"name", study.places[0].name}, {"cells", study.places[0].cells}}}};
+  job["start_timeout"] = options.start_timeout.value_or(usual_start_timeout(study).count());
+  job["close_timeout"] = std::min<Seconds>(kMostTimeToClose, study.runs.step_timeout).count();
+  for (size_t index = 0; index < study.sources.size(); ++index)
+    job["fields"][study.sources[index].name] = describe_source(index, study);
+  if (const auto work_dir = launcher::announce_late_attach(directory.path()))
+    job["launch"] = describe_launch(*work_dir, study);
   const std::string python = choose_python();
   const fs::path prefix = own_program().parent_path().parent_path();
   ::execlp(python.c_str(), python.c_str(), "-c", kProgram, prefix.c_str(), job.dump().c_str(),
@@ -85,10 +129,11 @@ Command::Action define(CLI::App& app) {
       ->allow_extra_args(false)
       ->required();
   app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
-  app.add_option("--ids", options->ids, "The array of a VTK file that has the cells' ids");
+  app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
   app.add_flag("--any-mesh", options->any_mesh, "Do not check the files' mesh against the study's");
   app.add_option("--start-timeout", options->start_timeout,
-                 "Give up if no step is whole after this many seconds (default: never)");
+                 "Give up if no step is whole after this many seconds (default: runs.step_timeout "
+                 "for each step, and two more; 0: never)");
   app.add_option("command", options->command,
                  "The solver, after --. Without it, the files that are there are sent");
   app.positionals_at_end();

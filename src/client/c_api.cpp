@@ -1,5 +1,6 @@
 #include <quorra/quorra.h>
 
+#include "client/centres.h"
 #include "client/run_writer.h"
 #include "study/directory/trust.h"
 
@@ -118,6 +119,14 @@ quorra_status quorra_directory_is_copy(const char* dir, int* is_copy) {
   return answer_about_directory([&] {
     if (!dir || !is_copy) throw quorra::UserError("an argument is NULL.");
     *is_copy = quorra::study::examine_origin(dir) == quorra::study::Origin::kMaybeCopy;
+  });
+}
+
+quorra_status quorra_check_centres(const char* dir, const char* place, const double* centres,
+                                   size_t count, size_t axes) {
+  return answer_about_directory([&] {
+    if (!dir || !place || !centres) throw quorra::UserError("an argument is NULL.");
+    quorra::client::check_centres(quorra::study::StudyDirectory(dir), place, centres, count, axes);
   });
 }
 

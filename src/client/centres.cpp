@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "client/convert.h"
 
@@ -80,6 +81,19 @@ void check_against_study(const study::MeshFingerprint& mesh, uint32_t place,
       "so its values would be misplaced. If the run renumbers or moves its cells, as with "
       "renumberMesh, make [mesh] from the result, in the solver's units, and start the study again",
       *distance));
+}
+
+void check_centres(const study::StudyDirectory& directory, std::string_view place,
+                   const double* centres, size_t count, size_t axes) {
+  const std::vector<study::Place>& places = directory.layout().places;
+  const auto found = std::ranges::find(places, place, &study::Place::name);
+  if (found == places.end() || found->cells != count) {
+    throw UserError(fmt::format("the study has no place \"{}\" of {} cells", place, count));
+  }
+  std::vector<int64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), 0);
+  check_against_study(join({own_part({.centres = centres, .axes = axes}, ids, 0)}, count),
+                      found - places.begin(), directory);
 }
 
 }  // namespace quorra::client

@@ -18,4 +18,8 @@ std::optional<study::MeshFingerprint> fingerprint_centres(SolverGroup& group,
 void check_against_study(const study::MeshFingerprint& mesh, uint32_t place,
                          const study::StudyDirectory& directory);
 
+// The same, for the centres of all of a place's cells, in the order of their ids.
+void check_centres(const study::StudyDirectory& directory, std::string_view place,
+                   const double* centres, size_t count, size_t axes);
+
 }  // namespace quorra::client

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iterator>
 #include <set>
 #include <sstream>
 
@@ -92,6 +93,25 @@ void set_aside(const fs::path& path) {
   spdlog::warn("{} was there already, and is now called {}", path.string(), aside.string());
 }
 
+std::vector<std::string> words_in(std::string line) {
+  for (char& letter : line) {
+    if (std::string_view("=\"';&|()<").find(letter) != line.npos) letter = ' ';
+  }
+  std::istringstream stream(line);
+  return {std::istream_iterator<std::string>(stream), {}};
+}
+
+// Whether `quorra feed` is to read this file in every run, which makes it each run's own output.
+bool is_fed(const fs::path& path, const std::vector<std::string>& command) {
+  const std::vector<std::string> words = words_in(fmt::to_string(fmt::join(command, " ")));
+  for (auto word = std::ranges::find(words, "feed"); words.end() - word > 2 && *word != "--";
+       ++word) {
+    const fs::path files = word[2].substr(0, word[2].find_first_of(":@"));
+    if (*word == "--field" && files.lexically_normal() == path.lexically_normal()) return true;
+  }
+  return false;
+}
+
 std::vector<std::string> last_lines(const fs::path& file, size_t count) {
   std::ifstream input(file, std::ios::ate);
   const std::streamoff budget = count * kBytesPerQuotedLine;
@@ -168,10 +188,13 @@ bool WorkDirs::was_prepared(JobId id) const { return may_be_there(work_dir(id));
 
 bool WorkDirs::attaches_late(JobId id) const { return may_be_there(work_dir(id) / kLateMark); }
 
-void announce_late_attach(const fs::path& study_dir) {
+std::optional<fs::path> announce_late_attach(const fs::path& study_dir) {
   const char* const run = std::getenv("QUORRA_RUN");
   const char* const attempt = std::getenv("QUORRA_ATTEMPT");
-  if (run && attempt) std::ofstream(study_dir / study::Entry::kRuns / run / attempt / kLateMark);
+  if (!run || !attempt) return std::nullopt;
+  const fs::path work_dir = study_dir / study::Entry::kRuns / run / attempt;
+  std::ofstream(work_dir / kLateMark).close();
+  return present(work_dir) ? std::optional(work_dir) : std::nullopt;
 }
 
 // On other threads, since a case of many files can take seconds. Links are not followed.
@@ -245,7 +268,7 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
   const size_t start = argument.starts_with('-') ? argument.find('=') + 1 : 0;
   const std::string path = argument.substr(start);
   const bool outside = path.starts_with("../");
-  if (!outside && present(work_dir / path)) return argument;
+  if (!outside && (present(work_dir / path) || is_fed(path, study_.runs.command))) return argument;
   const fs::path target = study_.home / path;
   if (!present(target) || !(outside || fs::is_regular_file(target))) return argument;
   return argument.substr(0, start) + (outside ? target : target.lexically_normal()).string();
@@ -254,15 +277,12 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
 // Whatever else an argument names beside the study file, such as a folder, or a program within a
 // line for the shell, is linked into the work directory under the same name.
 void WorkDirs::link_paths_named_in(const std::string& argument, const fs::path& work_dir) const {
-  std::string words = argument;
-  for (char& letter : words) {
-    if (std::string_view("=\"';&|()<").find(letter) != words.npos) letter = ' ';
-  }
-  std::istringstream stream(words);
-  for (std::string word, last; stream >> word; last = word) {
+  std::string last;
+  for (const std::string& word : words_in(argument)) {
+    if (std::exchange(last, word).ends_with('>') || is_fed(word, study_.runs.command)) continue;
     const fs::path path = fs::path(word).lexically_normal();
     const fs::path name = *path.begin();
-    if (path.is_absolute() || name == "." || name == ".." || last.ends_with('>')) continue;
+    if (path.is_absolute() || name == "." || name == "..") continue;
     if (present(study_.home / path) && !present(work_dir / name) && name != kLogName) {
       fs::create_symlink(study_.home / name, work_dir / name);
     }

@@ -44,8 +44,8 @@ class WorkDirs : public Workspace {
   std::deque<std::future<void>> removals_;
 };
 
-// For a job to call: runs.step_timeout is not to limit its time to attach. Does nothing in a
-// process that Quorra's launcher did not start.
-void announce_late_attach(const std::filesystem::path& study_dir);
+// For a job to call: runs.step_timeout is not to limit its time to attach. Returns its work
+// directory; or does nothing, in a process that Quorra's launcher did not start.
+std::optional<std::filesystem::path> announce_late_attach(const std::filesystem::path& study_dir);
 
 }  // namespace quorra::launcher

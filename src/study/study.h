@@ -143,7 +143,11 @@ struct TimeSpec {
 
   bool operator==(const TimeSpec&) const = default;
   double at(uint32_t index) const { return times.empty() ? start + index * step : times[index]; }
+  QUORRA_FIELDS(start, step, times, units)
 };
+
+// For each of the fields that a solver sends, the times that the study gives it.
+using SourceTimes = std::vector<std::optional<TimeSpec>>;
 
 // [fields.NAME], with what may be corrected after the study has begun.
 struct FieldSpec : Field {
@@ -160,8 +164,9 @@ struct Study {
   std::vector<PlaceSpec> places;  // the study's own, and then the others by name
   uint32_t steps = 0;             // with `time`, of the fields that have none of their own
   std::optional<TimeSpec> time;
-  std::vector<FieldSpec> fields;       // sorted by name, as in the Layout
-  std::vector<Source> sources;         // likewise
+  std::vector<FieldSpec> fields;  // sorted by name, as in the Layout
+  std::vector<Source> sources;    // likewise
+  SourceTimes source_times;
   estimator::EstimatorSpec estimator;  // its seed is the study's `seed`
   Design design;                       // its seed is the same
   RunsSpec runs;

@@ -14,7 +14,7 @@ import pytest
 import quorra
 from quorra.feed.output import Wanted
 from quorra.feed.series import Series
-from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
+from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.launched import manifest_of, runs_of
 from system.solvers import file_writer
 
@@ -211,3 +211,44 @@ def test_solver_may_be_silent_for_longer_than_the_step_timeout_before_its_first_
     cluster = make_cluster(STUDY | {"runs": runs})
     cluster.quorra("run", cluster.study_file)
     assert manifest_of(cluster) == [0, 1]
+
+
+def test_solver_that_hangs_before_its_first_output_is_ended(make_cluster: MakeCluster) -> None:
+    command = ["quorra", "feed", VTU, "--", "sleep", "999"]
+    runs = {"count": 1, "max_attempts": 1, "step_timeout": 4, "command": command}
+    done = make_cluster(STUDY | {"runs": runs}).run(check=False)
+    assert done.returncode != 0 and "no step was whole within 30 s" in done.stdout + done.stderr
+
+
+def test_files_that_are_fed_afterwards_are_deleted_only_if_the_run_counts(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    environment = os.environ | {"QUORRA_RUN": str(next(RUNS))}
+    subprocess.run(f"{WRITE} vtu", shell=True, cwd=tmp_path, env=environment, check=True)
+    for steps, code, left in ("@1:", 2, 3), ("", 0, 0):
+        command = cluster.command("feed", VTU + steps, "--delete")
+        assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == code
+        assert len(list(tmp_path.iterdir())) == left
+
+
+def test_files_that_follow_some_without_centres_are_checked_against_the_mesh(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(STUDY | {"fields": {"depth": {}, "final": {"steps": 1}}}).up()
+    sources = [
+        "--field=depth=out.p01.hdf:Results/2D Flow Areas/Velocity[1]",
+        "--field=final=out-*.pvtu:H@last",
+    ]
+    done = feed(cluster, tmp_path, f"{WRITE} hdf5; {WRITE} pvtu", *sources)[1]
+    assert done.returncode == 2 and "out-*.pvtu, its mesh is not the study's" in done.stderr
+
+
+def test_runs_whose_output_is_in_a_folder_that_they_share_are_refused(
+    make_cluster: MakeCluster,
+) -> None:
+    line = f"cd output && {WRITE} vtu && {QUORRA} feed {VTU}"
+    runs = {"count": 1, "max_attempts": 1, "command": ["sh", "-c", line]}
+    cluster = make_cluster(STUDY | {"runs": runs})
+    (cluster.home / "output").mkdir()
+    done = cluster.run(check=False)
+    assert done.returncode != 0 and "all the runs share" in done.stdout + done.stderr

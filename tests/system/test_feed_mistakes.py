@@ -65,7 +65,6 @@ def write_mesh(path: Path, values: Any, cells: Any = slice(None)) -> None:
     meshio.Mesh(file_writer.CORNERS, quads, cell_data=data).write(path)
 
 
-@pytest.mark.xfail(reason="feed --delete deletes the solver's inputs", strict=True)
 def test_delete_leaves_the_solvers_inputs_alone(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(KEPT).up()
     (inputs := cluster.home / "inputs").mkdir()
@@ -90,7 +89,6 @@ def test_delete_leaves_the_solvers_inputs_alone(make_cluster: MakeCluster) -> No
         assert (inputs / "terrain.h5").exists(), f"run {run} deleted the study's terrain"
 
 
-@pytest.mark.xfail(reason="numbered files are fed in reverse", strict=True)
 @pytest.mark.parametrize("name, numbers", [("flood2d-", (1, 2, 3)), ("case1.", (9, 10, 11))])
 def test_steps_keep_their_order_whatever_precedes_their_numbers(
     make_cluster: MakeCluster, name: str, numbers: tuple[int, ...]
@@ -105,7 +103,6 @@ def test_steps_keep_their_order_whatever_precedes_their_numbers(
     assert_right_or_refused(cluster, 1, TRUE)
 
 
-@pytest.mark.xfail(reason="a NetCDF grid is fed upside down", strict=True)
 @pytest.mark.parametrize("kind", ["cf_names", "one_layer", "in_a_group"])
 def test_a_netcdf_grid_that_runs_north_to_south_is_not_counted_upside_down(
     make_cluster: MakeCluster, kind: str
@@ -128,7 +125,6 @@ def test_a_netcdf_grid_that_runs_north_to_south_is_not_counted_upside_down(
     assert_right_or_refused(cluster, 1, TRUE)
 
 
-@pytest.mark.xfail(reason="runs feed each other's output")
 def test_runs_do_not_feed_each_others_output(make_cluster: MakeCluster) -> None:
     # Run 1 writes after run 0, and both end after that.
     solver = """
@@ -165,7 +161,6 @@ DRY = GRID | {"fields": {"depth": {"keep_values": True, "missing": 0, "fill_valu
 FIRST_CELL_DRY = np.where(np.arange(20) == 0, 0, TRUE)
 
 
-@pytest.mark.xfail(reason="a vector of fill values counts as data", strict=True)
 @pytest.mark.parametrize("source", ["out.h5:|u,v|", "out.h5:|U|"])
 def test_the_length_of_a_vector_of_fill_values_is_missing(
     make_cluster: MakeCluster, source: str
@@ -181,7 +176,6 @@ def test_the_length_of_a_vector_of_fill_values_is_missing(
     assert_right_or_refused(cluster, 1, FIRST_CELL_DRY)
 
 
-@pytest.mark.xfail(reason="HDF5 fill values and packing are ignored", strict=True)
 @pytest.mark.parametrize("kind", ["fill", "packed"])
 def test_fill_values_and_packed_integers_in_hdf5_are_not_data(
     make_cluster: MakeCluster, kind: str
@@ -230,7 +224,6 @@ def write_images(folder: Path) -> tuple[Path, str]:
     return folder / "out-2.vti", "out-*.vti"
 
 
-@pytest.mark.xfail(reason="a file that is cut short is fed", strict=True)
 @pytest.mark.parametrize("write", [write_classic_netcdf, write_images])
 def test_a_file_that_is_cut_short_is_refused(make_cluster: MakeCluster, write: Any) -> None:
     takes_anything = {"keep_values": True, "precision": "float64", "missing": 0}
@@ -253,7 +246,6 @@ def write_index(folder: Path, step: int) -> None:
     )
 
 
-@pytest.mark.xfail(reason="only one field's files are checked for the mesh", strict=True)
 def test_the_mesh_of_every_fields_files_is_checked(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(GRID | {"fields": {"depth": {}, "speed": {"keep_values": True}}}).up()
     sources = ["--field=speed=out-*.pvtu:H", "--field=depth=out-*.vtk:H"]
@@ -269,7 +261,6 @@ def test_the_mesh_of_every_fields_files_is_checked(make_cluster: MakeCluster) ->
     assert_right_or_refused(cluster, 1, TRUE, "speed")
 
 
-@pytest.mark.xfail(reason="a rewritten SELAFIN frame keeps its old values")
 def test_a_selafin_frame_that_is_written_again_refuses_the_run(
     make_cluster: MakeCluster,
 ) -> None:
@@ -286,7 +277,6 @@ def test_a_selafin_frame_that_is_written_again_refuses_the_run(
     assert_right_or_refused(cluster, 1, file_writer.ALL)
 
 
-@pytest.mark.xfail(reason="a rounded missing value counts as data", strict=True)
 @pytest.mark.parametrize("way", ["feed", "send"])
 def test_a_missing_value_that_float32_rounds_is_not_data(
     make_cluster: MakeCluster, way: str
@@ -309,7 +299,6 @@ def test_a_missing_value_that_float32_rounds_is_not_data(
     assert_right_or_refused(cluster, 1, FIRST_CELL_DRY[:1])
 
 
-@pytest.mark.xfail(reason="an earlier attempt's pieces are fed")
 def test_pieces_of_an_earlier_attempt_are_not_taken_for_this_ones(
     make_cluster: MakeCluster,
 ) -> None:
@@ -330,7 +319,6 @@ def test_pieces_of_an_earlier_attempt_are_not_taken_for_this_ones(
     assert_right_or_refused(cluster, 1, TRUE)
 
 
-@pytest.mark.xfail(reason="a stale halo replaces its owner's value", strict=True)
 def test_a_stale_halo_does_not_replace_the_owners_value(
     make_cluster: MakeCluster,
 ) -> None:
@@ -347,7 +335,6 @@ def test_a_stale_halo_does_not_replace_the_owners_value(
     assert_right_or_refused(cluster, 1, TRUE)
 
 
-@pytest.mark.xfail(reason="a crash goes unseen if SIGCHLD is ignored", strict=True)
 def test_a_solver_that_crashed_does_not_count_when_sigchld_is_ignored(
     make_cluster: MakeCluster,
 ) -> None:
@@ -363,7 +350,6 @@ def test_a_solver_that_crashed_does_not_count_when_sigchld_is_ignored(
     assert counted_runs(cluster) == []
 
 
-@pytest.mark.xfail(reason="the feed waits for ever after its solver")
 def test_feed_does_not_wait_for_ever_after_its_solver_has_exited(
     make_cluster: MakeCluster,
 ) -> None:

@@ -4,14 +4,15 @@ NumPy drops masks, wraps integers and rounds without a word. Each function here 
 instead, with a reason that is written to follow the name of what it was given.
 """
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 
 # What netCDF returns for a value that was never written. xarray takes it for data.
-_NETCDF_FILL = 9.969209968386869e36
+NETCDF_FILL = 9.969209968386869e36
 _FLOATS = np.dtype("f8"), np.dtype("f4")
 
 
@@ -111,17 +112,33 @@ def _unmasked(given: Any) -> tuple[npt.NDArray[Any], Any]:
     if isinstance(given, (np.ndarray, np.generic, int, float)):
         return array, missing
     # It comes from a file, and may not have been decoded.
-    fills = [
-        _attribute(given, "_FillValue"),
-        _attribute(given, "missing_value"),
-        _NETCDF_FILL,
-    ]
-    if not np.ma.isMaskedArray(masked):
-        missing = np.isin(array, np.hstack([fill for fill in fills if fill is not None]))
-    for name, neutral in ("scale_factor", 1), ("add_offset", 0):
-        if array.dtype.kind != "f" and _attribute(given, name) not in (None, neutral):
-            raise ValueError(f"came packed, with a {name} that was not applied. Decode it first")
-    return array, missing
+    neutral = {"scale_factor": 1, "add_offset": 0}
+    packing = [name for name in neutral if _attribute(given, name) not in (None, neutral[name])]
+    # Only netCDF4 and SciPy keep these attributes on a variable that they have unpacked.
+    if packing and (array.dtype.kind != "f" or isinstance(getattr(given, "attrs", 0), Mapping)):
+        raise ValueError(f"came packed, with a {packing[0]} that was not applied. Decode it first")
+    if packing and np.ma.isMaskedArray(masked):  # its fill values are those of the packed integers
+        return array, missing
+    fills = _attribute(given, "_FillValue"), _attribute(given, "missing_value"), NETCDF_FILL
+    return array, missing | holds(array, fills)
+
+
+def holds(array: npt.NDArray[Any], fills: Iterable[Any]) -> npt.NDArray[np.bool_]:
+    """Where it has one of `fills`, each of which may be a number, several, their text or None.
+
+    The array or the attribute may have been a float32, which holds a number such as 1e20 rounded.
+    """
+    found = np.zeros(array.shape, bool)
+    for fill in (one for some in fills if some is not None for one in np.ravel(some)):
+        with contextlib.suppress(ValueError, TypeError), np.errstate(over="ignore"):
+            if array.dtype.kind != "f":
+                found |= array == (float(fill) if fill.dtype.kind in "SUO" else fill)
+                continue
+            meant = float(str(fill)) if fill.dtype.kind == "f" else float(fill)
+            for number in {float(fill), meant, float(np.float32(meant))}:
+                if np.isinf(rounded := array.dtype.type(number)) == np.isinf(meant):
+                    found |= array == rounded
+    return found
 
 
 def _attribute(variable: Any, name: str) -> Any:

@@ -47,6 +47,15 @@ TEST_F(WorkDirsTest, AShellLineFindsItsProgramButDoesNotOverwriteTheUsersFiles) 
   EXPECT_FALSE(exists(spec.work_dir / "in.txt"));
 }
 
+TEST_F(WorkDirsTest, AFileThatIsFedIsEachRunsOwnAlthoughOneOfItsNameIsBesideTheStudyFile) {
+  study_.runs.command = {"quorra", "feed",   "--field", "depth=./in.txt:H", "--",
+                         "sh",     "in.txt", "--field", "bed=mesh"};
+  const JobSpec spec = work_dirs().prepare({1, 1});
+  EXPECT_EQ(spec.command[6], "in.txt");
+  EXPECT_FALSE(exists(spec.work_dir / "in.txt"));
+  EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
+}
+
 TEST_F(WorkDirsTest, ParametersArriveByArgumentEnvironmentAndTemplate) {
   study_.runs.command = {"solver", "in.txt", "{q}/{run}/{attempt}"};
   study_.runs.environment = {{"INFLOW", "{q}"}};

@@ -1,83 +1,171 @@
-"""NetCDF and HDF5. An array holds one step, or has time as its first axis."""
+"""NetCDF and HDF5. An array holds one step, or has time as one of its axes."""
 
 from __future__ import annotations
 
+import functools
+import math
 from pathlib import Path
 from typing import Any, Iterator
 
 import numpy as np
 
+from quorra.errors import BadInput
+from quorra.feed import classic_netcdf
+from quorra.feed.decoding import Variable
+from quorra.feed.grid import Auxiliary, Dimension, Grid, role_of
 from quorra.feed.output import Output, Step, Wanted
 
-_AXES = {"x": 0, "lon": 0, "longitude": 0, "y": 1, "lat": 1, "latitude": 1, "z": 2}
+HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
+NETCDF_SUFFIXES = (".nc", ".nc4", ".cdf")
 
 
-def _rows(values: Any, wanted: Wanted) -> Any:
-    return values.reshape((wanted.cells, -1) if wanted.vector else wanted.cells)
+class _ArrayFile(Output):
+    """One file may be both, so both are read by the same rules."""
+
+    _file: Any
+
+    def _find(self, name: str, beside: Variable | None = None) -> Variable | None:
+        """From the root; or else in the group of `beside`, or in the nearest above it."""
+        raise NotImplementedError
+
+    def _names(self) -> list[str]:
+        raise NotImplementedError
+
+    def _dimensions(self, array: Variable) -> list[Dimension]:
+        raise NotImplementedError
+
+    def close(self) -> None:
+        self._file.close()
+
+    def steps(self, wanted: Wanted) -> Iterator[Step]:
+        if not (array := self._find(wanted.name)):
+            raise self.lacks(wanted, self._names())
+        self._check_ids(array)
+        dimensions = self._dimensions(array)
+        axis = self._time_axis(wanted, dimensions)
+        time = Dimension("", 1) if axis is None else dimensions.pop(axis)
+        places = [one for one in dimensions[: -1 if wanted.vector else None] if one.size > 1]
+        grid = Grid(places, list(self._auxiliaries(array)), wanted)
+        if grid.doubt and not wanted.any_mesh:
+            raise BadInput(
+                f"the order of the cells of '{wanted.name}' in {self.path} is in doubt: "
+                f'{grid.doubt}.\n  Give its axes coordinates, with the attribute axis = "X", "Y" '
+                'or "Z". If it is in the order of the cells\' ids as it is, add --any-mesh.'
+            )
+        centres = functools.cache(grid.centres)
+        for step in range(time.size):
+            index = ... if axis is None else (*[slice(None)] * axis, step)
+            when = None if time.coordinates is None else time.coordinates[step]
+            yield Step(grid.turn(array.read(index, wanted.fill_value)), centres, when, time.units)
+
+    def _time_axis(self, wanted: Wanted, dimensions: list[Dimension]) -> int | None:
+        """The one that is called so; or else the first, if the others hold a step."""
+
+        def holds_step(without: int | None) -> bool:
+            sizes = [one.size for axis, one in enumerate(dimensions) if axis != without]
+            places = sizes[:-1] if wanted.vector else sizes
+            return len(sizes) >= wanted.vector and math.prod(places) == wanted.cells
+
+        named = [axis for axis, one in enumerate(dimensions) if one.role == "time"]
+        choices: list[int | None] = [0, None] if dimensions and not dimensions[0].role else [None]
+        if named:
+            choices = [max(named, key=lambda axis: dimensions[axis].size)]
+        for axis in choices:
+            if holds_step(axis):
+                return axis
+        raise self.misfit(wanted, tuple(one.size for one in dimensions))
+
+    def _auxiliaries(self, array: Variable) -> Iterator[Auxiliary]:
+        for name in array.text("coordinates").split():
+            if (found := self._find(name, array)) and (role := role_of(name, found)) in ("x", "y"):
+                names = [one.name for one in self._dimensions(found) if one.size > 1]
+                values = np.ma.filled(found.read().astype(float), np.nan).squeeze()
+                clues = f"{name} {found.text('units')} {found.text('standard_name')}".lower()
+                in_degrees = any(word in clues for word in ("degree", "lon", "lat"))
+                yield Auxiliary(str(role), names, values, in_degrees)
+
+    def _check_ids(self, array: Variable) -> None:
+        if self.ids and (found := self._find(self.ids, array)):
+            if not np.array_equal(ids := found.read().ravel(), np.arange(len(ids))):
+                raise BadInput(
+                    f"the ids '{self.ids}' in {self.path} are not in order, and --ids sorts only "
+                    "VTK and XDMF.\n  Write its arrays in the order of their ids."
+                )
 
 
-class Hdf5(Output):
-    def __init__(self, path: Path) -> None:
+class Hdf5(_ArrayFile):
+    def __init__(self, path: Path, ids: str) -> None:
         import h5py
 
-        super().__init__(path)
+        super().__init__(path, ids)
         self._file = h5py.File(path, "r")
 
-    def steps(self, wanted: Wanted) -> Iterator[Step]:
-        array = self._file.get(wanted.name)
-        if not hasattr(array, "shape"):
-            names: list[str] = []
-            self._file.visit(names.append)
-            raise self.lacks(wanted, (one for one in names if hasattr(self._file[one], "shape")))
-        for values in array if self.has_time_axis(wanted, array.shape) else [array[()]]:
-            yield Step(_rows(values, wanted))
+    def _find(self, name: str, beside: Variable | None = None) -> Variable | None:
+        group = beside.stored.parent if beside else self._file
+        while not hasattr(group.get(name), "shape"):
+            if group.name == "/":
+                return None
+            group = group.parent
+        return Variable.of_hdf5(group[name])
 
-    def close(self) -> None:
-        self._file.close()
+    def _names(self) -> list[str]:
+        names: list[str] = []
+        self._file.visit(names.append)
+        return [name for name in names if hasattr(self._file[name], "shape")]
+
+    def _dimensions(self, array: Variable) -> list[Dimension]:
+        dimensions = []
+        for size, axis in zip(array.stored.shape or (), array.stored.dims):
+            scale = Variable.of_hdf5(axis[0]) if len(axis) else None
+            name = scale.name if scale else axis.label
+            if scale and scale.text("NAME").startswith("This is a netCDF dimension but not"):
+                scale = None
+            dimensions.append(Dimension.of(name, size, scale))
+        if not any(one.name for one in dimensions):
+            self._guess(dimensions, array)
+        return dimensions
+
+    def _guess(self, dimensions: list[Dimension], array: Variable) -> None:
+        """From datasets such as x, y and time that lie beside the array, and fit it."""
+        found = {}
+        for name in (name for name in array.stored.parent if role_of(name) and name != array.name):
+            if (other := self._find(name, array)) and len(other.stored.shape or ()) == 1:
+                one = Dimension.of(name, len(other.stored), other)
+                one.is_guess = True
+                found[one.role] = one
+        sizes = [one.size for one in dimensions]
+        if "time" in found and len(sizes) > 1 and sizes[0] == found["time"].size:
+            dimensions[0].coordinates = found["time"].coordinates
+            dimensions[0].units = found["time"].units
+        if "x" in found and "y" in found:
+            for pair in [found["y"], found["x"]], [found["x"], found["y"]]:
+                for first in reversed(range(len(sizes) - 1)):
+                    if sizes[first : first + 2] == [one.size for one in pair]:
+                        dimensions[first : first + 2] = pair
+                        return
 
 
-class Netcdf(Output):
-    """Fill values are masked. A grid whose axes are named is turned so that x varies fastest, and
-    each axis ascends, as Quorra numbers a grid's cells."""
-
-    def __init__(self, path: Path) -> None:
+class Netcdf(_ArrayFile):
+    def __init__(self, path: Path, ids: str) -> None:
         import netCDF4
 
-        super().__init__(path)
+        super().__init__(path, ids)
         self._file = netCDF4.Dataset(path)
-        self._file.set_always_mask(False)
+        classic_netcdf.check_length(path)
 
-    def steps(self, wanted: Wanted) -> Iterator[Step]:
-        try:
-            array = self._file[wanted.name]
-        except (IndexError, KeyError):
-            raise self.lacks(wanted, self._file.variables) from None
-        timed = self.has_time_axis(wanted, array.shape)
-        grid = self._grid(array.dimensions[timed : -1 if wanted.vector else None])
+    def _find(self, name: str, beside: Variable | None = None) -> Variable | None:
+        group = beside.stored.group() if beside and "/" not in name else self._file
+        while group is not None:
+            try:
+                found = group[name]
+                return Variable.of_netcdf(found) if hasattr(found, "dtype") else None
+            except (IndexError, KeyError):
+                group = group.parent
+        return None
 
-        def centres() -> Any:
-            if not grid:
-                return None
-            places = np.meshgrid(*(np.sort(one) for _, one in grid), indexing="ij")
-            return np.stack([one.ravel() for one in reversed(places)], axis=1)
+    def _names(self) -> list[str]:
+        return list(self._file.variables)
 
-        for index in range(len(array)) if timed else [...]:
-            values = array[index]
-            for dimension, coordinates in grid:
-                values = values.take(np.argsort(coordinates), dimension)
-            order = [dimension for dimension, _ in grid]
-            values = values.transpose(*order, *range(len(grid), values.ndim))
-            yield Step(_rows(values, wanted), centres)
-
-    def _grid(self, dimensions: tuple[str, ...]) -> list[tuple[int, Any]]:
-        """The place among `dimensions`, and the coordinates, of z, y and x; or nothing."""
-        found = {}
-        for place, name in enumerate(dimensions):
-            if (axis := self._file.variables.get(name)) is not None and axis.ndim == 1:
-                found[_AXES.get(getattr(axis, "axis", name).lower())] = (place, axis[:])
-        if found.keys() != set(range(len(dimensions))):
-            return []
-        return [found[axis] for axis in reversed(range(len(dimensions)))]
-
-    def close(self) -> None:
-        self._file.close()
+    def _dimensions(self, array: Variable) -> list[Dimension]:
+        named = zip(array.stored.dimensions, array.stored.shape)
+        return [Dimension.of(name, size, self._find(name, array)) for name, size in named]

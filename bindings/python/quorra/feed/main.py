@@ -12,15 +12,17 @@ from typing import Any
 import numpy as np
 
 import quorra
+from quorra import _native
 from quorra.errors import BadInput, QuorraError
+from quorra.feed.agreement import are_ordered_unlike
+from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
-from quorra.feed.output import Step
-from quorra.feed.series import Series
+from quorra.feed.series import Series, time_on_disk
+from quorra.feed.sharing import Sharing
 from quorra.feed.source import Source
 
 _REFUSED = 2  # as for the other commands
 _PAUSES_S = (0.05, 2.0)  # between two looks at the files, which may be on a shared disk
-_CLOCK_SLACK_S = 1
 
 
 class Stopped(BaseException):
@@ -34,31 +36,48 @@ class Sender:
         self.run: quorra.Run | None = None
         self._job = job
         self._places: set[str] = set()
+        self._placed: dict[str, Source] = {}  # for each place, the first source that had centres
         self._sent = dict.fromkeys(job["fields"], 0)
 
-    def send(self, source: Source, step: Step) -> None:
+    def send(self, source: Source, values: Any) -> None:
         if self._sent[source.field] == source.steps:
             raise BadInput(
                 f"{source.files} holds more than the {source.steps} steps of '{source.field}'.\n"
                 "  Correct the study's steps, or choose some: @1: leaves out the first."
             )
         if source.place not in self._places:
-            self._attach(source, step.centres() if self._job["check_mesh"] else None)
+            self._attach(source)
+        if self._sent[source.field] == 0 and source.centres is not None:
+            self._check_mesh(source)
         assert self.run
-        self.run.send(source.field, self._sent[source.field], step.values)
+        self.run.send(source.field, self._sent[source.field], values)
         self._sent[source.field] += 1
 
     def is_on_own_place(self, source: Source) -> bool:
         return source.place == self._job["own_place"]["name"]
 
-    def _attach(self, source: Source, centres: Any) -> None:
+    def _attach(self, source: Source) -> None:
         is_own = self.is_on_own_place(source)
         if not self.run:
             ids = np.arange(self._job["own_place"]["cells"])
-            self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres if is_own else None)
+            centres = source.centres if is_own else None
+            self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres)
         if not is_own:
-            self.run.attach_place(source.place, np.arange(source.cells), centres)
+            self.run.attach_place(source.place, np.arange(source.cells), source.centres)
         self._places.add(source.place)
+
+    def _check_mesh(self, source: Source) -> None:
+        """Attaching checks only the centres of the first field on each place, if that has any."""
+        library, centres = _native.library(), np.ascontiguousarray(source.centres, float)
+        place = os.fsencode(self._job["dir"]), source.place.encode()
+        if library.quorra_check_centres(*place, centres.ctypes.data, *centres.shape) != 0:
+            raise BadInput(f"in {source.files}, {library.quorra_error().decode(errors='replace')}.")
+        first = self._placed.setdefault(source.place, source)
+        if are_ordered_unlike(first.centres, centres):
+            raise BadInput(
+                f"{first.files} and {source.files} have the cells of one mesh in different orders."
+                "\n  Name an array of their ids with --ids."
+            )
 
     def finish(self, sources: list[Source]) -> None:
         for source in sources:
@@ -67,29 +86,41 @@ class Sender:
                     f"the solver has ended, and {source.files} held {sent} of the {source.steps} "
                     f"steps of '{source.field}'."
                 )
+            source.check_times()
         assert self.run
         print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)
 
 
 def _read_sources(job: dict[str, Any]) -> list[Source]:
-    """Those on the study's own place come first, since its mesh is checked only on attaching."""
-    sources = [Source(text, job["fields"]) for text in job["sources"]]
-    sources.sort(key=lambda source: source.place != job["own_place"]["name"])
+    """The first is the one to attach with, since only its centres are compared with other runs'."""
+    sources = [Source(text, job["fields"], not job["check_mesh"]) for text in job["sources"]]
+    sources.sort(
+        key=lambda source: (
+            source.place != job["own_place"]["name"],
+            source.only_last,
+            source.files.lower().endswith(HDF5_SUFFIXES),  # which seldom has centres
+            source.files.lower().endswith(NETCDF_SUFFIXES),
+        )
+    )
     for field in job["fields"]:
         if sum(source.field == field for source in sources) != 1:
             raise BadInput(f"'{field}' needs exactly one --field {field}=FILES:ARRAY.")
     return sources
 
 
-def _send_whole(series: Series, sources: list[Source], sender: Sender, ended: bool) -> None:
+def _send_whole(series: Series, sources: list[Source], sender: Sender, ended: bool) -> bool:
+    """Returns whether any step had become whole."""
+    found = False
     try:
         for output in series.whole_outputs(ended):
+            found = True
             for source in sources:
-                for step in source.steps_in(output):
-                    sender.send(source, step)
+                for values in source.steps_in(output):
+                    sender.send(source, values)
         for source in sources if series.exhausted else []:
-            for step in source.steps_at_end():
-                sender.send(source, step)
+            for values in source.steps_at_end():
+                sender.send(source, values)
+        return found
     except QuorraError:
         raise
     except ImportError as error:
@@ -97,46 +128,98 @@ def _send_whole(series: Series, sources: list[Source], sender: Sender, ended: bo
             f"{sys.executable} cannot read {series.pattern}: {error}.\n  Install that package, or "
             "set QUORRA_PYTHON to a Python that has it."
         ) from None
-    except (OSError, EOFError, RuntimeError, ValueError) as error:
+    except (OSError, EOFError, LookupError, RuntimeError, ValueError) as error:
         raise BadInput(f"cannot read a file of {series.pattern}: {error}") from None
 
 
+class Patience:
+    """Ends the waits that nothing else would: until the run attaches, the study sets no limit."""
+
+    def __init__(self, job: dict[str, Any]) -> None:
+        self._job = job
+        self._began = self._progressed = time.monotonic()
+        self._ended: float | None = None
+
+    def pause(self) -> float:
+        return float(np.clip((time.monotonic() - self._began) / 50, *_PAUSES_S))
+
+    def note_progress(self) -> None:
+        self._progressed = time.monotonic()
+
+    def check_solver(self) -> None:
+        """Call while it runs, and nothing has been sent."""
+        if 0 < (limit := self._job["start_timeout"]) < time.monotonic() - self._progressed:
+            raise BadInput(
+                f"no step was whole within {limit:g} s, so the solver was ended.\n  If it needs "
+                "longer, give --start-timeout, or raise runs.step_timeout."
+            )
+
+    def check_leftovers(self, all_series: list[Series]) -> None:
+        """Call once it has ended."""
+        self._ended = self._ended or time.monotonic()
+        waited = time.monotonic() - max(self._ended, self._progressed)
+        for series in all_series:
+            if series.held_by and waited > self._job["close_timeout"]:
+                raise BadInput(
+                    f"{waited:.0f} s after the solver had ended, {series.held_by}.\n  Let the "
+                    "solver's script wait for that process, or start it without the file."
+                )
+
+
+def _watch(
+    job: dict[str, Any], sources: dict[Series, list[Source]], child: Child, sender: Sender
+) -> None:
+    """Sends each step as it becomes whole, until there are no more."""
+    patience, ended = Patience(job), False
+    while not all(series.exhausted for series in sources):
+        time.sleep(patience.pause() * ended)
+        ended = child.has_ended(patience.pause())
+        for series in (one for one in sources if not one.exhausted):
+            if _send_whole(series, sources[series], sender, ended):
+                patience.note_progress()
+            if not (sender.run or series.exhausted) and sender.is_on_own_place(sources[series][0]):
+                break  # or the next would attach without that place's centres
+        for series in sources if job["command"] else ():
+            series.delete_spent([other for other in sources if other is not series])
+        if ended:
+            patience.check_leftovers(list(sources))
+        elif not sender.run:
+            patience.check_solver()
+
+
 def _feed(job: dict[str, Any], sender: Sender) -> None:
-    sources = _read_sources(job)
-    began = time.monotonic()
-    since = time.time() - _CLOCK_SLACK_S if job["command"] else 0
-    all_series = [
-        Series(pattern, delete=job["delete"], ids=job["ids"], since=since)
-        for pattern in dict.fromkeys(source.files for source in sources)
-    ]
-    if job["command"] and (stale := [path for one in all_series for path in one.unread()]):
+    all_sources = _read_sources(job)
+    since = time_on_disk() if job["command"] else 0
+    options = {"delete": job["delete"], "ids": job["ids"], "sharing": Sharing(job.get("launch"))}
+    sources = {}
+    for pattern in dict.fromkeys(source.files for source in all_sources):
+        its_own = [source for source in all_sources if source.files == pattern]
+        arrays = {name for source in its_own for name in source.arrays}
+        sources[Series(pattern, since=since, arrays=arrays, **options)] = its_own
+    if job["command"] and (stale := [path for series in sources for path in series.unread()]):
         raise BadInput(f"{stale[0]} is there before the solver has begun. Remove it.")
     child = Child()
     try:
         child.start(job["command"])
         # Our locks could stop the solver from opening its own files. It keeps its own setting.
         os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
-        ended = False
-        while not all(series.exhausted for series in all_series):
-            age = time.monotonic() - began
-            if not sender.run and 0 < job["start_timeout"] < age:
-                raise BadInput(f"no step was whole within {job['start_timeout']:g} s.")
-            pause = float(np.clip(age / 50, *_PAUSES_S))
-            time.sleep(pause * ended)
-            ended = child.has_ended(pause)
-            for series in (one for one in all_series if not one.exhausted):
-                its_sources = [source for source in sources if source.files == series.pattern]
-                _send_whole(series, its_sources, sender, ended)
-                if not (sender.run or series.exhausted) and sender.is_on_own_place(its_sources[0]):
-                    break  # or the next would attach without that place's centres
+        _watch(job, sources, child, sender)
     except BadInput:
         child.has_ended()  # if it has failed, that is the cause
         raise
     finally:
         child.end()
-    for series in all_series:
+    for series in sources:
         series.check_unchanged()
-    sender.finish(sources)
+        if not job["command"] and any(one.only_last for one in sources[series]):
+            series.check_last_is_newest()
+    sender.finish(all_sources)
+    # Files that were there already may be the only copy of a run, so they stay until it counts.
+    for series in sources:
+        try:
+            series.delete_spent()
+        except (BadInput, OSError) as error:
+            print(f"quorra feed: not all of {series.pattern} was deleted: {error}", file=sys.stderr)
 
 
 def _stop(number: int, _: object) -> None:

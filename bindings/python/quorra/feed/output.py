@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
-import math
 from pathlib import Path
 from typing import Any, Callable, Iterable, Iterator, NamedTuple
 
+import numpy as np
 from numpy.typing import NDArray
 
 from quorra.errors import BadInput
+
+_ROUND_OFF = 1e-5  # of a text file with six digits
 
 
 class Wanted(NamedTuple):
@@ -17,20 +19,42 @@ class Wanted(NamedTuple):
     name: str
     cells: int
     vector: bool = False
+    fill_value: float | None = None  # the field's own
+    grid: tuple[int, ...] = ()  # the number of values along each axis of its place, x first
+    in_degrees: bool | None = None  # whether the place's mesh is, if it has one
+    any_mesh: bool = False
 
 
 class Step(NamedTuple):
-    """`values` has a row for each id. So has what `centres` returns, unless that is None."""
+    """`values` has a row for each id. So has what `centres` returns, unless that is None.
+
+    `time` is NaN if the file has a place for it that was never written.
+    """
 
     values: NDArray[Any]
     centres: Callable[[], NDArray[Any] | None] = lambda: None
+    time: float | None = None
+    time_units: str = ""
+
+
+class Part(NamedTuple):
+    """Something that a file refers to: a piece of the whole, or an array at `where` in a file."""
+
+    file: Path
+    is_piece: bool = False
+    array: str | None = None  # unless it is a piece, or describes the mesh
+    where: str = ""
 
 
 class Output:
-    """Whole steps in one file."""
+    """Whole steps in one file.
 
-    def __init__(self, path: Path) -> None:
+    `ids` names an array that holds each cell's or node's id. Otherwise they are in order.
+    """
+
+    def __init__(self, path: Path, ids: str = "") -> None:
         self.path = path
+        self.ids = ids
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         """Raises BadInput if the file cannot be read, or has no such array."""
@@ -50,11 +74,23 @@ class Output:
             "  Every step must be on the study's mesh. Of a vector, send NAME[0] or |NAME|."
         )
 
-    def has_time_axis(self, wanted: Wanted, shape: tuple[int, ...]) -> bool:
-        """Whether an array of this shape holds a step for each index of its first axis."""
-        places = shape[:-1] if wanted.vector else shape
-        if len(places) > 1 and math.prod(places[1:]) == wanted.cells:
-            return True
-        if math.prod(places) != wanted.cells:
-            raise self.misfit(wanted, shape)
-        return False
+    def rows_by_id(self, ids: Any, wanted: Wanted, values: Any) -> Any:
+        """Picks a row of `values` for each id in turn. Rows that share an id must agree."""
+        distinct, rows, inverse = np.unique(ids, return_index=True, return_inverse=True)
+        if len(ids) != len(values) or not np.array_equal(distinct, np.arange(len(distinct))):
+            raise BadInput(f"the ids '{self.ids}' in {self.path} do not count up from 0.")
+        if len(rows) == len(ids):
+            return rows
+        all_rows = np.ma.filled(values.astype(float), np.nan).reshape(len(ids), -1)
+        sizes = np.unique(np.abs(all_rows[np.isfinite(all_rows)]))  # so a fill value counts once
+        usual = sizes[(len(sizes) - 1) // 2] if len(sizes) else 0
+        chosen = all_rows[rows[inverse]]
+        agree = np.isclose(all_rows, chosen, _ROUND_OFF, _ROUND_OFF * usual, equal_nan=True)
+        if not agree.all():
+            row, column = np.argwhere(~agree)[0]
+            raise BadInput(
+                f"'{wanted.name}' in {self.path} is both {chosen[row, column]:g} and "
+                f"{all_rows[row, column]:g} for the id {ids[row]}, and nothing says which is its "
+                "owner's.\n  Leave halos out of the files, or mark them in vtkGhostType."
+            )
+        return rows

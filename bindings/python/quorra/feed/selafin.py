@@ -1,10 +1,13 @@
 """TELEMAC's format: Fortran records, with a header and then a frame for each step.
 
-It is only ever appended to, so its frames can be read while the solver has it open.
+TELEMAC only appends to it, so its frames can be read while the solver has it open. Another writer
+may not, so they are read again at the end.
 """
 
 from __future__ import annotations
 
+import functools
+import hashlib
 import os
 from pathlib import Path
 from typing import Any, Iterator
@@ -23,15 +26,36 @@ def is_selafin(path: Path) -> bool:
         return file.read(4) in _BYTE_ORDERS
 
 
+class Progress:
+    """What has been read of a file while it grew."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.frames = 0
+        self.digests: dict[tuple[int, int], bytes] = {}  # of records, by their offsets and lengths
+
+    def is_unchanged(self) -> bool:
+        with self.path.open("rb") as file:
+            return all(
+                _digest(os.pread(file.fileno(), length, offset)) == digest
+                for (offset, length), digest in self.digests.items()
+            )
+
+
+def _digest(contents: bytes) -> bytes:
+    return hashlib.blake2b(contents, digest_size=16).digest()
+
+
 class Selafin(Output):
-    """The frames from `first` up to `end`. If the file is `growing`, the newest is left out.
+    """The frames that follow `progress`, up to `end`. If it is `growing`, the newest is left out.
 
     Raises EOFError if the header is not whole.
     """
 
-    def __init__(self, path: Path, first: int = 0, growing: bool = False) -> None:
-        super().__init__(path)
-        with path.open("rb") as self._file:
+    def __init__(self, progress: Progress, growing: bool = False) -> None:
+        super().__init__(progress.path)
+        self._digests = progress.digests if growing else None
+        with self.path.open("rb") as self._file:
             self._order = _BYTE_ORDERS[self._file.read(4)]
             self._read_header()
             self._start = self._file.tell()
@@ -39,16 +63,17 @@ class Selafin(Output):
         self._array_bytes = self._nodes * self._real.itemsize + _MARKERS
         self._time_bytes = self._real.itemsize + _MARKERS
         self._frame_bytes = self._time_bytes + len(self._names) * self._array_bytes
-        self._first = first
+        self._first = progress.frames
         self.end = max(size - growing, 0) // self._frame_bytes
-        if self.end < first or (size % self._frame_bytes and not growing):
-            raise BadInput(f"{path} has been cut short, in or before step {self.end}.")
+        if self.end < self._first or (size % self._frame_bytes and not growing):
+            raise BadInput(f"{self.path} has been cut short, in or before step {self.end}.")
 
     def _read_header(self) -> None:
         self._file.seek(0)
         self._record()  # the title
         variables = self._integers()[0]
-        self._names = [self._record()[:16].decode("latin-1").strip(" \0") for _ in range(variables)]
+        names = [self._noted_record() for _ in range(variables)]
+        self._names = [name[:16].decode("latin-1").strip(" \0") for name in names]
         parameters = self._integers()
         self._origin = parameters[2:4]
         if parameters[9] == 1:
@@ -71,13 +96,20 @@ class Selafin(Output):
             raise EOFError("a record is not whole")
         return contents
 
+    def _noted_record(self) -> bytes:
+        offset = self._file.tell() + _MARKERS // 2
+        contents = self._record()
+        if self._digests is not None:
+            self._digests.setdefault((offset, len(contents)), _digest(contents))
+        return contents
+
     def _integers(self) -> Any:
         return np.frombuffer(self._record(), f"{self._order}i4")
 
     def _reals_at(self, offset: int) -> Any:
         with self.path.open("rb") as self._file:
             self._file.seek(offset)
-            return np.frombuffer(self._record(), self._real).astype(self._real.newbyteorder("="))
+            return np.frombuffer(self._noted_record(), self._real).astype(f"f{self._real.itemsize}")
 
     def _centres(self) -> Any:
         axes = [self._reals_at(self._coordinates + axis * self._array_bytes) for axis in (0, 1)]
@@ -88,6 +120,8 @@ class Selafin(Output):
             raise self.lacks(wanted, self._names)
         if wanted.vector or wanted.cells != self._nodes:
             raise self.misfit(wanted, (self._nodes,))
-        offset = self._start + self._time_bytes + self._names.index(wanted.name) * self._array_bytes
+        within = self._time_bytes + self._names.index(wanted.name) * self._array_bytes
+        centres = functools.cache(self._centres)
         for frame in range(self._first, self.end):
-            yield Step(self._reals_at(offset + frame * self._frame_bytes), self._centres)
+            start = self._start + frame * self._frame_bytes
+            yield Step(self._reals_at(start + within), centres, self._reals_at(start)[0], "s")

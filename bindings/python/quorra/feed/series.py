@@ -6,54 +6,55 @@ exited with 0. If a file changes after all, the run is given up before it can co
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import glob
 import os
-import re
 import stat
+import tempfile
+import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Collection, Iterator
 from xml.etree import ElementTree
 
 from quorra.errors import BadInput
-from quorra.feed import vtk_files, xdmf
-from quorra.feed.array_files import Hdf5, Netcdf
-from quorra.feed.output import Output
-from quorra.feed.selafin import Selafin, is_selafin
+from quorra.feed import selafin, vtk_files, xdmf
+from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf
+from quorra.feed.order import OrderUnknown, in_order
+from quorra.feed.output import Output, Part
+from quorra.feed.sharing import Sharing
 
-_NUMBER = re.compile(r"(\d+(?:\.\d+)?(?:[eEdD][-+]\d+)?)")
+_COPYING_NS = 10**9  # files that are copied together get their times in any order
 
 
-def _order(path: Path) -> list[Any]:
-    """So that out-9.5.vtu comes before out-10.vtu."""
-    pieces: list[Any] = _NUMBER.split(str(path))
-    pieces[1::2] = [float(number.lower().replace("d", "e")) for number in pieces[1::2]]
-    return pieces
+def time_on_disk() -> float:
+    """By the clock that stamps the work directory's files, which may be another machine's."""
+    try:
+        with tempfile.TemporaryFile(dir=".", prefix=".quorra") as file:
+            return os.fstat(file.fileno()).st_ctime
+    except OSError:
+        return time.time() - 1
+
+
+def _status(path: Path) -> os.stat_result:
+    with path.open("rb") as file:  # which makes an NFS client ask its server
+        return os.fstat(file.fileno())
 
 
 def _stamp(path: Path) -> tuple[int, int]:
-    with path.open("rb") as file:  # which makes an NFS client ask its server
-        status = os.fstat(file.fileno())
+    status = _status(path)
     return status.st_size, status.st_mtime_ns
 
 
-def _files_named_in(path: Path, within: str) -> set[Path]:
-    """Where a parallel file has its pieces, or XDMF the arrays below elements named `within`.
-
-    Raises ElementTree.ParseError if the file is not whole.
-    """
-    names: list[str] = []
-    if path.suffix.lower() in vtk_files.PIECED_SUFFIXES:
-        names = [one.get("Source", "") for one in ElementTree.parse(path).iter("Piece")]
-    elif path.suffix.lower() in xdmf.SUFFIXES:
-        for item in ElementTree.parse(path).iterfind(f".//{within}//DataItem"):
-            if item.get("Format") in ("HDF", "Binary"):
-                names.append((item.text or "").partition(":")[0].strip())
-    return {path.parent / name for name in names}
+def _parts_of(path: Path | None) -> list[Part]:
+    """Raises ElementTree.ParseError if the file is not whole."""
+    if path and path.suffix.lower() in vtk_files.PIECED_SUFFIXES:
+        return vtk_files.parts_of(path)
+    return xdmf.parts_of(path) if path and path.suffix.lower() in xdmf.SUFFIXES else []
 
 
-def _are_being_written(files: set[Path]) -> bool:
-    """By one of this user's processes, on this machine."""
+def _writer_of(files: set[Path]) -> str:
+    """Says which of this user's processes on this machine has one open for writing, if any has."""
     names = {os.path.realpath(file) for file in files}
     for process in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
@@ -62,59 +63,71 @@ def _are_being_written(files: set[Path]) -> bool:
             for descriptor in os.listdir(f"/proc/{process}/fd"):
                 link = f"/proc/{process}/fd/{descriptor}"
                 with contextlib.suppress(OSError):
-                    if os.readlink(link) in names and os.lstat(link).st_mode & stat.S_IWUSR:
-                        return True
-    return False
+                    if (name := os.readlink(link)) in names and os.lstat(
+                        link
+                    ).st_mode & stat.S_IWUSR:
+                        program = Path(f"/proc/{process}/comm").read_text(errors="replace").strip()
+                        return f"process {process} ({program}) has {name} open for writing"
+    return ""
+
+
+def _written_again(file: Path) -> BadInput:
+    return BadInput(
+        f"the solver wrote to {file} again after it had begun the next step, so what was sent may "
+        "be wrong.\n  If it must, feed its files once it has ended: "
+        "sh -c 'SOLVER && quorra feed --field ...'"
+    )
 
 
 class Series:
     """The files that match one pattern, in the order of the numbers in their names.
 
-    `ids` is for vtk_files.Vtk. Files that were last changed before `since` are the solver's inputs.
+    The solver began at `since`, by time_on_disk(); or that is 0, if it is not known. `arrays` are
+    the names of those that will be sent, and `ids` is for Output.
+
+    Attributes:
+        held_by: which process keeps the next file from being whole, if one does.
     """
 
-    def __init__(self, pattern: str, *, delete: bool, ids: str, since: float) -> None:
+    def __init__(
+        self,
+        pattern: str,
+        *,
+        delete: bool,
+        ids: str,
+        since: float,
+        arrays: Collection[str] = (),
+        sharing: Sharing = Sharing(None),
+    ) -> None:
         self.pattern = pattern
         self.exhausted = False
+        self.held_by = ""
         self._delete, self._ids, self._since = delete, ids, since
-        self._done: list[Path] = []
+        self._arrays, self._sharing = arrays, sharing
+        self._done: dict[Path, int] = {}  # in order, with the times at which they were written
         self._stamps: dict[Path, tuple[int, int] | None] = {}  # None once deleted
-        self._frames = 0  # those read so far, of a SELAFIN file that is growing
+        self._spent: set[Path] = set()  # to be deleted
+        self._last_parts: list[Part] = []
+        self._growing: selafin.Progress | None = None
+        self._text_endings: dict[bool | None, Path] = {}
 
     def unread(self) -> list[Path]:
-        paths = map(Path, glob.glob(self.pattern))
-        return sorted((path for path in paths if path not in self._stamps), key=_order)
+        return sorted(
+            path for path in map(Path, glob.glob(self.pattern)) if path not in self._stamps
+        )
 
     def whole_outputs(self, solver_has_ended: bool) -> Iterator[Output]:
-        """Those that have become whole. Each is closed, and perhaps deleted, before the next."""
-        # A listing may miss a file that is made meanwhile, but not one that was made before it.
-        newest = [_order(path) for path in self.unread()[-1:]]
-        paths = [path for path in self.unread() if [_order(path)] <= newest]
-        named = [*self._done[-1:], *paths]
-        for one, other in zip(named, named[1:]):
-            if _order(one)[::2] != _order(other)[::2]:
-                raise BadInput(
-                    f"the names {one} and {other} differ in more than their numbers, so their "
-                    f"order is not known.\n  Narrow the pattern {self.pattern}, as with [0-9]*."
-                )
-        if paths and self._done and _order(paths[0]) < _order(self._done[-1]):
-            raise BadInput(
-                f"{paths[0]} appeared after {self._done[-1]} had been sent.\n  The numbers in the "
-                f"names that match {self.pattern} must rise in the order in which they are written."
-            )
+        """Those that have become whole. Each is closed before the next."""
+        self.held_by = ""
+        paths = self._unread_in_order(solver_has_ended)
         for path, following in zip(paths, [*paths[1:], None]):
             if not (following or solver_has_ended):
                 yield from self._new_frames(path)
-            files = self._files_if_whole(path, following, solver_has_ended)
-            if not files:
                 return
-            self._stamps |= {file: _stamp(file) for file in files if file not in self._stamps}
+            if not self._take_if_whole(path, following, solver_has_ended):
+                return
             with contextlib.closing(self._open(path)) as output:
                 yield output
-            self._done.append(path)
-            self._frames = 0
-            if self._delete:
-                self._remove(files - self._named_in(following, "Grid"))
         self.exhausted = solver_has_ended
 
     def check_unchanged(self, files: set[Path] | None = None) -> None:
@@ -122,57 +135,145 @@ class Series:
         for file in self._stamps if files is None else files:
             with contextlib.suppress(FileNotFoundError):
                 if _stamp(file) != self._stamps[file]:
-                    raise BadInput(
-                        f"the solver wrote to {file} again after it had begun the next file, so "
-                        "what was sent may be wrong.\n  If it must, feed its files once it has "
-                        "ended: sh -c 'SOLVER && quorra feed --field ...'"
-                    )
+                    raise _written_again(file)
 
-    def _named_in(self, path: Path | None, within: str) -> set[Path]:
-        """Those of its other files that the solver has written."""
-        files = _files_named_in(path, within) if path else set()
-        return {file for file in files if not file.exists() or file.stat().st_mtime >= self._since}
+    def check_last_is_newest(self) -> None:
+        """A template may bring the files of a longer run, whose last the solver never reaches."""
+        if not self._done:
+            return
+        first, last = next(iter(self._done)), next(reversed(self._done))
+        is_copy = self._sharing.is_in_work_dir(last)
+        if is_copy and self._done[last] < self._done[first] - _COPYING_NS:
+            raise BadInput(
+                f"{last} is older than {first}, so it may be left from another run.\n  Keep old "
+                "output out of the study's templates."
+            )
 
-    def _files_if_whole(self, path: Path, following: Path | None, ended: bool) -> set[Path]:
-        if not (following or ended):
-            return set()
+    def delete_spent(self, others: Collection[Series] = ()) -> None:
+        """Deletes what has been sent, unless one of `others` has yet to read it."""
+        needed: set[Path] = set()
+        for path in (path for other in others if self._spent for path in other.unread()):
+            with contextlib.suppress(ElementTree.ParseError):
+                needed.update(part.file.resolve() for part in _parts_of(path))
+            needed.add(path.resolve())
+        files = {file for file in self._spent if file.resolve() not in needed}
+        self.check_unchanged(files & self._stamps.keys())
+        for file in files:
+            file.unlink(missing_ok=True)
+            self._stamps[file] = None
+        self._spent -= files
+
+    def _unread_in_order(self, ended: bool) -> list[Path]:
+        # A listing may miss a file that is made meanwhile, but not one that was made before it.
+        listed_first = set(self.unread())
+        unread = {path: path.stat().st_mtime_ns for path in self.unread()}
         try:
-            files = {path} | self._named_in(path, "Attribute")
-            later = self._named_in(following, "Attribute")
+            order = in_order(self.pattern, self._done | unread)
+        except OrderUnknown:
+            if ended:
+                raise
+            return []
+        begun = [*self._done, *([self._growing.path] if self._growing else [])]
+        for sent, path in zip(begun, order):
+            if path != sent:
+                raise BadInput(
+                    f"{path} appeared after {sent} had been sent.\n  The numbers in the names that "
+                    f"match {self.pattern} must rise in the order in which they are written."
+                )
+        del order[: len(self._done)]
+        while order and order[-1] not in listed_first:
+            order.pop()
+        return order
+
+    def _is_older_than_solver(self, file: Path) -> bool:
+        if not (self._since and file.exists()):
+            return False
+        changed = _status(file).st_ctime  # which a solver that moves or copies files cannot keep
+        return changed < (int(self._since) if changed.is_integer() else self._since)
+
+    def _take_if_whole(self, path: Path, following: Path | None, ended: bool) -> bool:
+        try:
+            parts, later_parts = _parts_of(path), _parts_of(following)
         except ElementTree.ParseError as error:
             if ended:
                 raise BadInput(f"{path} or the file after it is not whole: {error}.") from None
-            return set()
+            return False
+        # An array that several steps show, such as the bed, may well be one of the solver's inputs.
+        shown = collections.Counter([*self._last_parts, *parts, *later_parts])
+        sent = {
+            one for one in shown if one.is_piece or (one.array in self._arrays and shown[one] == 1)
+        }
+
+        def outputs_among(some: list[Part]) -> set[Path]:
+            others = {one.file for one in some if one.array and one not in sent}
+            inputs = set(filter(self._is_older_than_solver, others))
+            return {one.file for one in some if one in sent} | others - inputs
+
+        own, later = outputs_among(parts), outputs_among(later_parts)
+        left_over = sorted(filter(self._is_older_than_solver, own | later))
+        if left_over and ended:
+            raise BadInput(f"{left_over[0]} is from before the solver began. Remove it.")
         # Each rank writes its own piece, and goes on at its own pace.
-        all_went_on = not files & later and all(file.exists() for file in files | later)
-        return files if (ended or all_went_on) and not _are_being_written(files) else set()
+        all_went_on = not (left_over or own & later) and all(map(Path.exists, own | later))
+        if not (ended or all_went_on):
+            return False
+        self.held_by = _writer_of({path} | own)
+        if self.held_by:
+            return False
+
+        sent_from = {path} | {one.file for one in parts if one in sent}
+        for file in sent_from:
+            self._sharing.check_is_own(file)
+        read = {path} | own | {one.file for one in parts if one.array in self._arrays}
+        self._stamps |= {file: _stamp(file) for file in read if file not in self._stamps}
+        self._done[path] = path.stat().st_mtime_ns
+        self._last_parts = parts
+        for file in ({path} | own) - {one.file for one in later_parts} if self._delete else ():
+            if self._may_be_deleted(file, file in sent_from):
+                self._spent.add(file)
+        return True
+
+    def _may_be_deleted(self, output: Path, was_sent: bool) -> bool:
+        """Without a solver of our own, nothing but its use and its place tells it from an input."""
+        is_in_work_dir = output.resolve().is_relative_to(Path.cwd())
+        return (was_sent or is_in_work_dir) if self._since else (was_sent and is_in_work_dir)
 
     def _new_frames(self, path: Path) -> Iterator[Output]:
         try:
-            if not is_selafin(path):
+            if not selafin.is_selafin(path):
                 return
-            output = Selafin(path, self._frames, growing=True)
+            progress = self._growing or selafin.Progress(path)
+            output = selafin.Selafin(progress, growing=True)
         except (EOFError, FileNotFoundError):
             return
-        yield output
-        self._frames = output.end
+        if output.end > progress.frames:
+            self._growing = progress
+            yield output
+            progress.frames = output.end
 
     def _open(self, path: Path) -> Output:
         suffix = path.suffix.lower()
         if suffix in vtk_files.SUFFIXES:
+            self._check_ending(path)
             return vtk_files.Vtk(path, self._ids)
         if suffix in xdmf.SUFFIXES:
-            return xdmf.Xdmf(path)
-        if suffix in (".nc", ".nc4", ".cdf"):
-            return Netcdf(path)
-        if suffix in (".h5", ".hdf", ".hdf5"):
-            return Hdf5(path)
-        if is_selafin(path):
-            return Selafin(path, self._frames)
+            return xdmf.Xdmf(path, self._ids)
+        if suffix in NETCDF_SUFFIXES:
+            return Netcdf(path, self._ids)
+        if suffix in HDF5_SUFFIXES:
+            return Hdf5(path, self._ids)
+        if selafin.is_selafin(path):
+            progress, self._growing = self._growing or selafin.Progress(path), None
+            if not progress.is_unchanged():
+                raise _written_again(path)
+            return selafin.Selafin(progress)
         raise BadInput(f"{path} is not VTK, XDMF, NetCDF or HDF5 by its name, nor is it SELAFIN.")
 
-    def _remove(self, files: set[Path]) -> None:
-        self.check_unchanged(files)
-        for file in files:
-            file.unlink()
-            self._stamps[file] = None
+    def _check_ending(self, path: Path) -> None:
+        """Some writers end with no newline, but then they always do."""
+        self._text_endings[vtk_files.ends_in_a_number(path)] = path
+        if self._text_endings.keys() >= {True, False}:
+            raise BadInput(
+                f"{self._text_endings[True]} seems to have been cut short, since it does not end "
+                f"its last line, as {self._text_endings[False]} does. Was its disk full?"
+            )

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import re
-from typing import Iterator
+from typing import Any, Iterator
 
 import numpy as np
 
+from quorra._arrays import holds
 from quorra.errors import BadInput
+from quorra.feed.agreement import Times, is_renumbered
 from quorra.feed.output import Output, Step, Wanted
 
 _SYNTAX = re.compile(
@@ -20,50 +22,80 @@ _SYNTAX = re.compile(
 
 
 class Source:
-    """`fields` is what src/cli/feed.cpp says of each field that a run must send."""
+    """`fields` is what src/cli/feed.cpp says of each field that a run must send.
 
-    def __init__(self, text: str, fields: dict[str, dict]) -> None:
+    Attributes:
+        centres: those of the first step that it has given, if its files say and they matter.
+    """
+
+    def __init__(self, text: str, fields: dict[str, dict], any_mesh: bool = False) -> None:
         if not (parts := _SYNTAX.fullmatch(text)):
             raise BadInput(f"--field {text} is not like FIELD=FILES or FIELD=FILES:ARRAY.")
         self.field: str = parts["field"]
         self.files: str = parts["files"]
         if self.field not in fields:
             raise BadInput(f"'{self.field}' is not a field to send. Use: {', '.join(fields)}.")
-        self.cells: int = fields[self.field]["cells"]
-        self.place: str = fields[self.field]["place"]
-        self.steps: int = fields[self.field]["steps"]
+        field = fields[self.field]
+        self.cells: int = field["cells"]
+        self.place: str = field["place"]
+        self.steps: int = field["steps"]
+        self.only_last = bool(parts["last"])
+        self.centres: Any = None
         self._norm = bool(parts["norm"])
         self._component = int(parts["component"]) if parts["component"] else None
         names = parts["norm"].split(",") if self._norm else [parts["array"] or self.field]
+        self.arrays = [name.strip() for name in names]
         vector = len(names) == 1 and (self._norm or self._component is not None)
-        self._wanted = [Wanted(name.strip(), self.cells, vector) for name in names]
+        facts = field.get("fill_value"), tuple(field.get("grid", ())), field.get("in_degrees")
+        self._wanted = [Wanted(name, self.cells, vector, *facts, any_mesh) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
-        self._only_last = bool(parts["last"])
-        self._newest: list[Step] = []
+        self._times = Times(self.files, self.field, self.steps, field.get("time"))
+        self._checked: object = None  # the function that last gave centres
+        self._newest: list[Any] = []
         self._seen = 0
 
-    def steps_in(self, output: Output) -> Iterator[Step]:
-        """Those to send now."""
+    def steps_in(self, output: Output) -> Iterator[Any]:
+        """The values of those to send now."""
         for arrays in zip(*map(output.steps, self._wanted), strict=True):
             self._seen += 1
-            step = self._combined(arrays)
-            if self._only_last:  # its file may be gone by the end
-                centres = self._newest[0].centres() if self._newest else step.centres()
-                self._newest = [Step(step.values, lambda: centres)]
-            elif self._seen - 1 in self._chosen:
-                yield step
+            if not (self.only_last or self._seen - 1 in self._chosen):
+                continue
+            self._times.add(arrays[0])
+            self._check_cells(output, arrays[0])
+            if self.only_last:  # its file may be gone by the end
+                self._newest = [self._combined(arrays)]
+            else:
+                yield self._combined(arrays)
 
-    def steps_at_end(self) -> list[Step]:
+    def steps_at_end(self) -> list[Any]:
         return self._newest
 
-    def _combined(self, arrays: tuple[Step, ...]) -> Step:
+    def check_times(self) -> None:
+        """Call once all its steps have been given."""
+        self._times.check(only_last=self.only_last)
+
+    def _check_cells(self, output: Output, step: Step) -> None:
+        if self._wanted[0].any_mesh or step.centres is self._checked:
+            return
+        self._checked, centres = step.centres, step.centres()
+        if self.centres is None:
+            self.centres = centres
+        elif centres is not None and is_renumbered(self.centres, centres):
+            raise BadInput(
+                f"{output.path} has the cells of the mesh in another order than the steps before "
+                "it, so its values would be misplaced.\n  Name an array of their ids with --ids."
+            )
+
+    def _combined(self, arrays: tuple[Step, ...]) -> Any:
         values = arrays[0].values
         if self._norm:
-            squares = [np.square(one.values.reshape(self.cells, -1), dtype=float) for one in arrays]
-            values = np.sqrt(sum(column for one in squares for column in one.T))
+            parts = np.ma.hstack([one.values.reshape(self.cells, -1) for one in arrays])
+            missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
+            squares = np.square(np.where(missing, 0, parts.data), dtype=float)
+            values = np.ma.array(np.sqrt(sum(squares.T)), mask=missing.any(axis=1))
         elif self._component is not None:
             if self._component >= values.shape[1]:
                 raise BadInput(f"'{self._wanted[0].name}' has only {values.shape[1]} components.")
             values = values[:, self._component]
-        return Step(values, arrays[0].centres)
+        return values

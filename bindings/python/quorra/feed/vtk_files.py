@@ -3,19 +3,49 @@
 from __future__ import annotations
 
 import functools
+import os
 import re
 from pathlib import Path
 from typing import Any, Iterator
+from xml.etree import ElementTree
 
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed.output import Output, Step, Wanted
+from quorra.feed.output import Output, Part, Step, Wanted
 
 PIECED_SUFFIXES = (".pvtu", ".pvtp", ".pvti", ".pvtr", ".pvts")
 SUFFIXES = (".vtk", ".vtu", ".vtp", ".vti", ".vtr", ".vts", *PIECED_SUFFIXES)
 _POINTS, _CELLS = 0, 1  # VTK's numbers
-_DUPLICATE = 1  # the bit of vtkGhostType
+_DUPLICATE = 1  # this and the next are bits of vtkGhostType
+_HIDDEN = {_POINTS: 2, _CELLS: 32}
+
+
+def parts_of(path: Path) -> list[Part]:
+    """The pieces of a parallel file. Raises ElementTree.ParseError if it is not whole."""
+    names = (piece.get("Source") for piece in ElementTree.parse(path).iter("Piece"))
+    return [Part(path.parent / name, is_piece=True) for name in names if name]
+
+
+def _tail(path: Path) -> bytes:
+    with path.open("rb") as file:
+        file.seek(max(file.seek(0, os.SEEK_END) - 4096, 0))
+        return file.read()
+
+
+def ends_in_a_number(path: Path) -> bool | None:
+    """For a legacy file in text. It has no mark at its end, so it may have been cut there."""
+    if path.suffix.lower() != ".vtk":
+        return None
+    with path.open("rb") as file:
+        encoding = [file.readline(4096) for _ in range(3)][-1]
+    return not _tail(path)[-1:].isspace() if encoding.upper().startswith(b"ASCII") else None
+
+
+def _check_whole(path: Path) -> None:
+    """Appended data that are cut short are read as whatever was in memory."""
+    if path.suffix.lower() != ".vtk" and b"</VTKFile>" not in _tail(path):
+        raise BadInput(f"VTK cannot read {path}: it has been cut short. Was its disk full?")
 
 
 def _reader_for(path: Path) -> Any:
@@ -38,7 +68,7 @@ def _array(data: Any, place: int, name: str) -> Any:
     return array and vtk_to_numpy(array)
 
 
-def _centres(data: Any, place: int, rows: Any) -> Any:
+def _centres(data: Any, place: int) -> Any:
     from vtkmodules.util.numpy_support import vtk_to_numpy
     from vtkmodules.vtkFiltersCore import vtkAppendFilter, vtkCellCenters
 
@@ -47,52 +77,58 @@ def _centres(data: Any, place: int, rows: Any) -> Any:
     points = vtkCellCenters() if place == _CELLS else vtkAppendFilter()
     points.SetInputData(bare)
     points.Update()
-    return np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData())[rows])
+    return np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
 
 
 class Vtk(Output):
-    """`ids` names an array that holds each cell's or node's id. Otherwise they are in order."""
-
     def __init__(self, path: Path, ids: str) -> None:
         from vtkmodules.vtkCommonCore import vtkOutputWindow, vtkStringOutputWindow
 
-        super().__init__(path)
-        self._ids = ids
+        super().__init__(path, ids)
+        pieces = parts_of(path) if path.suffix.lower() in PIECED_SUFFIXES else []
+        self._pieces = [piece.file for piece in pieces]
+        for file in (path, *self._pieces):
+            _check_whole(file)
         complaints = vtkStringOutputWindow()
         vtkOutputWindow.SetInstance(complaints)
         reader = _reader_for(path)
         reader.SetFileName(str(path))
         reader.Update()
-        self._data = reader.GetOutputDataObject(0)
+        self._data = data = reader.GetOutputDataObject(0)
         # Of a file that is cut short, a reader returns what it has, and may only warn.
         error = re.search(r"(?:^ERROR|Error reading).*\n?.*", complaints.GetOutput(), re.MULTILINE)
         if error or not self._data:
             raise BadInput(f"VTK cannot read {path}: {' '.join(error[0].split()) if error else ''}")
+        self._centres = functools.cache(lambda place: _centres(data, place))
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         shape = None
         for place in (_CELLS, _POINTS):
             if (values := _array(self._data, place, wanted.name)) is None:
                 continue
-            rows = self._rows(place)
-            shape = (values := values[rows]).shape
+            values, rows = self._by_id(place, wanted, values)
+            shape = values.shape
             if len(values) == wanted.cells and values.ndim == 1 + wanted.vector:
-                return iter([Step(values, functools.partial(_centres, self._data, place, rows))])
+                return iter([Step(values, lambda: self._centres(place)[rows], self._time())])
         if shape:
             raise self.misfit(wanted, shape)
         tables = map(self._data.GetAttributes, (_CELLS, _POINTS))
         names = (one.GetArrayName(i) for one in tables for i in range(one.GetNumberOfArrays()))
         raise self.lacks(wanted, names)
 
-    def _rows(self, place: int) -> Any:
-        """Picks the row of each id in turn."""
-        ghosts = _array(self._data, place, "vtkGhostType")
-        owned: Any = slice(None) if ghosts is None else np.flatnonzero(ghosts & _DUPLICATE == 0)
-        if not self._ids:
-            return owned
-        if (ids := _array(self._data, place, self._ids)) is None:
-            raise BadInput(f"{self.path} has no array of ids called '{self._ids}'.")
-        distinct, rows = np.unique(ids[owned], return_index=True)
-        if not np.array_equal(distinct, np.arange(len(distinct))):
-            raise BadInput(f"the ids '{self._ids}' in {self.path} do not count up from 0.")
-        return np.arange(len(ids))[owned][rows]
+    def _time(self) -> float | None:
+        arrays = map(self._data.GetFieldData().GetArray, ("TimeValue", "TIME"))
+        return next((one.GetComponent(0, 0) for one in arrays if one and one.GetSize()), None)
+
+    def _by_id(self, place: int, wanted: Wanted, values: Any) -> tuple[Any, Any]:
+        """The values of each id in turn, and the rows that they are in."""
+        rows: Any = slice(None)
+        if (ghosts := _array(self._data, place, "vtkGhostType")) is not None:
+            rows = np.flatnonzero(ghosts & _DUPLICATE == 0)
+            values = np.ma.array(values)
+            values[ghosts & _HIDDEN[place] != 0] = np.ma.masked
+        if self.ids:
+            if (ids := _array(self._data, place, self.ids)) is None:
+                raise BadInput(f"{self.path} has no array of ids called '{self.ids}'.")
+            rows = np.arange(len(ids))[rows][self.rows_by_id(ids[rows], wanted, values[rows])]
+        return values[rows], rows

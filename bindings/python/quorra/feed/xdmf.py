@@ -1,51 +1,163 @@
-"""XDMF on an unstructured mesh, through meshio. journal/feed.md says why not through VTK."""
+"""XDMF on an unstructured mesh. journal/feed.md says why neither VTK nor meshio reads it."""
 
 from __future__ import annotations
 
 import functools
-from typing import Any, Iterator
+from pathlib import Path
+from typing import Any, Callable, Iterator
+from xml.etree import ElementTree
+from xml.etree.ElementTree import Element
 
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed.output import Output, Step, Wanted
+from quorra.feed.decoding import Variable
+from quorra.feed.output import Output, Part, Step, Wanted
 
 SUFFIXES = (".xmf", ".xdmf")
+_KINDS = {"Float": "f", "Int": "i", "UInt": "u", "Char": "i", "UChar": "u"}
+_BYTE_ORDERS = {"Native": "=", "Big": ">", "Little": "<"}
 
 
-def _centres(points: Any, blocks: list[Any], at_cells: bool) -> Any:
-    return np.concatenate([points[one.data].mean(axis=1) for one in blocks]) if at_cells else points
+def parts_of(path: Path) -> list[Part]:
+    """The arrays that are in other files. Raises ElementTree.ParseError if it is not whole."""
+    return Xdmf(path, "").parts()
+
+
+def _type_of(element: Element, usual: str = "") -> str:
+    """Version 2 writes GridType, and version 3 may write Type."""
+    return element.get(f"{element.tag}Type") or element.get("Type") or usual
+
+
+def _rows_of(centres: Callable[..., Any], grid: Element, at_cells: bool, rows: Any) -> Any:
+    return centres(grid, at_cells)[rows]
 
 
 class Xdmf(Output):
+    def __init__(self, path: Path, ids: str) -> None:
+        super().__init__(path, ids)
+        self._root = ElementTree.parse(path).getroot()
+        self._folder = (path.resolve() if path.is_symlink() else path).parent
+        self._cached_centres = functools.lru_cache(1)(self._centres)
+
+    def parts(self) -> list[Part]:
+        parts = []
+        for owner in self._root.iterfind(".//Grid/*"):
+            array = owner.get("Name") if owner.tag == "Attribute" else None
+            for item in map(self._followed, owner.iter("DataItem") if owner.tag != "Grid" else []):
+                if item.get("Format") in ("HDF", "Binary"):
+                    file, where = self._place_of(item)
+                    parts.append(Part(file, array=array, where=where or item.get("Seek", "")))
+        return parts
+
     def steps(self, wanted: Wanted) -> Iterator[Step]:
-        for points, blocks, at_points, at_cells in self._meshes():
-            found = {True: at_cells.get(wanted.name), False: at_points.get(wanted.name)}
-            if found[True] is not None:
-                found[True] = np.concatenate(found[True])
-            places = [place for place, values in found.items() if values is not None]
-            if not places:
-                raise self.lacks(wanted, [*at_points, *at_cells])
-            place = max(places, key=lambda one: len(found[one]) == wanted.cells)
-            values = found[place]
+        grids = self._grids_with(wanted)
+        for grid in grids:
+            arrays = self._arrays(grid, wanted.name)
+            if not arrays:
+                raise self.lacks(wanted, (one.get("Name", "") for one in grid.findall("Attribute")))
+            found = [(place, *self._by_id(grid, place, one, wanted)) for place, one in arrays]
+            place, values, rows = max(found, key=lambda one: len(one[1]) == wanted.cells)
             if len(values) != wanted.cells or (values.size > len(values)) != wanted.vector:
                 raise self.misfit(wanted, values.shape)
-            centres = functools.partial(_centres, points, blocks, place)
-            yield Step(values if wanted.vector else values.ravel(), centres)
+            # A step that has no mesh of its own includes the first.
+            meshes = (grid, *grids[:1], *self._root.iter("Grid"))
+            mesh = next((one for one in meshes if one.find("Geometry") is not None), grid)
+            centres = functools.partial(_rows_of, self._cached_centres, mesh, place == "Cell", rows)
+            time = grid.find("Time[@Value]")
+            when = None if time is None else float(time.attrib["Value"])
+            yield Step(values if wanted.vector else values.ravel(), centres, when)
 
-    def _meshes(self) -> Iterator[tuple[Any, ...]]:
-        import meshio
+    def _grids_with(self, wanted: Wanted) -> list[Element]:
+        """One for each step."""
+        found = []
+        for grid in self._root.iterfind("Domain/Grid"):
+            if any(one.get("Name") == wanted.name for one in grid.iter("Attribute")):
+                found.append(grid)
+        if not found:
+            raise self.lacks(wanted, (one.get("Name", "") for one in self._root.iter("Attribute")))
+        grids = found[0].findall("Grid") if found[0].get("CollectionType") == "Temporal" else found
+        if len(found) > 1 or any(grid.find("Grid") is not None for grid in grids):
+            raise self._unread(f"'{wanted.name}' is in several grids")
+        return grids
 
-        try:
-            if b"Temporal" not in self.path.read_bytes():
-                mesh = meshio.xdmf.read(self.path)
-                yield mesh.points, mesh.cells, mesh.point_data, mesh.cell_data
-                return
-            with meshio.xdmf.TimeSeriesReader(self.path) as reader:
-                shape = reader.read_points_cells()
-                for step in range(reader.num_steps):
-                    yield *shape, *reader.read_data(step)[1:]
-        except (meshio.ReadError, KeyError) as error:
-            raise BadInput(
-                f"meshio cannot read {self.path}: {error!r}.\n  Name its HDF5 files instead."
-            ) from None
+    def _arrays(self, grid: Element, name: str) -> list[tuple[str, Element]]:
+        """Those of that name, each with whether it is on each Cell or each Node."""
+        named = [one for one in grid.findall("Attribute") if one.get("Name") == name]
+        places = ("Cell", "Node")
+        return [(at, one) for at in places for one in named if one.get("Center", "Node") == at]
+
+    def _by_id(self, grid: Element, place: str, array: Element, wanted: Wanted) -> tuple[Any, Any]:
+        values = self._read(array, wanted.fill_value)
+        rows: Any = slice(None)
+        if self.ids and (ids := dict(self._arrays(grid, self.ids)).get(place)) is not None:
+            rows = self.rows_by_id(self._read(ids).ravel(), wanted, values)
+        return values[rows], rows
+
+    def _centres(self, grid: Element, at_cells: bool) -> Any:
+        geometry, topology = grid.find("Geometry"), grid.find("Topology")
+        if geometry is None or topology is None or _type_of(geometry, "XYZ") not in ("XY", "XYZ"):
+            raise self._unread("its mesh is not a list of points and cells")
+        points = np.asarray(self._read(geometry)).reshape(-1, len(_type_of(geometry, "XYZ")))
+        if not at_cells:
+            return points
+        blocks = [np.asarray(self._read(topology))]
+        if _type_of(topology) == "Mixed":
+            from meshio import ReadError
+            from meshio.xdmf.common import translate_mixed_cells
+
+            try:
+                blocks = [block.data for block in translate_mixed_cells(blocks[0].ravel())]
+            except (ReadError, KeyError):
+                raise self._unread("it mixes kinds of cell that meshio does not know") from None
+        elif blocks[0].ndim == 1:
+            count = topology.get("NumberOfElements") or topology.get("Dimensions") or len(blocks[0])
+            blocks = [blocks[0].reshape(int(count), -1)]
+        first = int(topology.get("BaseOffset", 0))
+        return np.concatenate([points[block - first].mean(axis=1) for block in blocks])
+
+    def _followed(self, item: Element) -> Element:
+        if not (reference := item.get("Reference")):
+            return item
+        steps = ((item.text or "") if reference == "XML" else reference).strip().split("/")[2:]
+        target = self._root.find("/".join(steps)) if steps else None
+        if target is None or target.get("Reference"):
+            raise self._unread(f"nothing is at {'/'.join(steps)}")
+        return target
+
+    def _place_of(self, item: Element) -> tuple[Path, str]:
+        name, _, where = (item.text or "").strip().partition(":")
+        file = self._folder / name
+        # meshio names a binary file from the folder in which the solver ran.
+        is_from_there = not where and not file.exists() and Path(name).parent == self._folder
+        return Path(name) if is_from_there else file, where
+
+    def _read(self, owner: Element, fill_value: float | None = None) -> Any:
+        items = [*map(self._followed, owner.findall("DataItem"))]
+        if (
+            len(items) != 1
+            or items[0].get("ItemType", items[0].get("Type", "Uniform")) != "Uniform"
+        ):
+            raise self._unread(f"its {owner.get('Name', owner.tag)} is not one plain array")
+        item = items[0]
+        if item.get("Format") == "HDF":
+            import h5py
+
+            file, where = self._place_of(item)
+            with h5py.File(file, "r") as arrays:
+                return Variable.of_hdf5(arrays[where]).read(fill_value=fill_value)
+        kind = item.get("NumberType") or item.get("DataType") or "Float"
+        size = 1 if "Char" in kind else item.get("Precision", 4)
+        stored = np.dtype(f"{_BYTE_ORDERS[item.get('Endian', 'Native')]}{_KINDS[kind]}{size}")
+        shape = [int(one) for one in item.attrib["Dimensions"].split()]
+        if item.get("Format", "XML") == "XML":
+            values = np.array((item.text or "").split(), float)
+        elif item.get("Format") == "Binary" and item.get("Compression", "Raw") == "Raw":
+            offset = int(item.get("Seek", 0))
+            values = np.fromfile(self._place_of(item)[0], stored, np.prod(shape), offset=offset)
+        else:
+            raise self._unread(f"its {owner.get('Name', owner.tag)} is in an unknown format")
+        return values.astype(stored.newbyteorder("=")).reshape(shape)
+
+    def _unread(self, why: str) -> BadInput:
+        return BadInput(f"cannot read {self.path}: {why}.\n  Name its HDF5 files instead.")

@@ -1,0 +1,15 @@
+# Only one field's files were checked against the mesh
+
+**How it showed.** A field whose cells were in the partition's order was refused if it was the first `--field`, and
+counted, misplaced, if it was the second.
+
+**Cause.** Centres are given only on attaching, once for each place.
+
+**Fix.** The new call `quorra_check_centres` checks each field's first step against the study's mesh, and the feed
+compares the fields with each other. It also refuses a later step that has the same cells in another order, as after
+load balancing.
+
+**Cost.** The centres are now worked out for every step that is sent, and each field keeps those of its first.
+
+**Test.** `test_the_mesh_of_every_fields_files_is_checked`, in `tests/system/test_feed_mistakes.py`.
+`tests/system/test_feed_formats.py` has the other cases.

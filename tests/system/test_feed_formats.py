@@ -1,0 +1,432 @@
+"""What `quorra feed` makes of a solver's files: the right values, or a refusal."""
+
+import os
+import time
+from pathlib import Path
+from typing import Any
+
+import h5py
+import meshio
+import netCDF4
+import numpy as np
+import pytest
+
+from quorra import BadInput
+from quorra._arrays import Cells
+from quorra.feed.agreement import are_ordered_unlike, is_renumbered
+from quorra.feed.order import in_order
+from quorra.feed.series import Series, time_on_disk
+from quorra.feed.sharing import Sharing
+from quorra.feed.source import Source
+from system.solvers.file_writer import CENTRES, CORNERS, QUADS
+
+TRUE = np.arange(60.0).reshape(3, 20) + 1
+GRIDS = TRUE.reshape(3, 4, 5)
+X, Y = np.arange(5) + 0.5, np.arange(4) + 0.5
+FIELD = {"cells": 20, "steps": 3, "place": "mesh", "grid": [5, 4], "in_degrees": False}
+
+
+@pytest.fixture(autouse=True)
+def in_empty_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def read(text: str, any_mesh: bool = False, series: Any = {}, **field: Any) -> tuple[Any, Any]:
+    """The values, with NaN where they are missing, and the centres."""
+    source = Source(f"depth={text}", {"depth": FIELD | field}, any_mesh)
+    options = {"delete": False, "ids": "", "since": 0, "arrays": source.arrays} | series
+    files = Series(source.files, **options)
+    steps = [step for output in files.whole_outputs(True) for step in source.steps_in(output)]
+    source.check_times()
+    files.delete_spent()
+    steps += source.steps_at_end()
+    return np.array([np.ma.filled(step.astype(float), np.nan) for step in steps]), source.centres
+
+
+def assert_reads(text: str, true: Any = TRUE, placed: bool | None = None, **options: Any) -> None:
+    values, centres = read(text, **options)
+    np.testing.assert_allclose(values, true, rtol=1e-6)
+    assert placed is None or placed == (centres is not None)
+    if placed:
+        np.testing.assert_allclose(centres[:, :2], CENTRES[:, :2])
+
+
+def ordered(pattern: str, names: list[str], written: Any) -> list[str]:
+    times = {Path(name): written(name) for name in sorted(names)}
+    return [str(path) for path in in_order(pattern, times)]
+
+
+SERIES = [
+    ("dam2d-*.vtu", "dam2d-0001 dam2d-0002 dam2d-0010"),
+    ("*.vtu", "dam3D-1 dam3D-2 dam3D-10"),
+    ("run2e-*.vtu", "run2e-01 run2e-02 run2e-03"),
+    ("v1.2d-*.vtu", "v1.2d-001 v1.2d-002 v1.2d-003"),
+    ("*.vtu", "case1.9 case1.10 case1.11"),
+    ("t*.vtu", "t0.05 t0.1 t0.15 t1"),
+    ("t*.vtu", "t0.25 t0.5 t0.75"),
+    ("t*.vtu", "t0.5000000 t9.500000 t10.00000"),
+    ("t*.vtu", "t5.0E-02 t1.0E-01 t2.0E-01"),
+    ("t*.vtu", "t2.0E+00 t5.0E+00 t1.0E+01"),
+    ("t*.vtu", "t5e-05 t0.0001 t0.00015"),
+    ("*.vtu", "a98 a99 a100"),
+    ("*.vtu", "2020-12-31_23 2021-01-01_00 2021-01-01_01"),
+    ("*.vtu", "20200101000000000001 20200101000000000002"),
+]
+
+
+@pytest.mark.parametrize("pattern, stems", SERIES)
+@pytest.mark.parametrize("how", ["in turn", "at once", "copied"])
+def test_files_are_taken_in_their_order(pattern: str, stems: str, how: str) -> None:
+    names = [f"{stem}.vtu" for stem in stems.split()]
+    written = {"in turn": names.index, "at once": lambda _: 0, "copied": sorted(names).index}[how]
+    assert ordered(pattern, names, written) == names
+
+
+@pytest.mark.parametrize(
+    "pattern, stems",
+    [
+        ("*.vtu", "case1.5 case1.15 case1.25"),
+        ("*.vtu", "t0.25 t0.5 t0.75"),
+        ("*.vtu", "run2e-01 run2e-02"),
+    ],
+)
+def test_names_that_read_in_two_ways_need_their_times(pattern: str, stems: str) -> None:
+    names = [f"{stem}.vtu" for stem in stems.split()]
+    assert ordered(pattern, names, names.index) == names
+    with pytest.raises(BadInput, match="spell out"):
+        ordered(pattern, names, lambda _: 0)
+
+
+@pytest.mark.parametrize(
+    "pattern, stems",
+    [
+        ("case*.vtu", "case1.5 case1.15 case1.25"),
+        ("t0.*.vtu", "t0.25 t0.5 t0.75"),
+        ("*.vtu", "30-01-2020 31-01-2020 01-02-2020"),
+        ("t*.vtu", "t-3 t-2 t-1"),
+        ("t*.vtu", "t1 t01 t2"),
+    ],
+)
+def test_an_order_that_the_times_contradict_is_refused(pattern: str, stems: str) -> None:
+    names = [f"{stem}.vtu" for stem in stems.split()]
+    with pytest.raises(BadInput):
+        ordered(pattern, names, names.index)
+
+
+def write_netcdf(dimensions: str, values: Any, kind: str = "NETCDF4", **others: Any) -> None:
+    """Each of `others` is its dimensions, values and attributes. out.h5 is the same file."""
+    with netCDF4.Dataset("out.nc", "w", format=kind) as file:
+        for name, size in zip(dimensions.split(), values.shape):
+            file.createDimension(name, size if name != "record" else None)
+        attributes = others.pop("attributes", {})
+        for name, (over, numbers, *more) in {
+            "depth": (dimensions, values, attributes),
+            **others,
+        }.items():
+            variable = file.createVariable(name, np.asarray(numbers).dtype, over.split())
+            variable[:] = numbers
+            variable.setncatts(more[0] if more else {})
+    Path("out.h5").write_bytes(Path("out.nc").read_bytes())
+
+
+BOTH = pytest.mark.parametrize("file", ["out.nc", "out.h5"])
+FLIPPED = GRIDS[:, ::-1]
+NORTH, EAST = {"units": "degrees_north"}, {"units": "degrees_east"}
+XX, YY = np.meshgrid(X, Y)
+PLAIN: dict[str, Any] = {"x": ("x", X), "y": ("y", Y[::-1])}
+NAMED = {"coordinates": "easting northing"}
+PLACED: dict[str, Any] = {
+    "north up": ("time y x", FLIPPED, PLAIN),
+    "time last": ("x y time", FLIPPED.T, PLAIN),
+    "by units": ("n a b", FLIPPED, {"a": ("a", Y[::-1], NORTH), "b": ("b", X, EAST)}),
+    "auxiliary": ("time j i", FLIPPED, {"easting": ("i", X), "northing": ("j", Y[::-1])}),
+    "auxiliary grids": (
+        "time j i",
+        FLIPPED,
+        {"easting": ("j i", XX), "northing": ("j i", YY[::-1])},
+    ),
+    "unstructured": ("time n", TRUE, {"easting": ("n", XX.ravel()), "northing": ("n", YY.ravel())}),
+}
+
+
+@BOTH
+@pytest.mark.parametrize("kind", PLACED)
+def test_an_array_is_placed_by_its_coordinates(file: str, kind: str) -> None:
+    dimensions, values, others = PLACED[kind]
+    write_netcdf(dimensions, values, attributes=NAMED, **others)
+    assert_reads(file, placed=True)
+
+
+@BOTH
+def test_layers_stay_slowest_and_are_never_taken_for_steps(file: str) -> None:
+    write_netcdf("y x layer", FLIPPED.transpose(1, 2, 0), **PLAIN)
+    assert_reads(file, [TRUE.ravel()], cells=60, grid=[5, 4, 3])
+    write_netcdf("layer y x", FLIPPED, **PLAIN)
+    with pytest.raises(BadInput, match="has the shape"):
+        read(file)
+
+
+@BOTH
+def test_longitudes_are_not_compared_with_a_mesh_in_metres(file: str) -> None:
+    curved: Any = {"lon": ("j i", XX + YY / 9, EAST), "lat": ("j i", YY + XX / 9, NORTH)}
+    write_netcdf("time j i", GRIDS, attributes={"coordinates": "lon lat"}, **curved)
+    assert_reads(file, placed=False)
+    curved["lat"] = ("j i", XX / 9 - YY, NORTH)
+    write_netcdf("time j i", FLIPPED, attributes={"coordinates": "lon lat"}, **curved)
+    with pytest.raises(BadInput, match="from south to north"):
+        read(file)
+
+
+@BOTH
+@pytest.mark.parametrize(
+    "dimensions, values, others",
+    [
+        ("time a b", GRIDS, {"a": ("a", Y[::-1]), "b": ("b", X)}),
+        ("time a b", TRUE.reshape(3, 5, 4), {}),
+        ("time node", TRUE, {"node": ("node", np.arange(20)[::-1])}),
+    ],
+)
+def test_an_order_that_is_in_doubt_needs_any_mesh(
+    file: str, dimensions: str, values: Any, others: Any
+) -> None:
+    write_netcdf(dimensions, values, **others)
+    with pytest.raises(BadInput, match="--any-mesh"):
+        read(file)
+    assert_reads(file, any_mesh=True)
+
+
+def test_plain_hdf5_follows_the_axes_and_times_that_lie_beside_it() -> None:
+    with h5py.File("out.h5", "w") as file:
+        file.update({"depth": FLIPPED, "x": X, "y": Y[::-1], "time": [0, 1, 2]})
+    assert_reads("out.h5")
+    with h5py.File("out.h5", "a") as file:
+        file["time"][2] = file["depth"][2] = 0  # as it was laid out
+    with pytest.raises(BadInput, match="followed by one at 0"):
+        read("out.h5")
+
+
+DRY = np.where(TRUE == 1, np.nan, TRUE)
+
+
+@BOTH
+@pytest.mark.parametrize(
+    "stored, fill, attributes",
+    [
+        (TRUE.astype("f4"), 1e20, {"missing_value": 1e20}),
+        (TRUE, 1e20, {"missing_value": np.float32(1e20)}),
+        (TRUE, -2, {"missing_value": [-1.0, -2.0]}),
+        (TRUE, -9999, {"NoDataValue": "-9999"}),
+        (TRUE, -5, {"valid_min": 0.0}),
+        (TRUE.astype("f4"), netCDF4.default_fillvals["f4"], {}),
+        (TRUE.astype("i2"), netCDF4.default_fillvals["i2"], {}),
+        (
+            (TRUE * 2 - 8).astype("i2"),
+            -99,
+            {"scale_factor": 0.5, "add_offset": 4, "fill_value": -99},
+        ),
+        ((TRUE * 4).astype("i2"), 999, {"scale_factor": 0.25, "valid_range": [0.0, 60.0]}),
+        (
+            (TRUE * 4).astype("u1").view("i1"),
+            -1,
+            {"scale_factor": 0.25, "_Unsigned": "true", "nodata": 255},
+        ),
+    ],
+)
+def test_fill_values_are_missing_and_packing_is_undone(
+    file: str, stored: Any, fill: float, attributes: Any
+) -> None:
+    write_netcdf(
+        "time n", np.where(TRUE == 1, fill, stored).astype(stored.dtype), attributes=attributes
+    )
+    assert_reads(file, DRY)
+
+
+def test_send_refuses_floats_that_are_still_packed() -> None:
+    with h5py.File("out.h5", "w") as file, pytest.raises(ValueError, match="packed"):
+        file["depth"] = TRUE[0]
+        file["depth"].attrs["scale_factor"] = 0.1
+        Cells(np.arange(20)).values(file["depth"])
+
+
+def write_mesh(path: str, step: int = 0, cells: Any = slice(None), **options: Any) -> None:
+    vectors = np.where(np.isnan(DRY[step, :, None]), -9999, np.outer(TRUE[step], [0.6, 0.8, 0]))
+    data = {"depth": TRUE[step], "U": vectors, "id": np.arange(20)}
+    cell_data = {name: [array[cells]] for name, array in data.items()}
+    meshio.Mesh(CORNERS, [("quad", QUADS[cells])], cell_data=cell_data).write(path, **options)
+
+
+@pytest.mark.parametrize(
+    "suffix, options",
+    [("vtu", {}), *(("xdmf", {"data_format": one}) for one in ("XML", "Binary", "HDF"))],
+)
+def test_each_step_must_have_its_cells_in_one_order_or_their_ids(suffix: str, options: Any) -> None:
+    os.mkdir("in")
+    for step in range(3):
+        write_mesh(f"in/out-{step}_.{suffix}", step, **options)
+    assert_reads(f"in/*.{suffix}", placed=True)
+    assert_reads(f"in/*.{suffix}:|U|", DRY, fill_value=-9999)
+    write_mesh(f"in/out-2_.{suffix}", 2, slice(None, None, -1), **options)
+    for steps in "", "@last":
+        with pytest.raises(BadInput, match="in another order"):
+            read(f"in/*.{suffix}{steps}")
+    assert_reads(f"in/*.{suffix}", placed=True, series={"ids": "id"})
+
+
+def test_a_mesh_may_move_and_two_formats_may_differ_about_its_centres() -> None:
+    random = np.random.default_rng(0)
+    centres = np.stack(np.meshgrid(np.arange(50.0), np.arange(40.0), [0.0]), -1).reshape(-1, 3)
+    jitter = random.uniform(-0.3, 0.3, centres.shape) * [1, 1, 0]
+    for moved in centres + 5, centres * 1.1, centres + jitter:
+        assert not is_renumbered(centres, moved)
+    assert not are_ordered_unlike(centres[:, :2], centres + jitter)
+    assert are_ordered_unlike(centres[:, :2], (centres + jitter)[::-1])
+
+
+def test_xdmf_decodes_its_arrays_and_minds_their_byte_order() -> None:
+    write_mesh("out.xdmf")
+    with h5py.File("out.h5", "a") as file:
+        (depth,) = (one for one in file.values() if one.shape == (20,) and one.dtype.kind == "f")
+        depth.attrs.update({"_FillValue": 1.0, "scale_factor": 2.0})
+    assert_reads("out.xdmf", 2 * DRY[:1])
+    Path("raw").write_bytes(b"head" + TRUE[0].astype(">f4").tobytes())
+    big = (
+        '<Attribute Name="big" Center="Cell"><DataItem Dimensions="20" Format="Binary" '
+        'Endian="Big" Seek="4">raw</DataItem></Attribute></Grid>'
+    )
+    Path("out.xdmf").write_text(Path("out.xdmf").read_text().replace("</Grid>", big))
+    assert_reads("out.xdmf:big", TRUE[:1])
+
+
+@pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA"])
+@pytest.mark.parametrize("first", ["time", "record"])
+@pytest.mark.parametrize("others", [False, True])
+def test_a_classic_netcdf_file_is_refused_wherever_it_is_cut(
+    kind: str, first: str, others: bool
+) -> None:
+    extras = {"flag": (first, np.ones(3, "i1")), "last": (f"{first} n", TRUE[:, :19])}
+    values = TRUE[:, :19].astype("i2")
+    write_netcdf(f"{first} n", values, kind, attributes={"units": "m"}, **extras if others else {})
+    assert_reads("out.nc", values, cells=19, grid=[])
+    for size in reversed(range(0, os.path.getsize("out.nc") - 3, 3)):  # but for its padding
+        os.truncate("out.nc", size)
+        with pytest.raises((BadInput, OSError, EOFError)):
+            read("out.nc", cells=19, grid=[])
+
+
+def test_a_text_file_that_is_cut_inside_its_last_number_is_refused() -> None:
+    for step in range(3):
+        write_mesh(f"out-{step}.vtk", step, binary=False)
+    assert_reads("out-*.vtk")
+    Path("out-2.vtk").write_text(Path("out-2.vtk").read_text().rstrip()[:-1])
+    with pytest.raises(BadInput, match="cut short"):
+        read("out-*.vtk:id")
+
+
+def write_index(*pieces: str) -> None:
+    Path("out.pvtu").write_text(
+        '<VTKFile type="PUnstructuredGrid"><PUnstructuredGrid><PPoints>'
+        '<PDataArray type="Float64" NumberOfComponents="3"/></PPoints><PCellData>'
+        '<PDataArray type="Float64" Name="depth"/><PDataArray type="Int64" Name="id"/></PCellData>'
+        + "".join(f'<Piece Source="{name}"/>' for name in pieces)
+        + "</PUnstructuredGrid></VTKFile>"
+    )
+
+
+def test_pieces_may_share_cells_that_agree_but_each_must_have_the_array() -> None:
+    write_mesh("a.vtu", cells=slice(0, 15))
+    write_mesh("b.vtu", cells=slice(10, 20))
+    write_index("a.vtu", "b.vtu")
+    assert_reads("out.pvtu", TRUE[:1], placed=True, series={"ids": "id"})
+    write_mesh("b.vtu", cells=slice(15, 20))
+    Path("b.vtu").write_text(Path("b.vtu").read_text().replace('"depth"', '"other"'))
+    with pytest.raises(BadInput):
+        read("out.pvtu")
+
+
+@pytest.mark.parametrize("index, left", [("out.pvtu", "b.vtu"), ("out.xdmf", "out.h5")])
+def test_what_an_earlier_attempt_left_is_refused_if_it_is_never_replaced(
+    index: str, left: str
+) -> None:
+    write_mesh("b.vtu")
+    write_mesh("out.xdmf")
+    time.sleep(1.1 if os.stat("b.vtu").st_ctime.is_integer() else 0.05)
+    since = time_on_disk()
+    write_index("b.vtu")
+    with pytest.raises(BadInput, match=f"{left} is from before"):
+        read(index, series={"since": since})
+
+
+HOURLY = {"start": 1, "step": 1, "times": [], "units": "h"}
+
+
+@pytest.mark.parametrize(
+    "times, units, studys, counts",
+    [
+        ([0, 3600, 7200], "seconds since 2020-01-01", HOURLY, True),
+        ([10, 3650, 7205], "s", HOURLY, True),
+        ([5, 7, 9], "", HOURLY, True),
+        ([0, 0, 0], "s", HOURLY, True),
+        ([0, 1, 10], "s", None, True),
+        ([0, 1800, 3600], "s", HOURLY, False),
+        ([0, 1, 10], "", HOURLY, False),
+        ([2, 1, 0], "s", None, False),
+        ([0, 1, 1], "s", None, False),
+        (np.ma.masked_equal([0.0, 1, 2], 2), "s", None, False),
+    ],
+)
+def test_the_files_times_must_rise_and_fit_the_studys(
+    times: Any, units: str, studys: Any, counts: bool
+) -> None:
+    write_netcdf("time n", TRUE, time=("time", times, {"units": units}))
+    if counts:
+        assert_reads("out.nc", time=studys)
+    else:
+        with pytest.raises(BadInput, match="the times? "):
+            read("out.nc", time=studys)
+
+
+def test_delete_spares_what_was_not_sent_and_what_lies_elsewhere(tmp_path: Path) -> None:
+    os.mkdir("work")
+    write_mesh("shared.vtu")
+    os.chdir("work")
+    os.symlink(tmp_path, "inputs")
+    assert_reads("inputs/shared.vtu", TRUE[:1], series={"delete": True})
+    with h5py.File("terrain.h5", "w") as file:
+        file["bed"] = TRUE[0]
+    bed = (
+        '<Attribute Name="bed" Center="Cell"><DataItem Dimensions="20" Format="HDF">'
+        "terrain.h5:/bed</DataItem></Attribute></Grid>"
+    )
+    for array in "depth", "bed":
+        for step in range(3):
+            write_mesh(name := f"out-{step}.xdmf")
+            Path(name).write_text(Path(name).read_text().replace("</Grid>", bed))
+        assert_reads(f"out-*.xdmf:{array}", TRUE[[0, 0, 0]], series={"delete": True})
+        assert not Path("out-2.xdmf").exists() and Path("out-2.h5").exists() == (array == "bed")
+    assert Path("terrain.h5").exists() and Path("inputs/shared.vtu").exists()
+
+
+def test_a_file_is_not_deleted_while_another_pattern_has_yet_to_read_it() -> None:
+    write_mesh("out-1.vtu")
+    one, other = (Series(name, delete=True, ids="", since=0) for name in ("*.vtu", "./out*"))
+    for series in one, other:
+        assert Path("out-1.vtu").exists() and len(list(series.whole_outputs(True))) == 1
+        one.delete_spent([other])
+    assert not Path("out-1.vtu").exists()
+
+
+def test_under_a_launcher_a_run_feeds_only_what_no_other_run_writes(tmp_path: Path) -> None:
+    for folder in "study/runs/7/1", "output/7":
+        os.makedirs(folder)
+    write_mesh("output/old.vtu")
+    os.utime("output/old.vtu", (0, 0))
+    os.chdir("study/runs/7/1")
+    os.symlink(tmp_path / "output", "output")
+    launch = {"work_dir": os.getcwd(), "run": "7", "home": str(tmp_path), "links": []}
+    series = {"sharing": Sharing(launch)}
+    for name in "own.vtu", "output/7/out.vtu", "output/out7d.vtu":
+        write_mesh(name)
+    for name in "own.vtu", "output/7/out.vtu", "output/old.vtu":
+        assert_reads(name, TRUE[:1], series=series)
+    with pytest.raises(BadInput, match="all the runs share"):
+        read("output/out7d.vtu", series=series)
