@@ -118,13 +118,13 @@ def test_a_study_that_is_accepted_fits_in_its_machine(make_large_cluster):
 @needs_mounts
 @pytest.mark.xfail(reason="failover ignores memory")
 def test_a_pause_of_one_host_does_not_exhaust_the_others_memory(make_large_cluster):
-    """Needs 4 GB of memory and 3 GB of disk. Each host has the plan's largest figure."""
-    ensemble = Ensemble("normal", cells=22_000, steps=120, seed=3)
-    cluster = make_large_cluster(lockgate_like(ensemble.cells, 6, staging_memory="10 MB"))
-    memory = 3 * plan_of(cluster)["rank_failover_memory_bytes"]
+    """Needs 6 GB of memory and 6 GB of disk. Each of three hosts has the plan's largest figure."""
+    ensemble = Ensemble("normal", cells=44_000, steps=120, seed=3)
+    cluster = make_large_cluster(lockgate_like(ensemble.cells, 12, staging_memory="10 MB"))
+    memory = 4 * plan_of(cluster)["rank_failover_memory_bytes"]
     network = private_network()
-    ours, other = network + "1", network + "2"
-    hosts = ("--hosts", f"{ours},{other}", "--remote-shell", "sh -c")
+    ours, other = network + "1", network + "3"
+    hosts = ("--hosts", f"{ours},{network}2,{other}", "--remote-shell", "sh -c")
     if was_refused(start_within(cluster, "up", cluster.study_file, *hosts, memory=memory)):
         return
     ranks = [node for node in cluster.wait_until_healthy()["nodes"] if node["role"] == "rank"]
