@@ -165,16 +165,13 @@ class Testbed:
 
 
 def _ask_etcd(host: Host, method: str, request: Any) -> Any:
-    """Calls the maintenance service of the host's member, with that member's own certificate."""
+    """Calls the maintenance service of the host's member, at its own socket."""
     for pid in with_etcd(host.processes()):
-        with contextlib.suppress(OSError, KeyError, ValueError):
-            words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-            flags = dict(word.partition("=")[::2] for word in words)
-            command = ["curl", "--silent", "--noproxy", "*", "--max-time", "2", "--insecure"]
-            command += ["--cert", flags["--cert-file"], "--key", flags["--key-file"]]
-            command += ["--data", json.dumps(request)]
-            command += [f"{flags['--advertise-client-urls']}/v3/maintenance/{method}"]
-            return json.loads(subprocess.run([*host.prefix, *command], capture_output=True).stdout)
+        with contextlib.suppress(ValueError):
+            command = ["curl", "--silent", "--noproxy", "*", "--max-time", "2"]
+            command += ["--unix-socket", f"/proc/{pid}/cwd/client:0", "--data", json.dumps(request)]
+            command += [f"http://localhost/v3/maintenance/{method}"]
+            return json.loads(subprocess.run(command, capture_output=True).stdout)
     return {}
 
 

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from audit.rig.stranger import stranger_does
+from audit.rig.stranger import as_stranger, stranger_does
 from support.cluster import MakeCluster, wait_until
 from support.viewer import Viewer
 
@@ -31,7 +31,6 @@ def etcd_port(study, kind):
     return pid, found and (found[1], int(found[2]))
 
 
-@pytest.mark.xfail(reason="one TLS handshake crashes etcd")
 @pytest.mark.parametrize("kind", ["client", "peer"])
 def test_one_tls_handshake_does_not_crash_etcd(make_cluster, tmp_path, kind):
     """Two self-made certificates of one name. The second has a kind of key that Go lacks."""
@@ -53,7 +52,23 @@ def test_one_tls_handshake_does_not_crash_etcd(make_cluster, tmp_path, kind):
         assert etcd_port(study, kind)[0] == pid, f"a handshake with {chain} killed etcd"
 
 
-@pytest.mark.xfail(reason="silent connections shut etcd's port")
+def test_etcd_itself_neither_listens_nor_dials_on_the_network(make_cluster):
+    """A stranger's certificate would crash it just as well from a port that it had dialled."""
+    study = make_cluster({"server": {"etcd_members": 3}}).up()
+    study.wait_until_healthy()
+
+    def members():
+        pids = [node["pid"] for node in study.nodes("etcd")]
+        return all(Path(f"/proc/{pid}/comm").read_text() == "etcd\n" for pid in pids) and pids
+
+    pids = wait_until(members, "all three members to start")
+    sockets = subprocess.check_output(["ss", "-Hatunp"], text=True)
+    assert len(pids) == 3 and f"pid={study.leader()['pid']}," in sockets
+    for pid in pids:
+        assert f"pid={pid}," not in sockets
+        assert as_stranger("ls", os.readlink(f"/proc/{pid}/cwd")).returncode != 0
+
+
 def test_silent_connections_to_etcd_do_not_stop_the_study(make_cluster):
     study = make_cluster()
     limited = ["prlimit", "--nofile=1024:1024", *study.command("up", study.study_file)]

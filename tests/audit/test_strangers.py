@@ -40,8 +40,7 @@ def opened(cluster: Cluster) -> Cluster:
 
 def credentials(cluster: Cluster) -> list[bytes]:
     secret, viewer_token = cluster.secret, page_link(cluster).split("/")[-2]
-    keys = [key.read_bytes() for key in cluster.dir.glob("nodes/*/key.pem")]
-    return [secret.encode(), bytes.fromhex(secret), viewer_token.encode(), *keys]
+    return [secret.encode(), bytes.fromhex(secret), viewer_token.encode()]
 
 
 def leaked(wanted: list[bytes], loot: bytes) -> list[bytes]:
@@ -306,7 +305,6 @@ def test_a_study_resumes_though_a_stranger_has_all_its_old_ports(
 def test_held_connections_stop_nothing_at_the_usual_limit_on_files(
     make_cluster: MakeCluster,
 ) -> None:
-    """etcd's own ports are left alone: security.md says that they need a firewall."""
     study = make_cluster(synthetic_study(4))
     limited = ["prlimit", "--nofile=1024:1024", *study.command("up", study.study_file)]
     subprocess.run(limited, env=study.environment, check=True)

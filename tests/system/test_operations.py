@@ -392,25 +392,30 @@ def test_a_study_that_is_stopped_while_it_starts_leaves_nothing_running(make_clu
         assert cluster.processes() == []
 
 
-def test_etcd_moves_if_its_port_is_taken_while_it_restarts(make_cluster):
+def test_etcds_port_cannot_be_taken_while_it_restarts(make_cluster):
     cluster = make_cluster().up("--host", private_network() + "1")
     (manager,) = cluster.processes("etcd-0")
     etcd = cluster.node("etcd-0")["pid"]
     host, port = re.findall(
-        r"--listen-client-urls=https://([\d.]+):(\d+)", Path(f"/proc/{etcd}/cmdline").read_text()
+        r"--advertise-client-urls=https://([\d.]+):(\d+)", Path(f"/proc/{etcd}/cmdline").read_text()
     )[0]
-
-    def take_port() -> socket.socket | None:
-        with contextlib.suppress(OSError):
-            return socket.create_server((host, int(port)))
-        return None
 
     os.kill(manager, signal.SIGSTOP)
     os.kill(etcd, signal.SIGKILL)
-    with wait_until(take_port, "etcd's port"):
-        os.kill(manager, signal.SIGCONT)
-        wait_until(lambda: manager not in cluster.processes(), "its member manager to make way")
-        cluster.wait_until_healthy()
+    wait_until(lambda: not Path(f"/proc/{etcd}/cmdline").read_text(), "etcd to end")
+    with pytest.raises(OSError, match="in use"):
+        socket.create_server((host, int(port)))
+    os.kill(manager, signal.SIGCONT)
+    wait_until(lambda: cluster.node("etcd-0")["pid"] not in (etcd, manager), "another etcd")
+    cluster.wait_until_healthy()
+
+
+def test_etcd_comes_back_if_its_sockets_are_cleaned_away(make_cluster):
+    cluster = make_cluster(synthetic_study(2)).up()
+    (manager,) = cluster.processes("etcd-0")
+    shutil.rmtree(os.readlink(f"/proc/{cluster.node('etcd-0')['pid']}/cwd"))
+    wait_until(lambda: manager not in cluster.processes(), "its member manager to make way")
+    cluster.run()
 
 
 def test_a_study_may_use_an_etcd_that_someone_else_runs(make_cluster, tmp_path):

@@ -20,6 +20,19 @@ constexpr char kData[] = "data";
 constexpr char kLog[] = "etcd.log";
 constexpr uintmax_t kMaxLogBytes = 4 << 20;
 
+// etcd takes a socket's name only in the form of an address, and relative to its work directory.
+constexpr char kClientSocket[] = "client:0";
+constexpr char kPeerSocket[] = "peer:0";
+// Members send each other heartbeats more often. etcd has this limit itself, but only for TCP.
+constexpr Duration kPeerSilence = 5s;
+
+// In the gate's certificate, so that a relay cannot make one member pass for another.
+std::string name_of(const Address& gate) {
+  return fmt::format("m{:016x}", checksum(bytes_of(gate)));
+}
+
+std::string socket_for(const Address& gate) { return name_of(gate) + ":0"; }
+
 std::filesystem::path find_etcd(const std::string& program) {
   // A bundle has its own, and a node that ssh or a batch job started may not have our PATH.
   if (auto ours = own_program().parent_path() / program; is_executable(ours)) return ours;
@@ -30,7 +43,7 @@ std::filesystem::path find_etcd(const std::string& program) {
                   program));
 }
 
-// etcd will not listen at a name.
+// The one address of the name that will be bound. Others of its addresses may be a stranger's.
 std::string ip_of(const std::string& host) {
   HostPort address{host};
   const Endpoint bound = Endpoint::local_end_of(bind_socket(address).get());
@@ -41,22 +54,25 @@ std::string ip_of(const std::string& host) {
 
 }  // namespace
 
-MemberProcess::MemberProcess(const ManagerOptions& options)
-    : name_(options.name),
+MemberProcess::MemberProcess(OsLoop& loop, const ManagerOptions& options)
+    : loop_(loop),
+      name_(options.name),
       directory_(std::filesystem::absolute(options.directory)),
-      program_(find_etcd(options.program)),
+      program_(std::filesystem::absolute(find_etcd(options.program))),
       host_(options.listen.empty() ? ip_of(options.host) : options.host),
       ip_(options.listen.empty() ? host_ : ip_of(options.listen)),
       first_port_(options.first_port),
       credentials_(options.credentials),
       disk_(open_disk(directory_)),
       was_alone_(std::ranges::count(disk_->list(), kAloneFile)),
-      client_port_(reserve_port(0)),
-      peer_port_(reserve_port(1)) {}
+      sockets_(directory_),
+      client_port_(open_client_port()),
+      peer_port_(open_peer_port()) {}
+
+std::string MemberProcess::peer_url() const { return "unix://" + socket_for(peer_gate()); }
 
 void MemberProcess::start(const JoinTicket& ticket, bool alone) {
-  process_.reset();
-  write_certificates();
+  stop();
   note_alone(alone);
   const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
   process_.emplace(
@@ -64,6 +80,7 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
                   // With more, Go spends a third as much again on waking its threads.
                   .environment = {{"GOMAXPROCS", "1"}, {"GOGC", "300"}},
                   .output = log.get(),
+                  .work_dir = sockets_.path(),
                   // etcd reserves 128 MB for its log, and has no option against it. Told that the
                   // file system cannot preallocate, it uses sparse files.
                   .forbid_preallocation = true,
@@ -72,19 +89,38 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
                   .timer_slack = 50ms});
 }
 
-void MemberProcess::wipe() {
+void MemberProcess::stop() {
   process_.reset();
+  sockets_.remove(kClientSocket);
+  sockets_.remove(kPeerSocket);
+}
+
+void MemberProcess::wipe() {
+  stop();
   note_alone(false);
   disk_->remove(kServedFile);
   std::error_code error;
   std::filesystem::remove_all(path(kData), error);
   if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
-  if (first_port_ == 0) peer_port_ = reserve_port(1);
+  if (first_port_ == 0) peer_port_ = open_peer_port();
 }
 
-void MemberProcess::check_client_port() const {
-  HostPort address{ip_, client_port_.number};
-  bind_socket(address);
+void MemberProcess::open_way_to(const ManagerStatus& other) {
+  const Address& gate = other.peer_gate;
+  if (const auto way = ways_out_.find(other.name);
+      way != ways_out_.end() && way->second.address == gate)
+    return;
+  // On fixed ports, a member that has gone may have had the same address.
+  std::erase_if(ways_out_, [&](const auto& way) { return way.second.address == gate; });
+  ways_out_[other.name] = {
+      gate,
+      std::make_unique<Gate>(loop_, Gate::Way{sockets_, socket_for(gate), tls_as({}), kPeerSilence},
+                             Gate::Destination{gate, name_of(gate)})};
+}
+
+void MemberProcess::check_sockets() const {
+  if (!sockets_.intact())
+    throw DiskError(sockets_.path().string() + ", which held etcd's sockets, has been emptied");
 }
 
 void MemberProcess::note_served() { disk_->create(kServedFile); }
@@ -100,19 +136,26 @@ void MemberProcess::trim_log() const {
   }
 }
 
-MemberProcess::Port MemberProcess::reserve_port(uint16_t index) const {
+std::pair<Descriptor, Address> MemberProcess::bind_port(uint16_t index) const {
   HostPort address{ip_, static_cast<uint16_t>(first_port_ ? first_port_ + index : 0)};
-  Descriptor reservation = bind_socket(address);
-  return {std::move(reservation), address.port, "https://" + HostPort{host_, address.port}.text(),
-          "https://" + address.text()};
+  Descriptor socket = bind_socket(address);
+  return {std::move(socket), HostPort{host_, address.port}.text()};
 }
 
-void MemberProcess::write_certificates() {
-  const Certificate issued =
-      issue_certificate(credentials_, kEtcdPurpose, {host_, ip_, "127.0.0.1"});
-  disk_->create("ca.pem")->append(std::array{bytes_of(issued.authority)});
-  disk_->create("cert.pem")->append(std::array{bytes_of(issued.certificate)});
-  disk_->create("key.pem")->append(std::array{bytes_of(issued.private_key)});
+MemberProcess::Port MemberProcess::open_client_port() const {
+  auto [socket, address] = bind_port(0);
+  const Gate::Way way{sockets_, kClientSocket, tls_as({host_, ip_, "127.0.0.1"})};
+  return {address, std::make_unique<Gate>(loop_, way, std::move(socket))};
+}
+
+MemberProcess::Port MemberProcess::open_peer_port() const {
+  auto [socket, address] = bind_port(1);
+  const Gate::Way way{sockets_, kPeerSocket, tls_as({name_of(address)}), kPeerSilence};
+  return {address, std::make_unique<Gate>(loop_, way, std::move(socket))};
+}
+
+MutualTls MemberProcess::tls_as(const std::vector<std::string>& names) const {
+  return mutual_tls(issue_certificate(credentials_, kEtcdPurpose, names));
 }
 
 void MemberProcess::note_alone(bool alone) {
@@ -123,32 +166,25 @@ void MemberProcess::note_alone(bool alone) {
 }
 
 std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone) const {
-  std::vector<std::string> words{
-      program_, "--name=" + name_, "--data-dir=" + path(kData),
-      "--listen-client-urls=" + client_port_.listen_url, "--advertise-client-urls=" + client_url(),
-      "--listen-peer-urls=" + peer_port_.listen_url, "--initial-advertise-peer-urls=" + peer_url(),
-      "--initial-cluster=" + ticket.cluster,
-      fmt::format("--initial-cluster-token={}-{}", ticket.generation.number,
-                  ticket.generation.token),
-      fmt::format("--initial-cluster-state={}", ticket.founding ? "new" : "existing"),
-      // The member managers make their own checks, and etcd's would delay each change by five
-      // seconds.
-      "--strict-reconfig-check=false",
-      // A member's connections may leave by another address than the one where it listens.
-      "--experimental-peer-skip-client-san-verification", "--pre-vote",
-      // Each heartbeat costs processor time, but even a sole member waits out an election timeout
-      // before it serves.
-      alone ? "--heartbeat-interval=100" : "--heartbeat-interval=200",
-      alone ? "--election-timeout=500" : "--election-timeout=1000",
-      // It is etcd's log that makes a write durable, so its database can follow at leisure.
-      "--backend-batch-interval=10s", "--auto-compaction-retention=30s", "--snapshot-count=5000",
-      "--max-snapshots=2", "--max-wals=2", "--logger=zap", "--log-level=error"};
-  for (const std::string port : {"--", "--peer-"}) {
-    words.insert(words.end(),
-                 {port + "client-cert-auth", port + "trusted-ca-file=" + path("ca.pem"),
-                  port + "cert-file=" + path("cert.pem"), port + "key-file=" + path("key.pem")});
-  }
-  return words;
+  return {program_, "--name=" + name_, "--data-dir=" + path(kData),
+          fmt::format("--listen-client-urls=unix://{}", kClientSocket),
+          "--advertise-client-urls=" + client_url(),
+          fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),
+          "--initial-advertise-peer-urls=" + peer_url(), "--initial-cluster=" + ticket.cluster,
+          fmt::format("--initial-cluster-token={}-{}", ticket.generation.number,
+                      ticket.generation.token),
+          fmt::format("--initial-cluster-state={}", ticket.founding ? "new" : "existing"),
+          // The member managers make their own checks, and etcd's would delay each change by five
+          // seconds.
+          "--strict-reconfig-check=false", "--pre-vote",
+          // Each heartbeat costs processor time, but even a sole member waits out an election
+          // timeout before it serves.
+          alone ? "--heartbeat-interval=100" : "--heartbeat-interval=200",
+          alone ? "--election-timeout=500" : "--election-timeout=1000",
+          // It is etcd's log that makes a write durable, so its database can follow at leisure.
+          "--backend-batch-interval=10s", "--auto-compaction-retention=30s",
+          "--snapshot-count=5000", "--max-snapshots=2", "--max-wals=2", "--logger=zap",
+          "--log-level=error"};
 }
 
 }  // namespace quorra::cluster

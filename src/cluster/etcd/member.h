@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
+#include "cluster/etcd/gate.h"
 #include "cluster/etcd/member_manager.h"
 #include "platform/env/disk.h"
 #include "platform/os/address.h"
@@ -10,13 +12,16 @@
 
 namespace quorra::cluster {
 
-// One etcd member: its directory, certificates, ports and process. Throws UserError or DiskError.
+// One etcd member: its directory, its process, and the gates through which all its traffic passes.
+// etcd itself has only Unix sockets. Throws UserError or DiskError.
 class MemberProcess {
  public:
-  explicit MemberProcess(const ManagerOptions& options);
+  MemberProcess(OsLoop& loop, const ManagerOptions& options);
 
-  std::string client_url() const { return client_port_.url; }
-  std::string peer_url() const { return peer_port_.url; }
+  std::string client_url() const { return "https://" + client_port_.address; }
+  // The same for every member, each of which has a socket of that name, leading to peer_gate().
+  std::string peer_url() const;
+  const Address& peer_gate() const { return peer_port_.address; }
   bool running() { return process_ && process_->running(); }
   pid_t pid() const { return process_ ? process_->pid() : 0; }
 
@@ -30,25 +35,29 @@ class MemberProcess {
   bool data_has_served() const;
   // Stops it, deletes its data, and gives it a new peer URL unless its ports are fixed.
   void wipe();
-  // Throws if another process took the client port while etcd was not listening there. The URL has
-  // been announced, so only a new member manager can have another.
-  void check_client_port() const;
+  // Lets etcd dial another member, in place of any earlier one of that name.
+  void open_way_to(const ManagerStatus& other);
+  // Throws if its sockets have been deleted. A new member manager makes new ones.
+  void check_sockets() const;
   void trim_log() const;
 
  private:
   struct Port {
-    Descriptor reservation;
-    uint16_t number;
-    std::string url;
-    std::string listen_url;
+    Address address;
+    std::unique_ptr<Gate> gate;
   };
 
-  Port reserve_port(uint16_t index) const;
+  // Gives the socket, and its address as others reach it.
+  std::pair<Descriptor, Address> bind_port(uint16_t index) const;
+  Port open_client_port() const;
+  Port open_peer_port() const;
+  MutualTls tls_as(const std::vector<std::string>& names) const;
+  void stop();
   std::string path(std::string_view name) const { return directory_ / name; }
-  void write_certificates();
   void note_alone(bool alone);
   std::vector<std::string> command(const JoinTicket& ticket, bool alone) const;
 
+  OsLoop& loop_;
   const std::string name_;
   const std::filesystem::path directory_;
   const std::filesystem::path program_;
@@ -58,8 +67,10 @@ class MemberProcess {
   const Credentials credentials_;
   const std::unique_ptr<Disk> disk_;
   bool was_alone_;
+  const SocketFolder sockets_;
   const Port client_port_;
   Port peer_port_;
+  std::map<std::string, Port> ways_out_;  // by member
   std::optional<ChildProcess> process_;
 };
 

@@ -38,9 +38,10 @@ class MemberManager::Impl {
   Impl(OsLoop& loop, Network& network, ManagerOptions options)
       : loop_(loop),
         options_(std::move(options)),
-        member_(options_),
+        member_(loop, options_),
         gossip_(loop, network),
         status_{options_.name, loop.random(), member_.peer_url()} {
+    status_.peer_gate = member_.peer_gate();
     loop_.after({}, lifetime_.guard([this] { tick({}); }));
   }
 
@@ -69,11 +70,13 @@ class MemberManager::Impl {
     ManagerView view{peers_, status_, gossip_.exchange(peers_, status_)};
     for (const ManagerStatus& manager : view.heard) {
       status_.newest_generation = std::max(status_.newest_generation, manager.newest_generation);
+      if (manager.name != status_.name) member_.open_way_to(manager);
     }
     return view;
   }
 
   void act(Duration elapsed) {
+    member_.check_sockets();
     // Before any other member manager hears of this incarnation.
     const bool resumes = member_.was_alone() && peers_.size() == 1;
     if (!status_.generation && !clean_ && !resumes) wipe("");
@@ -100,7 +103,6 @@ class MemberManager::Impl {
 
   void watch_member(const ManagerView& view) {
     const bool exited = !member_.running();
-    if (exited) member_.check_client_port();
     if (exited || view.should_give_up(waited_)) {
       // Killed during its first start, etcd can leave data on which it never elects a leader.
       const bool keep_data = member_.was_alone() && peers_.size() == 1 &&
@@ -140,6 +142,7 @@ class MemberManager::Impl {
     clean_ = true;
     status_.incarnation = loop_.random();
     status_.peer_url = member_.peer_url();
+    status_.peer_gate = member_.peer_gate();
   }
 
   void forget_process() {

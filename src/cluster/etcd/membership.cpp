@@ -41,7 +41,7 @@ JoinTicket ManagerView::founding_ticket(uint64_t token) const {
       slots.push_back(name + "=" + manager->peer_url);
     } else {
       // No member will ever take this slot, but it counts towards the size of a quorum.
-      slots.push_back(fmt::format("{}=https://127.0.0.1:{}", name, slots.size() + 1));
+      slots.push_back(fmt::format("{}=unix://vacant:{}", name, slots.size() + 1));
     }
   }
   ticket.cluster = fmt::format("{}", fmt::join(slots, ","));

@@ -54,7 +54,9 @@ struct ManagerStatus {
   bool alone = false;  // its member is a quorum by itself, and will serve once it has started
   uint64_t newest_generation = 0;  // the highest number that it has heard of
   JoinTicket ticket;
-  QUORRA_FIELDS(name, incarnation, peer_url, generation, serving, alone, newest_generation, ticket)
+  std::string peer_gate;  // the address to which `peer_url` leads
+  QUORRA_FIELDS(name, incarnation, peer_url, generation, serving, alone, newest_generation, ticket,
+                peer_gate)
 };
 
 // The one step that brings etcd's members nearer to the peer list.

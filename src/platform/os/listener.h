@@ -20,9 +20,8 @@ class Listener {
   // drops the listener's hold on the stranger.
   using Vet = std::function<Stranger(Descriptor caller, Task release)>;
 
-  // Binds and listens at once, and sets the address's port if that was 0. Throws UserError or
-  // NetworkError.
-  Listener(OsLoop& loop, HostPort& address, size_t most_strangers);
+  // Listens at once on the socket, which is bound. Throws NetworkError.
+  Listener(OsLoop& loop, Descriptor socket, size_t most_strangers);
 
   void start(Vet vet);
 

@@ -26,7 +26,7 @@ OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials, const std::st
     : OsNetwork(loop, credentials) {
   try {
     HostPort address = HostPort::parse(bind_address);
-    parts_->listener.emplace(loop, address, kMostStrangers);
+    parts_->listener.emplace(loop, bind_socket(address), kMostStrangers);
     if (!host.empty()) address.host = host;
     parts_->address = address.text();
   } catch (const NetworkError& error) {

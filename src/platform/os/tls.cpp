@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <openssl/err.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
 
 #include <cstring>
@@ -32,11 +33,30 @@ std::shared_ptr<SSL_CTX> new_context() {
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context.get(), 1);
-  SSL_CTX_set_default_read_buffer_len(context.get(), kReadBatch);
   return context;
 }
 
+template <class T>
+auto from_pem(const std::string& text, T* (*read)(BIO*, T**, pem_password_cb*, void*),
+              void (*release)(T*)) {
+  const auto memory = own(BIO_new_mem_buf(text.c_str(), -1), BIO_free_all);
+  return own(read(memory.get(), nullptr, nullptr, nullptr), release);
+}
+
 }  // namespace
+
+MutualTls mutual_tls(const Certificate& certificate) {
+  constexpr long kMostChainBytes = 8 << 10;
+  const auto authority = from_pem(certificate.authority, PEM_read_bio_X509, X509_free);
+  const auto ours = from_pem(certificate.certificate, PEM_read_bio_X509, X509_free);
+  const auto key = from_pem(certificate.private_key, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+  MutualTls context = new_context();
+  QUORRA_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
+  QUORRA_CHECK(SSL_CTX_use_cert_and_key(context.get(), ours.get(), key.get(), nullptr, 1) == 1);
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_max_cert_list(context.get(), kMostChainBytes);
+  return context;
+}
 
 // OpenSSL's way into a TlsStream. Its own socket layer would raise SIGPIPE.
 struct TlsStream::Callbacks {
@@ -55,6 +75,7 @@ struct TlsStream::Callbacks {
   static SSL_CTX* shared_key_context() {
     static SSL_CTX* const context = [] {
       const auto made = new_context();
+      SSL_CTX_set_default_read_buffer_len(made.get(), kReadBatch);
       SSL_CTX_set_ciphersuites(made.get(), "TLS_AES_128_GCM_SHA256");
       SSL_CTX_set_psk_server_callback(made.get(), give_key);
       SSL_CTX_set_psk_client_callback(made.get(), give_name_and_key);
@@ -103,17 +124,27 @@ struct TlsStream::Callbacks {
   }
 };
 
-TlsStream::TlsStream(Stream& wire, const Digest& key, bool is_client)
-    : wire_(wire), session_(SSL_new(Callbacks::shared_key_context())), key_(key) {
+TlsStream::TlsStream(Stream& wire, ssl_ctx_st* context, bool is_client)
+    : wire_(wire), session_(SSL_new(context)) {
   BIO* transport = BIO_new(Callbacks::transport());
   QUORRA_CHECK(session_ && transport);
   BIO_set_data(transport, this);
   BIO_set_init(transport, 1);
   SSL_set_bio(session_, transport, transport);
   SSL_set_app_data(session_, this);
+  is_client ? SSL_set_connect_state(session_) : SSL_set_accept_state(session_);
+}
+
+TlsStream::TlsStream(Stream& wire, const Digest& key, bool is_client)
+    : TlsStream(wire, Callbacks::shared_key_context(), is_client) {
+  key_ = key;
   // The server has no certificate, so it can go on only with the shared key.
   if (!is_client) SSL_set_verify(session_, SSL_VERIFY_NONE, nullptr);
-  is_client ? SSL_set_connect_state(session_) : SSL_set_accept_state(session_);
+}
+
+TlsStream::TlsStream(Stream& wire, const MutualTls& context, const std::string& server_name)
+    : TlsStream(wire, context.get(), !server_name.empty()) {
+  if (!server_name.empty()) QUORRA_CHECK(SSL_set1_host(session_, server_name.c_str()) == 1);
 }
 
 TlsStream::~TlsStream() { SSL_free(session_); }

@@ -3,12 +3,17 @@
 #include <memory>
 #include <string>
 
-#include "platform/os/credentials.h"
+#include "platform/os/certificates.h"
 #include "platform/os/socket.h"
 
+struct ssl_ctx_st;
 struct ssl_st;
 
 namespace quorra::inline platform {
+
+// For TLS in which both sides show a certificate: this one, and any other from its authority.
+using MutualTls = std::shared_ptr<ssl_ctx_st>;
+MutualTls mutual_tls(const Certificate& certificate);
 
 // TLS over another stream, which must outlive it. It reads ahead, so wait for the socket only
 // after a read has come up short.
@@ -16,6 +21,9 @@ class TlsStream final : public Stream {
  public:
   // TLS 1.3 between two that share `key`.
   TlsStream(Stream& wire, const Digest& key, bool is_client);
+  // TLS 1.3 by certificates. A client gives the name that the server's must have, and a server
+  // none.
+  TlsStream(Stream& wire, const MutualTls& context, const std::string& server_name);
   ~TlsStream() override;
 
   // Advances the TLS handshake. False: call again when the socket is readable (or, if flush() is
@@ -27,6 +35,7 @@ class TlsStream final : public Stream {
 
  private:
   struct Callbacks;
+  TlsStream(Stream& wire, ssl_ctx_st* context, bool is_client);
   size_t read_some(MutableBytes out);
   // Throws, unless OpenSSL's last call failed only for want of input.
   void expect_would_block();

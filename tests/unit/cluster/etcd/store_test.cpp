@@ -5,8 +5,8 @@
 
 #include <csignal>
 #include <fstream>
-#include <sstream>
 
+#include "cluster/etcd/gate.h"
 #include "platform/etcd/client.h"
 #include "platform/os/address.h"
 #include "platform/os/certificates.h"
@@ -25,17 +25,18 @@ class EtcdStore : public Managers {
     ASSERT_TRUE(serve({"a"}));
   }
 
-  // The value of one of the member's flags.
-  std::string flag(const std::string& name) {
-    std::ifstream words(fmt::format("/proc/{}/cmdline", manager("a").member_pid()));
-    for (std::string word; std::getline(words, word, '\0');) {
-      if (word.starts_with(name + "=")) return word.substr(name.size() + 1);
-    }
-    return "";
+  std::string file_of(const std::string& name, const std::string& text) {
+    std::ofstream(scratch.path / name) << text;
+    return scratch.path / name;
   }
 
-  std::string file_in_flag(const std::string& name) {
-    return (std::ostringstream() << std::ifstream(flag(name)).rdbuf()).str();
+  // As its member manager tells the others.
+  Address peer_gate() {
+    std::optional<ManagerStatus> status;
+    const auto link = OsNetwork(loop, credentials).connect(peers["a"]);
+    link->start({[&](ByteView head, Buffer) { status = decode<ManagerStatus>(head); }});
+    EXPECT_TRUE(run_until(loop, [&] { return status.has_value(); }));
+    return status.value().peer_gate;
   }
 
   bool answers(const std::string& url, const curl::Tls& tls) {
@@ -83,29 +84,54 @@ TEST_F(EtcdStore, ALeasedKeyGoesWhenRenewalsStop) {
   EXPECT_EQ(everything(), (Values{{"lasting", ""}}));
 }
 
-TEST_F(EtcdStore, NeitherPortAnswersWithoutTheSecret) {
+TEST_F(EtcdStore, TheClientsPortDoesNotAnswerWithoutTheSecret) {
   const Certificate real = issue_certificate(credentials, kEtcdPurpose, {});
   const Certificate forged = issue_certificate({"study", "guess"}, kEtcdPurpose, {});
+  const Certificate for_https = issue_certificate(credentials, "https", {});
   const curl::Tls member = {real.authority, real.certificate, real.private_key};
-  for (const std::string& url : {flag("--listen-client-urls"), flag("--listen-peer-urls")}) {
-    EXPECT_TRUE(answers(url, member)) << url;
-    EXPECT_FALSE(answers(url, {real.authority, forged.certificate, forged.private_key})) << url;
-    EXPECT_FALSE(answers(url, {file_in_flag("--trusted-ca-file")})) << url;
-    EXPECT_FALSE(answers("http" + url.substr(5), member)) << url;
-    EXPECT_FALSE(answers(url, {"", file_in_flag("--cert-file"), file_in_flag("--key-file")}));
-  }
+  const std::string url = manager("a").client_url();
+  EXPECT_TRUE(answers(url, member));
+  EXPECT_FALSE(answers(url, {real.authority, forged.certificate, forged.private_key}));
+  EXPECT_FALSE(answers(url, {real.authority, for_https.certificate, for_https.private_key}));
+  EXPECT_FALSE(answers(url, {real.authority}));
+  EXPECT_FALSE(answers("http" + url.substr(5), member));
+  EXPECT_FALSE(answers(url, {"", real.certificate, real.private_key}));
+}
+
+TEST_F(EtcdStore, ThePeersPortAnswersOnlyAMemberThatMeantToCallIt) {
+  const Address gate = peer_gate();
+  const std::string name = fmt::format("m{:016x}", checksum(bytes_of(gate)));
+  const SocketFolder folder(scratch.path);
+  const auto answers = [&](const Certificate& certificate, const std::string& expected) {
+    const Gate way_out(loop, {folder, "out", mutual_tls(certificate)}, {gate, expected});
+    Socket socket(loop, folder.connect("out"));
+    socket.write_from(bytes_of("GET /version HTTP/1.0\r\n\r\n"));
+    try {
+      std::byte room[64];
+      return run_until(loop, [&] { return socket.read_into(room) > 0; });
+    } catch (const NetworkError&) {
+      return false;
+    }
+  };
+  const Certificate real = issue_certificate(credentials, kEtcdPurpose, {});
+  const Certificate forged = issue_certificate({"study", "guess"}, kEtcdPurpose, {});
+  EXPECT_TRUE(answers(real, name));
+  EXPECT_FALSE(answers(real, "another-member"));
+  EXPECT_FALSE(answers({real.authority, forged.certificate, forged.private_key}, name));
+  EXPECT_FALSE(answers({forged.authority, real.certificate, real.private_key}, name));
 }
 
 TEST_F(EtcdStore, CanBeReachedAsAnExternalOneWithCertificatesFromFiles) {
+  const Certificate issued = issue_certificate(credentials, kEtcdPurpose, {});
   const auto with = [&](const std::string& key_file) {
-    const ExternalEtcd files = {.ca_file = flag("--trusted-ca-file"),
-                                .certificate_file = flag("--cert-file"),
+    const ExternalEtcd files = {.ca_file = file_of("ca.pem", issued.authority),
+                                .certificate_file = file_of("cert.pem", issued.certificate),
                                 .key_file = key_file};
-    const std::vector urls = {flag("--listen-client-urls") + "/"};
+    const std::vector urls = {manager("a").client_url() + "/"};
     return make_etcd_store(loop, {credentials, [urls] { return urls; }, files});
   };
   put("k", "v");
-  EXPECT_EQ(everything(with(flag("--key-file")).get()), (Values{{"k", "v"}}));
+  EXPECT_EQ(everything(with(file_of("key.pem", issued.private_key)).get()), (Values{{"k", "v"}}));
   EXPECT_THROW(with("/no/such/file"), UserError);
 }
 
@@ -118,7 +144,7 @@ TEST_F(EtcdStore, RepeatableWriteIsAnsweredThoughTheFirstMemberIsFrozen) {
   ASSERT_EQ(listen(frozen, 8), 0);
   getsockname(frozen, reinterpret_cast<sockaddr*>(&address), &size);
   const std::vector urls = {fmt::format("https://127.0.0.1:{}", ntohs(address.sin_port)),
-                            flag("--listen-client-urls")};
+                            manager("a").client_url()};
   const auto store = make_etcd_store(loop, {credentials, [urls] { return urls; }});
   std::optional<bool> answered;
   store->transact({.puts = {{"k", "v"}}, .repeatable = true},

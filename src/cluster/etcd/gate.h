@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/etcd/socket_folder.h"
+#include "platform/env/network.h"
+#include "platform/os/listener.h"
+#include "platform/os/tls.h"
+
+namespace quorra::cluster {
+
+// Carries connections between a Unix socket of etcd's and the network, where they are TLS. No byte
+// passes either way until the far end has shown a certificate from the study. etcd cannot be left
+// to check that itself: a stranger's certificate can crash it, and silent callers can shut its
+// port.
+class Gate {
+ public:
+  struct Way {
+    const SocketFolder& folder;  // must outlive the gate
+    std::string socket;          // in that folder
+    MutualTls tls;
+    std::optional<Duration> silence_limit;  // after which a connection is closed
+  };
+  // Another member's gate, and the name in its certificate.
+  struct Destination {
+    Address address;
+    std::string name;
+  };
+
+  // Inwards: from a bound TCP socket to the Unix socket, where etcd listens. Throws NetworkError.
+  Gate(OsLoop& loop, Way way, Descriptor port);
+  // Outwards: from the Unix socket, which it makes and removes. Throws DiskError.
+  Gate(OsLoop& loop, Way way, Destination destination);
+  // Closes all its connections.
+  ~Gate();
+
+ private:
+  class Passage;
+  void open();
+
+  OsLoop& loop_;
+  const Way way_;
+  const std::optional<Destination> destination_;
+  Listener listener_;  // which holds each passage until its far end has proved itself
+  std::map<Passage*, std::shared_ptr<Passage>> passages_;
+};
+
+}  // namespace quorra::cluster
