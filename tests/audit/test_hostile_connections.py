@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from audit.rig.stranger import as_stranger, stranger_does
+from audit.rig.stranger import AS_STRANGER, stranger_does
 from support.cluster import MakeCluster, wait_until
 from support.viewer import Viewer
 
@@ -61,12 +61,12 @@ def test_etcd_itself_neither_listens_nor_dials_on_the_network(make_cluster):
         pids = [node["pid"] for node in study.nodes("etcd")]
         return all(Path(f"/proc/{pid}/comm").read_text() == "etcd\n" for pid in pids) and pids
 
-    pids = wait_until(members, "all three members to start")
+    pids: list[int] = wait_until(members, "all three members to start")
     sockets = subprocess.check_output(["ss", "-Hatunp"], text=True)
     assert len(pids) == 3 and f"pid={study.leader()['pid']}," in sockets
     for pid in pids:
         assert f"pid={pid}," not in sockets
-        assert as_stranger("ls", os.readlink(f"/proc/{pid}/cwd")).returncode != 0
+        assert subprocess.run([*AS_STRANGER, "ls", os.readlink(f"/proc/{pid}/cwd")]).returncode != 0
 
 
 def test_silent_connections_to_etcd_do_not_stop_the_study(make_cluster):

@@ -1,6 +1,5 @@
 """Nodes and hosts join, fail and leave. Each "host" is another loopback address."""
 
-import contextlib
 import json
 import os
 import re
