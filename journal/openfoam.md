@@ -3,8 +3,8 @@
 ## Decisions
 
 - **The function object stops the solver itself.** OpenFOAM turns an error in a function object's
-  constructor into a warning, computes to the end and exits 0. So it attaches first and reads its
-  settings second: a mistake then has an attempt to be reported against, and the launcher shows it.
+  constructor into a warning, computes to the end and exits 0. So it attaches first, after the
+  solver's first time step, and reads its settings second: a mistake then has an attempt to be reported against, and the launcher shows it.
 - **It checks the clock.** Runs take different time steps, and a percentile over different times means
   nothing. It refuses controls by step count, and any output that is a thousandth of an interval off.
 - **It finishes after the last step,** not in `end()`, whose call depends on the controls.

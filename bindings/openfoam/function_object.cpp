@@ -14,6 +14,7 @@
 #include "calculatedFvPatchFields.H"
 #include "fvMeshFunctionObject.H"
 #include "labelIOList.H"
+#include "solutionControl.H"
 #include "volFields.H"
 
 namespace Foam::functionObjects {
@@ -36,7 +37,8 @@ struct Source {
   word solver_field;
   word part;                   // of a vector: x, y, z or mag
   std::optional<label> patch;  // if its place is not the cells
-  int64_t every = 1;           // it has a step at every so many output times
+  scalarList times;            // at which its steps are due
+  label sent = 0;              // how many of those
 };
 
 labelList read_addressing(const fvMesh& mesh, const word& name) {
@@ -75,7 +77,8 @@ std::vector<double> coordinates_of(const UList<vector>& centres) {
 
 std::vector<Source> read_sources(const dictionary& dict) {
   const dictionary* fields = dict.findDict("fields");
-  if (!fields) throw Mistake("controlDict names no fields. Add, say: fields { depth h; }");
+  if (!fields || fields->empty())
+    throw Mistake("controlDict names no fields. Add, say: fields { depth h; }");
   std::vector<Source> sources;
   for (const entry& line : *fields) {
     if (!line.isStream() || line.stream().empty() || line.stream().size() > 2) {
@@ -96,6 +99,22 @@ double read_interval(const dictionary& dict) {
   throw Mistake(
       "the function object has no output times. Give it writeControl adjustableRunTime, and a "
       "writeInterval. For a steady run, add: steady yes;");
+}
+
+// Whether the last iteration met the case's residualControl, as the SIMPLE loop judges that.
+bool has_converged(const fvMesh& mesh) {
+  const dictionary limits =
+      mesh.solutionDict().subOrEmptyDict("SIMPLE").subOrEmptyDict("residualControl");
+  bool judged = false;
+  for (const entry& solved : mesh.solverPerformanceDict()) {
+    for (const entry& limit : limits) {
+      if (!wordRe(limit.keyword().c_str(), wordRe::DETECT).match(solved.keyword())) continue;
+      if (!(solutionControl::maxResidual(mesh, solved).first() < limit.get<scalar>())) return false;
+      judged = true;
+      break;
+    }
+  }
+  return judged;
 }
 
 // Collective, as are the checks that use it.
@@ -140,56 +159,52 @@ class QuorraStream : public fvMeshFunctionObject {
  public:
   TypeName("quorra");
 
+  // Any program that reads controlDict may load this, such as postProcess or potentialFoam. Only
+  // one that advances the time is the solver, so nothing is attached until then.
   QuorraStream(const word& name, const Time& time, const dictionary& dict)
-      : fvMeshFunctionObject(name, time, dict), settings_(dict) {
-    or_stop([&] {
-      // A steady run attaches only when it has something to send.
-      if (steady_) return void(read_sources(dict));
-      attach();
-      interval_ = read_interval(dict);
-      times_ = dict.lookupOrDefault("times", scalarList());
-      if (times_.empty() || times_.size() == run_->steps()) return;
-      throw Mistake("controlDict lists " + Foam::name(times_.size()) +
-                    " times, and the study has " + Foam::name(run_->steps()) + " steps");
-    });
-  }
+      : fvMeshFunctionObject(name, time, dict), settings_(dict) {}
 
   bool execute() override {
-    if (!first_turn_) first_turn_ = mesh_.getEvent();
+    if (!is_solving() || first_turn_) return true;
+    first_turn_ = mesh_.getEvent();
+    // A steady run attaches only when it has something to send.
+    or_stop([this] { steady_ ? void(read_sources(settings_)) : attach_and_plan(); });
     return true;
   }
 
   bool write() override {
-    if (!run_ || time_.timeIndex() == time_.startTimeIndex()) return true;
-    if (time_.value() < due_time() - kTimeTolerance * interval_ && !times_.empty()) return true;
+    if (!run_ || !is_solving()) return true;
     or_stop([this] {
-      check_time();
-      send_all();
+      for (Source& source : sources_) {
+        if (is_due(source)) send(source);
+      }
     });
     last_sent_ = mesh_.getEvent();
-    if (++step_ == run_->steps()) finish();
+    const auto is_done = [](const Source& source) { return source.sent == source.times.size(); };
+    if (std::all_of(sources_.begin(), sources_.end(), is_done)) finish();
     return true;
   }
 
   bool end() override {
-    if (steady_ && step_ == 0) {
+    if (steady_ && is_solving() && sources_.empty()) {
       or_stop([this] {
         attach();
         check_converged();
-        send_all();
+        for (Source& source : sources_) send(source);
       });
-      ++step_;
     }
     if (run_) finish();  // if it is too early, Quorra explains
     return true;
   }
 
   void updateMesh(const mapPolyMesh&) override {
-    if (!run_) return;
+    if (postProcess || counts_) return;
     or_stop([] { throw Mistake("the mesh's cells changed. Use a mesh that keeps its cells"); });
   }
 
  private:
+  bool is_solving() const { return !postProcess && time_.timeIndex() != time_.startTimeIndex(); }
+
   // OpenFOAM would turn an error into a warning, and compute to the end for nothing.
   template <class Work>
   void or_stop(Work work) {
@@ -207,7 +222,7 @@ class QuorraStream : public fvMeshFunctionObject {
   void attach() {
     const bool compare = settings_.lookupOrDefault("compareMesh", true);
     const std::vector<int64_t> ids = global_cell_ids(mesh_);
-    const std::vector<double> centres = coordinates_of(mesh_.cellCentres());
+    const std::vector<double> centres = coordinates_of(first_cell_centres_);
     quorra_options options = QUORRA_OPTIONS_INIT;
     if (compare) {
       options.centres = centres.data();
@@ -221,13 +236,7 @@ class QuorraStream : public fvMeshFunctionObject {
     std::map<std::string, label> patches;  // by place
     for (Source& source : sources_) {
       const std::string place = run_->place(source.study_field);
-      if (place.empty()) continue;  // sending it will fail
-      if (run_->steps() % run_->steps(source.study_field) != 0) {
-        throw Mistake("the steps of " + source.study_field +
-                      " do not divide the study's output times evenly. Change its `steps`");
-      }
-      source.every = run_->steps() / run_->steps(source.study_field);
-      if (place == "mesh") continue;
+      if (place.empty() || place == "mesh") continue;  // sending an unknown field will fail
       if (patches.count(place) == 0) patches[place] = attach_patch(place, compare);
       source.patch = patches[place];
     }
@@ -242,38 +251,93 @@ class QuorraStream : public fvMeshFunctionObject {
                     place + " PATCH; }");
     }
     const polyPatch& patch = mesh_.boundaryMesh()[index];
-    const std::vector<double> centres = coordinates_of(patch.faceCentres());
+    const std::vector<double> centres = coordinates_of(SubList<vector>(
+        first_boundary_centres_, patch.size(), patch.start() - mesh_.nInternalFaces()));
     run_->attach_place(place, global_face_ids(mesh_, patch), compare ? centres.data() : nullptr,
                        compare ? vector::nComponents : 0);
     return index;
   }
 
-  // A solver that converges brings its endTime forward.
+  // An early end proves nothing: a guard against divergence or a limit on the clock brings one too.
   void check_converged() const {
-    if (!settings_.lookupOrDefault("mustConverge", false) || time_.endTime().value() < end_time_)
-      return;
+    if (!settings_.lookupOrDefault("mustConverge", false) || has_converged(mesh_)) return;
+    if (time_.value() < end_time_ - time_.deltaTValue() / 2) {
+      throw Mistake("it was stopped at " + time_.timeName() +
+                    ", before it had met the residualControl in fvSolution. If that stop means "
+                    "that it has converged, remove mustConverge");
+    }
     throw Mistake("it had not converged by its endTime, " + time_.timeName() +
                   ". Raise that, or loosen residualControl");
   }
 
-  double due_time() const {
-    return times_.empty() ? time_.startTime().value() + (step_ + 1) * interval_ : times_[step_];
-  }
-
-  void check_time() const {
-    const double wanted = due_time();
-    if (std::abs(time_.value() - wanted) <= kTimeTolerance * interval_) return;
-    throw Mistake("step " + Foam::name(step_) + " is due at time " + Foam::name(wanted) +
-                  ", but the solver is at " + time_.timeName() +
-                  ". Use writeControl adjustableRunTime, or a deltaT that divides writeInterval");
-  }
-
-  void send_all() {
-    for (const Source& source : sources_) {
-      if ((step_ + 1) % source.every != 0) continue;
-      const tmp<scalarField> values = values_of(source);
-      run_->send(source.study_field, step_ / source.every, values().cdata(), values().size());
+  // A field is sent at the times that its maps show. If those show none, its steps are spread
+  // evenly over the run's.
+  void attach_and_plan() {
+    attach();
+    interval_ = read_interval(settings_);
+    for (Source& source : sources_) source.times = studys_times(source.study_field);
+    const scalarList listed = settings_.lookupOrDefault("times", scalarList());
+    if (!listed.empty() && listed.size() != run_->steps()) {
+      throw Mistake("controlDict lists " + Foam::name(listed.size()) +
+                    " times, and the study has " + Foam::name(run_->steps()) + " steps");
     }
+    const auto has_all = [this](const Source& one) { return one.times.size() == run_->steps(); };
+    const auto timed = std::find_if(sources_.begin(), sources_.end(), has_all);
+    const scalarList all = timed != sources_.end() ? timed->times
+                           : listed.empty()        ? even_times()
+                                                   : listed;
+    for (Source& source : sources_) {
+      if (!source.times.empty()) continue;
+      const int64_t known = run_->steps(source.study_field), steps = known ? known : all.size();
+      if (all.size() % steps != 0) {
+        throw Mistake("the steps of " + source.study_field +
+                      " do not divide the study's output times evenly. Give it `time.times`");
+      }
+      const label every = all.size() / steps;
+      for (label step = every - 1; step < all.size(); step += every) source.times.append(all[step]);
+    }
+  }
+
+  // Only the first rank is sure to see the study's directory.
+  scalarList studys_times(const std::string& field) const {
+    const std::vector<double> seconds =
+        Pstream::master() ? run_->times(field) : std::vector<double>();
+    scalarList times(seconds.size());
+    std::copy(seconds.begin(), seconds.end(), times.begin());
+    Pstream::scatter(times);
+    return times;
+  }
+
+  scalarList even_times() const {
+    const bool may_resume =
+        time_.controlDict().lookupOrDefault<word>("startFrom", "latestTime") == "latestTime";
+    if (may_resume && time_.startTime().value() != 0) {
+      throw Mistake("it began at its latest time, " + Foam::name(time_.startTime().value()) +
+                    ", so its steps may not be those of the other runs. Use startFrom startTime, "
+                    "or give the study a [time] table");
+    }
+    scalarList times(run_->steps());
+    forAll(times, step) times[step] = time_.startTime().value() + (step + 1) * interval_;
+    return times;
+  }
+
+  // Throws if its next step's time has gone by.
+  bool is_due(const Source& source) const {
+    if (source.sent == source.times.size()) return false;
+    const double wanted = source.times[source.sent];
+    const double lateness = (time_.value() - wanted) / interval_;
+    if (lateness <= kTimeTolerance) return lateness >= -kTimeTolerance;
+    throw Mistake("step " + Foam::name(source.sent) + " of " + source.study_field +
+                  " is due at time " + Foam::name(wanted) + ", but the solver is at " +
+                  time_.timeName() +
+                  ". The study's times must be among the output times, of which the first is one "
+                  "writeInterval after the start. Use writeControl adjustableRunTime, or a deltaT "
+                  "that divides writeInterval");
+  }
+
+  void send(Source& source) {
+    const tmp<scalarField> values = values_of(source);
+    run_->send(source.study_field, source.sent++, values().cdata(), values().size());
   }
 
   tmp<scalarField> values_of(const Source& source) const {
@@ -326,16 +390,20 @@ class QuorraStream : public fvMeshFunctionObject {
     Info << "Quorra: run " << run_->id() << " counts. Streaming it took " << spent_.count() << " s"
          << endl;
     run_.reset();
+    counts_ = true;
   }
 
   const dictionary settings_;
   const bool steady_ = settings_.lookupOrDefault("steady", false);
   const double end_time_ = time_.endTime().value();
+  // The mesh may move before the run attaches.
+  const vectorField first_cell_centres_ = mesh_.cellCentres();
+  const vectorField first_boundary_centres_{
+      SubList<vector>(mesh_.faceCentres(), mesh_.nBoundaryFaces(), mesh_.nInternalFaces())};
   std::optional<quorra::Run> run_;  // until it counts
+  bool counts_ = false;
   std::vector<Source> sources_;
   double interval_ = 0;
-  scalarList times_;  // the output times to send, unless all are
-  int64_t step_ = 0;
   std::optional<label> first_turn_;  // this and the next are events: see solvers_first_change
   label last_sent_ = mesh_.getEvent();
   std::chrono::duration<double> spent_{};

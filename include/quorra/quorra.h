@@ -190,6 +190,12 @@ QUORRA_API int64_t quorra_field_cells(const quorra_run* run, const char* field);
 QUORRA_API const char* quorra_field_place(const quorra_run* run, const char* field);
 /* 1 if the study says what NaN stands for in it, so that NaN may be sent. */
 QUORRA_API int quorra_field_takes_nan(const quorra_run* run, const char* field);
+/* Gives the times at which the maps show a field's steps: in seconds, or as the study's file has
+ * them if their units are not known. `seconds` needs room for quorra_field_steps values. `*count`
+ * becomes that many, or 0 if the field has no times. Not collective: it reads the study's
+ * directory, and a failure does not end the attempt. */
+QUORRA_API quorra_status quorra_field_times(const quorra_run* run, const char* field,
+                                            double* seconds, size_t* count);
 
 #ifdef __cplusplus
 }

@@ -95,6 +95,14 @@ class Run {
     const char* name = quorra_field_place(run_.get(), field.c_str());
     return name ? name : "";
   }
+  // The times at which the maps show that field's steps, in seconds; empty if it has none.
+  std::vector<double> times(const std::string& field) const {
+    std::vector<double> seconds(static_cast<size_t>(steps(field)));
+    size_t count = 0;
+    check(quorra_field_times(run_.get(), field.c_str(), seconds.data(), &count));
+    seconds.resize(count);
+    return seconds;
+  }
   // The names of the fields that a run must send.
   std::vector<std::string> fields() const {
     std::vector<std::string> names;

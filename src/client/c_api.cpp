@@ -3,6 +3,7 @@
 #include "client/centres.h"
 #include "client/run_writer.h"
 #include "study/directory/trust.h"
+#include "study/time_units.h"
 
 struct quorra_run : quorra::client::RunWriter {
   using RunWriter::RunWriter;
@@ -169,4 +170,21 @@ const char* quorra_field_place(const quorra_run* run, const char* field) {
 int quorra_field_takes_nan(const quorra_run* run, const char* field) {
   const auto* source = source_of(run, field);
   return source && source->missing;
+}
+
+quorra_status quorra_field_times(const quorra_run* run, const char* field, double* seconds,
+                                 size_t* count) {
+  return answer_about_directory([&] {
+    if (!run || !count) throw quorra::UserError("an argument is NULL.");
+    *count = 0;
+    const auto* source = source_of(run, field);
+    if (!source) return;
+    const auto times = quorra::study::read_definition(run->study_path()).times;
+    const auto& time = times.at(source - run->layout().sources.data());
+    if (!time) return;
+    if (!seconds) throw quorra::UserError("an argument is NULL.");
+    const double unit = quorra::study::TimeUnits(time->units).seconds.value_or(1);
+    for (uint32_t step = 0; step < source->steps; ++step) seconds[step] = time->at(step) * unit;
+    *count = source->steps;
+  });
 }

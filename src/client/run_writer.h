@@ -35,6 +35,7 @@ class RunWriter {
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
   Epoch epoch() const { return epoch_; }
+  const std::string& study_path() const { return config_.dir; }
   const study::Layout& layout() const { return config_.layout; }
 
  private:

@@ -36,7 +36,6 @@ def steady_study(home: Path, runs: list[str], must_converge: bool) -> list[int]:
         return sorted(counted_runs(cluster.up()))
 
 
-@pytest.mark.xfail(reason="post-processing counts a run that crashed")
 @pytest.mark.timeout(900)  # it may build the function object
 def test_a_steady_openfoam_run_that_crashed_is_not_counted_by_post_processing(
     tmp_path: Path,
@@ -48,7 +47,6 @@ def test_a_steady_openfoam_run_that_crashed_is_not_counted_by_post_processing(
     assert 2 not in counted, "a run that crashed counts, with its initial conditions"
 
 
-@pytest.mark.xfail(reason="mustConverge takes any stop for convergence")
 @pytest.mark.timeout(900)
 def test_must_converge_refuses_a_run_that_was_stopped(tmp_path: Path) -> None:
     guard = (
@@ -72,7 +70,6 @@ def test_must_converge_refuses_a_run_that_was_stopped(tmp_path: Path) -> None:
     assert counted == [0], "runs that never converged count"
 
 
-@pytest.mark.xfail(reason="OpenFOAM's steps get times that they lack")
 @pytest.mark.timeout(900)
 def test_an_openfoam_field_is_sent_at_the_times_that_its_maps_show(tmp_path: Path) -> None:
     changes = {"steps": 4, "runs": {"count": 1, "max_attempts": 1}}
@@ -89,3 +86,30 @@ def test_an_openfoam_field_is_sent_at_the_times_that_its_maps_show(tmp_path: Pat
         np.testing.assert_array_equal(maps["water_max"], water, err_msg="the control")
         at_those_times = np.array([own_output(cluster, 0, "speed", step) for step in (0, 1)], "f4")
         np.testing.assert_array_equal(maps["speed_max"], at_those_times)
+
+
+@pytest.mark.timeout(900)
+def test_only_the_solver_sends_and_only_at_the_studys_times(tmp_path: Path) -> None:
+    def controls(old: str, new: str) -> str:
+        return f"sed -i 's/{old}/{new}/' system/controlDict"
+
+    longer = controls("^endTime.*", "endTime 0.3;")
+    runs = [
+        "postProcess && interFoam -postProcess && interFoam && interFoam -postProcess",
+        f"{controls('Interval 0.05', 'Interval 0.025')} && interFoam",
+        f"{controls('Interval 0.05', 'Interval 0.1')} && {longer} && interFoam",
+        f"mv 0 0.1 && {controls('^startTime.*', 'startTime 0.1;')} && {longer} && interFoam",
+    ]
+    script = 'cd case && blockMesh >log && setFields >>log && eval "${@:QUORRA_RUN+1:1}"'
+    command = ["bash", "-c", script, "solve", *runs]
+    limits: Any = {"count": len(runs), "max_attempts": 1, "stop_early": False, "concurrency": 2}
+    changes: Any = {"steps": 2, "runs": {"command": command, **limits}}
+    with dam_break(
+        tmp_path, changes | {"time": {"start": 50, "step": 50, "units": "ms"}}
+    ) as cluster:
+        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.1;")
+        edit_controls(tmp_path / "case", r"shear\s+\{.*?\}", "")
+        edit_controls(tmp_path / "case", r"wallShearStress mag;", "U mag;")
+        done = cluster.run(check=False)
+        assert sorted(counted_runs(cluster.up())) == [0, 1]
+    assert "is due at time 0.05" in done.stdout + done.stderr

@@ -81,9 +81,10 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
 void write_invitation(const study::StudyDirectory& directory, const fs::path& file) {
   cluster::Roster roster(directory);
   const study::Definition definition = directory.definition();
-  Invitation invitation{directory.secret(),
-                        read_file(directory.path() / study::Entry::kIdentity).value_or(""),
-                        {definition.study, definition.table, directory.mesh_fingerprints()}};
+  Invitation invitation{
+      directory.secret(),
+      read_file(directory.path() / study::Entry::kIdentity).value_or(""),
+      {definition.study, definition.table, directory.mesh_fingerprints(), definition.times}};
   invitation.items = roster.map().list();
   invitation.earlier_timelines = directory.earlier_timelines();
   replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
@@ -116,7 +117,7 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
   }
   if (!study::has_definition(path)) {
     directory.store_mesh_fingerprints(invitation.texts.meshes);
-    directory.store_texts(invitation.texts.study, invitation.texts.table);
+    directory.store_texts({invitation.texts.study, invitation.texts.table, invitation.texts.times});
   }
   return invitation.items;
 }

@@ -197,7 +197,7 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   for (size_t place = 0; place < meshes.size(); ++place) {
     meshes[place] = take_mesh(directory, study.places[place], meshes[place]);
   }
-  roster.set(cluster::StudyTexts{study.text, study.table_text, meshes});
+  roster.set(cluster::StudyTexts{study.text, study.table_text, meshes, study.source_times});
   directory.store_mesh_fingerprints(meshes);
 
   std::erase_if(host_configs, [&](const cluster::HostConfig& host_config) {

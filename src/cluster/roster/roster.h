@@ -62,8 +62,9 @@ struct StudyTexts {
   std::string study;
   std::string table;
   study::MeshFingerprints meshes;
+  study::SourceTimes times;
   bool operator==(const StudyTexts&) const = default;
-  QUORRA_FIELDS(study, table, meshes)
+  QUORRA_FIELDS(study, table, meshes, times)
 };
 
 // Not thread-safe. Setters throw UserError.

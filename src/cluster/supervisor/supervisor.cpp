@@ -76,7 +76,7 @@ void Supervisor::follow_roster() {
   const std::optional<StudyTexts> texts = roster_.study_texts();
   if (texts) directory_.store_mesh_fingerprints(texts->meshes);
   if (texts && (texts->study != study_.text || texts->table != study_.table_text)) {
-    directory_.store_texts(texts->study, texts->table);
+    directory_.store_texts({texts->study, texts->table, texts->times});
     study_ = study::read_study(directory_);
   }
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);

@@ -9,14 +9,16 @@
 #include <string>
 
 #include "platform/base/codec.h"
+#include "study/study.h"
 
 namespace quorra::study {
 
 struct Definition {
   std::string study;
   std::string table;  // empty if the study names none
+  SourceTimes times;  // which follow from `study`; for solvers, whose library reads no TOML
   bool operator==(const Definition&) const = default;
-  QUORRA_FIELDS(study, table)
+  QUORRA_FIELDS(study, table, times)
 };
 
 // Whether the directory has one that can be read, and is sound.

@@ -149,7 +149,7 @@ void StudyDirectory::check_vacant(const fs::path& path) {
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
   replace_file(path / Entry::kSecret, new_secret() + "\n", 0600);
   record_origin(path);
-  store_definition(path, {study.text, study.table_text});
+  store_definition(path, {study.text, study.table_text, study.source_times});
   FileHighWaterMark::begin(path);
   const Identity identity{.study_id = unguessable<uint64_t>(),
                           .name = study.name,
@@ -159,8 +159,8 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) 
   return StudyDirectory(path);
 }
 
-void StudyDirectory::store_texts(const std::string& study, const std::string& table) const {
-  store_definition(path_, {study, table});
+void StudyDirectory::store_texts(const Definition& definition) const {
+  store_definition(path_, definition);
 }
 
 void StudyDirectory::store_mesh_fingerprints(const MeshFingerprints& meshes) const {
@@ -206,7 +206,7 @@ MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {
 }
 
 void StudyDirectory::revise(const Study& study) {
-  store_texts(study.text, study.table_text);
+  store_texts({study.text, study.table_text, study.source_times});
   const Identity identity = revised(identity_, study);
   if (encode(identity) != encode(identity_)) write_identity(path_, identity);
   identity_ = identity;

@@ -51,7 +51,7 @@ class StudyDirectory {
   // Records a newer version of the study's file. The layout stays as it is.
   void revise(const Study& study);
   // The part of that which a host with a copy of the directory needs.
-  void store_texts(const std::string& study, const std::string& table) const;
+  void store_texts(const Definition& definition) const;
   void store_mesh_fingerprints(const MeshFingerprints& meshes) const;
   // Keeps a copy of a mesh's file, which has this fingerprint.
   void store_mesh(const std::filesystem::path& file, const MeshFingerprint& fingerprint) const;
