@@ -3,20 +3,36 @@
 #include "cli/command.h"
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
+#include "cluster/roster/host_config.h"
 #include "cluster/supervisor/processes.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
 namespace {
 
+int stop_host(const study::StudyDirectory& directory, const std::string& name) {
+  const cluster::Roster roster(directory);
+  const std::string host = cluster::complete_host_config(roster, {name}).host;
+  if (!roster.spec(cluster::supervisor_name(host))) {
+    throw UserError(fmt::format(
+        "{} is not a host of the study.\n  Nothing was stopped. `quorra status` shows the hosts.",
+        host));
+  }
+  stop_here(directory, host);
+  if (may_be_running(directory, host)) {
+    throw UserError(
+        fmt::format("{} may still be running, since --host stops only what runs on this machine "
+                    "and from this directory.\n  Give the command there.",
+                    host));
+  }
+  fmt::print("The nodes of {} on this machine are stopped.\n", host);
+  return 0;
+}
+
 int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
-  if (!host.empty()) {
-    stop_here(directory, host);
-    fmt::print("The nodes of {} on this machine are stopped.\n", host);
-    return 0;
-  }
+  if (!host.empty()) return stop_host(directory, host);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
   if (const std::set<std::string> left = bring_down(directory); !left.empty()) {
     fmt::print(stderr,

@@ -8,6 +8,7 @@
 
 #include "cli/command.h"
 #include "cli/operate/original.h"
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "launcher/node.h"
 #include "launcher/peers.h"
@@ -85,7 +86,7 @@ int launch(const Options& options) {
     const study::StudyDirectory directory = open_original(*options.directory);
     const study::Study study = study::read_study(directory);
     check_packs(study, site.allocation);
-    const auto lock = FileLock::try_take(directory.path() / study::Entry::kLocks / name);
+    const auto lock = cluster::NodeLock::try_take(directory, directory.path() / study::Entry::kLocks / name, [] { ::kill(::getpid(), SIGTERM); });
     if (!lock) {
       throw UserError(
           fmt::format("{} has a launcher already.\n  Give the command once in each job "

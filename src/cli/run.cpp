@@ -35,6 +35,16 @@ std::string hold_up(const json& status, StartedStudy& started) {
                          : "The launcher failed: " + problem;
 }
 
+// Hosts that cannot hear each other may both have let a `quorra run` begin. The later one stands.
+void check_still_launching(StartedStudy& started) {
+  const std::optional<cluster::NodeSpec> launcher = started.roster().spec(cluster::kLauncherName);
+  if (!launcher || launcher->host_config.host == started.host_config().host) return;
+  throw UserError(
+      fmt::format("a `quorra run` on {} has taken over the launching, so this one has stopped.\n  "
+                  "Every acknowledged run is kept. Watch the study with `quorra status`.",
+                  launcher->host_config.host));
+}
+
 // Keeps a launcher running until it says that the study has ended. Nothing if interrupted.
 std::optional<launcher::Ending> launch_all(StartedStudy& started) {
   const study::StudyDirectory& directory = started.directory();
@@ -49,6 +59,7 @@ std::optional<launcher::Ending> launch_all(StartedStudy& started) {
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   for (int poll = 0; !stop_requested; poll = (poll + 1) % kPollsPerStatus) {
     started.supervisors().keep();
+    check_still_launching(started);
     restarter.reap();
     const std::optional<launcher::Ending> ending = launcher::read_ending(directory.path());
     if (!ending) restarter.keep(launcher);

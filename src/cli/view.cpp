@@ -18,6 +18,10 @@ int view(const study::StudyDirectory& directory) {
   std::fflush(stdout);
   for (const auto& stop_requested = cluster::catch_stop_signals(); !stop_requested;) {
     servers->supervisors().keep();
+    if (reader_should_give_way(servers->roster())) {
+      fmt::print("The study is being resumed. Give this command again for its new page.\n");
+      break;
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
   return 0;

@@ -128,19 +128,13 @@ void Node::run(OsLoop& loop, Task before_stop) {
 void Node::keep_house(const std::stop_token& stop) {
   cluster::Restarter restarter(directory_, roster_);
   const std::string supervisor = cluster::supervisor_name(spec_.host_config.host);
-  cluster::LockKeeper own_lock(directory_, roster_.lock_file(spec_.name));
   const std::filesystem::path supervisor_lock = roster_.lock_file(supervisor);
   int misses = 0;
   Time next_check = Time::clock::now() + kCheckPeriod, next_error;
   while (!stop.stop_requested()) {
-    await_round(stop, own_lock.lost());
+    await_round(stop);
     const Time now = Time::clock::now();
     try {
-      if (!own_lock.keep()) {
-        spdlog::warn("this node's lock file was deleted, and another process has taken its place");
-        ::kill(::getpid(), SIGTERM);
-        return;
-      }
       exchange_with_roster();
       if (now < next_check || stop_requested_) continue;
       next_check = now + kCheckPeriod;
@@ -151,8 +145,8 @@ void Node::keep_house(const std::stop_token& stop) {
       if (spec_.role == cluster::Role::kSupervisor) continue;
       // It must be missed twice, so that whoever is killing everything gets to this node first.
       restarter.reap();
-      misses = FileLock::holder(supervisor_lock) ? 0 : misses + 1;
-      if (misses >= 2 && (FileLock::is_released(supervisor_lock) || misses >= kMissesWithoutFile)) {
+      misses = roster_.is_running(supervisor) ? 0 : misses + 1;
+      if (misses >= 2 && (is_there(supervisor_lock) || misses >= kMissesWithoutFile)) {
         const std::lock_guard roster_lock(roster_mutex_);
         restarter.keep(spec_of(roster_, supervisor));
       }
@@ -164,10 +158,10 @@ void Node::keep_house(const std::stop_token& stop) {
   }
 }
 
-void Node::await_round(const std::stop_token& stop, bool urgent) {
+void Node::await_round(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const Time last = disturbed_;
-  const bool calm = !urgent && Time::clock::now() - last > kCalmAfter;
+  const bool calm = Time::clock::now() - last > kCalmAfter;
   disturbance_.wait_for(lock, stop, calm ? kCalmRound : kQuickRound,
                         [&] { return disturbed_ != last; });
 }
@@ -192,11 +186,19 @@ void Node::exchange_with_roster() {
   }
 }
 
-// The study's directory has been replaced, or the `quorra run` that wanted a launcher has died.
-bool Node::abandoned() const {
+// The study's directory has been replaced, the node has been given to another host, or the `quorra
+// run` that wanted a launcher has died.
+bool Node::abandoned() {
   if (directory_.is_replaced()) return true;
-  return spec_.role == cluster::Role::kLauncher &&
-         FileLock::is_released(roster_.lock_file(cluster::Roster::kRunLock));
+  const std::lock_guard roster_lock(roster_mutex_);
+  const std::string& host = spec_.host_config.host;
+  roster_.map().refresh(spec_.name + cluster::Roster::kSpecSuffix);
+  if (const std::string now = roster_.spec(spec_.name).value_or(spec_).host_config.host;
+      now != host) {
+    spdlog::warn("{} now belongs to {}", spec_.name, now);
+    return true;
+  }
+  return spec_.role == cluster::Role::kLauncher && roster_.run_has_ended(host);
 }
 
 }  // namespace quorra::cli

@@ -53,10 +53,10 @@ class Node {
  private:
   static uint16_t port_of(const std::string& address);
   void keep_house(const std::stop_token& stop);
-  void await_round(const std::stop_token& stop, bool urgent);
+  void await_round(const std::stop_token& stop);
   void exchange_with_roster();
   void take_data_dir();
-  bool abandoned() const;
+  bool abandoned();
 
   study::StudyDirectory directory_;
   study::Study study_;

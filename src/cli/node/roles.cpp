@@ -2,11 +2,14 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "api/client/access.h"
 #include "api/service/service.h"
 #include "cli/node/node.h"
 #include "cluster/etcd/member_manager.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/node.h"
 #include "platform/base/readable.h"
@@ -205,9 +208,13 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
   cluster::catch_stop_signals();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
   const study::StudyDirectory directory(study_path);
-  std::optional<FileLock> lock = FileLock::try_take(directory.path() / study::Entry::kLocks / name);
+  const auto lock =
+      cluster::NodeLock::try_take(directory, directory.path() / study::Entry::kLocks / name, [] {
+        spdlog::warn("another process has taken this node's place");
+        ::kill(::getpid(), SIGTERM);
+      });
   if (!lock) return spdlog::info("{} is running already", name);
-  std::move(*lock).hold_until_exit();
+  lock->hold_until_exit();
 
   spdlog::info("{} starts, as process {}", name, ::getpid());
   cluster::Roster roster(directory);
@@ -219,6 +226,7 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
     kRoles[static_cast<size_t>(node.spec().role)](node);
   } catch (const std::exception& error) {
     spdlog::error(error.what());
+    if (lock->displaced()) throw;  // the node's entry in the roster is its successor's
     roster.refresh();
     cluster::NodeStatus last_words = roster.node_status(name);
     last_words.problem = error.what();

@@ -5,6 +5,7 @@
 #include "cli/operate/invitation.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
+#include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
 #include "study/directory/origin.h"
 
@@ -13,22 +14,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<fs::path> locks_of(const cluster::Roster& roster) {
-  std::vector<fs::path> locks = {roster.lock_file(cluster::Roster::kRunLock)};
-  for (const cluster::NodeSpec& spec : roster.specs()) locks.push_back(roster.lock_file(spec.name));
-  return locks;
-}
-
 // As in a copy that is made of hard links.
 bool is_shared(const fs::path& lock) { return fs::exists(lock) && fs::hard_link_count(lock) > 1; }
 
 void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& options) {
   cluster::Roster roster(backup, cluster::Roster::Changes::kInMemory);
   const std::string path = backup.path();
-  const auto is_held = [](const fs::path& lock) {
-    return !is_shared(lock) && FileLock::holder(lock);
-  };
-  if (std::ranges::any_of(locks_of(roster), is_held)) {
+  const cluster::LockWatch locks(roster.lock_files());
+  const auto is_held = [&](const fs::path& lock) { return !is_shared(lock) && locks.is_held(lock); };
+  if (std::ranges::any_of(roster.lock_files(), is_held)) {
     throw UserError(
         fmt::format("the study in {} is running.\n  Nothing was changed. Stop it with `quorra "
                     "down`, put the backup in its place, and then restore that.",
@@ -123,7 +117,7 @@ void check_data(const cluster::Roster& roster, const cluster::NodeSpec& spec,
 // All that a copy says of processes is about the original's. So is etcd's data, since each timeline
 // has its own keys there, and fills them from the ranks.
 void forget_processes(const study::StudyDirectory& backup, const cluster::Roster& roster) {
-  for (const fs::path& lock : locks_of(roster)) {
+  for (const fs::path& lock : roster.lock_files()) {
     if (is_shared(lock)) replace_file(lock, "");
   }
   for (const cluster::NodeSpec& spec : roster.specs()) {

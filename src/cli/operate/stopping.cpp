@@ -6,6 +6,7 @@
 
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "launcher/node.h"
 #include "platform/os/files.h"
@@ -23,10 +24,11 @@ constexpr auto kWaitForOtherHosts = 30s;
 
 std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
                                             const std::string& host) {
+  const std::set<std::string> running = cluster::local_nodes(roster);
   std::vector<cluster::NodeSpec> specs = roster.specs();
   std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
     return (!host.empty() && spec.host_config.host != host) ||
-           !cluster::local_pid(roster, spec.name);
+           !running.contains(spec.name);
   });
   return specs;
 }
@@ -36,10 +38,38 @@ std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
 void level_high_water_marks(const study::StudyDirectory& directory, const cluster::Roster& roster) {
   for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kCoordinator)) {
     study::FileHighWaterMark mark(directory, spec.name);
-    if (!FileLock::holder(roster.lock_file(spec.name)) &&
+    if (!roster.is_running(spec.name) &&
         cluster::uses_this_directory(roster, spec.host_config.host))
       mark.raise(mark.read().value_or(0));
   }
+}
+
+// A host that is in neither set has stopped.
+struct Survey {
+  std::set<std::string> running;
+  std::set<std::string> silent;
+};
+
+Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, cluster::Tell tell) {
+  const cluster::Replies replies = cluster::gossip_once(directory, roster, tell);
+  const cluster::LockWatch locks(roster.lock_files());
+  locks.forget_the_silent();
+  Survey found;
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    if (locks.is_held_by_a_node(roster.lock_file(spec.name)))
+      found.running.insert(spec.host_config.host);
+  }
+  std::set<std::string> unsupervised;  // their nodes may be about to start a new supervisor
+  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+    const std::string& host = spec.host_config.host;
+    if (replies.answering.contains(host) || locks.is_held(roster.lock_file(spec.name))) {
+      found.running.insert(host);
+    } else if (!cluster::uses_this_directory(roster, host)) {
+      (replies.silent.contains(host) ? found.silent : unsupervised).insert(host);
+    }
+  }
+  found.running.merge(cluster::hosts_with_open_ports(directory, roster, unsupervised));
+  return found;
 }
 
 }  // namespace
@@ -55,7 +85,6 @@ void stop_launching(const study::StudyDirectory& directory, const cluster::Roste
 
 void stop_here(const study::StudyDirectory& directory, const std::string& host) {
   cluster::Roster roster(directory);
-  cluster::await_locks(roster);
   // A supervisor would restart its nodes, and they it, so it goes first and takes them along.
   for (std::vector<cluster::NodeSpec> left; !(left = running_here(roster, host)).empty();
        roster.refresh()) {
@@ -67,13 +96,19 @@ void stop_here(const study::StudyDirectory& directory, const std::string& host) 
   }
 }
 
-std::set<std::string> bring_down(const study::StudyDirectory& directory) {
+bool may_be_running(const study::StudyDirectory& directory, const std::string& host) {
+  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
+  const Survey found = survey(directory, roster, cluster::Tell::kNothing);
+  return found.running.contains(host) || found.silent.contains(host);
+}
+
+std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs) {
   cluster::Roster roster(directory);
-  stop_launching(directory, roster);
+  if (jobs == Jobs::kEnded) stop_launching(directory, roster);
   // Asked first, so that the order is newer than any start that they know of.
   const bool has_others = cluster::active(roster, cluster::Role::kSupervisor).size() > 1;
-  const cluster::Replies before =
-      has_others ? cluster::gossip_once(directory, roster) : cluster::Replies();
+  std::set<std::string> heard;
+  if (has_others) heard = cluster::gossip_once(directory, roster).answering;
   try {
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
     if (study::examine_origin(directory.path()) == study::Origin::kInPlace)
@@ -87,18 +122,12 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory) {
        std::this_thread::sleep_for(kPoll)) {
     // A reader that found its own host stopped has started it again, and would keep it running.
     if (roster.mode().reading) roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
-    const cluster::Replies now = cluster::gossip_once(directory, roster, cluster::Tell::kMode);
-    std::set<std::string> left;
-    bool stopping = false;  // a supervisor is silent while it stops its nodes
-    for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
-      const std::string& host = spec.host_config.host;
-      const bool shares = cluster::uses_this_directory(roster, host);
-      const bool runs =
-          now.answering.contains(host) || FileLock::holder(roster.lock_file(spec.name));
-      if (!runs && (shares || !now.silent.contains(host))) continue;
-      left.insert(host);
-      stopping |= runs || before.answering.contains(host);
-    }
+    const Survey now = survey(directory, roster, cluster::Tell::kMode);
+    heard.insert(now.running.begin(), now.running.end());
+    std::set<std::string> left = now.running;
+    left.insert(now.silent.begin(), now.silent.end());
+    // A supervisor is silent while it stops its nodes.
+    const bool stopping = std::ranges::any_of(left, [&](auto& host) { return heard.contains(host); });
     if (!stopping || Clock::now() > deadline) return left;
   }
 }

@@ -8,8 +8,13 @@
 
 namespace quorra::cli {
 
+// What becomes of the jobs that a launcher has started.
+enum class Jobs : uint8_t { kEnded, kLeftAlone };
+
 // Stops the whole study, and waits for that. Returns the hosts that may still be running.
-std::set<std::string> bring_down(const study::StudyDirectory& directory);
+std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs = Jobs::kEnded);
+// False only if the host, wherever it is, is known to have stopped.
+bool may_be_running(const study::StudyDirectory& directory, const std::string& host);
 // Stops the nodes that run on this machine; those of one host, if it is named.
 void stop_here(const study::StudyDirectory& directory, const std::string& host = {});
 // Stops the launcher, and ends its jobs.

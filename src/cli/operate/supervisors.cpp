@@ -33,22 +33,22 @@ std::vector<std::string> remote_command(const std::string& pattern, const std::s
 }  // namespace
 
 Supervisors::Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
-                         std::vector<cluster::HostConfig> host_configs, std::string remote_shell)
+                         std::vector<cluster::HostConfig> host_configs, std::string remote_shell, const cluster::NodeLock* run_lock)
     : directory_(directory),
       roster_(roster),
       host_configs_(std::move(host_configs)),
       remote_shell_(std::move(remote_shell)),
       restarter_(directory, roster),
-      run_lock_(directory, roster.lock_file(cluster::Roster::kRunLock)) {}
+      run_lock_(run_lock) {}
 
 void Supervisors::keep() {
   if (directory_.is_replaced()) {
     throw UserError(fmt::format("{} has been deleted or replaced, so the study has stopped.",
                                 directory_.path().string()));
   }
-  if (!run_lock_.keep()) {
+  if (run_lock_ && run_lock_->displaced()) {
     throw UserError(
-        "the study's file locks/run was deleted, and another command has since taken it over.\n  "
+        "this command lost its lock, locks/run, and another has since taken it over.\n  "
         "Every acknowledged run is kept. Give the command again once that one has ended.");
   }
   roster_.refresh();

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 
 namespace quorra::cli {
@@ -12,9 +13,10 @@ namespace quorra::cli {
 // Everything here throws UserError.
 class Supervisors {
  public:
-  // The first host is this machine; `remote_shell` reaches the others.
+  // The first host is this machine; `remote_shell` reaches the others. `run_lock` is the
+  // command's, if it has one.
   Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
-              std::vector<cluster::HostConfig> host_configs, std::string remote_shell);
+              std::vector<cluster::HostConfig> host_configs, std::string remote_shell, const cluster::NodeLock* run_lock = nullptr);
 
   // Starts any supervisor that is not running.
   void restart();
@@ -34,7 +36,7 @@ class Supervisors {
   std::vector<cluster::HostConfig> host_configs_;
   std::string remote_shell_;
   cluster::Restarter restarter_;
-  cluster::LockKeeper run_lock_;
+  const cluster::NodeLock* run_lock_;
 };
 
 }  // namespace quorra::cli

@@ -105,7 +105,7 @@ json StatusReader::describe(const cluster::NodeSpec& spec, const json* reported)
   json node = reported ? *reported : json{{"state", "down"}};
   node.emplace("problem", "");  // a leader reports those of ranks only
   const bool running = cluster::uses_this_directory(roster_, spec.host_config.host)
-                           ? FileLock::holder(roster_.lock_file(spec.name)).has_value()
+                           ? roster_.is_running(spec.name)
                        : reported ? node["state"] != "down"
                                   : answering_.contains(spec.host_config.host);
   const int pid = pid_here && spec.role != cluster::Role::kEtcd ? *pid_here : node_status.pid;
@@ -138,7 +138,7 @@ json StatusReader::read() {
   json nodes = json::array();
   std::vector<cluster::NodeSpec> specs = roster_.wanted_nodes(study_.server);
   std::ranges::stable_sort(specs, {}, &cluster::NodeSpec::role);
-  const bool launching = FileLock::holder(roster_.lock_file(cluster::Roster::kRunLock)).has_value();
+  const bool launching = roster_.is_running(cluster::Roster::kRunLock);
   bool any_running = false;
   for (const cluster::NodeSpec& spec : specs) {
     json node = describe(spec, reported[spec.name]);

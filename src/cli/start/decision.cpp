@@ -62,15 +62,21 @@ void check_origin(Command command, const Observation& seen) {
   }
 }
 
-void check_not_in_use(const Observation& seen) {
-  const HostState runner = state_of(seen, seen.mode.host);
-  const bool elsewhere = seen.mode.kind == Mode::kRun && seen.mode.host != seen.host &&
-                         runner.running() && !runner.uses_this_directory;
-  if (!seen.run_pid && !elsewhere) return;
+void check_not_in_use(Command command, const Observation& seen) {
+  std::string elsewhere;  // a host whose lock cannot be seen from here
+  for (const auto& [name, host] : seen.hosts) {
+    const bool runs = (seen.mode.kind == Mode::kRun && seen.mode.host == name) ||
+                      (command == Command::kRun && host.launches);
+    if (runs && name != seen.host && host.running() && !host.uses_this_directory) elsewhere = name;
+  }
+  if (!seen.run_pid && elsewhere.empty()) return;
+  const std::string where = !seen.run_pid  ? "on " + elsewhere
+                            : *seen.run_pid ? fmt::format("process {}", *seen.run_pid)
+                                            : "on another machine";
   throw UserError(fmt::format(
       "{0} is in use by another `quorra run` ({1}).\n  Nothing was changed. Watch it "
       "with `quorra status --dir {0}`, or stop it first.",
-      seen.path, seen.run_pid ? fmt::format("process {}", *seen.run_pid) : "on " + seen.mode.host));
+      seen.path, where));
 }
 
 // A reader can start only the hosts that share its directory. If those have no rank, it would wait
@@ -153,7 +159,7 @@ Decision decide(const Request& request, const Observation& seen) {
   // First, since the rest may be about a copy's original.
   check_origin(request.command, seen);
   const bool whole_study = request.command != Command::kServer && request.command != Command::kBoot;
-  whole_study ? check_not_in_use(seen) : check_reachable(seen);
+  whole_study ? check_not_in_use(request.command, seen) : check_reachable(seen);
   if (request.command == Command::kRead) check_reader_can_start_ranks(seen);
   const HostState own = state_of(seen, seen.host);
   if (own.supervisor == Supervisor::kElsewhere && !own.left_behind) {

@@ -41,6 +41,7 @@ struct HostState {
   bool runs_here = false;     // one of its nodes does, on this machine
   bool left_behind = false;   // that was started at a path from which the directory has moved
   bool has_coordinator = false;
+  bool launches = false;  // it says that a `quorra run` is at work there
   std::set<std::string> ranks;
 
   bool running() const { return supervisor != Supervisor::kNone || holds_a_lock; }

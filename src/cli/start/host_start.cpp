@@ -8,6 +8,7 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/host_config.h"
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/files.h"
 #include "study/directory/high_water_mark.h"
@@ -25,25 +26,27 @@ bool is_absent(const std::filesystem::path& path) {
 }
 
 Observation observe(const study::StudyDirectory& directory, cluster::Roster& roster,
-                    const study::Study& study, const Request& request) {
+                    const study::Study& study, const Request& request, const cluster::LockWatch& locks) {
   const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
   Observation seen{.path = directory.path(),
                    .origin = study::examine_origin(directory.path()),
                    .host = cluster::local_host_config(roster, request.host_config).host,
                    .mode = roster.mode(),
-                   .run_pid = FileLock::holder(roster.lock_file(cluster::Roster::kRunLock)),
                    .replicas = study.server.replicas};
+  if (const auto run_lock = roster.lock_file(cluster::Roster::kRunLock); locks.is_held(run_lock))
+    seen.run_pid = cluster::NodeLock::holder(run_lock).value_or(0);
   const bool has_begun = study::FileHighWaterMark(directory, "").read() != 0;
   for (const cluster::NodeSpec& spec : roster.specs()) {
     const std::string& name = spec.host_config.host;
     HostState& host = seen.hosts[name];
     const bool retired = spec.state == cluster::NodeSpec::State::kRetired;
-    const bool locked = FileLock::holder(roster.lock_file(spec.name)).has_value();
+    const bool locked = locks.is_held(roster.lock_file(spec.name));
     const bool here = cluster::local_pid(roster, spec.name).has_value();
     host.holds_a_lock |= locked;
     host.runs_here |= here;
     host.left_behind |= cluster::was_left_behind(directory, roster, spec.name);
     host.has_coordinator |= spec.role == cluster::Role::kCoordinator && !retired;
+    host.launches |= spec.role == cluster::Role::kLauncher && roster.runner(name);
     if (spec.role == cluster::Role::kSupervisor) {
       host.drained = retired;
       host.uses_this_directory = cluster::uses_this_directory(roster, name);
@@ -80,16 +83,19 @@ HostStart prepare_start(const study::StudyDirectory& directory, const study::Stu
   cluster::Roster known(directory, cluster::Roster::Changes::kInMemory);
   known.map().merge(heard);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForOwnSupervisor;
-  Observation seen = observe(directory, known, study, request);
+  cluster::LockWatch locks(known.lock_files());
+  Observation seen = observe(directory, known, study, request, locks);
   while (is_unsettled(seen) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(100ms);
-    seen = observe(directory, known, study, request);
+    locks = cluster::LockWatch(known.lock_files());
+    seen = observe(directory, known, study, request, locks);
   }
 
   const HostStart start{cluster::local_host_config(known, request.host_config),
                         decide(request, seen)};
   if (!start.decision.why_idle.empty()) return start;
 
+  locks.forget_the_silent();
   if (!start.host_config.data_dir.empty())
     study::Trust(directory.path()).make_data_folder(start.host_config.data_dir);
   for (const std::string& host : start.decision.to_stop) stop_here(directory, host);

@@ -40,7 +40,7 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
     }
   }
   if (request.command == Request::Command::kServer &&
-      (roster.mode().kind == cluster::ServerMode::Kind::kDown || roster.mode().reading))
+      (!roster.wants(host_config.host) || roster.mode().reading))
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "api/client/access.h"
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
@@ -13,6 +15,9 @@ namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
+
+constexpr char kWaitingLock[] = "waiting";
+constexpr auto kLongestReading = 10min;
 
 bool is_running(const study::StudyDirectory& directory) try {
   api::ApiClient(api::api_access(directory), 0ms).get("/v1/leader");
@@ -28,7 +33,30 @@ bool was_told_to_stay_up(const study::StudyDirectory& directory) {
   return roster.mode().kind == cluster::ServerMode::Kind::kUp;
 }
 
+// A batch job that was refused would lose its place in the queue. `quorra view` gives way, and the
+// other readers end by themselves.
+void await_reader(const study::StudyDirectory& directory) {
+  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
+  const auto is_read = [&] {
+    roster.refresh();
+    return roster.is_running(cluster::Roster::kRunLock) &&
+           (roster.mode().reading || roster.mode().kind == cluster::ServerMode::Kind::kDown);
+  };
+  if (!is_read() || study::examine_origin(directory.path()) == study::Origin::kMaybeCopy) return;
+  fmt::print(stderr, "Waiting for the command that is using the study to end.\n");
+  const auto waiting = cluster::NodeLock::try_take(directory, roster.lock_file(kWaitingLock));
+  const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
+  const auto deadline = std::chrono::steady_clock::now() + kLongestReading;
+  while (is_read() && !stop_requested && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 }  // namespace
+
+bool reader_should_give_way(const cluster::Roster& roster) {
+  return roster.is_running(kWaitingLock);
+}
 
 StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
                            const HostOptions& host_options, Request::Command command)
@@ -55,6 +83,8 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
   cluster::catch_stop_signals();
   const FileLock setup = lock_for_setup(path);
   directory_ = open_or_create(path, study_, host_options);
+  reading_ = command == Request::Command::kRead;
+  if (!reading_) await_reader(*directory_);
   const auto [host_config, decision] = prepare_start(
       *directory_, study_, {command, asked_host_config(study_, host_options), host_options.group});
   host_config_ = host_config;
@@ -64,7 +94,7 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
     check_same_study(*directory_, roster, study_, !decision.running.empty());
   cluster::stop_processes(roster, {cluster::kLauncherName});
   const bool stays_up = command == Request::Command::kUp;
-  if (!stays_up) run_lock_ = FileLock::take(roster.lock_file(cluster::Roster::kRunLock));
+  if (!stays_up) take_run_lock();
 
   if (decision.was_up) new_host_.emplace(*directory_, roster, host_config_.host);
   std::vector<cluster::HostConfig> host_configs =
@@ -72,19 +102,35 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host,
-                                   command == Request::Command::kRead});
+reading_});
   }
-  supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell);
+  supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell, run_lock_.get());
   supervisors_->keep();
   stop_at_end_ = !decision.was_up;
 }
 
+void StartedStudy::take_run_lock() {
+  run_lock_ =
+      cluster::NodeLock::try_take(*directory_, roster_->lock_file(cluster::Roster::kRunLock));
+  if (!run_lock_) {
+    throw UserError(fmt::format("{} has just been taken by another `quorra run`.\n  Nothing was "
+                                "started. Watch it with `quorra status`, or stop it first.",
+                                directory_->path().string()));
+  }
+  roster_->set_runner(host_config_.host, ProcessId::own());
+}
+
 StartedStudy::~StartedStudy() {
   supervisors_.reset();  // waits for any that a stop could not find yet
-  if (directory_->is_replaced()) return;
+  if (directory_->is_replaced() || (run_lock_ && run_lock_->displaced())) return;
   try {
-    if (run_lock_) stop_launching(*directory_, *roster_);
-    if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) bring_down(*directory_);
+    // The jobs of a launcher that was killed are not a reader's to end: the next will adopt them.
+    if (run_lock_ && !reading_) stop_launching(*directory_, *roster_);
+    if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) {
+      bring_down(*directory_, reading_ ? Jobs::kLeftAlone : Jobs::kEnded);
+    } else if (run_lock_) {
+      roster_->set_runner(host_config_.host, std::nullopt);
+    }
   } catch (const UserError& error) {
     fmt::print(stderr, "warning: the servers may be left running: {}\n", error.what());
   }

@@ -35,18 +35,23 @@ class StartedStudy {
  private:
   void start(const std::filesystem::path& path, const HostOptions& host_options,
              Request::Command command);
+  void take_run_lock();
   void apply_changes();
 
   study::Study study_;
   bool awaits_others_;
-  std::optional<FileLock> run_lock_;
+  std::unique_ptr<cluster::NodeLock> run_lock_;
   std::optional<study::StudyDirectory> directory_;
   std::optional<cluster::Roster> roster_;
   cluster::HostConfig host_config_;
   std::optional<NewHostGuard> new_host_;  // only if the study was up already
   std::optional<Supervisors> supervisors_;
   bool stop_at_end_ = false;
+  bool reading_ = false;
 };
+
+// Whether `quorra run` or `up` is waiting for a reader to stop the servers that it started.
+bool reader_should_give_way(const cluster::Roster& roster);
 
 // Starts the study's servers, and returns once they are ready. They stop when the result is
 // destroyed. It is null if they were running already.

@@ -102,14 +102,14 @@ void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_c
     if (std::ranges::count(host_configs, host, &HostConfig::host) || answering.contains(host))
       continue;
     if (!uses_this_directory(roster, host)) continue;
-    if (FileLock::holder(roster.lock_file(supervisor.name))) continue;
+    if (roster.is_running(supervisor.name)) continue;
     bool emptied = true;
     for (const NodeSpec& spec : roster.specs()) {
       if (spec.host_config.host != host || spec.state == NodeSpec::State::kRetired) continue;
       if (spec.role == Role::kSupervisor) continue;
       const bool out_of_reach = spec.role == Role::kRank && !spec.host_config.data_dir.empty() &&
                                 !is_there(roster.data_dir(spec));
-      if (out_of_reach || FileLock::holder(roster.lock_file(spec.name))) {
+      if (out_of_reach || roster.is_running(spec.name)) {
         emptied = false;
       } else {
         move_to(roster, spec, least_busy(roster, spec.role, host_configs));

@@ -129,4 +129,30 @@ Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell
   return {{hosts.begin(), hosts.end()}, gossip.silent()};
 }
 
+std::set<std::string> hosts_with_open_ports(const study::StudyDirectory& directory,
+                                            const Roster& roster,
+                                            const std::set<std::string>& hosts) {
+  OsLoop loop;
+  OsNetwork network(loop, directory.credentials());
+  std::map<std::string, std::string> open;  // by the node's name
+  std::vector<std::unique_ptr<Link>> calls;
+  for (const NodeSpec& spec : roster.specs()) {
+    const Address address = roster.node_status(spec.name).address;
+    if (!hosts.contains(spec.host_config.host) || spec.state == NodeSpec::State::kRetired ||
+        !address.starts_with(spec.host_config.host + ":")) {
+      continue;
+    }
+    open[spec.name] = spec.host_config.host;
+    const auto on_closed = [&, name = spec.name](const std::string& reason) {
+      if (shows_that_nobody_listens(reason)) open.erase(name);
+      if (open.empty()) loop.stop();
+    };
+    calls.emplace_back(network.connect(address))->start({[](ByteView, Buffer) {}, on_closed});
+  }
+  loop.after(kLongestExchange / 2, [&] { loop.stop(); });
+  if (!open.empty()) loop.run();
+  const auto found = std::views::values(open);
+  return {found.begin(), found.end()};
+}
+
 }  // namespace quorra::cluster

@@ -76,4 +76,9 @@ enum class Tell : uint8_t { kNothing, kNodeSpecs, kMode };
 Replies gossip_once(const study::StudyDirectory& directory, Roster& roster,
                     Tell tell = Tell::kNothing);
 
+// Those of these hosts at which some node's port is not known to be closed. Blocks likewise.
+std::set<std::string> hosts_with_open_ports(const study::StudyDirectory& directory,
+                                            const Roster& roster,
+                                            const std::set<std::string>& hosts);
+
 }  // namespace quorra::cluster

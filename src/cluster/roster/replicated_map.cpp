@@ -52,14 +52,20 @@ void ReplicatedMap::read() {
                : std::max<std::chrono::milliseconds>(kLongestUnread, kUnreadPerItem * items);
   if (!disturbed && !unreadable_ && now < last_read_ + rest) return;
   last_read_ = now;
-  for (const auto& [key, contents] : read_folder(folder_)) {
-    MapItem item{.key = key};
-    const char* end = contents.data() + contents.size();
-    const char* rest = std::from_chars(contents.data(), end, item.version).ptr;
-    if (rest == contents.data() || rest == end) continue;
-    item.text.assign(rest + 1, end);
-    if (is_news(item)) remember(item);
-  }
+  for (const auto& [key, contents] : read_folder(folder_)) take_in(key, contents);
+}
+
+void ReplicatedMap::refresh(const std::string& key) {
+  if (const auto contents = try_read_file(folder_ / key)) take_in(key, *contents);
+}
+
+void ReplicatedMap::take_in(const std::string& key, const std::string& contents) {
+  MapItem item{.key = key};
+  const char* end = contents.data() + contents.size();
+  const char* rest = std::from_chars(contents.data(), end, item.version).ptr;
+  if (rest == contents.data() || rest == end) return;
+  item.text.assign(rest + 1, end);
+  if (is_news(item)) remember(item);
 }
 
 std::vector<MapItem> ReplicatedMap::list() const {
@@ -69,11 +75,15 @@ std::vector<MapItem> ReplicatedMap::list() const {
 
 void ReplicatedMap::post(const std::string& key, const std::string& text) {
   refresh();
+  const auto known = items_.find(key);
+  if (known == items_.end() || known->second.text != text) post_anew(key, text);
+}
+
+void ReplicatedMap::post_anew(const std::string& key, const std::string& text) {
+  refresh();
   uint64_t version = microseconds_now();
-  if (const auto known = items_.find(key); known != items_.end()) {
-    if (known->second.text == text) return;
+  if (const auto known = items_.find(key); known != items_.end())
     version = std::max(version, known->second.version + 1);
-  }
   store({key, version, text});
 }
 

@@ -32,6 +32,8 @@ class ReplicatedMap {
   // Reads what other processes have written. Cheap if there is nothing. If some of that cannot be
   // read, none is taken in, and the next call tries again.
   void refresh();
+  // The same for one item, at the cost of reading one file.
+  void refresh(const std::string& key);
   const std::map<std::string, MapItem>& items() const { return items_; }
   std::vector<MapItem> list() const;
   // Grows whenever items() changes.
@@ -39,11 +41,14 @@ class ReplicatedMap {
 
   // Does nothing if that is the text already. Throws UserError.
   void post(const std::string& key, const std::string& text);
+  // Gives it a new version even so, for an order that must win over any that we have not heard of.
+  void post_anew(const std::string& key, const std::string& text);
   // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
   void merge(const std::vector<MapItem>& items);
 
  private:
   void read();
+  void take_in(const std::string& key, const std::string& contents);
   bool is_news(const MapItem& item) const;
   void remember(const MapItem& item);
   void store(const MapItem& item);

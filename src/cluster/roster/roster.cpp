@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
 
 namespace quorra::protocol {
@@ -43,6 +44,8 @@ constexpr char kExtensionSuffix[] = ".extension";
 constexpr char kNodeStatusSuffix[] = ".presence";
 // With fewer hosts than this, no number of etcd members could survive the loss of any one host.
 constexpr size_t kHostsForQuorum = 3;
+
+std::string runner_key(const std::string& host) { return "run-" + host + kNodeStatusSuffix; }
 
 std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
@@ -123,7 +126,15 @@ void Roster::set(const std::string& name, const NodeStatus& node_status) {
 
 ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(ServerMode{}); }
 
-void Roster::set(const ServerMode& mode) { map_.post(kModeKey, to_text(mode)); }
+void Roster::set(const ServerMode& mode) { map_.post_anew(kModeKey, to_text(mode)); }
+
+std::optional<ProcessId> Roster::runner(const std::string& host) const {
+  return ProcessId::parse(read<std::string>(runner_key(host)).value_or(""));
+}
+
+void Roster::set_runner(const std::string& host, const std::optional<ProcessId>& process) {
+  map_.post(runner_key(host), to_text(process ? process->text() : ""));
+}
 
 std::optional<StudyTexts> Roster::study_texts() const {
   const auto item = map_.items().find("study");
@@ -177,9 +188,7 @@ bool Roster::wants(const std::string& host) const {
   const std::optional<NodeSpec> supervisor = spec(supervisor_name(host));
   if (!supervisor || supervisor->state != NodeSpec::State::kActive || directory_.is_replaced())
     return false;
-  if (now.kind == ServerMode::Kind::kRun && now.host == host) {
-    return !FileLock::is_released(lock_file(kRunLock));
-  }
+  if (now.kind == ServerMode::Kind::kRun && now.host == host) return !run_has_ended(host);
   return now.kind != ServerMode::Kind::kDown;
 }
 
@@ -192,6 +201,28 @@ std::filesystem::path Roster::data_dir(const NodeSpec& spec) const {
 
 std::filesystem::path Roster::lock_file(const std::string& name) const {
   return directory_.path() / study::Entry::kLocks / name;
+}
+
+std::vector<std::filesystem::path> Roster::lock_files() const {
+  std::vector<std::filesystem::path> files = {lock_file(kRunLock)};
+  for (const NodeSpec& spec : specs()) files.push_back(lock_file(spec.name));
+  return files;
+}
+
+bool Roster::is_running(const std::string& name) const {
+  return NodeLock::holder(lock_file(name)).has_value();
+}
+
+bool Roster::run_has_ended(const std::string& host) const try {
+  const std::optional<ProcessId> process = runner(host);
+  if (process && process->runs_here()) return false;
+  // A deleted file does not tell if its holder lives, and it may be put back meanwhile.
+  const std::filesystem::path lock = lock_file(kRunLock);
+  const bool had_file = is_there(lock);
+  if (is_running(kRunLock)) return false;
+  return process || (had_file && is_there(lock));
+} catch (const FileError&) {
+  return false;
 }
 
 }  // namespace quorra::cluster

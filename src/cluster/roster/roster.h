@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/roster/replicated_map.h"
+#include "platform/os/process_id.h"
 #include "protocol/ledger/entry.h"
 #include "study/directory/directory.h"
 
@@ -95,6 +96,10 @@ class Roster {
   void set(const std::string& name, const NodeStatus& node_status);
   ServerMode mode() const;
   void set(const ServerMode& mode);
+  // The `quorra run`, or the reader, that last took kRunLock on this host, until it is known to
+  // have ended.
+  std::optional<ProcessId> runner(const std::string& host) const;
+  void set_runner(const std::string& host, const std::optional<ProcessId>& process);
   // The study as last started, for hosts that do not share the directory.
   std::optional<StudyTexts> study_texts() const;
   void set(const StudyTexts& texts);
@@ -119,6 +124,12 @@ class Roster {
   // Each node holds its lock while it runs, and `quorra run` holds kRunLock.
   std::filesystem::path lock_file(const std::string& name) const;
   static constexpr char kRunLock[] = "run";
+  // Those of all nodes, and kRunLock.
+  std::vector<std::filesystem::path> lock_files() const;
+  // As NodeLock::holder() tells.
+  bool is_running(const std::string& name) const;
+  // Whether the `quorra run` of this host, which is this machine, has surely ended.
+  bool run_has_ended(const std::string& host) const;
 
  private:
   template <class T>

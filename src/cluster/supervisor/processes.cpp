@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cluster/roster/node_lock.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -28,8 +30,6 @@ constexpr auto kSoundLife = 3s;  // a node that lived this long is restarted at 
 constexpr auto kGraceOfServers = 5s;
 constexpr auto kGraceOfLauncher = 20s;
 constexpr auto kGraceOfOverseers = 45s;
-// Long enough not to hinder the deletion of a whole study.
-constexpr auto kWaitBeforeRetaking = 350ms;
 
 std::atomic<bool> stop_requested;
 
@@ -59,15 +59,42 @@ std::string command_line_of(int pid) {
   return try_read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
 }
 
-// If the process is the named node of this directory, waits a while for it to hold its lock.
-void await_lock(const Roster& roster, const std::string& name, int pid) {
-  const std::string words =
-      fmt::format("\0{}\0--dir\0{}\0"sv, name, roster.directory().path().string());
-  const auto deadline = std::chrono::steady_clock::now() + kGraceOfServers;
-  while (command_line_of(pid).ends_with(words) && !FileLock::holder(roster.lock_file(name)) &&
-         !roster.directory().is_replaced() && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(5ms);
+// The name in its command line, if the process is one of this user's nodes in this very directory.
+std::optional<std::string> node_name_of(int pid, const std::filesystem::path& directory) try {
+  constexpr auto kOption = "\0--name\0"sv;
+  const std::string words = command_line_of(pid);
+  const size_t option = words.rfind(kOption);
+  if (option == words.npos || words.find("\0node\0"sv) > option ||
+      !words.ends_with(fmt::format("\0--dir\0{}\0"sv, directory.string()))) {
+    return std::nullopt;
   }
+  // In a container, the same path may lead elsewhere.
+  const std::string process = fmt::format("/proc/{}", pid);
+  struct stat status;
+  if (::stat(process.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
+      !is_same_file(process + "/root" + directory.string(), directory)) {
+    return std::nullopt;
+  }
+  return &words[option + kOption.size()];
+} catch (const FileError& error) {
+  if (may_pass(error.code())) throw;
+  return std::nullopt;
+}
+
+// By pid: this directory's nodes, and those of `names` that only their locks show.
+std::map<int, std::string> local_processes(const Roster& roster,
+                                           const std::vector<std::string>& names) {
+  std::map<int, std::string> found;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const int pid = std::atoi(entry.path().filename().c_str());
+    if (pid <= 0 || pid == ::getpid()) continue;
+    if (auto name = node_name_of(pid, roster.directory().path())) found[pid] = std::move(*name);
+  }
+  for (const std::string& name : names) {
+    if (const std::optional<int> pid = local_pid(roster, name)) found[*pid] = name;
+  }
+  if (roster.directory().is_replaced()) found.clear();
+  return found;
 }
 
 std::chrono::seconds grace_of(const std::string& name) {
@@ -92,7 +119,7 @@ const std::atomic<bool>& catch_stop_signals() {
 }
 
 std::optional<int> local_pid(const Roster& roster, const std::string& name) {
-  const int pid = FileLock::holder(roster.lock_file(name)).value_or(0);
+  const int pid = NodeLock::holder(roster.lock_file(name)).value_or(0);
   if (pid == 0 || roster.directory().is_replaced()) return std::nullopt;
   // On a shared file system the pid may be another machine's.
   const bool named = command_line_of(pid).find('\0' + name + '\0') != std::string::npos;
@@ -109,35 +136,27 @@ bool was_left_behind(const study::StudyDirectory& directory, const Roster& roste
   return !is_same_file(&words[option + kOption.size()], directory.path());
 }
 
-bool LockKeeper::keep() {
-  if (!FileLock::is_lost(lock_file_)) {
-    lost_since_.reset();
-    return true;
-  }
-  const auto now = std::chrono::steady_clock::now();
-  if (!lost_since_) lost_since_ = now;
-  if (now - *lost_since_ < kWaitBeforeRetaking || directory_.is_replaced()) return true;
-  return FileLock::retake(lock_file_);
-}
-
-void await_locks(const Roster& roster) {
-  for (const NodeSpec& spec : roster.specs())
-    await_lock(roster, spec.name, roster.node_status(spec.name).pid);
+std::set<std::string> local_nodes(const Roster& roster) {
+  std::vector<std::string> names;
+  for (const NodeSpec& spec : roster.specs()) names.push_back(spec.name);
+  std::set<std::string> running;
+  for (const auto& [pid, name] : local_processes(roster, names)) running.insert(name);
+  return running;
 }
 
 void stop_processes(const Roster& roster, const std::vector<std::string>& names) {
-  std::map<std::string, int> stopping;
-  for (const std::string& name : names) {
-    if (const auto pid = local_pid(roster, name)) {
-      ::kill(*pid, SIGTERM);
-      ::kill(*pid, SIGCONT);
-      stopping[name] = *pid;
-    }
+  std::vector<std::pair<std::string, ProcessId>> stopping;
+  for (const auto& [pid, name] : local_processes(roster, names)) {
+    const std::optional<ProcessId> process = ProcessId::of(pid);
+    if (!process || !std::ranges::count(names, name)) continue;
+    ::kill(pid, SIGTERM);
+    ::kill(pid, SIGCONT);
+    stopping.emplace_back(name, *process);
   }
   const auto began = std::chrono::steady_clock::now();
-  for (const auto& [name, pid] : stopping) {
-    while (FileLock::holder(roster.lock_file(name)) == pid) {
-      if (std::chrono::steady_clock::now() - began > grace_of(name)) ::kill(pid, SIGKILL);
+  for (const auto& [name, process] : stopping) {
+    while (!process.has_ended()) {
+      if (std::chrono::steady_clock::now() - began > grace_of(name)) ::kill(process.pid, SIGKILL);
       std::this_thread::sleep_for(5ms);
     }
   }
@@ -157,7 +176,7 @@ Restarter::Restarter(const study::StudyDirectory& directory, const Roster& roste
 void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remote_shell) {
   Child& child = children_[spec.name];
   if (child.pid || Clock::now() < child.next_start) return;
-  if (FileLock::holder(roster_.lock_file(spec.name))) return;
+  if (roster_.is_running(spec.name)) return;
 
   std::vector<std::string> words = {own_program(), "node",  name_of(spec.role), "--name",
                                     spec.name,     "--dir", directory_.path()};
@@ -176,12 +195,11 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
 
 void Restarter::await_newborns() {
   for (const auto& [name, child] : children_) {
-    while (child.pid && !FileLock::holder(roster_.lock_file(name)) &&
+    while (child.pid && !roster_.is_running(name) &&
            Clock::now() - child.started < kGraceOfServers) {
       std::this_thread::sleep_for(5ms);
       reap();
     }
-    await_lock(roster_, name, child.pid);  // an older child's lock file may have been deleted
   }
 }
 

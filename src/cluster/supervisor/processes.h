@@ -1,11 +1,12 @@
-// Starting and stopping `quorra node` processes. A node is running for as long as its lock is held,
-// whoever started it, so orphans need no special care.
+// Starting and stopping `quorra node` processes. A node is running for as long as it keeps its
+// NodeLock, whoever started it, so orphans need no special care.
 #pragma once
 
 #include <atomic>
 #include <chrono>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,27 +29,9 @@ std::optional<int> local_pid(const Roster& roster, const std::string& name);
 bool was_left_behind(const study::StudyDirectory& directory, const Roster& roster,
                      const std::string& name);
 
-// Keeps this process's lock in locks/, though a cleaner of old files may delete it.
-class LockKeeper {
- public:
-  LockKeeper(const study::StudyDirectory& directory, std::filesystem::path lock_file)
-      : directory_(directory), lock_file_(std::move(lock_file)) {}
-
-  // Call it a few times a second. False if another process has taken the lock meanwhile, so that
-  // this one must stop. Throws UserError.
-  bool keep();
-  // Whether keep() is waiting to take the lock again.
-  bool lost() const { return lost_since_.has_value(); }
-
- private:
-  const study::StudyDirectory& directory_;
-  std::filesystem::path lock_file_;
-  std::optional<std::chrono::steady_clock::time_point> lost_since_;
-};
-
-// Waits a while for this machine's nodes to take again any locks whose files were deleted. Until
-// then, a stop would overlook them.
-void await_locks(const Roster& roster);
+// The names of this directory's nodes that run on this machine. They are also looked for among its
+// processes, so no file need say so.
+std::set<std::string> local_nodes(const Roster& roster);
 
 // Asks those of the named that run on this machine to stop, kills any that linger, and returns
 // when they have gone.

@@ -66,6 +66,9 @@ void Supervisor::tick() {
     disturbed_ = now;
     log_failure([this] { follow_roster(); });
   }
+  // So that other hosts, which may not see its lock, let another be started.
+  if (roster_.runner(host_) && roster_.run_has_ended(host_))
+    log_failure([this] { roster_.set_runner(host_, std::nullopt); });
   for (const std::string& name : to_stop_) {
     if (const auto pid = local_pid(roster_, name)) ::kill(*pid, SIGTERM);
   }
@@ -184,7 +187,9 @@ void Supervisor::stop_host() {
   restarter_.await_newborns();
   std::vector<NodeSpec> specs = roster_.specs();
   std::erase_if(specs, [&](const NodeSpec& spec) {
-    return spec.host_config.host != host_ || spec.role == Role::kSupervisor;
+    // A node that runs here for a host with another directory has been replaced there.
+    const std::string& host = spec.host_config.host;
+    return spec.role == Role::kSupervisor || (host != host_ && uses_this_directory(roster_, host));
   });
   stop_nodes(roster_, specs);
 }

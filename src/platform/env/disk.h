@@ -37,6 +37,9 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
+  // Whether an earlier process may still finish an append that it had begun. Its files must then
+  // not be appended to.
+  virtual bool may_get_late_writes() const { return false; }
   virtual std::vector<std::string> list() const = 0;
   // As far as the file system tells: a quota may end it sooner.
   virtual uint64_t free_bytes() const = 0;

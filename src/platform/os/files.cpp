@@ -155,6 +155,21 @@ struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 }
 
+// The caller has held_mutex. False if `use` says so, or the file cannot be opened.
+bool use_lock_file(const fs::path& path, int flags, const auto& use) {
+  if (const std::optional<int> held = descriptor_holding(path)) return use(*held);
+  const Descriptor file(open_file(path.c_str(), flags));
+  return file && use(file.get());
+}
+
+// False if another process has it.
+bool set_lock(int descriptor, int command, const fs::path& path) {
+  struct flock range = whole_file();
+  if (TEMP_FAILURE_RETRY(::fcntl(descriptor, command, &range)) == 0) return true;
+  if (errno != EACCES && errno != EAGAIN) fail("lock", path, errno);
+  return false;
+}
+
 }  // namespace
 
 bool may_pass(int error) {
@@ -259,11 +274,7 @@ FileLock::~FileLock() {
 }
 
 bool FileLock::lock(int command) {
-  struct flock range = whole_file();
-  if (TEMP_FAILURE_RETRY(::fcntl(descriptor_, command, &range)) != 0) {
-    if (errno != EACCES && errno != EAGAIN) fail("lock", path_, errno);
-    return false;
-  }
+  if (!set_lock(descriptor_, command, path_)) return false;
   const std::lock_guard guard(held_mutex);
   held_by_descriptor[descriptor_] = path_;
   return true;
@@ -286,8 +297,10 @@ bool FileLock::is_lost(const fs::path& path) {
   if (!descriptor) return false;
   struct stat named, held;
   if (::stat(path.c_str(), &named) != 0) return errno == ENOENT;
-  if (::fstat(*descriptor, &held) != 0) return errno == ESTALE;
-  return named.st_ino != held.st_ino;
+  char byte;
+  const bool usable = look(
+      [&] { return ::fstat(*descriptor, &held) == 0 && ::pread(*descriptor, &byte, 1, 0) >= 0; });
+  return !usable || named.st_ino != held.st_ino;
 }
 
 bool FileLock::retake(const fs::path& path) {
@@ -301,20 +314,46 @@ bool FileLock::retake(const fs::path& path) {
       if (!descriptor) return false;
       if (::dup3(fresh.descriptor_, *descriptor, O_CLOEXEC) < 0) fail("lock", path, errno);
     }
-    struct flock range = whole_file();
-    return TEMP_FAILURE_RETRY(::fcntl(*descriptor, F_SETLK, &range)) == 0;
+    return set_lock(*descriptor, F_SETLK, path);
   };
   // It is locked before it gets its name, or it would seem released for a moment.
   const fs::path draft = draft_of(path);
-  const bool named = move_to(draft) && ::link(draft.c_str(), path.c_str()) == 0;
+  bool named = false;
+  try {
+    named = move_to(draft) && ::link(draft.c_str(), path.c_str()) == 0;
+  } catch (const FileError&) {
+    // No file can be made here, but the old one may still be there.
+  }
   ::unlink(draft.c_str());
   return named || move_to(path);
 }
 
-bool FileLock::is_released(const fs::path& path) {
-  // Looked for on both sides, since it may be deleted or put back meanwhile.
-  const auto exists = [&] { return ::access(path.c_str(), F_OK) == 0; };
-  return exists() && !holder(path) && exists();
+bool FileLock::renew(const fs::path& path) {
+  const std::lock_guard guard(held_mutex);
+  const std::optional<int> descriptor = descriptor_holding(path);
+  QUORRA_CHECK(descriptor.has_value());
+  return set_lock(*descriptor, F_SETLK, path);
+}
+
+FileLock::Facts FileLock::examine(const fs::path& path) {
+  const std::lock_guard guard(held_mutex);
+  char note[256];
+  ssize_t size = 0;
+  struct stat status;
+  const bool seen = look([&] {
+    return use_lock_file(path, O_RDONLY, [&](int file) {
+      return ::fstat(file, &status) == 0 && (size = ::pread(file, note, sizeof note, 0)) >= 0;
+    });
+  });
+  if (seen) return {std::string(note, size), status.st_dev, status.st_ino};
+  if (shows_absence(errno)) return {};
+  throw FileError("read", path, errno);
+}
+
+void FileLock::write_note(const fs::path& path, std::string_view note) {
+  const std::lock_guard guard(held_mutex);
+  use_lock_file(path, O_WRONLY | O_NOFOLLOW,
+                [&](int file) { return ::pwrite(file, note.data(), note.size(), 0) >= 0; });
 }
 
 std::optional<int> FileLock::holder(const fs::path& path) {

@@ -2,6 +2,7 @@
 // look that fails is repeated a few times, within a tenth of a second, and then throws FileError.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -65,7 +66,8 @@ void replace_hint(const std::filesystem::path& path, std::string_view contents);
 void sync_file_system(const std::filesystem::path& folder);
 
 // A lock that lasts until it is destroyed or its process ends, however that happens. Its children
-// do not inherit it. A process must not take a lock that it holds.
+// do not inherit it. A process must not take a lock that it holds. Network file systems may drop
+// it, or not show it to other machines, so a free lock does not prove that nobody is at work.
 class FileLock {
  public:
   // Nothing if another process holds it. Throws UserError.
@@ -74,14 +76,26 @@ class FileLock {
   // The holder's process id; nothing if there is none. It is 0 if the process cannot be seen from
   // here, or the lock could not be examined.
   static std::optional<int> holder(const std::filesystem::path& path);
-  // Whether its file is there, and has no holder. A deleted file does not tell if its holder lives.
-  static bool is_released(const std::filesystem::path& path);
 
-  // Whether this process took the lock, and its file has since been deleted or replaced. Others
-  // then see the lock as free.
+  // A lock's file may hold a short note. Only these may open it, since a process loses its lock
+  // when it closes any descriptor of the file.
+  struct Facts {
+    std::string note;
+    uint64_t device = 0;
+    uint64_t inode = 0;
+  };
+  // All empty if there is no such file.
+  static Facts examine(const std::filesystem::path& path);
+  // Over the start of the file, as far as the disk allows.
+  static void write_note(const std::filesystem::path& path, std::string_view note);
+
+  // These are for a lock that this process took. It is lost if its file has been deleted or
+  // replaced, or can no longer be used, as after an eviction.
   static bool is_lost(const std::filesystem::path& path);
-  // Takes a lost lock again. False if another process has it now. Throws UserError.
+  // Takes a lost lock again. False if another process has it now.
   static bool retake(const std::filesystem::path& path);
+  // The same, for a lock that the file system may have dropped without a word.
+  static bool renew(const std::filesystem::path& path);
 
   FileLock(FileLock&& other) noexcept;
   FileLock& operator=(FileLock other) noexcept;

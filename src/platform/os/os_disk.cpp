@@ -13,6 +13,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/os_file.h"
+#include "platform/os/process_id.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -29,66 +30,184 @@ bool lock_directory(int directory) {
   return false;
 }
 
-class OsDisk final : public Disk {
- public:
-  OsDisk(fs::path path, Descriptor directory)
-      : path_(std::move(path)), directory_(std::move(directory)) {}
+[[noreturn]] void refuse_second_writer(const fs::path& path) {
+  throw UserError(fmt::format(
+      "another process is using the directory {}.\n  Two nodes there would destroy each other's "
+      "data, so this one has not started.\n  Stop the other, or give this one its own directory.",
+      path.string()));
+}
 
-  std::vector<std::string> list() const override {
-    std::vector<std::string> names;
+constexpr std::string_view kPermitPrefix = ".writer-";
+
+std::vector<std::string> files_in(const fs::path& path) {
+  std::vector<std::string> names;
     std::error_code error;
-    for (fs::directory_iterator entry = open_folder(path_, error), end; entry != end;
+    for (fs::directory_iterator entry = open_folder(path, error), end; entry != end;
          entry.increment(error)) {
       std::error_code unseen;
       if (entry->is_regular_file(unseen)) names.push_back(entry->path().filename());
       if (unseen && may_pass(unseen.value()))
         throw_disk_error("examine", entry->path(), unseen.value());
     }
-    if (error) throw_disk_error("list", path_, error.value());
+    if (error) throw_disk_error("list", path, error.value());
     std::ranges::sort(names);
+    return names;
+}
+
+// The right to write in a directory, which is an empty file there that is named after its owner.
+// Each newcomer makes its own and then removes all others, so of any two at most one keeps it.
+class Permit {
+ public:
+  Permit(fs::path path, Descriptor directory)
+      : path_(std::move(path)), directory_(std::move(directory)) {
+    struct stat status;
+    if (::fstat(directory_.get(), &status) != 0) throw_disk_error("examine", path_, errno);
+    // A copy of the directory has the permit of the original's writer, who is not in the way.
+    const std::string ending = fmt::format("-in-{}-{}", status.st_dev, status.st_ino);
+    name_ = fmt::format("{}{}{}", kPermitPrefix, ProcessId::own().text(), ending);
+
+    const std::vector<std::string> earlier = others();
+    for (const std::string& name : earlier) {
+      const auto owner = ProcessId::parse(name.substr(kPermitPrefix.size()));
+      if (owner && owner->runs_here() && name.ends_with(ending)) refuse_second_writer(path_);
+      revoked_a_strangers_ |= !owner || !owner->is_here();
+    }
+    // A rank must be able to start on a full disk, since it then frees some.
+    if (!Descriptor(open_file_at(folder(), name_.c_str(), O_WRONLY | O_CREAT, 0600)) &&
+        (earlier.empty() || ::renameat(folder(), earlier[0].c_str(), folder(), name_.c_str()))) {
+      throw_disk_error("write in", path_, errno);
+    }
+    for (const std::string& name : others()) {
+      if (::unlinkat(folder(), name.c_str(), 0) != 0 && errno != ENOENT)
+        throw_disk_error("remove", path_ / name, errno);
+    }
+  }
+
+  int folder() const { return directory_.get(); }
+  bool revoked_a_strangers() const { return revoked_a_strangers_; }
+
+  // Asks the file server, and not this machine's cache. Throws DiskError.
+  void check() const {
+    struct statx status {};
+    const bool seen =
+        ::statx(folder(), name_.c_str(), AT_STATX_FORCE_SYNC, STATX_NLINK, &status) == 0;
+    if (seen && status.stx_nlink > 0) return;
+    if (!seen && errno != ENOENT) throw_disk_error("examine", path_ / name_, errno);
+    throw DiskError(
+        "its files were removed or replaced while it ran, or another process has taken them over");
+  }
+
+  void give_up() const {
+    ::unlinkat(folder(), name_.c_str(), 0);
+    ::flock(folder(), LOCK_UN);
+  }
+
+ private:
+  std::vector<std::string> others() const {
+    std::vector<std::string> names = files_in(path_);
+    std::erase_if(names, [&](const std::string& name) {
+      return !name.starts_with(kPermitPrefix) || name == name_;
+    });
+    return names;
+  }
+
+  const fs::path path_;
+  const Descriptor directory_;
+  std::string name_;
+  bool revoked_a_strangers_ = false;
+};
+
+class FencedFile final : public File {
+ public:
+  FencedFile(std::shared_ptr<File> file, std::shared_ptr<const Permit> permit)
+      : file_(std::move(file)), permit_(std::move(permit)) {}
+
+  uint64_t size() const override { return file_->size(); }
+  void read(uint64_t offset, MutableBytes out) const override { file_->read(offset, out); }
+  void drop_cache() override { file_->drop_cache(); }
+
+  void append(std::span<const ByteView> pieces) override {
+    permit_->check();
+    file_->append(pieces);
+  }
+
+  void overwrite(uint64_t offset, ByteView bytes) override {
+    permit_->check();
+    file_->overwrite(offset, bytes);
+  }
+
+  // Checked afterwards. A successor reads only after it has revoked the permit, so it then sees all
+  // that this process was ever told is stored.
+  void sync() override {
+    file_->sync();
+    permit_->check();
+  }
+
+ private:
+  const std::shared_ptr<File> file_;
+  const std::shared_ptr<const Permit> permit_;
+};
+
+class OsDisk final : public Disk {
+ public:
+  OsDisk(fs::path path, Descriptor directory)
+      : path_(std::move(path)), permit_(std::make_shared<Permit>(path_, std::move(directory))) {}
+  ~OsDisk() override { permit_->give_up(); }
+
+  bool may_get_late_writes() const override { return permit_->revoked_a_strangers(); }
+
+  std::vector<std::string> list() const override {
+    std::vector<std::string> names = files_in(path_);
+    std::erase_if(names, [](const std::string& name) { return name.starts_with(kPermitPrefix); });
     return names;
   }
 
   uint64_t free_bytes() const override {
     struct statvfs status;
-    const bool known = fstatvfs(directory_.get(), &status) == 0 && status.f_blocks > 0;
+    const bool known = fstatvfs(permit_->folder(), &status) == 0 && status.f_blocks > 0;
     return known ? uint64_t(status.f_bavail) * status.f_frsize : UINT64_MAX;
   }
 
   std::shared_ptr<File> open(const std::string& name) override { return open_with(name, 0); }
 
   std::shared_ptr<File> create(const std::string& name) override {
-    remove(name);  // Truncating would empty it under its readers.
+    // Only a file that was seen before the permit was checked is removed, or a process that froze
+    // here could remove its successor's. Truncating would empty it under its readers.
+    if (faccessat(permit_->folder(), name.c_str(), F_OK, 0) == 0) remove(name);
+    permit_->check();
     return open_with(name, O_CREAT | O_EXCL);
   }
 
   void rename(const std::string& from, const std::string& to) override {
-    if (renameat(directory_.get(), from.c_str(), directory_.get(), to.c_str()) != 0) {
+    permit_->check();
+    if (renameat(permit_->folder(), from.c_str(), permit_->folder(), to.c_str()) != 0) {
       throw_disk_error("rename", path_ / from, errno);
     }
   }
 
   void remove(const std::string& name) override {
-    if (unlinkat(directory_.get(), name.c_str(), 0) != 0 && errno != ENOENT) {
+    permit_->check();
+    if (unlinkat(permit_->folder(), name.c_str(), 0) != 0 && errno != ENOENT) {
       throw_disk_error("remove", path_ / name, errno);
     }
   }
 
   void sync_names() override {
-    if (fsync(directory_.get()) != 0) throw_disk_error("sync", path_, errno);
+    if (fsync(permit_->folder()) != 0) throw_disk_error("sync", path_, errno);
+    permit_->check();
   }
 
  private:
   std::shared_ptr<File> open_with(const std::string& name, int flags) {
     const fs::path path = path_ / name;
-    Descriptor file(open_file_at(directory_.get(), name.c_str(), flags | O_RDWR, 0600));
-    if (file) return make_os_file(std::move(file), path);
+    Descriptor file(open_file_at(permit_->folder(), name.c_str(), flags | O_RDWR, 0600));
+    if (file) return std::make_shared<FencedFile>(make_os_file(std::move(file), path), permit_);
     if (errno == ENOENT && flags == 0) throw CorruptData(path.string() + " is missing");
     throw_disk_error("open", path, errno);
   }
 
   const fs::path path_;
-  const Descriptor directory_;
+  const std::shared_ptr<const Permit> permit_;
 };
 
 Descriptor open_directory(const fs::path& path) {
@@ -99,7 +218,11 @@ Descriptor open_directory(const fs::path& path) {
 void make_directories(const fs::path& path) {
   if (access(path.c_str(), F_OK) == 0 || !path.has_relative_path()) return;
   make_directories(path.parent_path());
-  if (mkdir(path.c_str(), 0700) == 0) fsync(open_directory(path.parent_path()).get());
+  if (mkdir(path.c_str(), 0700) != 0) return;
+  if (const Descriptor above = open_directory(path.parent_path());
+      (!above || fsync(above.get()) != 0) && may_pass(errno)) {
+    throw_disk_error("sync", path.parent_path(), errno);
+  }
 }
 
 }  // namespace
@@ -114,12 +237,7 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory) {
         "  Check the path and its permissions.",
         path.string(), error_text()));
   }
-  if (!lock_directory(descriptor.get())) {
-    throw UserError(fmt::format(
-        "another process is using the directory {}.\n  Two nodes there would destroy each other's "
-        "data, so this one has not started.\n  Stop the other, or give this one its own directory.",
-        path.string()));
-  }
+  if (!lock_directory(descriptor.get())) refuse_second_writer(path);
   return std::make_unique<OsDisk>(path, std::move(descriptor));
 }
 

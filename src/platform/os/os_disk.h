@@ -7,9 +7,12 @@
 
 namespace quorra::inline platform {
 
-// Creates `directory` if need be, for its owner alone, and keeps other processes out of it for as
-// long as the Disk lives. Throws UserError if one is there already, or if it cannot be used.
-// list() shows only regular files.
+// Creates `directory` if need be, for its owner alone. Throws UserError if it cannot be used, or if
+// another process is known to be using it. list() shows only regular files.
+//
+// Locks may fail to tell of such a process, so any that is there is *fenced* before this returns:
+// each write or sync that it begins from then on throws DiskError, as does a sync that was under
+// way. So the new Disk shows all that the old one ever reported as synced.
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& directory);
 
 }  // namespace quorra::inline platform

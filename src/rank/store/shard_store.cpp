@@ -81,7 +81,7 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
       volume.disk.remove(name);
     } else if (const StoredFile& stored = store->files_.at(name);
                stored.segments[0]->label().kind == SegmentKind::kArchive &&
-               stored.bytes == file->size()) {
+               stored.bytes == file->size() && !volume.disk.may_get_late_writes()) {
       // It is sound throughout. Archives are never removed, so each restart would cost a
       // descriptor.
       store->archive_.file = file;

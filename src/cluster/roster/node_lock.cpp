@@ -1,0 +1,178 @@
+#include "cluster/roster/node_lock.h"
+
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <sstream>
+
+namespace quorra::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kBeat = 500ms;
+constexpr auto kLongestSilence = 3s;
+constexpr auto kPoll = 50ms;
+// Long enough not to hinder the deletion of a whole study.
+constexpr auto kWaitBeforeRetaking = 350ms;
+constexpr int kMostRefusals = 3;
+// Each note covers the last, so the file needs no more room once it has had one.
+constexpr size_t kNoteWidth = 127;
+
+std::chrono::milliseconds time_of_day() {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
+
+void write_note(const fs::path& file, const std::string& note) {
+  FileLock::write_note(file, fmt::format("{:{}}\n", note, kNoteWidth));
+}
+
+// A holder that a lock's file names, and that may be running.
+struct Claim {
+  ProcessId process;
+  std::chrono::milliseconds last_beat;
+  bool certain;  // it runs on this machine, and this is its very file
+  std::string note;
+};
+
+std::optional<Claim> claim_in(const FileLock::Facts& facts) {
+  std::string name;
+  uint64_t device = 0, inode = 0, time = 0;
+  if (!(std::istringstream(facts.note) >> name >> device >> inode >> time)) return std::nullopt;
+  const std::optional<ProcessId> process = ProcessId::parse(name);
+  if (!process || process->has_ended()) return std::nullopt;
+  // A copy of the file names the original's holder. Through another mount, the device differs.
+  if (process->is_here() && inode != facts.inode) return std::nullopt;
+  return Claim{*process, std::chrono::milliseconds(time & INT64_MAX),
+               process->is_here() && device == facts.device, facts.note};
+}
+
+std::optional<Claim> claim_on(const fs::path& file) { return claim_in(FileLock::examine(file)); }
+
+}  // namespace
+
+std::unique_ptr<NodeLock> NodeLock::try_take(const study::StudyDirectory& directory,
+                                             const fs::path& file,
+                                             std::function<void()> on_displaced) {
+  FileLock::examine(file);  // so that a file which cannot be read is named, and not taken for held
+  if (const LockWatch watch({file}); watch.is_held_by_a_node(file)) return nullptr;
+  std::optional<FileLock> lock = FileLock::try_take(file);
+  if (!lock) return nullptr;
+  return std::unique_ptr<NodeLock>(
+      new NodeLock(directory, file, std::move(*lock), std::move(on_displaced)));
+}
+
+NodeLock::NodeLock(study::StudyDirectory directory, fs::path file, FileLock lock,
+                   std::function<void()> on_displaced)
+    : directory_(std::move(directory)),
+      file_(std::move(file)),
+      lock_(std::move(lock)),
+      on_displaced_(std::move(on_displaced)) {
+  const FileLock::Facts facts = FileLock::examine(file_);
+  inherited_ = facts.note;
+  beat(facts);
+  keeper_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
+}
+
+NodeLock::~NodeLock() {
+  keeper_ = {};
+  try {
+    if (ProcessId::parse(FileLock::examine(file_).note) == self_) write_note(file_, "");
+  } catch (const FileError&) {
+    // It will be found silent instead.
+  }
+  if (until_exit_) std::move(lock_).hold_until_exit();
+}
+
+std::optional<int> NodeLock::holder(const fs::path& file) try {
+  const std::optional<Claim> claim = claim_on(file);
+  if (claim && claim->certain) return claim->process.pid;
+  if (const std::optional<int> locker = FileLock::holder(file)) return locker;
+  if (claim && std::chrono::abs(time_of_day() - claim->last_beat) < kLongestSilence) return 0;
+  return std::nullopt;
+} catch (const FileError&) {
+  return FileLock::holder(file).value_or(0);
+}
+
+void NodeLock::keep(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock waiting(mutex);
+  std::condition_variable_any never;
+  while (!displaced_) {
+    never.wait_for(waiting, stop, deleted_since_ ? kPoll : kBeat, [] { return false; });
+    if (stop.stop_requested()) return;
+    try {
+      displaced_ = !renew();
+    } catch (const UserError&) {
+      // The file system is failing. That does not show that another process is here.
+    }
+  }
+  if (on_displaced_) on_displaced_();
+}
+
+// False if another process has taken this one's place. A newcomer writes its note only once it has
+// found this one dead or silent, and may be at work already. So it is the older that gives way.
+bool NodeLock::renew() {
+  if (FileLock::is_lost(file_)) {
+    if (!deleted_since_) deleted_since_ = Clock::now();
+    if (Clock::now() - *deleted_since_ < kWaitBeforeRetaking || directory_.is_replaced())
+      return true;
+    if (!FileLock::retake(file_)) return false;
+  }
+  deleted_since_.reset();
+  const FileLock::Facts facts = FileLock::examine(file_);
+  const std::optional<Claim> claim = claim_in(facts);
+  if (claim && claim->process != self_ && claim->note != inherited_) return false;
+  // In this order, because NFS sends a file's writes to the server when it is locked.
+  beat(facts);
+  refusals_ = FileLock::renew(file_) ? 0 : refusals_ + 1;
+  return refusals_ < kMostRefusals;
+}
+
+void NodeLock::beat(const FileLock::Facts& facts) const {
+  write_note(file_, fmt::format("{} {} {} {}", self_.text(), facts.device, facts.inode,
+                                time_of_day().count()));
+}
+
+LockWatch::LockWatch(const std::vector<fs::path>& files) {
+  // Whether there is no more need to watch it. One that cannot be examined counts as held anyway.
+  const auto is_settled = [this](const fs::path& file) {
+    try {
+      const std::optional<Claim> claim = claim_on(file);
+      if (!claim || claim->certain || FileLock::holder(file)) return true;
+      if (silent_.try_emplace(file, claim->note).first->second == claim->note) return false;
+      beating_.insert(file);
+    } catch (const FileError&) {
+    }
+    return true;
+  };
+  std::set<fs::path> watched(files.begin(), files.end());
+  std::erase_if(watched, is_settled);
+  for (const auto deadline = Clock::now() + kLongestSilence;
+       !watched.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(kPoll);
+    std::erase_if(watched, is_settled);
+  }
+  std::erase_if(silent_, [&](const auto& each) { return !watched.contains(each.first); });
+}
+
+bool LockWatch::is_held(const fs::path& file) const {
+  return beating_.contains(file) || NodeLock::holder(file);
+}
+
+bool LockWatch::is_held_by_a_node(const fs::path& file) const try {
+  return claim_on(file) && is_held(file);
+} catch (const FileError&) {
+  return true;
+}
+
+void LockWatch::forget_the_silent() const {
+  for (const auto& [file, note] : silent_) {
+    if (FileLock::examine(file).note == note) write_note(file, "");
+  }
+}
+
+}  // namespace quorra::cluster
