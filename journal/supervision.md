@@ -27,7 +27,7 @@ a spare with no further mechanism.
 A node is running while it holds its lock file. Pids in files go stale; the lock cannot. So the
 supervisor has no state, orphans are adopted without any code for it, and nodes can restart their
 supervisor just as it restarts them. The servers of a `quorra run` watch its lock in the same way, and
-stop when it is killed.
+stop when it is killed. This trusted a free lock too far, and [a heartbeat and a fence](bugs/dropped-locks-start-each-rank-twice.md) were added.
 
 ## What went wrong
 

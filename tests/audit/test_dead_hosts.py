@@ -96,7 +96,6 @@ def test_a_drain_waits_for_etcd_itself_to_stop(make_faulty_cluster, faults):
     assert result.returncode != 0 or not alive, f"{result.stdout} But that etcd still serves."
 
 
-@pytest.mark.xfail(reason="down blames a host that has just joined")
 def test_down_waits_for_a_host_that_has_just_joined(make_faulty_cluster, faults):
     study = synthetic_study(8, changes={"server": {"ranks": 3}})
     first, second, third = hosts = [make_faulty_cluster(study) for _ in range(3)]

@@ -12,14 +12,13 @@ from pathlib import Path
 import pytest
 
 import quorra
-from support.cluster import Cluster, within
+from support.cluster import Cluster, send_signal, within
 from support.launched import job_processes, said, script_solver, wait_until_holding
 from support.preload import HOLD
 from support.studies import check_file, play, synthetic_study
 from support.synthetic import Ensemble
 
 
-@pytest.mark.xfail(reason="dropped locks start each rank twice")
 def test_dropped_locks_lose_no_acknowledged_run(make_faulty_cluster, faults):
     ensemble = Ensemble("lognormal", cells=40_000, steps=2)
     server = {"ranks": 2, "checkpoint_log_ratio": 0.5}
@@ -66,11 +65,9 @@ for number in range(4000):
 """
 
 
-@pytest.mark.xfail(reason="local locks let a reader start the ranks again")
-def test_a_reader_does_not_destroy_a_study_whose_locks_are_local(site):
+def sharing_with_local_locks(site):
     if not shutil.which("bindfs"):
         pytest.skip("it needs bindfs")
-    site.revise(runs={"count": 4000})
     first, second = site.add("login1", "login2")
     scratch, files = site.home / "scratch", site.root / "files"
     scratch.mkdir()
@@ -78,6 +75,12 @@ def test_a_reader_does_not_destroy_a_study_whose_locks_are_local(site):
     site.dir = scratch / "D"
     for machine in first, second:  # with bindfs, locks work, but only within each machine
         machine.shell(f"bindfs --multithreaded {files} {scratch}")
+    return first, second
+
+
+def test_a_reader_does_not_destroy_a_study_whose_locks_are_local(site):
+    site.revise(runs={"count": 4000})
+    first, second = sharing_with_local_locks(site)
     if not first.accepts("up", site.file):
         return  # it may refuse such a file system
     feeder = first.start(sys.executable, "-c", FEED, site.dir, stdout=subprocess.PIPE, text=True)
@@ -98,7 +101,6 @@ def four_runs_under_way(cluster: Cluster) -> "subprocess.Popen[str]":
     return run
 
 
-@pytest.mark.xfail(reason="a study with dropped locks never ends")
 def test_a_study_goes_on_after_its_locks_are_dropped(make_faulty_cluster, faults):
     cluster = make_faulty_cluster(synthetic_study(8, "--seconds=8"))
     run = four_runs_under_way(cluster)
@@ -110,7 +112,6 @@ def test_a_study_goes_on_after_its_locks_are_dropped(make_faulty_cluster, faults
         assert sorted(check_file(cluster)) == list(range(8))
 
 
-@pytest.mark.xfail(reason="a study with dropped locks never ends")
 def test_down_stops_nodes_whose_locks_were_dropped(make_faulty_cluster, faults):
     cluster = make_faulty_cluster(synthetic_study(8)).up()
     play(cluster, [0])
@@ -134,7 +135,6 @@ def test_one_failed_look_at_a_lock_costs_no_simulation(make_faulty_cluster, faul
     assert "4 of 4 runs counted, 0 resubmitted" in summary
 
 
-@pytest.mark.xfail(reason="down succeeds while nodes go on")
 @pytest.mark.parametrize("case", ["supervisor just died", "rank was replaced", "another host"])
 def test_down_succeeds_only_if_the_nodes_have_stopped(site, case):
     n01, n02, n03 = site.three_apart()
@@ -153,7 +153,6 @@ def test_down_succeeds_only_if_the_nodes_have_stopped(site, case):
         assert not n03.processes(), "`quorra down` succeeded"
 
 
-@pytest.mark.xfail(reason="jobs outlive a run whose lock was deleted")
 def test_a_killed_run_command_stops_its_jobs_though_its_lock_was_deleted(
     tmp_path: Path,
 ) -> None:
@@ -161,9 +160,52 @@ def test_a_killed_run_command_stops_its_jobs_though_its_lock_was_deleted(
         script_solver(study, "hold()")
         command = study.start_run()
         wait_until_holding(study, 4)
-        command.send_signal(signal.SIGSTOP)  # as while it exports, when it does not mind its lock
+        command.send_signal(signal.SIGSTOP)  # so that it cannot put the file back
         (study.dir / "locks" / "run").unlink()
         command.kill()
         assert within(
             30, lambda: not study.processes() and not job_processes(study)
         ), f"{len(study.processes())} nodes and {len(job_processes(study))} solvers go on"
+
+
+def test_a_frozen_machine_that_was_taken_for_dead_harms_nothing_when_it_wakes(site):
+    """Its locks are local, so only its heartbeats could have shown that it runs."""
+    first, second = sharing_with_local_locks(site)
+    first.must("up", site.file)
+    assert first.counts(0, 1)
+    nodes = " ".join(first.processes().values())
+
+    first.shell(f"kill -STOP {nodes}")
+    second.must("up", site.file)
+    assert second.counts(2, 3)
+    successors = second.processes()
+    first.shell(f"kill -CONT {nodes}")
+
+    assert within(30, lambda: not first.processes()), first.processes()
+    assert second.counts(4) and second.processes() == successors
+    second.must("down")
+    first.must("up", site.file)
+    assert first.manifest() == [0, 1, 2, 3, 4]
+
+
+def test_down_waits_for_another_machine_whose_locks_are_local(site):
+    first, second = sharing_with_local_locks(site)
+    first.must("up", site.file)
+
+    assert not second.accepts("down", "--host", "127.0.0.1")
+    second.must("down")
+
+    assert set(first.processes()) <= {"supervisor-127.0.0.1"}  # which is then exiting
+    assert within(10, lambda: not first.processes())
+
+
+def test_down_finds_a_stopped_node_that_no_file_names(make_cluster):
+    cluster = make_cluster().up()
+    [rank] = cluster.processes("rank-0")
+    send_signal(rank, signal.SIGSTOP)
+    (cluster.dir / "locks" / "rank-0").unlink()
+
+    assert "not a host" in cluster.quorra("down", "--host", "misspelt", check=False).stderr
+    cluster.down()
+
+    assert not cluster.processes()

@@ -93,7 +93,6 @@ def test_a_start_that_is_refused_changes_nothing(site, refused):
         n01.must("up", site.file, *site.over(*machines))
 
 
-@pytest.mark.xfail(reason="server hangs after quorra run was killed")
 def test_server_does_not_hang_after_quorra_run_was_killed(site):
     site.revise(runs={"count": 4000, "concurrency": 1, "command": solver()})
     (n01,) = site.add("n01")
@@ -114,7 +113,6 @@ def test_a_finished_study_with_data_on_local_disks_can_be_opened(site):
     assert done.returncode == 0, done.stderr[-400:]
 
 
-@pytest.mark.xfail(reason="a reader makes the next job fail")
 def test_a_reader_on_the_login_node_does_not_make_the_next_job_fail(site):
     site.revise(runs={"count": 6, "command": solver()})
     machines = site.three_sharing()
@@ -125,7 +123,6 @@ def test_a_reader_on_the_login_node_does_not_make_the_next_job_fail(site):
     machines[0].must("run", site.file, *site.over(*machines), timeout=70)
 
 
-@pytest.mark.xfail(reason="up after a missed stop lets nobody boot")
 def test_up_on_a_host_that_missed_the_stop_lets_the_others_boot(site):
     n01, n02, n03 = site.three_apart()
     n01.off()

@@ -196,7 +196,6 @@ def test_a_fault_of_the_cluster_costs_a_slurm_job_no_attempt(
     assert blamed(cluster) == []
 
 
-@pytest.mark.xfail(reason="a second quorra run fails healthy runs")
 def test_a_second_quorra_run_on_another_host_fails_no_run(site):
     slow = "import time; time.sleep(1.5)" + ECHO.replace("run.send", "time.sleep(0.2); run.send")
     site.revise(runs={"count": 8, "concurrency": 2, "command": [sys.executable, "-c", slow, "1"]})

@@ -54,7 +54,6 @@ def test_a_dead_launchers_claim_does_not_hold_the_study_for_ever(
     assert ended_or_told, said(cluster)
 
 
-@pytest.mark.xfail(reason="reading a killed study ends its jobs")
 def test_reading_a_killed_study_leaves_its_jobs_alone(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"count": 2}})
     script_solver(cluster, "hold()")

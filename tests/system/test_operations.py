@@ -308,8 +308,11 @@ def test_the_boot_line_adds_nothing_and_undoes_neither_a_stop_nor_a_drain(make_c
         other.quorra("boot", *line)
         assert sorted(node["name"] for node in study.wait_until_healthy()["nodes"]) == nodes
 
+    supervisor = other.processes(f"supervisor-{net}2")
     study.down()
-    assert not other.processes()
+    # Another host's supervisor closes its port, by which `down` knows, just before it exits.
+    assert set(other.processes()) <= set(supervisor)
+    wait_until(lambda: not other.processes(), "the supervisor to exit", 10)
     assert "stopped" in other.quorra("boot", *line).stdout and not other.processes()
     study.up("--no-wait")
     other.quorra("boot", *line)

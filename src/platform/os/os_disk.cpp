@@ -66,7 +66,7 @@ class Permit {
     const std::string ending = fmt::format("-in-{}-{}", status.st_dev, status.st_ino);
     name_ = fmt::format("{}{}{}", kPermitPrefix, ProcessId::own().text(), ending);
 
-    const std::vector<std::string> earlier = others();
+    const std::vector<std::string> earlier = permits();
     for (const std::string& name : earlier) {
       const auto owner = ProcessId::parse(name.substr(kPermitPrefix.size()));
       if (owner && owner->runs_here() && name.ends_with(ending)) refuse_second_writer(path_);
@@ -77,8 +77,8 @@ class Permit {
         (earlier.empty() || ::renameat(folder(), earlier[0].c_str(), folder(), name_.c_str()))) {
       throw_disk_error("write in", path_, errno);
     }
-    for (const std::string& name : others()) {
-      if (::unlinkat(folder(), name.c_str(), 0) != 0 && errno != ENOENT)
+    for (const std::string& name : permits()) {
+      if (name != name_ && ::unlinkat(folder(), name.c_str(), 0) != 0 && errno != ENOENT)
         throw_disk_error("remove", path_ / name, errno);
     }
   }
@@ -103,10 +103,10 @@ class Permit {
   }
 
  private:
-  std::vector<std::string> others() const {
+  std::vector<std::string> permits() const {
     std::vector<std::string> names = files_in(path_);
-    std::erase_if(names, [&](const std::string& name) {
-      return !name.starts_with(kPermitPrefix) || name == name_;
+    std::erase_if(names, [](const std::string& name) {
+      return !name.starts_with(kPermitPrefix);
     });
     return names;
   }

@@ -8,6 +8,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/credentials.h"
+#include "platform/os/files.h"
 #include "platform/os/os_disk.h"
 #include "unit/platform/os/harness.h"
 
@@ -124,6 +125,49 @@ TEST_F(RealDisk, RunningOutOfRoomIsADiskError) {
   setrlimit(RLIMIT_FSIZE, &small);
   EXPECT_THROW(append(*disk->create("x"), std::string(1 << 20, 'x')), DiskError);
   setrlimit(RLIMIT_FSIZE, &before);
+}
+
+// The directory's only file that list() does not show.
+std::filesystem::path permit_in(const std::filesystem::path& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().filename().string().starts_with(".writer-")) return entry;
+  }
+  return {};
+}
+
+TEST_F(RealDisk, AProcessThatHasBeenReplacedChangesNothingAndIsToldOfNoSync) {
+  const auto file = disk->create("x");
+  append(*file, "abc");
+  ASSERT_TRUE(std::filesystem::remove(permit_in(scratch.path / "a" / "b")));  // as a successor does
+
+  EXPECT_THROW(file->sync(), DiskError);
+  EXPECT_THROW(append(*file, "d"), DiskError);
+  EXPECT_THROW(file->overwrite(0, bytes_of("d")), DiskError);
+  EXPECT_THROW(disk->create("x"), DiskError);
+  EXPECT_THROW(disk->create("y"), DiskError);
+  EXPECT_THROW(disk->rename("x", "y"), DiskError);
+  EXPECT_THROW(disk->remove("x"), DiskError);
+  EXPECT_THROW(disk->sync_names(), DiskError);
+  EXPECT_THAT(disk->list(), ElementsAre("x"));
+  EXPECT_EQ(contents(*disk->open("x")), "abc");
+}
+
+TEST_F(RealDisk, FencesAnotherMachinesProcessBeforeAnythingCanBeRead) {
+  const std::filesystem::path path = scratch.path / "c";
+  const std::filesystem::path permit = path / ".writer-0000000000000001-2-3-in-4-5";
+  replace_file(permit, "");
+  EXPECT_TRUE(open_disk(path)->may_get_late_writes());
+  EXPECT_FALSE(is_there(permit));
+  EXPECT_FALSE(open_disk(path)->may_get_late_writes());
+}
+
+TEST_F(RealDisk, RefusesASecondUserOnThisMachineThoughTheLockIsFree) {
+  const std::filesystem::path permit = permit_in(scratch.path / "a" / "b");
+  disk.reset();
+  replace_file(permit, "");
+  replace_file(scratch.path / "copy" / permit.filename(), "");
+  EXPECT_THROW(open_disk(scratch.path / "a" / "b"), UserError);
+  EXPECT_NO_THROW(open_disk(scratch.path / "copy"));
 }
 
 TEST_F(RealDisk, AdmitsOneUserAtATime) {

@@ -1,0 +1,15 @@
+# `quorra down` succeeded while nodes went on running
+
+**How it showed.** It exited with 0 if a host had just lost its supervisor, if a rank had been replaced while its host
+was cut off, and if `--host` named another machine.
+
+**Cause.** A supervisor's closed port was taken for a stopped host. A node that had been given to another host was
+nobody's to stop. `--host` was not checked.
+
+**Fix.** `down` also tries the port of each node of such a host, and goes on until all are closed. A node stops once the
+roster gives it to another host. `--host` must name a host of the study, which must be found stopped afterwards.
+
+**Cost.** If some other program has taken a stopped node's port on a host with its own directory, and says nothing,
+`down` exits with 1 after 30 s.
+
+**Test.** `test_down_succeeds_only_if_the_nodes_have_stopped`.

@@ -1,0 +1,9 @@
+# Looking at a killed study ended all its jobs
+
+**How it showed.** `quorra run` and its servers were killed, and the solvers went on. `quorra runs` then ended them all.
+
+**Cause.** A reader stopped the servers that it had started in the same way as `quorra down`.
+
+**Fix.** A reader leaves the jobs for the next launcher to adopt.
+
+**Test.** `test_reading_a_killed_study_leaves_its_jobs_alone`.

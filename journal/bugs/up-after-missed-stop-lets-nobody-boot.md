@@ -1,0 +1,10 @@
+# `quorra up` on a host that had missed the stop let nobody boot
+
+**How it showed.** The other hosts' boot lines went on saying that the study had been stopped.
+
+**Cause.** That host's roster still said "up", and an unchanged item was not posted again. So the stop stayed the newer
+order.
+
+**Fix.** An order to start or stop always gets a new version.
+
+**Test.** `test_up_on_a_host_that_missed_the_stop_lets_the_others_boot`.
