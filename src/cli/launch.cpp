@@ -86,7 +86,9 @@ int launch(const Options& options) {
     const study::StudyDirectory directory = open_original(*options.directory);
     const study::Study study = study::read_study(directory);
     check_packs(study, site.allocation);
-    const auto lock = cluster::NodeLock::try_take(directory, directory.path() / study::Entry::kLocks / name, [] { ::kill(::getpid(), SIGTERM); });
+    const auto lock =
+        cluster::NodeLock::try_take(directory, directory.path() / study::Entry::kLocks / name,
+                                    [] { ::kill(::getpid(), SIGTERM); });
     if (!lock) {
       throw UserError(
           fmt::format("{} has a launcher already.\n  Give the command once in each job "

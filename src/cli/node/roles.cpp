@@ -171,7 +171,9 @@ void be_supervisor(Node& node) {
   cluster::Supervisor supervisor(loop, *network, node.directory(), node.study(),
                                  node.spec().host_config.host, [&] { loop.stop(); });
   node.run(loop);
-  supervisor.stop_host();
+  std::future<void> stopped = supervisor.stop_host([&] { loop.stop(); });
+  loop.run();
+  stopped.get();
 }
 
 // The present allocation, less the cores of the servers in it.

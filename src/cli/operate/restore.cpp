@@ -21,7 +21,9 @@ void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& op
   cluster::Roster roster(backup, cluster::Roster::Changes::kInMemory);
   const std::string path = backup.path();
   const cluster::LockWatch locks(roster.lock_files());
-  const auto is_held = [&](const fs::path& lock) { return !is_shared(lock) && locks.is_held(lock); };
+  const auto is_held = [&](const fs::path& lock) {
+    return !is_shared(lock) && locks.is_held(lock);
+  };
   if (std::ranges::any_of(roster.lock_files(), is_held)) {
     throw UserError(
         fmt::format("the study in {} is running.\n  Nothing was changed. Stop it with `quorra "

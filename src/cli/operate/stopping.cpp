@@ -27,8 +27,7 @@ std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
   const std::set<std::string> running = cluster::local_nodes(roster);
   std::vector<cluster::NodeSpec> specs = roster.specs();
   std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
-    return (!host.empty() && spec.host_config.host != host) ||
-           !running.contains(spec.name);
+    return (!host.empty() && spec.host_config.host != host) || !running.contains(spec.name);
   });
   return specs;
 }
@@ -126,8 +125,9 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jo
     heard.insert(now.running.begin(), now.running.end());
     std::set<std::string> left = now.running;
     left.insert(now.silent.begin(), now.silent.end());
-    // A supervisor is silent while it stops its nodes.
-    const bool stopping = std::ranges::any_of(left, [&](auto& host) { return heard.contains(host); });
+    // One that has been heard is only slow.
+    const bool stopping =
+        std::ranges::any_of(left, [&](auto& host) { return heard.contains(host); });
     if (!stopping || Clock::now() > deadline) return left;
   }
 }

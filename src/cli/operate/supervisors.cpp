@@ -33,7 +33,8 @@ std::vector<std::string> remote_command(const std::string& pattern, const std::s
 }  // namespace
 
 Supervisors::Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
-                         std::vector<cluster::HostConfig> host_configs, std::string remote_shell, const cluster::NodeLock* run_lock)
+                         std::vector<cluster::HostConfig> host_configs, std::string remote_shell,
+                         const cluster::NodeLock* run_lock)
     : directory_(directory),
       roster_(roster),
       host_configs_(std::move(host_configs)),

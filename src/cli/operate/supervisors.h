@@ -16,7 +16,8 @@ class Supervisors {
   // The first host is this machine; `remote_shell` reaches the others. `run_lock` is the
   // command's, if it has one.
   Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
-              std::vector<cluster::HostConfig> host_configs, std::string remote_shell, const cluster::NodeLock* run_lock = nullptr);
+              std::vector<cluster::HostConfig> host_configs, std::string remote_shell,
+              const cluster::NodeLock* run_lock = nullptr);
 
   // Starts any supervisor that is not running.
   void restart();

@@ -26,7 +26,8 @@ bool is_absent(const std::filesystem::path& path) {
 }
 
 Observation observe(const study::StudyDirectory& directory, cluster::Roster& roster,
-                    const study::Study& study, const Request& request, const cluster::LockWatch& locks) {
+                    const study::Study& study, const Request& request,
+                    const cluster::LockWatch& locks) {
   const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
   Observation seen{.path = directory.path(),
                    .origin = study::examine_origin(directory.path()),

@@ -101,10 +101,10 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
       assign_nodes(*directory_, roster, study_, host_options, host_config_, decision.running);
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
-    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host,
-reading_});
+    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_});
   }
-  supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell, run_lock_.get());
+  supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell,
+                       run_lock_.get());
   supervisors_->keep();
   stop_at_end_ = !decision.was_up;
 }
@@ -113,9 +113,10 @@ void StartedStudy::take_run_lock() {
   run_lock_ =
       cluster::NodeLock::try_take(*directory_, roster_->lock_file(cluster::Roster::kRunLock));
   if (!run_lock_) {
-    throw UserError(fmt::format("{} has just been taken by another `quorra run`.\n  Nothing was "
-                                "started. Watch it with `quorra status`, or stop it first.",
-                                directory_->path().string()));
+    throw UserError(
+        fmt::format("{} has just been taken by another `quorra run`.\n  Nothing was "
+                    "started. Watch it with `quorra status`, or stop it first.",
+                    directory_->path().string()));
   }
   roster_->set_runner(host_config_.host, ProcessId::own());
 }

@@ -45,6 +45,7 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
       ticker_(loop, kTick, [this] { tick(); }),
       gossip_ticker_(loop, 1s,
                      [this] {
+                       if (stopping_) return;
                        log_failure([this] { demote_silent_hosts(); });
                        gossip_.call(host_, 1);
                      }),
@@ -54,6 +55,7 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
 }
 
 void Supervisor::tick() {
+  if (stopping_) return;
   const Time now = loop_.now();
   const std::vector<std::string> endings = restarter_.reap();
   if (!endings.empty() || changes_followed_ != roster_.map().changes()) disturbed_ = now;
@@ -183,7 +185,8 @@ void Supervisor::trim_logs() {
   }
 }
 
-void Supervisor::stop_host() {
+std::future<void> Supervisor::stop_host(Task on_stopped) {
+  stopping_ = true;
   restarter_.await_newborns();
   std::vector<NodeSpec> specs = roster_.specs();
   std::erase_if(specs, [&](const NodeSpec& spec) {
@@ -191,7 +194,15 @@ void Supervisor::stop_host() {
     const std::string& host = spec.host_config.host;
     return spec.role == Role::kSupervisor || (host != host_ && uses_this_directory(roster_, host));
   });
-  stop_nodes(roster_, specs);
+  return std::async(std::launch::async, [roster = roster_, specs, on_stopped] {
+    try {
+      stop_nodes(roster, specs);
+    } catch (const std::exception&) {
+      on_stopped();
+      throw;
+    }
+    on_stopped();
+  });
 }
 
 }  // namespace quorra::cluster

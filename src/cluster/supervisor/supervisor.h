@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,8 +20,9 @@ class Supervisor {
   Supervisor(Loop& loop, Network& network, study::StudyDirectory directory, study::Study study,
              std::string host, Task on_done);
 
-  // Stops the host's nodes. Blocks.
-  void stop_host();
+  // Stops the host's nodes on another thread, which then calls `on_stopped`. If the loop runs
+  // meanwhile the supervisor only answers calls, so that a slow stop is not taken for silence.
+  std::future<void> stop_host(Task on_stopped);
 
  private:
   void tick();
@@ -45,6 +47,7 @@ class Supervisor {
   std::map<std::string, Time> watched_since_;  // by the name of a node on another host
   Time disturbed_;                             // by an exit, or a change of the roster
   Time last_pass_;
+  bool stopping_ = false;
   Ticker ticker_;
   Ticker gossip_ticker_;
   Ticker log_ticker_;

@@ -41,17 +41,17 @@ constexpr std::string_view kPermitPrefix = ".writer-";
 
 std::vector<std::string> files_in(const fs::path& path) {
   std::vector<std::string> names;
-    std::error_code error;
-    for (fs::directory_iterator entry = open_folder(path, error), end; entry != end;
-         entry.increment(error)) {
-      std::error_code unseen;
-      if (entry->is_regular_file(unseen)) names.push_back(entry->path().filename());
-      if (unseen && may_pass(unseen.value()))
-        throw_disk_error("examine", entry->path(), unseen.value());
-    }
-    if (error) throw_disk_error("list", path, error.value());
-    std::ranges::sort(names);
-    return names;
+  std::error_code error;
+  for (fs::directory_iterator entry = open_folder(path, error), end; entry != end;
+       entry.increment(error)) {
+    std::error_code unseen;
+    if (entry->is_regular_file(unseen)) names.push_back(entry->path().filename());
+    if (unseen && may_pass(unseen.value()))
+      throw_disk_error("examine", entry->path(), unseen.value());
+  }
+  if (error) throw_disk_error("list", path, error.value());
+  std::ranges::sort(names);
+  return names;
 }
 
 // The right to write in a directory, which is an empty file there that is named after its owner.
@@ -105,9 +105,7 @@ class Permit {
  private:
   std::vector<std::string> permits() const {
     std::vector<std::string> names = files_in(path_);
-    std::erase_if(names, [](const std::string& name) {
-      return !name.starts_with(kPermitPrefix);
-    });
+    std::erase_if(names, [](const std::string& name) { return !name.starts_with(kPermitPrefix); });
     return names;
   }
 

@@ -35,7 +35,9 @@ uint64_t this_machine() {
 
 }  // namespace
 
-ProcessId ProcessId::own() { return of(::getpid()).value_or(ProcessId{this_machine(), ::getpid()}); }
+ProcessId ProcessId::own() {
+  return of(::getpid()).value_or(ProcessId{this_machine(), ::getpid()});
+}
 
 std::optional<ProcessId> ProcessId::of(int pid) {
   const std::string file = fmt::format("/proc/{}/stat", pid);
@@ -55,8 +57,8 @@ std::optional<ProcessId> ProcessId::of(int pid) {
 
 std::optional<ProcessId> ProcessId::parse(const std::string& text) {
   ProcessId id;
-  const int fields = std::sscanf(text.c_str(), "%16" SCNx64 "-%9d-%18" SCNu64, &id.machine, &id.pid,
-                                 &id.started);
+  const int fields =
+      std::sscanf(text.c_str(), "%16" SCNx64 "-%9d-%18" SCNu64, &id.machine, &id.pid, &id.started);
   return fields == 3 && id.pid > 0 ? std::optional(id) : std::nullopt;
 }
 
