@@ -8,8 +8,10 @@ time, so everything was an output.
 
 **Fix.** Without a command, a file is deleted only if its values were sent, it is really in the work directory, no two
 steps show the same array from it, and the run counts. Before, a run that was refused halfway had also lost its first
-steps. With a command, a file must be newer than the solver, and either sent or in the work directory. No file is
-deleted while another pattern has yet to read it.
+steps. No file is deleted while another pattern has yet to read it.
+
+A new time is not enough, since a solver may write to its inputs: with a command, the file must not have been there
+before, and must really be below the work directory or its step's folder.
 
 **Cost.** Files that are fed afterwards stay if they are outside the work directory, or if nothing in them was sent.
 

@@ -406,6 +406,15 @@ def test_delete_spares_what_was_not_sent_and_what_lies_elsewhere(tmp_path: Path)
     assert Path("terrain.h5").exists() and Path("inputs/shared.vtu").exists()
 
 
+def test_delete_spares_a_model_to_which_the_solver_adds_its_results() -> None:
+    Path("out.h5").touch()
+    series = Series("out.xdmf", delete=True, ids="", since=time_on_disk(), arrays=["depth"])
+    write_mesh("out.xdmf")
+    assert len(list(series.whole_outputs(True))) == 1
+    series.delete_spent()
+    assert os.listdir() == ["out.h5"]
+
+
 def test_a_file_is_not_deleted_while_another_pattern_has_yet_to_read_it() -> None:
     write_mesh("out-1.vtu")
     one, other = (Series(name, delete=True, ids="", since=0) for name in ("*.vtu", "./out*"))

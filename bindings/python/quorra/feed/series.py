@@ -71,6 +71,12 @@ def _writer_of(files: set[Path]) -> str:
     return ""
 
 
+def _files_near(pattern: str) -> set[Path]:
+    """All below the work directory, or a folder in which it may match, without following links."""
+    folders = {Path(one).resolve() for one in (".", *glob.glob(os.path.dirname(pattern)))}
+    return {Path(at, name) for one in folders for at, _, names in os.walk(one) for name in names}
+
+
 def _written_again(file: Path) -> BadInput:
     return BadInput(
         f"the solver wrote to {file} again after it had begun the next step, so what was sent may "
@@ -107,6 +113,7 @@ class Series:
         self._done: dict[Path, int] = {}  # in order, with the times at which they were written
         self._stamps: dict[Path, tuple[int, int] | None] = {}  # None once deleted
         self._spent: set[Path] = set()  # to be deleted
+        self._there_before = _files_near(pattern) if delete and since else set()
         self._last_parts: list[Part] = []
         self._growing: selafin.Progress | None = None
         self._text_endings: dict[bool | None, Path] = {}
@@ -228,15 +235,19 @@ class Series:
         self._stamps |= {file: _stamp(file) for file in read if file not in self._stamps}
         self._done[path] = path.stat().st_mtime_ns
         self._last_parts = parts
-        for file in ({path} | own) - {one.file for one in later_parts} if self._delete else ():
-            if self._may_be_deleted(file, file in sent_from):
-                self._spent.add(file)
+        shown_again = {one.file for one in parts if shown[one] > 1} - sent_from
+        spent = ({path} | own) - {one.file for one in later_parts} - shown_again
+        if self._delete:
+            self._spent |= {one for one in spent if self._is_ours(one, path, one in sent_from)}
         return True
 
-    def _may_be_deleted(self, output: Path, was_sent: bool) -> bool:
-        """Without a solver of our own, nothing but its use and its place tells it from an input."""
-        is_in_work_dir = output.resolve().is_relative_to(Path.cwd())
-        return (was_sent or is_in_work_dir) if self._since else (was_sent and is_in_work_dir)
+    def _is_ours(self, file: Path, step: Path, was_sent: bool) -> bool:
+        """A solver may write to its inputs too, so a new time does not make a file an output."""
+        real = file.resolve()
+        if not self._since:
+            return was_sent and real.is_relative_to(Path.cwd())
+        is_near = any(map(real.is_relative_to, (Path.cwd(), step.parent.resolve())))
+        return is_near and real not in self._there_before
 
     def _new_frames(self, path: Path) -> Iterator[Output]:
         try:
