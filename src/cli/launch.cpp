@@ -33,11 +33,14 @@ struct Options {
   bool as_child = false;
 };
 
+constexpr std::chrono::seconds kTimeForRunToStart = 10s;
+
 enum class Found : uint8_t { kRunning, kEnded, kNothing };
 
-// The queue may grant this allocation before that of `quorra run`, or between two of those.
+// The queue may grant this allocation before that of `quorra run`, or between two of those. So an
+// ending is believed only after `doubt`: a `quorra run` that is just starting will remove it.
 Found wait_for_study(const fs::path& path, const std::string& allocation,
-                     std::chrono::seconds patience) {
+                     std::chrono::seconds patience, std::chrono::seconds doubt) {
   const std::atomic<bool>& stop = cluster::catch_stop_signals();
   launcher::Peers peers(path, allocation, patience);
   std::optional<Clock::time_point> first_heard;
@@ -45,7 +48,8 @@ Found wait_for_study(const fs::path& path, const std::string& allocation,
        std::this_thread::sleep_for(kPoll)) {
     if (!peers.read(Clock::now())) continue;
     const std::optional<launcher::Ending> ending = launcher::read_ending(path);
-    if (ending && ending->outcome != Outcome::kOutOfTime) return Found::kEnded;
+    if (ending && ending->outcome != Outcome::kOutOfTime && Clock::now() - began >= doubt)
+      return Found::kEnded;
     if (peers.first_has_left()) continue;
     // A launcher that was killed has left its post behind, so wait for a newer one.
     const auto now = Clock::now();
@@ -82,7 +86,9 @@ int launch(const Options& options) {
   const std::string& name = site.allocation.name;
   const std::chrono::seconds patience(options.patience_s);
   Found found = Found::kNothing;
-  while ((found = wait_for_study(*options.directory, name, patience)) == Found::kRunning) {
+  std::chrono::seconds doubt = std::min(patience / 2, kTimeForRunToStart);
+  while ((found = wait_for_study(*options.directory, name, patience, std::exchange(doubt, 0s))) ==
+         Found::kRunning) {
     const study::StudyDirectory directory = open_original(*options.directory);
     const study::Study study = study::read_study(directory);
     check_packs(study, site.allocation);

@@ -118,6 +118,13 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
   return kept;
 }
 
+// Runs may be added or retried after the launcher has ended, while the results are being written.
+bool has_grown(const study::StudyDirectory& directory) {
+  const json counts =
+      api::ApiClient(api::api_access(directory), kTimeoutAtEnd).get("/v1/attempts")["runs"];
+  return counts["waiting"] > 0 || counts["running"] > 0;
+}
+
 void warn_if_jobs_cannot_reach(const StartedStudy& started) {
   if (!study::kSchedulers[static_cast<size_t>(started.study().runs.scheduler)].uses_other_machines)
     return;
@@ -132,11 +139,17 @@ int run(const StartOptions& options, bool retry_failed) {
                        Request::Command::kRun);
   fmt::print(stderr, "{}", study::warnings_about(started.study()));
   std::optional<launcher::Ending> ending;
+  bool kept = true;
   if (started.wait_until_ready(std::chrono::seconds(options.timeout_s))) {
     warn_if_jobs_cannot_reach(started);
     api::ApiClient api(api::api_access(started.directory()));
     if (retry_failed) launcher::retry_failed_runs(api);
-    ending = launch_all(started);
+    do {
+      ending = launch_all(started);
+      if (!ending || ending->outcome == launcher::Ending::Outcome::kOutOfTime) break;
+      kept = write_results(started.directory(), started.study(), *ending);
+    } while (ending->outcome != launcher::Ending::Outcome::kBroken &&
+             has_grown(started.directory()));
   }
   if (!ending || ending->outcome == launcher::Ending::Outcome::kOutOfTime) {
     if (ending) fmt::print("{}\n", ending->message);
@@ -144,7 +157,6 @@ int run(const StartOptions& options, bool retry_failed) {
     std::fflush(stdout);
     return ending ? Command::kIncomplete : Command::kInterrupted;
   }
-  const bool kept = write_results(started.directory(), started.study(), *ending);
   if (ending->outcome == launcher::Ending::Outcome::kBroken) {
     std::fflush(stdout);
     fmt::print(stderr, "\nerror: {}\n", ending->message);

@@ -68,9 +68,10 @@ struct Health {
   std::map<RunId, uint32_t> slabs_sent;  // of each live attempt
   // Those that are far slower than their peers, with how many times the usual each has taken.
   std::map<RunId, double> slow_runs;
-  uint32_t sealed = 0;         // attempts that wait for their acknowledgment
-  Duration hedge{};            // for which a run now waits for a late rank
-  double commit_capacity = 0;  // runs a second that commits could sustain; 0 if unknown
+  std::set<RunId> kept_waiting;  // their solvers wait for the servers: to attach, or to be counted
+  uint32_t sealed = 0;           // attempts that wait for their acknowledgment
+  Duration hedge{};              // for which a run now waits for a late rank
+  double commit_capacity = 0;    // runs a second that commits could sustain; 0 if unknown
 };
 
 // Call it only on its loop.

@@ -98,6 +98,8 @@ void Leader::tick() {
   if (was_paused || !context_.serving() || !election_.in_touch() || epochs_.blocked() ||
       !sequencer_.missing_voters().empty()) {
     attempts_.exclude_outage(elapsed);
+  } else if (epochs_.proposal_is_stuck() || (epochs_.held_up() && !waiting_for().empty())) {
+    attempts_.exclude_hold_up(elapsed);
   } else if (!placement_.fully_replicated()) {
     attempts_.exclude_lateness(elapsed);
   }
@@ -331,6 +333,7 @@ void Leader::describe(Health& health) const {
   health.late_shards = stragglers_.late_shards();
   health.slabs_sent = attempts_.slabs_sent();
   health.slow_runs = attempts_.slow_runs();
+  health.kept_waiting = attempts_.kept_waiting();
   health.sealed = static_cast<uint32_t>(attempts_.sealed().size());
   health.hedge = epochs_.hedge();
   health.commit_capacity = epochs_.capacity();

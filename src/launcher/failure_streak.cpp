@@ -12,9 +12,10 @@ constexpr double kChance = 1e-7;
 
 }  // namespace
 
-void FailureStreak::started(RunId run) {
-  if (std::ranges::find(since_last_success_, run) == since_last_success_.end())
-    since_last_success_.push_back(run);
+void FailureStreak::started(JobId id) {
+  if (std::ranges::find(since_last_success_, id.run) != since_last_success_.end()) return;
+  since_last_success_.push_back(id.run);
+  if (id.attempt > 1) tried_before_.insert(id.run);
 }
 
 void FailureStreak::update(const RunBook& book) {
@@ -22,15 +23,18 @@ void FailureStreak::update(const RunBook& book) {
   since_last_success_.erase(
       since_last_success_.begin(),
       std::find_if(since_last_success_.rbegin(), since_last_success_.rend(), committed).base());
+  std::erase_if(since_last_success_, [&](RunId run) { return book[run].cancelled; });
+  std::erase_if(tried_before_, committed);
   failing_runs_.clear();
   const size_t streak = significant_length(book);
-  if (since_last_success_.size() < streak) return;
-  const auto failing = [&](RunId run) {
-    return book[run].failed_attempts > book.most_failed_attempts_survived() || book.failed(run);
-  };
-  const auto end = since_last_success_.begin() + streak;
-  if (std::all_of(since_last_success_.begin(), end, failing))
-    failing_runs_.assign(since_last_success_.begin(), end);
+  std::vector<RunId> evidence;
+  for (const RunId run : since_last_success_) {
+    if (book.committed_runs() > 0 && tried_before_.contains(run)) continue;
+    if (book[run].failed_attempts <= book.most_failed_attempts_survived() && !book.failed(run))
+      return;
+    evidence.push_back(run);
+    if (evidence.size() == streak) return failing_runs_.swap(evidence);
+  }
 }
 
 bool FailureStreak::is_exhausted(const RunBook& book) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "launcher/run_book.h"
@@ -13,8 +14,9 @@ namespace quorra::launcher {
 // than the study's own failure rate could explain.
 class FailureStreak {
  public:
-  // For a run that has not failed before.
-  void started(RunId run);
+  // For a run with no failure against it. Only a run's first attempt ever is a random choice: those
+  // that `quorra retry` brings back come first, and are known to fail.
+  void started(JobId id);
   void update(const RunBook& book);
 
   // Empty, or a streak of runs that have all been failing. No other run should start until one of
@@ -29,6 +31,7 @@ class FailureStreak {
   size_t significant_length(const RunBook& book) const;
 
   std::vector<RunId> since_last_success_;
+  std::set<RunId> tried_before_;  // those of them
   std::vector<RunId> failing_runs_;
 };
 

@@ -51,7 +51,10 @@ std::optional<Ending> Launcher::step(TimePoint now) {
   }
   now_ = now;
   const Jobs* jobs = scheduler_.poll();
-  if (!jobs) return std::nullopt;
+  if (!jobs) {
+    const std::optional<StartRefused> obstacle = scheduler_.obstacle();
+    return obstacle && obstacle->lasting ? std::optional(refused(*obstacle)) : std::nullopt;
+  }
   watch(*jobs);
   if (now_ < resume_at_) return std::nullopt;
   try {
@@ -61,10 +64,11 @@ std::optional<Ending> Launcher::step(TimePoint now) {
     fence_attempts_without_jobs(*jobs);
     reset_blameless_failures(*jobs);
     excuse_the_departed();
+    take_over_lapsed_claims();
     end_jobs_without_attempts(*jobs);
     let_finishing_jobs_give_way();
     start_runs();
-    std::optional<Ending> end = ending();
+    std::optional<Ending> end = ending(*jobs);
     if (end) end->core_time = (CoreTime(core_time_) += peers_.core_time).describe();
     return end;
   } catch (const api::ApiError& error) {
@@ -110,7 +114,7 @@ LauncherClock::duration Launcher::pause() const {
   return std::clamp<LauncherClock::duration>(ages / jobs / 250, kShortestPause, kLongestPause);
 }
 
-void Launcher::stop() {
+bool Launcher::stop() {
   try {
     book_.follow(servers_);
     std::vector<protocol::Fence> fences;
@@ -124,7 +128,7 @@ void Launcher::stop() {
   } catch (const api::ApiError& error) {
     spdlog::warn("open attempts are left for the next launcher to give up: {}", error.what());
   }
-  scheduler_.cancel_all();
+  return scheduler_.cancel_all();
 }
 
 std::string Launcher::wait_reason() const {
@@ -140,6 +144,16 @@ std::string Launcher::wait_reason() const {
   if (config_.window != 0 && book_.settings().concurrency > config_.window) {
     return fmt::format("only {} runs go at once, which is the window of the stated error",
                        config_.window);
+  }
+  if (!others_claims_.empty()) {
+    const RunId run = others_claims_.begin()->first.run;
+    const auto open = book_.open().find(run);
+    if (open != book_.open().end()) {
+      return fmt::format(
+          "run {} was claimed by \"{}\", and is taken over unless its solver attaches within "
+          "runs.step_timeout",
+          run, open->second.owner);
+    }
   }
   if (streak_.failing_runs().empty()) return {};
   return fmt::format("{} runs in a row have failed; no others start until one run succeeds",
@@ -172,6 +186,15 @@ void Launcher::follow_the_ledger() {
     for (auto& [id, seen] : watched_) {
       if (seen.running) seen.outages += now_ - std::max(last_answer_, *seen.running);
     }
+    last_answer_ = now_;
+  }
+  for (auto& [id, seen] : watched_) {
+    const protocol::Attempt* attempt = book_.open_attempt(id);
+    if (!attempt) continue;
+    if (seen.waited_as != attempt->state) seen.waited_as.reset();
+    if (!seen.running || !book_.is_kept_waiting(id.run)) continue;
+    seen.waited_as = attempt->state;
+    seen.outages += now_ - std::max(last_answer_, *seen.running);
   }
   last_answer_ = now_;
   if (config_.runs.stop_early) streak_.update(book_);
@@ -240,17 +263,24 @@ bool Launcher::late_to_attach(const Watch& seen) const {
   return now_ - *seen.running - seen.outages > config_.runs.step_timeout;
 }
 
+// It ended while it waited for the servers, or they used up a good part of its time.
+bool Launcher::is_blameless(JobId id, const JobStatus& status) const {
+  const Watch& seen = watched_.at(id);
+  return status.blameless || seen.waited_as ||
+         (status.out_of_time && 10 * seen.outages > status.ran_for);
+}
+
 bool Launcher::to_blame(JobId id, const JobStatus& status) const {
   const Watch& seen = watched_.at(id);
   const bool met_an_outage = last_outage_ && *last_outage_ > seen.running.value_or(seen.known);
-  return !status.blameless && !met_an_outage;
+  return !is_blameless(id, status) && !met_an_outage;
 }
 
 // The servers may have fenced an attempt before we learnt why its job had ended.
 void Launcher::reset_blameless_failures(const Jobs& jobs) {
   std::vector<protocol::Fence> resets;
   for (const auto& [id, status] : jobs) {
-    if (status.state == State::kEnded && status.blameless && book_.just_failed(id)) {
+    if (status.state == State::kEnded && is_blameless(id, status) && book_.just_failed(id)) {
       resets.push_back({id.run, id.attempt, "the solver " + status.how, false});
     }
   }
@@ -277,12 +307,36 @@ void Launcher::excuse_the_departed() {
     }
   };
   excuse_failures(inherited_);
+  excuse_failures(victims_);  // which have ended, and so keep their own reasons
   for (const auto& [owner, jobs] : peers_.departed) excuse_failures(jobs);
   if (!fences.empty()) {
     servers_.fence(fences);
     book_.reread(servers_);
   }
   inherited_.clear();
+  victims_.clear();
+}
+
+// Nothing else ends the claim of a launcher that has gone. If its solver does come after all, it is
+// turned away.
+void Launcher::take_over_lapsed_claims() {
+  std::map<JobId, TimePoint> claims;
+  std::vector<protocol::Fence> fences;
+  const bool idle = is_first() && watched_.empty() && book_.waiting().empty();
+  for (const auto& [run, attempt] : book_.open()) {
+    const bool is_minded = attempt.owner.starts_with(kFirstOwner) && peers_.present > 0;
+    if (!idle || is_minded || attempt.state != protocol::Attempt::State::kClaimed ||
+        book_.is_kept_waiting(run))
+      continue;
+    const JobId id = {run, attempt.number};
+    claims[id] = others_claims_.try_emplace(id, now_).first->second;
+    if (now_ - claims[id] > config_.runs.step_timeout)
+      fences.push_back({run, attempt.number, "its launcher never started it", false});
+  }
+  others_claims_ = std::move(claims);
+  if (fences.empty()) return;
+  servers_.fence(fences);
+  follow_the_ledger();
 }
 
 void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
@@ -296,6 +350,10 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
         workspace_.release(id);
       } else {
         spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
+      }
+      if (book_.committed(id) || book_.just_failed(id)) {
+        for (const JobId victim : scheduler_.learn_from(id, book_.committed(id)))
+          victims_.insert(victim);
       }
       scheduler_.forget(id);
       entry = watched_.erase(entry);
@@ -424,7 +482,7 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
       continue;
     if (turn.unlaunched && config_.window != 0 && outstanding++ >= config_.window) break;
     const JobId last = {turn.run, book_[turn.run].attempts};
-    if (watched_.contains(last)) continue;
+    if (watched_.contains(last) || scheduler_.room_for(turn.run) <= claims.size()) continue;
     claims.push_back({turn.run, last.attempt + 1, config_.owner});
   }
   return claims;
@@ -451,7 +509,7 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
       return follow_the_ledger();
     }
     watched_[id] = {.known = now_};
-    if (book_[id.run].failed_attempts == 0) streak_.started(id.run);
+    if (book_[id.run].failed_attempts == 0) streak_.started(id);
     refusal_.reset();
     backoff_ = {};
   }
@@ -461,15 +519,21 @@ const char* Launcher::how_it_gives_up() const {
   return is_first() ? "the study was stopped" : "this allocation has left the study";
 }
 
-std::optional<Ending> Launcher::ending() {
-  if (!watched_.empty()) return std::nullopt;
-  if (const auto refusal = refusal_ ? refusal_ : scheduler_.obstacle();
-      refusal && refusal->lasting) {
-    return Ending{Ending::Outcome::kBroken,
-                  fmt::format("{}, because no run can start: {}.\n  No run has "
-                              "been lost. Mend this, and run the study again.",
-                              how_it_gives_up(), refusal->what())};
+Ending Launcher::refused(const StartRefused& refusal) const {
+  return {Ending::Outcome::kBroken, fmt::format("{}, because no run can start: {}.\n  No run has "
+                                                "been lost. Mend this, and run the study again.",
+                                                how_it_gives_up(), refusal.what())};
+}
+
+std::optional<Ending> Launcher::ending(const Jobs& jobs) {
+  const auto is_queued = [](const auto& job) { return job.second.state == State::kQueued; };
+  if (const auto obstacle = scheduler_.obstacle();
+      obstacle && obstacle->lasting && std::ranges::all_of(jobs, is_queued)) {
+    if (!jobs.empty()) stop();
+    return refused(*obstacle);
   }
+  if (!watched_.empty() || !victims_.empty()) return std::nullopt;
+  if (refusal_ && refusal_->lasting) return refused(*refusal_);
   const bool leaving = !is_first() && too_late_for(config_.end);
   if (book_.waiting().empty() && !leaving && stops_.may_go_on(book_)) return std::nullopt;
   if (!is_first()) return ending_of_further();

@@ -50,8 +50,9 @@ class Launcher {
   Post post() const;
   // How long to wait before the next step, unless a notice comes or a job ends.
   LauncherClock::duration pause() const;
-  // Gives up the open attempts, at no cost to their runs, and ends every job.
-  void stop();
+  // Gives up the open attempts, at no cost to their runs, and ends every job. False if some jobs
+  // may be left.
+  bool stop();
   // Why runs are not starting, if that is not plain; or empty.
   std::string wait_reason() const;
 
@@ -66,7 +67,9 @@ class Launcher {
     std::optional<TimePoint> attempt_ended;
     std::optional<TimePoint> gave_way;  // it has held no place since
     std::optional<CoreTime::Finish> finish;
-    LauncherClock::duration outages{};  // how long the servers have been out while it was running
+    LauncherClock::duration outages{};  // how long the servers have been out, or kept it waiting
+    // Its attempt's state when the servers last kept it waiting, unless it has got further since.
+    std::optional<protocol::Attempt::State> waited_as;
   };
   using Jobs = std::map<JobId, JobStatus>;
 
@@ -79,9 +82,11 @@ class Launcher {
   std::optional<protocol::Fence> fence_for(const protocol::Attempt& attempt,
                                            const Jobs& jobs) const;
   bool late_to_attach(const Watch& seen) const;
+  bool is_blameless(JobId id, const JobStatus& status) const;
   bool to_blame(JobId id, const JobStatus& status) const;
   void reset_blameless_failures(const Jobs& jobs);
   void excuse_the_departed();
+  void take_over_lapsed_claims();
   void end_jobs_without_attempts(const Jobs& jobs);
   void let_finishing_jobs_give_way();
   size_t places_taken() const;
@@ -94,7 +99,8 @@ class Launcher {
   std::vector<protocol::Claim> choose_runs();
   void start(const std::vector<protocol::Attempt>& granted);
   const char* how_it_gives_up() const;
-  std::optional<Ending> ending();
+  Ending refused(const StartRefused& refusal) const;
+  std::optional<Ending> ending(const Jobs& jobs);
   std::optional<Ending> ending_of_further();
   Ending give_up_on_the_solver();
 
@@ -109,7 +115,9 @@ class Launcher {
   std::optional<uint64_t> paced_claims_;
   CoreTime core_time_;
   PeerNews peers_;
-  std::set<JobId> inherited_;  // the predecessor's jobs that were gone when we came
+  std::set<JobId> inherited_;                 // the predecessor's jobs that were gone when we came
+  std::set<JobId> victims_;                   // of sick nodes, until they have been excused
+  std::map<JobId, TimePoint> others_claims_;  // since when each has been all that we wait for
   std::deque<LauncherClock::duration> run_lengths_;  // of the last few that were counted
   // Failed runs that can no longer be excused, and those that will be so at next_settling_.
   uint32_t settled_failures_ = 0;

@@ -132,7 +132,7 @@ void LocalScheduler::forget(JobId id) {
   waiting_ranks_.erase(id);
 }
 
-void LocalScheduler::cancel_all() {
+bool LocalScheduler::cancel_all() {
   const auto deadline = LauncherClock::now() + kTimeToEndAll;
   sweep();
   while (!trees_.empty() && LauncherClock::now() < deadline) {
@@ -140,6 +140,7 @@ void LocalScheduler::cancel_all() {
     poll();
     std::this_thread::sleep_for(10ms);
   }
+  return trees_.empty();
 }
 
 // Adopts unknown jobs, signals what is left of those that should end, and concludes the empty.

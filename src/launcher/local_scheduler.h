@@ -25,7 +25,7 @@ class LocalScheduler : public Scheduler {
   const std::map<JobId, JobStatus>* poll() override;
   void cancel(JobId id) override;
   void forget(JobId id) override;
-  void cancel_all() override;
+  bool cancel_all() override;
 
  private:
   struct Tree {

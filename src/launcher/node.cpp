@@ -53,9 +53,10 @@ class Shift {
       }
     }
     post(true);  // first, or further launchers would take up the runs that we give up
-    if (!ending) launcher_.stop();
+    if (!ending) has_left_jobs_ = !launcher_.stop();
     return ending;
   }
+  bool has_left_jobs() const { return has_left_jobs_; }
 
  private:
   std::unique_ptr<Scheduler> make_scheduler(const study::RunsSpec& runs,
@@ -107,6 +108,7 @@ class Shift {
   Peers peers_;
   Doorbell doorbell_;
   Launcher launcher_;
+  bool has_left_jobs_ = false;
 };
 
 }  // namespace
@@ -120,7 +122,7 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
     if (reason != said) write_wait_reason(directory.path(), said = reason);
     return true;
   });
-  if (directory.is_replaced()) return;
+  if (directory.is_replaced() || shift.has_left_jobs()) return;
   std::filesystem::remove(jobs_flag_file(directory));
   if (!ending) return;
   spdlog::info("the study has ended. {}", ending->message);
@@ -143,6 +145,9 @@ void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Stud
   if (!std::filesystem::exists(jobs_flag_file(directory))) return;
   static const std::atomic<bool> kStopAtOnce = true;
   run_launcher(directory, study, {}, kStopAtOnce);
+  if (is_there(jobs_flag_file(directory)) && !directory.is_replaced())
+    throw UserError(
+        "the scheduler could not be told to end them.\n  Give `quorra down` once it answers.");
 }
 
 }  // namespace quorra::launcher

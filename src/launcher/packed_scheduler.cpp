@@ -8,6 +8,7 @@
 #include <regex>
 #include <sstream>
 
+#include "launcher/slurm_scheduler.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "study/sampling/placeholders.h"
@@ -77,7 +78,32 @@ PackedScheduler::PackedScheduler(Config config)
               [this](const std::string& node) { return check_of(node); }) {}
 
 size_t PackedScheduler::room() const {
-  return std::min(pool_.room(checks_.lost_or_in_doubt()), processes_.room());
+  const NodePool::Names resting = record_.resting(LauncherClock::now(), can_do_without());
+  return std::min(pool_.room(and_the_unusable(resting)), processes_.room());
+}
+
+NodeRecord::CanDoWithout PackedScheduler::can_do_without() const {
+  return [this](NodePool::Names nodes) {
+    nodes.insert(checks_.lost().begin(), checks_.lost().end());
+    return pool_.slots(nodes) > 0;
+  };
+}
+
+NodePool::Names PackedScheduler::and_the_unusable(NodePool::Names nodes) const {
+  nodes.merge(checks_.lost_or_in_doubt());
+  return nodes;
+}
+
+NodePool::Names PackedScheduler::avoided_by(RunId run) const {
+  return and_the_unusable(record_.to_avoid(run, LauncherClock::now(), can_do_without()));
+}
+
+std::vector<JobId> PackedScheduler::learn_from(JobId id, bool counted) {
+  NodePool::Names nodes;
+  for (const auto& [node, ranks] : steps_.at(id).placement) nodes.insert(node);
+  if (!counted) return record_.failed(id, nodes, LauncherClock::now(), can_do_without());
+  record_.succeeded(id.run, nodes);
+  return {};
 }
 
 std::optional<StartRefused> PackedScheduler::obstacle() const {
@@ -104,7 +130,8 @@ bool PackedScheduler::give_way(JobId id, const study::FinishNotice& notice) {
 
 void PackedScheduler::start(JobId id, const JobSpec& spec) {
   // A claim whose answer was lost may be learnt of after its cores have gone to another.
-  if (room() == 0) throw StartRefused("the allocation had no room for it after all", false);
+  if (room() == 0 || room_for(id.run) == 0)
+    throw StartRefused("the allocation had no room for it after all", false);
   check_program(spec);
   if (find_program(launch_.front()).empty()) {
     throw StartRefused(fmt::format("there is no {} to start the solver's ranks.\n  Load its module "
@@ -112,7 +139,7 @@ void PackedScheduler::start(JobId id, const JobSpec& spec) {
                                    launch_.front()),
                        true);
   }
-  const NodePool::Placement placement = pool_.choose(checks_.lost_or_in_doubt());
+  const NodePool::Placement placement = pool_.choose(avoided_by(id.run));
   std::vector<std::string> words = launch_on(placement, spec.work_dir / kNodeFile);
   JobSpec step = spec;
   // No launch command knows which of a node's cores the other runs have.
@@ -150,6 +177,7 @@ bool PackedScheduler::look_into(JobId id) {
   if (std::exchange(step.phase, Step::Phase::kLookedInto) == Step::Phase::kExited) {
     for (const auto& [node, ranks] : step.placement) checks_.suspect(node);
     checks_.poll();
+    if (allocation_is_preempted()) jobs_[id] = {State::kEnded, "was pre-empted", true};
   }
   bool in_doubt = false;
   for (const auto& [node, ranks] : step.placement) {

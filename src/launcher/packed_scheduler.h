@@ -2,6 +2,7 @@
 
 #include "launcher/node_checks.h"
 #include "launcher/node_pool.h"
+#include "launcher/node_record.h"
 #include "study/study.h"
 
 namespace quorra::launcher {
@@ -22,15 +23,17 @@ class PackedScheduler : public Scheduler {
   explicit PackedScheduler(Config config);
 
   size_t room() const override;
+  size_t room_for(RunId run) const override { return pool_.room(avoided_by(run)); }
   std::optional<size_t> slots() const override { return pool_.slots(checks_.lost()); }
   std::optional<StartRefused> obstacle() const override;
   bool give_way(JobId id, const study::FinishNotice& notice) override;
   void start(JobId id, const JobSpec& spec) override;
   const std::map<JobId, JobStatus>* poll() override;
   bool look_into(JobId id) override;
+  std::vector<JobId> learn_from(JobId id, bool counted) override;
   void cancel(JobId id) override { processes_.cancel(id); }
   void forget(JobId id) override;
-  void cancel_all() override { processes_.cancel_all(); }
+  bool cancel_all() override { return processes_.cancel_all(); }
 
  private:
   struct Step {
@@ -43,6 +46,9 @@ class PackedScheduler : public Scheduler {
   std::vector<std::string> launch_on(const NodePool::Placement& placement,
                                      const std::filesystem::path& node_file) const;
   JobSpec check_of(const std::string& node) const;
+  NodeRecord::CanDoWithout can_do_without() const;
+  NodePool::Names and_the_unusable(NodePool::Names nodes) const;
+  NodePool::Names avoided_by(RunId run) const;
   Step& adopted(JobId id);
   void vacate(Step& step);
 
@@ -51,6 +57,7 @@ class PackedScheduler : public Scheduler {
   NodePool pool_;
   LocalScheduler processes_;
   NodeChecks checks_;
+  NodeRecord record_;
   std::map<JobId, Step> steps_;
   std::map<JobId, JobStatus> jobs_;
   std::map<std::string, uint32_t> waiting_ranks_;  // on each node, of the jobs that have given way

@@ -80,6 +80,7 @@ void RunBook::check(const AttemptNews& news) const {
 void RunBook::apply(const AttemptNews& news) {
   cursor_ = news.cursor;
   commit_capacity_ = news.commit_capacity;
+  kept_waiting_ = news.kept_waiting;
   change_settings(news.settings);
   for (const protocol::Attempt& attempt : news.ended) record_end(attempt);
   for (const protocol::Attempt& attempt : news.open) claimed(attempt);
@@ -118,6 +119,7 @@ void RunBook::record_end(const protocol::Attempt& attempt) {
 void RunBook::note_attempt(const protocol::Attempt& attempt) {
   waiting_.erase(turn_of(attempt.run));
   runs_[attempt.run].given_up = attempt.final;
+  runs_[attempt.run].cancelled = protocol::is_cancelled(attempt);
   claims_ += !attempt.owner.empty() && attempt.number > runs_[attempt.run].attempts;
   launched_ += std::exchange(runs_[attempt.run].attempts, attempt.number) == 0;
 }

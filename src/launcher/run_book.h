@@ -17,6 +17,7 @@ class RunBook {
     uint32_t failed_attempts = 0;  // attempts that count against max_attempts
     bool committed = false;
     bool given_up = false;             // its last attempt was final
+    bool cancelled = false;            // and that was the user's wish
     uint32_t last_failed_attempt = 0;  // the last such attempt
     std::string last_reason;           // why that one was lost
     uint32_t position = 0;             // in the launch order
@@ -47,6 +48,7 @@ class RunBook {
   const Run& operator[](RunId run) const { return runs_.at(run); }
   const std::set<Turn>& waiting() const { return waiting_; }
   const std::map<RunId, protocol::Attempt>& open() const { return open_; }
+  bool is_kept_waiting(RunId run) const { return kept_waiting_.contains(run); }
   // The job's attempt if it is open, or null.
   const protocol::Attempt* open_attempt(JobId id) const;
   bool committed(JobId id) const;
@@ -79,6 +81,7 @@ class RunBook {
   std::vector<Run> runs_;
   std::set<Turn> waiting_;
   std::map<RunId, protocol::Attempt> open_;
+  std::set<RunId> kept_waiting_;
   uint64_t claims_ = 0;
   uint32_t launched_ = 0;
   uint32_t committed_ = 0;

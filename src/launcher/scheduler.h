@@ -38,6 +38,7 @@ struct JobStatus {
   std::string how;                 // when ended; follows "the solver", as in "exited with code 3"
   bool blameless = false;          // the machine or the scheduler ended it, not the solver
   std::chrono::seconds ran_for{};  // from a scheduler that queues
+  bool out_of_time = false;        // it reached its time limit
 };
 
 // A job was not started. If `lasting`, trying again will not help until the user acts.
@@ -66,9 +67,11 @@ class Scheduler {
 
   // The most jobs that should be started just now.
   virtual size_t room() const = 0;
+  // The same, away from the nodes on which this run has failed, if there are others.
+  virtual size_t room_for(RunId /*run*/) const { return SIZE_MAX; }
   // How many jobs its allocation has cores for, if it has one.
   virtual std::optional<size_t> slots() const { return std::nullopt; }
-  // Why it will have no room even when every job has ended.
+  // Why no job would start, even if every running one had ended.
   virtual std::optional<StartRefused> obstacle() const { return std::nullopt; }
   // Whether each job waits in a queue for cores of its own, so that none can start too early.
   virtual bool queues() const { return false; }
@@ -81,12 +84,15 @@ class Scheduler {
   // For a job that has ended, though its run has not been counted. Returns whether its status now
   // says who was to blame. Cheap to repeat.
   virtual bool look_into(JobId /*id*/) { return true; }
+  // For a job that has ended, and whose run was counted, or else was blamed. Returns the jobs whose
+  // failures now appear to have been their nodes'.
+  virtual std::vector<JobId> learn_from(JobId /*id*/, bool /*counted*/) { return {}; }
   // Begins to end a job and all that it started. Cheap to repeat.
   virtual void cancel(JobId id) = 0;
   // For a job that has ended.
   virtual void forget(JobId id) = 0;
-  // Ends every job, taking a few seconds at most.
-  virtual void cancel_all() = 0;
+  // Ends every job, taking a few seconds at most. False if some may be left.
+  virtual bool cancel_all() = 0;
 };
 
 }  // namespace quorra::launcher

@@ -36,6 +36,10 @@ class HttpServers : public Servers {
   AttemptNews follow(uint64_t cursor) override {
     const json answer = call_("/v1/attempts?cursor=" + std::to_string(cursor), nullptr);
     const json& settings = answer.at("settings");
+    std::set<RunId> kept_waiting;
+    for (const json& attempt : answer.at("open")) {
+      if (attempt.contains("kept_waiting")) kept_waiting.insert(attempt.at("run").get<RunId>());
+    }
     return {.cursor = answer.at("cursor"),
             .ended = attempts_in(answer.at("ended")),
             .open = attempts_in(answer.at("open")),
@@ -44,7 +48,8 @@ class HttpServers : public Servers {
                          .max_attempts = settings.at("max_attempts"),
                          .paused = settings.at("paused")},
             .waiting = answer.at("runs").at("waiting"),
-            .commit_capacity = answer.at("commit_capacity")};
+            .commit_capacity = answer.at("commit_capacity"),
+            .kept_waiting = std::move(kept_waiting)};
   }
 
   std::vector<protocol::Attempt> claim(const std::vector<protocol::Claim>& claims) override {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <stdexcept>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct AttemptNews {
   protocol::Settings settings;
   uint32_t waiting = 0;  // runs
   double commit_capacity = 0;
+  std::set<RunId> kept_waiting;  // those of the open ones whose solvers wait for the servers
 };
 
 struct ToleranceVerdict {

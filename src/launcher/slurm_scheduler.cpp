@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <regex>
 #include <sstream>
 #include <thread>
@@ -16,6 +17,9 @@ namespace {
 using namespace std::chrono_literals;
 using State = JobStatus::State;
 
+constexpr char kColumns[] =
+    "--Format=JobID:24,State:24,exit_code:12,Comment:48,TimeUsed:16,PreemptTime:|,NodeList:|,"
+    "Reason:|";
 constexpr auto kToolLimit = 60s;
 constexpr auto kTimeToEndAll = 8s;
 
@@ -33,13 +37,49 @@ Environment environment_for_jobs() {
 // Anything else, such as a submission limit or a controller that is down, may pass.
 bool is_lasting(const std::string& complaint) {
   static const std::regex kMistake(
-      "cannot run sbatch|invalid (partition|account|qos|feature|generic|numeric|--)|unrecognized "
+      "cannot run s(batch|queue)|invalid "
+      "(partition|account|qos|feature|generic|numeric|--)|unrecognized "
       "option|configuration is not available|can ?not be satisfied|time limit is invalid",
       std::regex::icase);
   return std::regex_search(complaint, kMistake);
 }
 
+// Slurm accepts such a job, and then keeps it pending for ever.
+bool can_never_start(const std::string& reason) {
+  static const std::regex kMistake(
+      "Partition(Config|NodeLimit|TimeLimit)|BadConstraints|Invalid(Account|QOS)|"
+      "(QOS|Assoc)Max\\w+PerJob(Limit)?");
+  return std::regex_match(reason, kMistake);
+}
+
+bool is_a_time(const std::string& text) { return !text.empty() && std::isdigit(text.front()); }
+
+// The nodes that the user's options exclude, since only the last such option counts.
+std::string excluded_by(const std::vector<std::string>& options) {
+  std::string nodes;
+  for (auto word = options.begin(); word != options.end(); ++word) {
+    if ((*word == "-x" || *word == "--exclude") && word + 1 != options.end()) {
+      nodes = word[1];
+    } else if (word->starts_with("--exclude=") || word->starts_with("-x")) {
+      nodes = word->substr(word->starts_with("-x") ? 2 : word->find('=') + 1);
+    }
+  }
+  return nodes;
+}
+
+// Only Slurm can tell, when it is given the job.
+bool any_nodes_will_do(const NodeRecord::Names& /*without*/) { return true; }
+
 }  // namespace
+
+bool allocation_is_preempted() {
+  const char* const job = std::getenv("SLURM_JOB_ID");
+  if (!job) return false;
+  const ToolResult result =
+      run_tool({"squeue", "--noheader", "--Format=PreemptTime", "--jobs", job}, own_environment(),
+               kTimeToEndAll);
+  return result.succeeded && is_a_time(result.output);
+}
 
 std::vector<ListedJob> read_squeue(const std::string& output) {
   static const std::regex kComment(R"(run:(\d{1,9}):attempt:(\d{1,9}))");
@@ -48,8 +88,12 @@ std::vector<ListedJob> read_squeue(const std::string& output) {
   for (std::string line; std::getline(lines, line);) {
     ListedJob job;
     std::string comment, time_used;
-    std::istringstream(line) >> job.slurm_id >> job.state >> job.wait_status >> comment >>
-        time_used;
+    std::istringstream words(line);
+    words >> job.slurm_id >> job.state >> job.wait_status >> comment >> time_used >> std::ws;
+    std::string preempt_time;
+    for (std::string* field : {&preempt_time, &job.nodes, &job.reason})
+      std::getline(words, *field, '|');
+    job.preempted = is_a_time(preempt_time);
     job.ran_for = read_duration(time_used).value_or(0s);
     std::smatch match;
     if (!std::regex_match(comment, match, kComment)) continue;
@@ -79,6 +123,7 @@ JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state
   } else if (state != "COMPLETED" && state != "FAILED") {
     return {State::kQueued};
   }
+  status.out_of_time = state == "TIMEOUT";
   status.how += fmt::format(" (Slurm job {})", slurm_id);
   return status;
 }
@@ -95,10 +140,15 @@ SlurmScheduler::SlurmScheduler(const std::string& timeline, study::SlurmSpec spe
 
 size_t SlurmScheduler::room() const { return LauncherClock::now() >= next_submission_; }
 
-void SlurmScheduler::start(JobId id, const JobSpec& spec) {
-  check_program(spec);
+ToolResult SlurmScheduler::submit(JobId id, const JobSpec& spec,
+                                  const NodeRecord::Names& avoided) const {
   std::vector<std::string> command = {"sbatch", "--export=ALL"};
   command.insert(command.end(), spec_.options.begin(), spec_.options.end());
+  if (!avoided.empty()) {
+    const std::string own = excluded_by(spec_.options);
+    command.push_back(
+        fmt::format("--exclude={}{}{}", own, own.empty() ? "" : ",", fmt::join(avoided, ",")));
+  }
   // Ours come last, and so win. A requeued job would come back as an attempt that has ended.
   command.insert(command.end(),
                  {"--parsable", "--no-requeue", "--job-name=" + job_name_,
@@ -107,8 +157,21 @@ void SlurmScheduler::start(JobId id, const JobSpec& spec) {
                   "--wrap=exec " + shell_line(spec.command)});
   Environment environment = spec.environment;
   environment.insert(environment_.begin(), environment_.end());
+  return run_tool(command, environment, kToolLimit);
+}
+
+void SlurmScheduler::start(JobId id, const JobSpec& spec) {
+  check_program(spec);
   next_submission_ = LauncherClock::now() + spec_.submit_interval;
-  const ToolResult result = run_tool(command, environment, kToolLimit);
+  const NodeRecord::Names avoided =
+      record_.to_avoid(id.run, LauncherClock::now(), any_nodes_will_do);
+  ToolResult result = submit(id, spec, avoided);
+  static const std::regex kNeedsThem("node|configuration|exclu", std::regex::icase);
+  if (!avoided.empty() && result.succeeded) {
+    avoiding_[id] = true;
+  } else if (!avoided.empty() && std::regex_search(result.output, kNeedsThem)) {
+    result = submit(id, spec, {});
+  }
 
   static const std::regex kJobId(R"((?:^|\n)(\d+)(;\S+)?(\n|$))");
   std::smatch match;
@@ -129,6 +192,40 @@ const std::map<JobId, JobStatus>* SlurmScheduler::poll() {
   return listed_ ? &jobs_ : nullptr;
 }
 
+// The servers give an attempt up long before Slurm notices that its node has died. But the job
+// does not end until then, so the node's state can now be believed.
+bool SlurmScheduler::look_into(JobId id) {
+  JobStatus& status = jobs_.at(id);
+  if (status.blameless || nodes_[id].empty()) return true;
+  const ToolResult states =
+      run_tool({"sinfo", "--noheader", "--all", "--format=%T", "--nodes=" + nodes_[id]},
+               environment_, kToolLimit);
+  static const std::regex kDead(R"(down|fail|\*)");
+  if (states.succeeded && std::regex_search(states.output, kDead)) {
+    status.how = fmt::format("lost its node (Slurm job {})", slurm_ids_[id]);
+    status.blameless = true;
+  }
+  return true;
+}
+
+std::vector<JobId> SlurmScheduler::learn_from(JobId id, bool counted) {
+  if (nodes_[id].empty()) return {};
+  if (counted) {
+    record_.succeeded(id.run, {nodes_[id]});
+    has_worked_.insert(nodes_[id]);
+    return {};
+  }
+  // The partition's nodes are not known, but only those where runs have gone.
+  const auto others_work = [this](const NodeRecord::Names& without) {
+    const auto is_another = [&](const std::string& nodes) {
+      return !nodes.empty() && !without.contains(nodes);
+    };
+    return std::ranges::any_of(has_worked_, is_another) ||
+           std::ranges::any_of(nodes_ | std::views::values, is_another);
+  };
+  return record_.failed(id, {nodes_[id]}, LauncherClock::now(), others_work);
+}
+
 void SlurmScheduler::cancel(JobId id) { unwanted_.insert(id); }
 
 void SlurmScheduler::forget(JobId id) {
@@ -136,19 +233,23 @@ void SlurmScheduler::forget(JobId id) {
   slurm_ids_.erase(id);
   unwanted_.erase(id);
   cancelled_.erase(id);
+  nodes_.erase(id);
+  excuses_.erase(id);
+  avoiding_.erase(id);
 }
 
-void SlurmScheduler::cancel_all() {
+bool SlurmScheduler::cancel_all() {
   const auto deadline = LauncherClock::now() + kTimeToEndAll;
   const std::vector<std::string> command = {"scancel", "--me", "--name=" + job_name_};
   ToolResult result;
   while (!(result = run_tool(command, environment_, kTimeToEndAll)).succeeded) {
     if (LauncherClock::now() > deadline) {
       spdlog::error("jobs may be left behind: {}. Run: {}", result.output, fmt::join(command, " "));
-      return;
+      return false;
     }
     std::this_thread::sleep_for(1s);
   }
+  return true;
 }
 
 void SlurmScheduler::send_cancellations() {
@@ -161,32 +262,59 @@ void SlurmScheduler::send_cancellations() {
   if (command.size() > 2) run_tool(command, environment_, kToolLimit);
 }
 
+void SlurmScheduler::examine_wait(JobId id, const std::string& slurm_id,
+                                  const std::string& reason) {
+  const bool lacks_nodes = reason.starts_with("ReqNodeNotAvail") ||
+                           reason.starts_with("Nodes required") || can_never_start(reason);
+  if (lacks_nodes && avoiding_.contains(id) &&
+      std::exchange(avoiding_[id], false)) {  // a doubtful node is better than none
+    run_tool(
+        {"scontrol", "update", "JobId=" + slurm_id, "ExcNodeList=" + excluded_by(spec_.options)},
+        environment_, kToolLimit);
+  } else if (can_never_start(reason) && !avoiding_.contains(id)) {
+    obstacle_.emplace(fmt::format("Slurm will never start job {}, which is beyond a limit ({}).\n  "
+                                  "Check runs.slurm.options",
+                                  slurm_id, reason),
+                      true);
+  }
+}
+
 void SlurmScheduler::list_jobs() {
-  const ToolResult result =
-      run_tool({"squeue", "--me", "--all", "--noheader", "--states=all", "--name=" + job_name_,
-                "--Format=JobID:24,State:24,exit_code:12,Comment:48,TimeUsed:16"},
-               environment_, kToolLimit);
+  const ToolResult result = run_tool(
+      {"squeue", "--me", "--all", "--noheader", "--states=all", "--name=" + job_name_, kColumns},
+      environment_, kToolLimit);
   if (!result.succeeded) {
     spdlog::warn("cannot list the jobs, and will ask again: {}", result.output);
+    obstacle_.emplace("Slurm's jobs cannot be listed: " + result.output, is_lasting(result.output));
     return;
   }
+  obstacle_.reset();
   listed_ = true;
   std::set<JobId> seen;
-  for (const auto& [id, slurm_id, state, wait_status, ran_for] : read_squeue(result.output)) {
+  for (const auto& [id, slurm_id, state, wait_status, ran_for, preempted, nodes, reason] :
+       read_squeue(result.output)) {
     JobStatus status = slurm_job_status(slurm_id, state, wait_status);
     status.ran_for = ran_for;
     if (cancelled_.contains(id)) status.blameless = false;  // its attempt had failed already
     // Slurm lists ended jobs for some minutes: those that we do not know are history.
     if (status.state == State::kEnded && !jobs_.contains(id)) continue;
     if (state == "COMPLETING") unwanted_.erase(id);  // it is ending for a reason of its own
+    if (preempted || state == "SUSPENDED") excuses_[id] = preempted ? "pre-empted" : "suspended";
+    if (status.state == State::kEnded && excuses_.contains(id)) {
+      status.how = fmt::format("was {} (Slurm job {})", excuses_[id], slurm_id);
+      status.blameless = true;
+    }
+    if (status.state == State::kEnded && jobs_.at(id).state == State::kEnded) status = jobs_.at(id);
+    if (state == "PENDING") examine_wait(id, slurm_id, reason);
+    if (!nodes.empty()) nodes_[id] = nodes;
     seen.insert(id);
     jobs_[id] = status;
     slurm_ids_[id] = slurm_id;
   }
   for (auto& [id, status] : jobs_) {
     if (seen.contains(id) || status.state == State::kEnded) continue;
-    status = {State::kEnded, fmt::format("ended (Slurm job {})", slurm_ids_[id]), false,
-              status.ran_for};
+    status = {State::kEnded, fmt::format("ended (Slurm job {})", slurm_ids_[id]),
+              excuses_.contains(id), status.ran_for};
   }
 }
 

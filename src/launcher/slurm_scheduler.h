@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "launcher/node_record.h"
 #include "launcher/scheduler.h"
 #include "platform/os/process.h"
 #include "study/study.h"
@@ -17,15 +18,20 @@ class SlurmScheduler : public Scheduler {
   SlurmScheduler(const std::string& timeline, study::SlurmSpec spec);
 
   size_t room() const override;
+  std::optional<StartRefused> obstacle() const override { return obstacle_; }
   bool queues() const override { return true; }
   void start(JobId id, const JobSpec& spec) override;
   const std::map<JobId, JobStatus>* poll() override;
+  bool look_into(JobId id) override;
+  std::vector<JobId> learn_from(JobId id, bool counted) override;
   void cancel(JobId id) override;
   void forget(JobId id) override;
-  void cancel_all() override;
+  bool cancel_all() override;
 
  private:
+  ToolResult submit(JobId id, const JobSpec& spec, const NodeRecord::Names& avoided) const;
   void send_cancellations();
+  void examine_wait(JobId id, const std::string& slurm_id, const std::string& reason);
   void list_jobs();
 
   study::SlurmSpec spec_;
@@ -35,6 +41,13 @@ class SlurmScheduler : public Scheduler {
   std::map<JobId, std::string> slurm_ids_;
   std::set<JobId> unwanted_;
   std::set<JobId> cancelled_;  // those of them that were still there, and were sent scancel
+  std::map<JobId, std::string> nodes_;    // as Slurm lists them, such as n[1-4]
+  std::map<JobId, std::string> excuses_;  // what Slurm was seen to do to them
+  std::map<JobId, bool>
+      avoiding_;  // those submitted with nodes to avoid, and whether they still do
+  NodeRecord record_;
+  NodeRecord::Names has_worked_;
+  std::optional<StartRefused> obstacle_;
   bool listed_ = false;
   LauncherClock::time_point next_poll_;
   LauncherClock::time_point next_submission_;
@@ -46,10 +59,16 @@ struct ListedJob {
   std::string state;
   int wait_status = 0;
   std::chrono::seconds ran_for{};
+  bool preempted = false;  // though its grace time may not be over
+  std::string nodes;
+  std::string reason;  // for which it is pending
 };
 
 // Leaves out the lines that are not of one of our jobs, such as warnings.
 std::vector<ListedJob> read_squeue(const std::string& output);
+
+// Whether this process is in a Slurm job that has been given notice.
+bool allocation_is_preempted();
 
 // What one line of squeue's state and exit code means.
 JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state, int wait_status);

@@ -49,7 +49,6 @@ def a_shard_away(cluster: Cluster) -> Iterator[None]:
         yield
 
 
-@pytest.mark.xfail(reason="runs are blamed for waiting on the servers")
 def test_an_outage_of_the_servers_fails_no_run(make_cluster: MakeCluster) -> None:
     staggered = ["sh", "-c", 'sleep 0.$((QUORRA_RUN % 10)); exec "$@"', "sh", *studies.solver()]
     runs = {"count": 120, "concurrency": 40, "step_timeout": "5s", "max_attempts": 2}
@@ -68,7 +67,6 @@ def test_an_outage_of_the_servers_fails_no_run(make_cluster: MakeCluster) -> Non
     assert code == 0 and len(manifest_of(cluster)) == 120
 
 
-@pytest.mark.xfail(reason="runs are blamed for waiting on the servers")
 def test_a_job_whose_time_runs_out_in_an_outage_is_not_blamed(
     slurm: Slurm, make_cluster: MakeCluster
 ) -> None:
@@ -89,7 +87,6 @@ def test_a_job_whose_time_runs_out_in_an_outage_is_not_blamed(
     assert blamed(cluster) == []
 
 
-@pytest.mark.xfail(reason="runs are blamed for waiting on the servers")
 def test_waiting_for_room_on_the_servers_fails_no_run(make_cluster: MakeCluster) -> None:
     """The runs are too big for their solvers to keep, and the servers admit one at a time."""
     solver = """
@@ -113,9 +110,7 @@ with quorra.attach(numpy.arange(100_000)) as writer:
 @pytest.mark.parametrize(
     "disk",
     [
-        pytest.param(
-            "short", marks=pytest.mark.xfail(reason="runs are blamed for waiting for disk room")
-        ),
+        "short",
         "control_roomy",
     ],
 )
@@ -142,7 +137,6 @@ def test_runs_that_wait_for_disk_room_do_not_fail(make_cluster, tmp_path, disk):
     assert code == 0, "\n".join(line for line in report if "failed" in line or "room" in line)
 
 
-@pytest.mark.xfail(reason="one sick node fails many runs")
 def test_one_sick_node_fails_no_run(make_cluster: MakeCluster) -> None:
     packed = {"launch": ["env", "NODE={hosts}"], "server_cores": 0}
     cluster = make_cluster({"runs": {"scheduler": "packed", "count": 12, "packed": packed}})
@@ -159,7 +153,6 @@ def test_one_sick_node_fails_no_run(make_cluster: MakeCluster) -> None:
     assert manifest_of(cluster) == list(range(12))
 
 
-@pytest.mark.xfail(reason="faults of the cluster count against Slurm runs")
 @pytest.mark.parametrize("fault", ["node_dies", "suspended", "pre_empted_with_grace"])
 def test_a_fault_of_the_cluster_costs_a_slurm_job_no_attempt(
     slurm: Slurm, make_cluster: MakeCluster, fault: str
@@ -208,7 +201,6 @@ def test_a_second_quorra_run_on_another_host_fails_no_run(site):
     assert (runs["committed"], runs["resubmitted"]) == (8, 0), runs
 
 
-@pytest.mark.xfail(reason="cancelling ten runs stops the study")
 def test_cancelling_runs_does_not_stop_the_study(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"count": 12, "concurrency": 10}})
     script_solver(cluster, "if run >= 12: hold()")
@@ -226,7 +218,6 @@ def test_cancelling_runs_does_not_stop_the_study(make_cluster: MakeCluster) -> N
     assert [run["run"] for run in runs_of(cluster.up()) if run["state"] == "failed"] == cancelled
 
 
-@pytest.mark.xfail(reason="retried runs that fail again block the rest")
 def test_retried_runs_that_fail_again_do_not_block_the_rest(
     make_cluster: MakeCluster,
 ) -> None:
@@ -256,9 +247,7 @@ def test_one_failed_work_directory_does_not_end_the_study(make_faulty_cluster, f
 @pytest.mark.parametrize(
     "timeout",
     [
-        pytest.param(
-            "0.8s", marks=pytest.mark.xfail(reason="a short silence_timeout fails healthy runs")
-        ),
+        "0.8s",
         "5s",
     ],
     ids=["short", "control_longer"],

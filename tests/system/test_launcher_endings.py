@@ -21,7 +21,6 @@ from support.slurm import Slurm
 from support.viewer import Viewer
 
 
-@pytest.mark.xfail(reason="a Slurm study that cannot start is silent")
 def test_a_study_without_slurms_tools_says_so(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"scheduler": "slurm"}})
     script_solver(cluster)
@@ -32,7 +31,6 @@ def test_a_study_without_slurms_tools_says_so(make_cluster: MakeCluster) -> None
     assert within(30, lambda: running.poll() or "squeue" in said(cluster)), said(cluster)
 
 
-@pytest.mark.xfail(reason="a Slurm study that cannot start is silent")
 def test_a_job_that_can_never_start_is_pointed_out(slurm: Slurm, make_cluster: MakeCluster) -> None:
     slurm.call("scontrol", "update", "partitionname=batch", "maxtime=10")
     cluster = slurm_study(make_cluster, slurm)
@@ -41,7 +39,6 @@ def test_a_job_that_can_never_start_is_pointed_out(slurm: Slurm, make_cluster: M
     assert within(30, lambda: running.poll() or "limit" in said(cluster).lower()), said(cluster)
 
 
-@pytest.mark.xfail(reason="a dead launcher's claim is held for ever")
 def test_a_dead_launchers_claim_does_not_hold_the_study_for_ever(
     make_cluster: MakeCluster,
 ) -> None:
@@ -66,7 +63,6 @@ def test_reading_a_killed_study_leaves_its_jobs_alone(make_cluster: MakeCluster)
     assert len(job_processes(cluster)) == 2
 
 
-@pytest.mark.xfail(reason="allocations leave a study that is resuming")
 def test_a_further_allocation_waits_for_a_study_that_is_resuming(
     make_cluster: MakeCluster,
 ) -> None:
@@ -91,7 +87,6 @@ def test_a_further_allocation_waits_for_a_study_that_is_resuming(
         further.wait()
 
 
-@pytest.mark.xfail(reason="run exits with 0 after a late extension")
 def test_exit_code_0_means_that_every_run_was_counted(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"count": 2}})
     script_solver(cluster, "hold()")
@@ -107,7 +102,6 @@ def test_exit_code_0_means_that_every_run_was_counted(make_cluster: MakeCluster)
         assert manifest_of(cluster) == list(range(6))
 
 
-@pytest.mark.xfail(reason="a stop forgets jobs that it could not cancel")
 def test_jobs_that_a_stop_could_not_cancel_are_not_forgotten(
     slurm: Slurm, make_cluster: MakeCluster
 ) -> None:

@@ -16,6 +16,7 @@ Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& h
                {"attempt", attempt.number},
                {"state", kStates[static_cast<size_t>(attempt.state)]},
                {"owner", attempt.owner}};
+  if (attempt.open() && health.kept_waiting.contains(attempt.run)) json["kept_waiting"] = true;
   if (attempt.state == protocol::Attempt::State::kLive) {
     const auto sent = health.slabs_sent.find(attempt.run);
     json["progress"] = sent == health.slabs_sent.end() ? 0.0 : 1.0 * sent->second / slabs;

@@ -8,6 +8,7 @@
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
 #include "cluster/roster/gossip.h"
+#include "launcher/ending.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
@@ -95,6 +96,8 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
   cluster::stop_processes(roster, {cluster::kLauncherName});
   const bool stays_up = command == Request::Command::kUp;
   if (!stays_up) take_run_lock();
+  // At once, since further allocations leave when they find that the study has ended.
+  if (command == Request::Command::kRun) launcher::clear_ending(directory_->path());
 
   if (decision.was_up) new_host_.emplace(*directory_, roster, host_config_.host);
   std::vector<cluster::HostConfig> host_configs =

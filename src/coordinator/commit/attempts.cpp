@@ -33,6 +33,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attac
   }
   if (!has_descriptor_for(channel_id, attach.attempt.token)) {
     warn_of_descriptors(context_.config.card.name);
+    turned_away_[attach.attempt.run] = context_.now();
     return context_.inbound.send(channel_id,
                                  wire::RetryLater{kCallAgainMilliseconds, kNoDescriptors, true});
   }
@@ -67,6 +68,9 @@ bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) c
 
 // A solver that waits has no attempt to be fenced, so nothing else would free its descriptor.
 void Attempts::hang_up_on_silent_callers() {
+  std::erase_if(turned_away_, [this](const auto& run) {
+    return context_.now() - run.second > study::kTimeToReconnect;
+  });
   std::erase_if(callers_, [this](const auto& entry) {
     const auto& [channel_id, caller] = entry;
     const bool silent =
@@ -278,11 +282,13 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
 
 void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
   if (std::string reason = why_wait(caller); !reason.empty()) {
+    turned_away_[caller.request->run] = context_.now();
     caller.request.reset();
     caller.told_to_wait = context_.now();
     context_.inbound.send(channel_id, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
     return;
   }
+  turned_away_.erase(caller.request->run);
   link_room().take(caller.senders);
   admitting_[caller.token] = *caller.request;
   sequencer_.submit(*caller.request);
@@ -396,7 +402,12 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
     fence(token,
           fmt::format("its solver was silent for {:g} s, after {} of {} sends",
                       seconds(config.silence_timeout), watch.slabs_sent, config.layout.sends()),
-          watch.last_heard.has_value());
+          watch.last_heard && !watch.outlived_its_seal());
+  } else if (watch.sealed_at && context_.now() - watch.last_progress > stall) {
+    fence(token,
+          fmt::format("it had finished, but its values did not reach the servers in {:g} s",
+                      seconds(stall)),
+          false);
   } else if (watch.last_heard && context_.now() - watch.last_progress > stall) {
     fence(token,
           fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
@@ -448,6 +459,11 @@ void Attempts::exclude_lateness(Duration lateness) {
   }
 }
 
+void Attempts::exclude_hold_up(Duration span) {
+  exclude_lateness(span);
+  for (const Token token : sealed_) excuse_progress(watches_.at(token), span);
+}
+
 void Attempts::excuse_progress(Watch& watch, Duration span) const {
   const Time now = context_.now();
   // A sealed attempt has done its part, and the fault may have undone the servers' work on it.
@@ -494,6 +510,15 @@ std::map<RunId, double> Attempts::slow_runs() const {
     if (times && !watch.sealed_at) slow[context_.appended().find(token)->run] = *times;
   }
   return slow;
+}
+
+std::set<RunId> Attempts::kept_waiting() const {
+  std::set<RunId> runs;
+  for (const auto& [run, when] : turned_away_) runs.insert(run);
+  for (const Token token : sealed_) {
+    if (watches_.at(token).outlived_its_seal()) runs.insert(context_.appended().find(token)->run);
+  }
+  return runs;
 }
 
 std::map<RunId, uint32_t> Attempts::slabs_sent() const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "coordinator/commit/link_room.h"
@@ -30,6 +31,8 @@ class Attempts {
   void exclude_outage(Duration outage);
   // Some shard has been late for this long, which only unbuffered attempts have to wait for.
   void exclude_lateness(Duration lateness);
+  // Commits have been held up for this long, which sealed attempts have to wait for too.
+  void exclude_hold_up(Duration span);
   // Tells the sealed attempt's solver, unless it knows already.
   void hand_off(Token token, wire::HandOff order);
   // Goes now to every solver that is not resting, and to the others when they next speak.
@@ -49,6 +52,7 @@ class Attempts {
   std::map<RunId, uint32_t> slabs_sent() const;
   // See Health.
   std::map<RunId, double> slow_runs() const;
+  std::set<RunId> kept_waiting() const;
 
  private:
   // One channel from a solver.
@@ -82,6 +86,11 @@ class Attempts {
     std::optional<Time> sealed_at;
     std::vector<uint32_t> rounded_fields;
     bool fencing = false;
+
+    // Its solver was still there, well after it had done its part.
+    bool outlived_its_seal() const {
+      return sealed_at && last_heard >= *sealed_at + study::kSolverHeartbeat / 2;
+    }
   };
 
   bool has_descriptor_for(protocol::ChannelId channel_id, Token token) const;
@@ -114,6 +123,7 @@ class Attempts {
   std::map<protocol::ChannelId, Caller> callers_;
   std::map<Token, Watch> watches_;
   std::map<Token, protocol::Admit> admitting_;
+  std::map<RunId, Time> turned_away_;  // when each was last told to call again
   std::vector<Token> sealed_;
   RunTimes run_times_;
   std::vector<Token> unbuffered_;  // the live ones, in the order in which ranks give them slots

@@ -42,6 +42,10 @@ class Epochs {
   bool blocked() const { return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty(); }
   // That, or some run has waited for longer than a hedge and its handoffs should take.
   bool held_up() const;
+  // The ranks have had the proposed runs' values for that long, so only they can be at fault.
+  bool proposal_is_stuck() const {
+    return proposal_ && context_.now() - proposed_at_ > 3 * hedge();
+  }
   // Some run waits for a late copy, for want of room in the keepers' budgets.
   bool handoffs_full() const { return sound_ && plan_.budget_full(); }
   // How many runs a second recent commits could sustain; 0 until known.

@@ -10,8 +10,6 @@ namespace {
 constexpr char kCancelled[] = "it was cancelled";
 using ShardLists = std::map<RankName, std::vector<ShardId>>;  // ascending, and never empty
 
-bool is_cancelled(const Attempt& attempt) { return attempt.final && attempt.reason == kCancelled; }
-
 std::span<const ShardId> listed(const ShardLists& lists, const RankName& rank) {
   const auto found = lists.find(rank);
   return found == lists.end() ? std::span<const ShardId>() : found->second;
@@ -28,6 +26,8 @@ void unlist(ShardLists& lists, const RankName& rank, ShardId shard) {
 }
 
 }  // namespace
+
+bool is_cancelled(const Attempt& attempt) { return attempt.final && attempt.reason == kCancelled; }
 
 void LedgerState::apply(const Entry& entry) {
   ++index_;

@@ -27,6 +27,8 @@ struct Attempt {
   bool open() const { return state == State::kClaimed || state == State::kLive; }
 };
 
+bool is_cancelled(const Attempt& attempt);
+
 enum class RunState : uint8_t { kWaiting, kRunning, kCommitted, kFailed };
 
 // A server rank that has registered.

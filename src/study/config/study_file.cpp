@@ -63,6 +63,10 @@ RunsSpec read_runs(TomlTable table) {
   table.get("exit_timeout", runs.exit_timeout);
   table.get("max_attempts", runs.max_attempts, 1, 1'000'000);
   table.get("silence_timeout", runs.silence_timeout);
+  if (runs.silence_timeout < 2 * kSolverHeartbeat) {
+    table.refuse("silence_timeout",
+                 "must be at least 2 s, because a healthy solver speaks only once a second.");
+  }
   table.get("step_timeout", runs.step_timeout);
   table.get_size("client_memory", runs.client_memory);
   if (table.has("order")) table.get_choice("order", runs.order.emplace(), {"shuffled", "any"});
@@ -99,6 +103,10 @@ ServerSpec read_server(TomlTable table) {
     table.refuse("checkpoint_log_ratio", "must be positive.");
   }
   table.get("rank_timeout", server.rank_timeout);
+  if (server.rank_timeout < kLeaderTick) {
+    table.refuse("rank_timeout",
+                 "must be at least 0.1 s, or every rank would seem to have failed.");
+  }
   table.get("pin_lifetime", server.pin_lifetime);
   table.finish();
 

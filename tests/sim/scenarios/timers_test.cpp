@@ -174,6 +174,16 @@ TEST(Timers, FinishedRunIsNotBlamedForCommitsThatOutagesKeepUndoing) {
   }
 }
 
+TEST(Timers, FinishedRunIsNotBlamedForRanksThatCannotReachEachOther) {
+  SimulatedStudy study({.ranks = 2, .silence_timeout = 3s, .step_timeout = 30s});
+  Solver& finished = study.start_run(0, 1);
+  study.fabric.cut(study.ranks[0].node().address(), study.ranks[1].node().address());
+  finished.go_on();
+  study.world.run_for(100s);
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(finished).counted);
+}
+
 TEST(Timers, RankWithALongTimeoutIsGivenUpThoughTheLeaderKeepsChanging) {
   SimulatedStudy study({.rank_timeout = 60s});
   study.complete_runs(0, 1);

@@ -170,9 +170,21 @@ TEST(Launcher, FollowsPausesConcurrencyExtensionsAndRetries) {
 TEST(Launcher, LeavesAnotherLaunchersAttemptsAloneButWaitsForThem) {
   ModelStudy study({5, 2, 1});
   study.submit(protocol::Claim{3, 1, "the lab's own"});
+  EXPECT_FALSE(study.run_for(study.config.runs.step_timeout / 1ms * 1ms));
+  study.submit(protocol::Admit{3, 77, 1});
   EXPECT_FALSE(study.run_for(5h));
   EXPECT_EQ(study.committed(), 4);
   EXPECT_EQ(study.most_jobs, 1);
+}
+
+TEST(Launcher, NamesAndThenTakesOverAClaimWhoseSolverNeverAttaches) {
+  ModelStudy study({5, 2, 1});
+  study.submit(protocol::Claim{3, 1, "the lab's own"});
+  EXPECT_FALSE(study.run_for(10min));
+  EXPECT_THAT(study.launcher().wait_reason(), ::testing::HasSubstr("the lab's own"));
+  EXPECT_TRUE(study.run_for(2h));
+  EXPECT_EQ(study.committed(), 5);
+  EXPECT_EQ(study.failed_attempts(), 0);
 }
 
 TEST(Launcher, BacksOffWhileStartsAreRefusedAndStopsIfThatWillLast) {

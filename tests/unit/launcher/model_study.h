@@ -201,7 +201,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
     jobs_.erase(id);
     waiting_.erase(id);
   }
-  void cancel_all() override { jobs_.clear(); }
+  bool cancel_all() override {
+    jobs_.clear();
+    return true;
+  }
 
   JobSpec prepare(JobId) override { return {}; }
   bool attaches_late(JobId) const override { return false; }

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "launcher/node_pool.h"
+#include "launcher/node_record.h"
 #include "unit/launcher/model_study.h"
 
 namespace quorra::launcher {
@@ -37,6 +38,31 @@ TEST(NodePool, ARunSpansNodesOnlyWhenNoneHasRoomForIt) {
                                 ElementsAre(Pair("a", 2), Pair("c", 2))));
   pool.give_back(runs[1]);
   EXPECT_EQ(pool.choose({}), runs[1]);
+}
+
+bool one_of_three_is_left(const NodeRecord::Names& without) { return without.size() < 3; }
+
+TEST(NodeRecord, RunsThatFailOnOneNodeAloneAreExcusedAndItRests) {
+  NodeRecord record;
+  const LauncherClock::time_point now{1h};
+  EXPECT_EQ(record.failed({0, 1}, {"a"}, now, one_of_three_is_left).size(), 0);
+  EXPECT_EQ(record.failed({1, 1}, {"a"}, now, one_of_three_is_left).size(), 0);
+  EXPECT_EQ(record.to_avoid(0, now, one_of_three_is_left), NodeRecord::Names{"a"});
+  EXPECT_EQ(record.failed({2, 1}, {"a"}, now, one_of_three_is_left).size(), 3);
+  EXPECT_EQ(record.to_avoid(9, now, one_of_three_is_left), NodeRecord::Names{"a"});
+  EXPECT_EQ(record.to_avoid(9, now + 1h, one_of_three_is_left).size(), 0);
+}
+
+TEST(NodeRecord, RunsThatFailEverywhereAreNotExcusedAndAlwaysHaveANode) {
+  NodeRecord record;
+  const LauncherClock::time_point now{1h};
+  for (RunId run = 0; run < 9; ++run) {
+    for (uint32_t attempt = 1; attempt <= 5; ++attempt) {
+      const std::string node(1, "abc"[(attempt - 1) % 3]);
+      EXPECT_EQ(record.failed({run, attempt}, {node}, now, one_of_three_is_left).size(), 0);
+      EXPECT_LT(record.to_avoid(run, now, one_of_three_is_left).size(), 3);
+    }
+  }
 }
 
 TEST(Packing, NoRunStartsThatThoseBeforeItShowWouldOutlastTheAllocation) {
