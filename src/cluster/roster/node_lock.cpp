@@ -123,7 +123,10 @@ bool NodeLock::renew() {
     if (!FileLock::retake(file_)) return false;
   }
   deleted_since_.reset();
-  const FileLock::Facts facts = FileLock::examine(file_);
+  const auto began = Clock::now();
+  FileLock::Facts facts = FileLock::examine(file_);
+  // A process that was frozen just then may have been replaced since.
+  if (Clock::now() - began > kBeat) facts = FileLock::examine(file_);
   const std::optional<Claim> claim = claim_in(facts);
   if (claim && claim->process != self_ && claim->note != inherited_) return false;
   // In this order, because NFS sends a file's writes to the server when it is locked.

@@ -342,6 +342,8 @@ FileLock::Facts FileLock::examine(const fs::path& path) {
   struct stat status;
   const bool seen = look([&] {
     return use_lock_file(path, O_RDONLY, [&](int file) {
+      // A network file system would answer the lock's holder from what it wrote itself.
+      ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
       return ::fstat(file, &status) == 0 && (size = ::pread(file, note, sizeof note, 0)) >= 0;
     });
   });
