@@ -106,7 +106,6 @@ def test_headers_without_end_do_not_fill_a_coordinators_memory(make_cluster):
     assert peak_megabytes(leader["pid"]) - before < 64
 
 
-@pytest.mark.xfail(reason="abandoned requests pile up")
 def test_a_viewers_requests_are_dropped_with_their_connections(make_cluster):
     """The documents allow 512 connections, which could hold two copies of a 1 MiB body each."""
     study = make_cluster().up()
@@ -129,7 +128,6 @@ def test_a_viewers_requests_are_dropped_with_their_connections(make_cluster):
     assert peak_megabytes(leader["pid"]) < most
 
 
-@pytest.mark.xfail(reason="an empty selection escapes the memory limit")
 def test_an_empty_selection_keeps_to_the_memory_limit(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"cells": 16, "steps": 50_000}).up()
     leader = cluster.leader()

@@ -165,7 +165,6 @@ while True:
 
 
 @needs_mounts
-@pytest.mark.xfail(reason="a host's other address is left free")
 def test_a_stranger_on_the_hosts_other_address_gets_no_caller(make_cluster, tmp_path):
     """node1 has an IPv4 and an IPv6 address. Both coordinators are alive throughout."""
     (tmp_path / "hosts").write_text(f"{private_network()}9 node1\n::1 node1\n")

@@ -56,7 +56,9 @@ class MapQuery final : public Query {
   }
 
   size_t memory(const Snapshot& snapshot) const override {
-    const double values = 1.0 * selection_.layers() * selection_.steps.size() * selection_.cells();
+    // An empty list takes room too.
+    const uint64_t cells = std::max<uint64_t>(selection_.cells(), 1);
+    const double values = 1.0 * selection_.layers() * selection_.steps.size() * cells;
     const size_t most = as_json_ ? kMostJsonValues : kMostAnswerBytes / width_;
     if (values > most) {
       throw http::Error(413, fmt::format("that is {:.0f} values, and one answer holds {}. Ask for "

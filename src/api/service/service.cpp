@@ -179,6 +179,7 @@ class QueryService::Router {
     if (same_token(request.bearer, credentials_.secret)) return;
     if (!same_token(request.bearer, viewer_token_)) throw unauthorized_;
     if (request.method != "GET") throw http::Error(403, "a viewer's token may only read.");
+    request.from_guest = true;
   }
 
   void accept(const std::shared_ptr<Call>& call) {

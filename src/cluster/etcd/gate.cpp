@@ -133,7 +133,7 @@ class Gate::Passage : public std::enable_shared_from_this<Passage> {
   Lifetime lifetime_;
 };
 
-Gate::Gate(OsLoop& loop, Way way, Descriptor port)
+Gate::Gate(OsLoop& loop, Way way, BoundPort port)
     : loop_(loop), way_(std::move(way)), listener_(loop, std::move(port), kMostStrangers) {
   open();
 }
@@ -142,7 +142,7 @@ Gate::Gate(OsLoop& loop, Way way, Destination destination)
     : loop_(loop),
       way_(std::move(way)),
       destination_(std::move(destination)),
-      listener_(loop, bound(way_), kMostStrangers) {
+      listener_(loop, {bound(way_)}, kMostStrangers) {
   open();
 }
 

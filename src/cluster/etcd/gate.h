@@ -29,8 +29,8 @@ class Gate {
     std::string name;
   };
 
-  // Inwards: from a bound TCP socket to the Unix socket, where etcd listens. Throws NetworkError.
-  Gate(OsLoop& loop, Way way, Descriptor port);
+  // Inwards: from a TCP port to the Unix socket, where etcd listens. Throws NetworkError.
+  Gate(OsLoop& loop, Way way, BoundPort port);
   // Outwards: from the Unix socket, which it makes and removes. Throws DiskError.
   Gate(OsLoop& loop, Way way, Destination destination);
   // Closes all its connections.

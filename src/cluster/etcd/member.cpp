@@ -136,22 +136,22 @@ void MemberProcess::trim_log() const {
   }
 }
 
-std::pair<Descriptor, Address> MemberProcess::bind_port(uint16_t index) const {
+std::pair<BoundPort, Address> MemberProcess::take_port(uint16_t index) const {
   HostPort address{ip_, static_cast<uint16_t>(first_port_ ? first_port_ + index : 0)};
-  Descriptor socket = bind_socket(address);
-  return {std::move(socket), HostPort{host_, address.port}.text()};
+  BoundPort port = bind_port(address, host_);
+  return {std::move(port), HostPort{host_, address.port}.text()};
 }
 
 MemberProcess::Port MemberProcess::open_client_port() const {
-  auto [socket, address] = bind_port(0);
+  auto [port, address] = take_port(0);
   const Gate::Way way{sockets_, kClientSocket, tls_as({host_, ip_, "127.0.0.1"})};
-  return {address, std::make_unique<Gate>(loop_, way, std::move(socket))};
+  return {address, std::make_unique<Gate>(loop_, way, std::move(port))};
 }
 
 MemberProcess::Port MemberProcess::open_peer_port() const {
-  auto [socket, address] = bind_port(1);
+  auto [port, address] = take_port(1);
   const Gate::Way way{sockets_, kPeerSocket, tls_as({name_of(address)}), kPeerSilence};
-  return {address, std::make_unique<Gate>(loop_, way, std::move(socket))};
+  return {address, std::make_unique<Gate>(loop_, way, std::move(port))};
 }
 
 MutualTls MemberProcess::tls_as(const std::vector<std::string>& names) const {

@@ -47,8 +47,8 @@ class MemberProcess {
     std::unique_ptr<Gate> gate;
   };
 
-  // Gives the socket, and its address as others reach it.
-  std::pair<Descriptor, Address> bind_port(uint16_t index) const;
+  // Gives the port, and its address as others reach it.
+  std::pair<BoundPort, Address> take_port(uint16_t index) const;
   Port open_client_port() const;
   Port open_peer_port() const;
   MutualTls tls_as(const std::vector<std::string>& names) const;

@@ -53,7 +53,8 @@ RequestParser::Progress RequestParser::consume(std::string& input) {
       return Progress::kHasHead;
     }
   }
-  request_.body = std::move(beast_->get().body());
+  std::string body = std::move(beast_->get().body());
+  if (request_.method != "GET") request_.body = std::move(body);
   return Progress::kDone;
 }
 

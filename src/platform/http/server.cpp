@@ -28,8 +28,7 @@ asio::ssl::context tls_context(const Certificate& certificate, bool serves) {
   return context;
 }
 
-tcp::acceptor listen_at(asio::io_context& context, HostPort& address) {
-  Descriptor socket = bind_socket(address);
+tcp::acceptor listen_at(asio::io_context& context, Descriptor socket) {
   const bool v4 = Endpoint::local_end_of(socket.get()).any.sa_family == AF_INET;
   tcp::acceptor acceptor(context, v4 ? tcp::v4() : tcp::v6(), socket.release());
   acceptor.listen();
@@ -58,7 +57,8 @@ class Server::Listener final : public Connection::Owner {
   explicit Listener(ServerConfig config)
       : config_(std::move(config)),
         address_(HostPort::parse(config_.bind_address)),
-        acceptor_(listen_at(loop_.context(), address_)),
+        port_(bind_port(address_, config_.host.empty() ? address_.host : config_.host)),
+        acceptor_(listen_at(loop_.context(), std::move(port_.socket))),
         url_(config_.credentials.tls ? "https://" : "http://") {
     if (!config_.host.empty()) address_.host = config_.host;
     url_ += address_.text();
@@ -159,11 +159,19 @@ class Server::Listener final : public Connection::Owner {
   }
 
   void handle(uint64_t id, Request request) override {
+    // A request outlives a connection that is dropped, so the limit on those does not bound these.
+    const bool counts = request.from_guest;
+    if (counts && unanswered_guests_ >= config_.most_connections) {
+      const Error busy(503, "too many requests are waiting for their answers. Ask again.");
+      return mailbox_->post([this, id, busy] { respond(id, busy.response()); });
+    }
+    unanswered_guests_ += counts;
     const auto replied = std::make_shared<std::atomic_flag>();
     handlers_.handle(std::move(request),
-                     [this, id, replied, mailbox = mailbox_](Response response) {
+                     [this, id, counts, replied, mailbox = mailbox_](Response response) {
                        if (replied->test_and_set()) return;
-                       mailbox->post([this, id, response = std::move(response)]() mutable {
+                       mailbox->post([this, id, counts, response = std::move(response)]() mutable {
+                         unanswered_guests_ -= counts;
                          respond(id, std::move(response));
                        });
                      });
@@ -183,12 +191,14 @@ class Server::Listener final : public Connection::Owner {
   OsLoop loop_;
   std::shared_ptr<Mailbox> mailbox_{new Mailbox{&loop_}};
   HostPort address_;
+  BoundPort port_;
   tcp::acceptor acceptor_;
   std::string url_;
   std::string headers_;
   Handlers handlers_;
   std::map<uint64_t, Connection> connections_;
   uint64_t next_id_ = 0;
+  size_t unanswered_guests_ = 0;
   std::optional<Ticker> deadlines_;  // while there are connections
   std::thread thread_;
 };

@@ -9,10 +9,50 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <optional>
 
 #include "platform/base/errors.h"
 
 namespace quorra::inline platform {
+namespace {
+
+bool is_v4(const Endpoint& endpoint) { return endpoint.any.sa_family == AF_INET; }
+
+// Where else on this machine the name may lead, if `bound` is where it should.
+std::vector<Endpoint> twins_of(const Endpoint& bound, const std::string& name) {
+  const HostPort published{name, bound.port()};
+  if (published.is_numeric() || (!is_v4(bound) && IN6_IS_ADDR_UNSPECIFIED(&bound.v6.sin6_addr)))
+    return {};
+  std::vector<Endpoint> twins;
+  // Every IPv6 address, since other machines may know the name better than this one's /etc/hosts.
+  if (is_v4(bound)) twins = resolve({"::", bound.port()});
+  for (const Endpoint& other : resolve(published)) {
+    const auto is_it = [&](const Endpoint& one) {
+      return std::memcmp(&one, &other, other.size()) == 0;
+    };
+    const bool covered = is_v4(bound) && (!is_v4(other) || bound.v4.sin_addr.s_addr == INADDR_ANY);
+    if (!covered && !is_it(bound) && std::ranges::none_of(twins, is_it)) twins.push_back(other);
+  }
+  return twins;
+}
+
+// Nothing, if another has one of them. Those that this machine lacks need no holding.
+std::optional<std::vector<Descriptor>> hold(const std::vector<Endpoint>& endpoints) {
+  std::vector<Descriptor> held;
+  for (const Endpoint& endpoint : endpoints) {
+    Descriptor socket = open_socket(endpoint);
+    const int on = 1;
+    if (!is_v4(endpoint)) setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &on, sizeof on);
+    if (bind(socket.get(), &endpoint.any, endpoint.size()) == 0) {
+      held.push_back(std::move(socket));
+    } else if (errno == EADDRINUSE) {
+      return std::nullopt;
+    }
+  }
+  return held;
+}
+
+}  // namespace
 
 HostPort HostPort::parse(const std::string& text) {
   const size_t colon = text.rfind(':');
@@ -60,7 +100,7 @@ std::vector<Endpoint> resolve(const HostPort& address) {
     std::memcpy(&endpoints.emplace_back().v6, entry->ai_addr, entry->ai_addrlen);
   }
   freeaddrinfo(found);
-  std::ranges::stable_partition(endpoints, [](auto& end) { return end.any.sa_family == AF_INET; });
+  std::ranges::stable_partition(endpoints, is_v4);
   return endpoints;
 }
 
@@ -95,6 +135,22 @@ Descriptor bind_socket(HostPort& address) {
       fmt::format("cannot listen at {}: {}.\n  This node has not started.\n  Name an "
                   "address of this machine, with a free port, or with port 0 for any.",
                   address.text(), problem));
+}
+
+BoundPort bind_port(HostPort& address, const std::string& name) {
+  constexpr int kTriesForAnyPort = 100;
+  for (int left = address.port == 0 ? kTriesForAnyPort : 1; left > 0; --left) {
+    HostPort chosen = address;
+    Descriptor socket = bind_socket(chosen);
+    if (auto twins = hold(twins_of(Endpoint::local_end_of(socket.get()), name))) {
+      address = chosen;
+      return {std::move(socket), std::move(*twins)};
+    }
+  }
+  throw UserError(
+      fmt::format("cannot listen at {}: that port is in use on another address of {}.\n  This node "
+                  "has not started.\n  Choose a free port, or give --host a numeric address.",
+                  address.text(), name));
 }
 
 }  // namespace quorra::inline platform

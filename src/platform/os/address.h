@@ -49,4 +49,14 @@ Descriptor open_datagram_socket(const Endpoint& endpoint);
 // the port: another socket with SO_REUSEADDR may listen there. Throws UserError.
 Descriptor bind_socket(HostPort& address);
 
+struct BoundPort {
+  Descriptor socket;
+  std::vector<Descriptor> twins;  // keep them for as long as the socket listens
+};
+
+// The same, for a port that others will dial as `name`. A name may have other addresses on this
+// machine, which a caller could try first, and where a stranger could listen. So the port is held
+// there too, by sockets that refuse every caller. Blocks, unless both hosts are numeric.
+BoundPort bind_port(HostPort& address, const std::string& name);
+
 }  // namespace quorra::inline platform

@@ -19,9 +19,10 @@ constexpr Duration kPause = 20ms;
 
 }  // namespace
 
-Listener::Listener(OsLoop& loop, Descriptor socket, size_t most_strangers)
+Listener::Listener(OsLoop& loop, BoundPort port, size_t most_strangers)
     : loop_(loop),
-      socket_(loop.context(), socket.release()),
+      socket_(loop.context(), port.socket.release()),
+      twins_(std::move(port.twins)),
       most_strangers_(std::clamp<size_t>(descriptor_limit() / 4, 1, most_strangers)) {
   // At once, so that the port is ours alone, and early callers wait instead of being refused.
   if (::listen(socket_.native_handle(), SOMAXCONN) != 0) throw NetworkError(error_text());

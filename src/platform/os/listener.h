@@ -20,8 +20,8 @@ class Listener {
   // drops the listener's hold on the stranger.
   using Vet = std::function<Stranger(Descriptor caller, Task release)>;
 
-  // Listens at once on the socket, which is bound. Throws NetworkError.
-  Listener(OsLoop& loop, Descriptor socket, size_t most_strangers);
+  // Listens at once on the port's socket. Throws NetworkError.
+  Listener(OsLoop& loop, BoundPort port, size_t most_strangers);
 
   void start(Vet vet);
 
@@ -39,6 +39,7 @@ class Listener {
 
   OsLoop& loop_;
   asio::posix::stream_descriptor socket_;
+  const std::vector<Descriptor> twins_;
   const size_t most_strangers_;
   Vet vet_;
   std::list<Place> places_;

@@ -26,9 +26,9 @@ OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials, const std::st
     : OsNetwork(loop, credentials) {
   try {
     HostPort address = HostPort::parse(bind_address);
-    parts_->listener.emplace(loop, bind_socket(address), kMostStrangers);
-    if (!host.empty()) address.host = host;
-    parts_->address = address.text();
+    const std::string name = host.empty() ? address.host : host;
+    parts_->listener.emplace(loop, bind_port(address, name), kMostStrangers);
+    parts_->address = HostPort{name, address.port}.text();
   } catch (const NetworkError& error) {
     throw UserError("cannot listen at " + bind_address + ": " + error.what() +
                     ".\n  This node has not started.\n  Give it another address.");

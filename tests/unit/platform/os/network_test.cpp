@@ -234,6 +234,21 @@ TEST_F(RealNetwork, ARelayCannotMakeOneNodePassForAnother) {
   EXPECT_TRUE(accepted.empty());
 }
 
+TEST_F(RealNetwork, ANamedNodeLeavesItsPortFreeOnNoOtherAddressOfTheName) {
+  const auto is_free = [](const std::string& host, uint16_t port) {
+    const Endpoint endpoint = resolve({host, port}).at(0);
+    const Descriptor socket = open_socket(endpoint);
+    const int on = 1;
+    setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    return bind(socket.get(), &endpoint.any, endpoint.size()) == 0;
+  };
+  for (const std::string bound : {"localhost", "0.0.0.0", "127.0.0.2"}) {
+    listen(bound + ":0", "localhost");
+    const uint16_t port = HostPort::parse(server->address()).port;
+    EXPECT_FALSE(is_free("127.0.0.1", port) || is_free("::1", port)) << bound;
+  }
+}
+
 TEST_F(RealNetwork, AnOversizedFrameClosesOnlyItsLink) {
   Stream& stream = insider();
   stream.write_from(encode(UINT64_MAX));
