@@ -8,6 +8,7 @@ bench/lockgate.py checks afterwards.
 import argparse
 import base64
 import contextlib
+import hmac
 import http.client
 import itertools
 import json
@@ -16,6 +17,7 @@ import random
 import re
 import signal
 import socket
+import ssl
 import struct
 import subprocess
 import sys
@@ -39,8 +41,10 @@ class Machine:
         self.records: Path = arguments.records
         self.records.mkdir(parents=True, exist_ok=True)
         self.study = tomllib.loads((self.dir / "study.toml").read_text())
-        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         self._secret = (self.dir / "secret").read_text().strip()
+        self._viewer_token = hmac.digest(self._secret.encode(), b"quorra viewer", "sha256").hex()[
+            :32
+        ]
         self._turn = random.randrange(6)
 
     def file(self, kind: str) -> Path:
@@ -59,13 +63,19 @@ class Machine:
         urls, turn = sorted(word for word in words if word.startswith("http")), self._turn
         if not urls:
             raise OSError("no coordinator is listed")
+        url, token = urls[turn % len(urls)], self._viewer_token
+        handlers: list[urllib.request.BaseHandler] = [urllib.request.ProxyHandler({})]
+        if post:
+            url, token = url.replace("http:", "https:"), self._secret
+            tls = ssl.create_default_context(cafile=self.dir / "authority.pem")
+            handlers.append(urllib.request.HTTPSHandler(context=tls))
         request = urllib.request.Request(
-            f"{urls[turn % len(urls)]}/v1/{route}?{urllib.parse.urlencode(parameters)}",
+            f"{url}/v1/{route}?{urllib.parse.urlencode(parameters)}",
             json.dumps(post).encode() if post else None,
-            headers={"Authorization": f"Bearer {self._secret}"},
+            headers={"Authorization": f"Bearer {token}"},
         )
         try:
-            with self._opener.open(request, timeout=timeout) as response:
+            with urllib.request.build_opener(*handlers).open(request, timeout=timeout) as response:
                 return response.read()
         except (http.client.HTTPException, OSError) as error:
             self._turn = max(self._turn, turn + 1)  # once, however many threads were waiting

@@ -1,6 +1,5 @@
 """A study's HTTP API as an outside script meets it."""
 
-import http.client
 import json
 import re
 import socket
@@ -12,6 +11,7 @@ from urllib.parse import urlencode, urlsplit
 import numpy as np
 
 from support.cluster import TIMEOUT_S, Cluster
+from support.credentials import Credentials
 from support.synthetic import Array
 
 
@@ -29,7 +29,8 @@ class Viewer:
         self, cluster: Cluster, url: str = "", token: Optional[str] = None, patience: float = 0
     ) -> None:
         self.address = urlsplit(url or cluster.leader()["url"])
-        self.token = cluster.secret if token is None else token
+        self.credentials = Credentials(cluster.dir)
+        self.token = token
         self.patience = patience
 
     def request(self, target: str, body: Any = None) -> tuple[int, bytes]:
@@ -41,9 +42,10 @@ class Viewer:
         return answer
 
     def _request_once(self, target: str, body: Any) -> tuple[int, bytes]:
-        connection = http.client.HTTPConnection(self.address.netloc, timeout=TIMEOUT_S)
+        token = self.credentials.token(body is not None) if self.token is None else self.token
+        connection = self.credentials.connection(self.address.netloc, token, TIMEOUT_S)
         text = body if body is None or isinstance(body, str) else json.dumps(body)
-        headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
         try:
             connection.request("GET" if body is None else "POST", target, text, headers)
             response = connection.getresponse()
@@ -71,11 +73,14 @@ class Viewer:
         header, values = self.framed(f"/v1/maps/{field}?{urlencode(parameters)}")
         return header, np.frombuffer(values, header["dtype"]).reshape(header["shape"])
 
-    def raw(self, text: str) -> socket.socket:
+    def raw(self, text: str, secure: bool = False) -> socket.socket:
         """Sends `text`, on a connection that has little room for the answer."""
         connection = socket.socket()
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         connection.settimeout(TIMEOUT_S)
         connection.connect((self.address.hostname, self.address.port))
+        if secure:
+            tls = self.credentials.tls
+            connection = tls.wrap_socket(connection, server_hostname=self.address.hostname)
         connection.sendall(text.encode())
         return connection

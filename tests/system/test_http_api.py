@@ -153,6 +153,19 @@ def test_nothing_is_shown_without_the_secret_and_the_link_only_reads(study: Clus
     assert study.secret not in link + study.log_tails(10_000)
 
 
+def test_the_secret_is_accepted_only_over_https(study: Cluster) -> None:
+    credential = f"Authorization: Bearer {study.secret}\r\n"
+    for node in study.nodes("coordinator"):
+        script = Viewer(study, node["url"])
+        for request in (
+            f"GET /v1/status HTTP/1.1\r\n{credential}\r\n",
+            f"GET /view/{study.secret}/v1/status HTTP/1.1\r\n\r\n",
+            f"POST /v1/settings HTTP/1.1\r\n{credential}Content-Length: 2\r\n\r\n{{}}",
+        ):
+            with script.raw(request) as plain, script.raw(request, secure=True) as secure:
+                assert (plain.recv(12), secure.recv(12)) == (b"HTTP/1.1 403", b"HTTP/1.1 200")
+
+
 def test_own_launcher_claims_fences_and_follows_through_a_standby(
     make_cluster: MakeCluster,
 ) -> None:
@@ -229,7 +242,7 @@ def test_viewers_that_stall_or_trickle_hold_up_nobody(make_cluster: MakeCluster)
     with contextlib.ExitStack() as stack:
 
         def leave_open(text: str) -> socket.socket:
-            return stack.enter_context(viewer.raw(text))
+            return stack.enter_context(viewer.raw(text, secure=cluster.secret in text))
 
         credential = f"Authorization: Bearer {cluster.secret}\r\n"
         for n in range(3):

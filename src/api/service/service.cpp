@@ -176,7 +176,14 @@ class QueryService::Router {
       request.bearer = token;
       request.path = "/" + std::string(path);
     }
-    if (same_token(request.bearer, credentials_.secret)) return;
+    if (same_token(request.bearer, credentials_.secret)) {
+      if (request.encrypted) return;
+      throw http::Error(403,
+                        "the study's secret is not accepted over plain HTTP, where it would go to "
+                        "whoever had taken a "
+                        "stopped coordinator's port. Use https:// and trust the study's "
+                        "authority.pem; or, to read, use the viewer token.");
+    }
     if (!same_token(request.bearer, viewer_token_)) throw unauthorized_;
     if (request.method != "GET") throw http::Error(403, "a viewer's token may only read.");
     request.from_guest = true;

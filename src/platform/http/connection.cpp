@@ -85,6 +85,7 @@ void Connection::parse() {
   RequestParser::Progress progress;
   try {
     while ((progress = parser_->consume(input_)) == RequestParser::Progress::kHasHead) {
+      parser_->request().encrypted = socket_->encrypted();
       owner_.admit(parser_->request());
       trusted_ = true;
     }

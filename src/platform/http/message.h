@@ -24,6 +24,7 @@ struct Request {
   std::map<std::string, std::string> parameters;
   std::string bearer;       // from the Authorization header
   std::string dialled;      // from kUrlHeader, or empty
+  bool encrypted = false;   // it came over TLS
   bool relayed = false;     // another server has passed it on
   bool may_relay = true;    // false with "Max-Forwards: 0"
   bool from_guest = false;  // set on admission, if it may be turned away when many are waiting

@@ -75,6 +75,8 @@ void Socket::connect(const std::string& url, Opened opened) {
                           });
 }
 
+bool Socket::encrypted() const { return streams_->tls.has_value(); }
+
 void Socket::set_options() {
   boost::system::error_code ignored;
   streams_->plain.set_option(tcp::no_delay(true), ignored);

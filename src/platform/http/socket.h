@@ -26,6 +26,7 @@ class Socket {
   void accept(bool or_plain, Opened opened);
   // Always speaks TLS, whatever the URL says.
   void connect(const std::string& url, Opened opened);
+  bool encrypted() const;
 
   // `received` gets bytes that last until the next read; none if the connection has ended.
   void read(size_t most, std::function<void(ByteView)> received);

@@ -12,6 +12,7 @@ from typing import Any, Optional
 from urllib.parse import urlsplit
 
 from audit.recorder.events import Log
+from support.credentials import Credentials
 
 TIMEOUT_S = 120.0
 EXPECTED_ERRORS = (410, 503)
@@ -32,7 +33,7 @@ class Api:
         self.directory = directory
         self.study = tomllib.loads((directory / "study.toml").read_text())
         self._log = log
-        self._headers = {"Authorization": "Bearer " + (directory / "secret").read_text().strip()}
+        self._credentials = Credentials(directory)
         self._last_to_answer = ""
 
     def urls(self) -> list[str]:
@@ -45,10 +46,12 @@ class Api:
     def ask(self, route: str, body: Any = None, url: str = "", timeout: float = 3) -> bytes:
         """Asks once: `url`, or else a coordinator that has answered, or else any."""
         url = url or self._last_to_answer or random.choice(self.urls() or [""])
-        connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
+        token = self._credentials.token(writes=body is not None)
+        connection = self._credentials.connection(urlsplit(url).netloc, token, timeout)
+        headers = {"Authorization": f"Bearer {token}"}
         try:
             text = None if body is None else json.dumps(body)
-            connection.request("POST" if text else "GET", f"/v1/{route}", text, self._headers)
+            connection.request("POST" if text else "GET", f"/v1/{route}", text, headers)
             response = connection.getresponse()
             status, answer = response.status, response.read()
         except (OSError, http.client.HTTPException):
