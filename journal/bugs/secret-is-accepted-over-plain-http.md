@@ -8,6 +8,8 @@ and another user took its port. The script then gave that user control of the st
 **Fix.** The secret gets 403 over plain HTTP, with the remedy. So such a script fails at its first try, and is mended
 before it is left to run. The viewer token works as before, and so does the page.
 
+Every host's supervisor now writes `authority.pem`, which a host with no other node could lack.
+
 **Cost.** A script that sent the secret over plain HTTP must use HTTPS, or the viewer token. The tests' own clients were
 such scripts.
 

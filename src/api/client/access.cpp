@@ -8,8 +8,8 @@
 
 namespace quorra::api {
 
-ApiAccess api_access(const study::StudyDirectory& directory) {
-  const std::string authority =
+std::string publish_authority(const study::StudyDirectory& directory) {
+  std::string authority =
       issue_certificate(directory.credentials(), http::kTlsPurpose, {}).authority;
   const std::filesystem::path file = directory.path() / study::Entry::kAuthority;
   try {
@@ -18,8 +18,12 @@ ApiAccess api_access(const study::StudyDirectory& directory) {
   } catch (const UserError&) {
     // The disk is full or read-only. That must not stop us, who do not need the file.
   }
+  return authority;
+}
+
+ApiAccess api_access(const study::StudyDirectory& directory) {
   return {[path = directory.path()] { return study::FileContacts(path).urls(); },
-          directory.secret(), authority};
+          directory.secret(), publish_authority(directory)};
 }
 
 }  // namespace quorra::api

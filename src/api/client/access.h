@@ -5,8 +5,11 @@
 
 namespace quorra::api {
 
-// How to reach the study in `directory`. It also leaves there the certificate that clients in
-// other languages must trust, as authority.pem.
+// The certificate that clients of the study must trust. It also leaves that in the directory, as
+// authority.pem, for clients in other languages.
+std::string publish_authority(const study::StudyDirectory& directory);
+
+// It publishes the authority too.
 ApiAccess api_access(const study::StudyDirectory& directory);
 
 }  // namespace quorra::api

@@ -165,6 +165,7 @@ void be_etcd_member(Node& node) {
 }
 
 void be_supervisor(Node& node) {
+  api::publish_authority(node.directory());  // for scripts, even on a host with no other node
   OsLoop loop;
   const auto network = node.open_network(loop);
   node.announce(node.card(*network));
